@@ -1,0 +1,24 @@
+# Adds every folder under PARENT that has a CMakeLists.txt.
+function(headroom_add_folders parent)
+    file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+    foreach(list ${lists})
+        get_filename_component(folder ${list} DIRECTORY)
+        add_subdirectory(${folder})
+    endforeach()
+endfunction()
+
+# headroom_module(NAME [LIBRARY...]) makes the library hr_NAME from this folder's sources.
+function(headroom_module name)
+    file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+    add_library(hr_${name} STATIC ${sources})
+    target_link_libraries(hr_${name} PUBLIC ${ARGN})
+endfunction()
+
+# headroom_test(NAME [LIBRARY...]) makes one GoogleTest program from this folder's sources.
+function(headroom_test name)
+    file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+    add_executable(test_${name} ${sources})
+    target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(test_${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name} COMMAND test_${name})
+endfunction()

@@ -1,0 +1,85 @@
+// The margin check, for linking into an order gateway.
+//
+// An approval has two moments. Its *answer* comes from check(): the record is then in shared
+// memory and survives a crash of the process. Its *acknowledgement* comes later, through poll():
+// the record is then synced on two machines and survives anything.
+//
+// One thread, the check thread, makes all calls. The gateway runs one more thread of its own.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "headroom/types.h"
+
+namespace headroom {
+
+class Listener {
+public:
+    virtual ~Listener() = default;
+    // The answer to an order that submit() could not answer at once.
+    virtual void on_answer(const Order& /*order*/, const Answer& /*answer*/) {}
+    // Every approval of this Gateway object whose serial is at most `serial` is saved.
+    virtual void on_acknowledged(std::uint64_t /*serial*/) {}
+    virtual void on_report(const Report& /*report*/) {}
+    // The cluster gave the last incarnation up for dead and adopted its resting orders. Its
+    // connections are void, and no more reports come for its tokens. Open new connections.
+    virtual void on_restart(Incarnation /*incarnation*/) {}
+};
+
+struct GatewayOptions {
+    std::string cluster_file;
+    std::uint32_t index = 0;
+    // The caller sends approved orders to the exchanges itself, and calls report().
+    bool own_exchange_connection = false;
+    // Pass the built-in connection's reports to Listener::on_report. The caller must then poll.
+    bool deliver_reports = true;
+};
+
+class Gateway {
+public:
+    // Joins the cluster. Throws std::runtime_error, with the cause, if it can't start.
+    explicit Gateway(const GatewayOptions& options);
+    ~Gateway();
+    Gateway(const Gateway&) = delete;
+    Gateway& operator=(const Gateway&) = delete;
+
+    // True while it has fresh prices and a lease from every shard.
+    [[nodiscard]] bool ready() const;
+    [[nodiscard]] bool wait_until_ready(Duration timeout) const;
+    [[nodiscard]] Incarnation incarnation() const;
+
+    [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
+    [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
+
+    // Allocates, so call it ahead of the orders. Empty if all connections are in use.
+    [[nodiscard]] std::optional<Connection> open_connection();
+    void close_connection(Connection connection);
+
+    // Checks a new order or an amend, with no lock, system call or allocation. Under the stricter
+    // answer settings it spins until the record is safe or the configured deadline passes.
+    [[nodiscard]] Answer check(const Order& order);
+
+    // Like check(), but never spins, and waits up to `patience` for budget that is elsewhere.
+    // If it returns nothing, the answer comes through Listener::on_answer.
+    [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience = {});
+
+    // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
+    // confirms. False only if the gateway's queue is full: call again.
+    [[nodiscard]] bool cancel(const Token& token);
+
+    // With own_exchange_connection: passes on each report once, in the exchange's order.
+    // False if the gateway's queue is full: call again.
+    [[nodiscard]] bool report(const Report& report);
+
+    // Delivers a bounded batch of events, and returns how many.
+    std::size_t poll(Listener& listener);
+
+private:
+    struct Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace headroom

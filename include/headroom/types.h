@@ -1,0 +1,158 @@
+// The values that cross the gateway's interface.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+namespace headroom {
+
+using Duration = std::chrono::nanoseconds;
+
+// Millionths of the firm's currency.
+struct Money {
+    std::int64_t micros = 0;
+
+    friend constexpr auto operator<=>(Money, Money) = default;
+    friend constexpr Money operator+(Money a, Money b) { return {a.micros + b.micros}; }
+    friend constexpr Money operator-(Money a, Money b) { return {a.micros - b.micros}; }
+    constexpr Money& operator+=(Money other) { return *this = *this + other; }
+    constexpr Money& operator-=(Money other) { return *this = *this - other; }
+};
+
+// Millionths of the firm's currency for one unit, before the instrument's multiplier.
+struct Price {
+    std::int64_t micros = 0;
+
+    friend constexpr auto operator<=>(Price, Price) = default;
+};
+
+// The price of an order that has no limit.
+inline constexpr Price market_price{INT64_MIN};
+
+using Quantity = std::int64_t;
+inline constexpr Quantity order_quantity_max = 1'000'000'000;
+
+// Positions in the reference data. Look names up once, ahead of the orders.
+enum class AccountId : std::uint32_t {};
+enum class InstrumentId : std::uint32_t {};
+
+// One life of one gateway. Zero is none.
+enum class Incarnation : std::uint64_t {};
+
+enum class Side : std::uint8_t { buy, sell };
+
+// Names one approval. It travels with the order to the exchange and comes back on every fill.
+struct Token {
+    Incarnation incarnation{};
+    std::uint64_t serial = 0;  // Ascending within an incarnation, with gaps.
+    Money unit_charge;         // For one lot. Zero for an order that only closes a position.
+
+    friend constexpr auto operator<=>(const Token&, const Token&) = default;
+};
+
+// A client's numbering of its orders. It is valid only on the incarnation that opened it.
+struct Connection {
+    Incarnation incarnation{};
+    std::uint32_t number = 0;
+
+    friend constexpr auto operator<=>(const Connection&, const Connection&) = default;
+};
+
+struct OrderId {
+    Connection connection;
+    std::uint64_t sequence = 0;  // From 1, ascending within the connection. Gaps are fine.
+
+    friend constexpr auto operator<=>(const OrderId&, const OrderId&) = default;
+};
+
+// The approved order that an amend replaces.
+struct Replaced {
+    Token token;  // Its latest token. Empty for a new order.
+    Quantity quantity = 0;
+};
+
+struct Order {
+    OrderId id;
+    AccountId account{};
+    InstrumentId instrument{};
+    Side side = Side::buy;
+    Quantity quantity = 0;  // For an amend, the new total, including what has filled.
+    Price price = market_price;
+    std::uint64_t venue_data = 0;  // Passed to the exchange untouched.
+    Replaced replaces;
+};
+
+enum class Verdict : std::uint8_t {
+    approve,
+    block,               // A rule or the limit says no.
+    refuse_unavailable,  // This gateway can't tell now.
+};
+
+// The numbers are stored and sent, so they never change. Those from 64 on are refusals.
+enum class Reason : std::uint8_t {
+    none = 0,
+    unknown_account = 1,
+    unknown_instrument = 2,
+    invalid_order = 3,
+    no_headroom = 4,
+    deficit = 5,
+    kill_switch = 6,
+    restricted = 7,
+    order_too_large = 8,
+    price_collar = 9,
+    duplicate_order = 10,
+    message_rate = 11,
+    not_permitted = 12,
+    no_price = 13,
+    budget_elsewhere = 64,
+    lease_expired = 65,
+    prices_stale = 66,
+    price_move = 67,
+    recalled = 68,
+    journal_behind = 69,
+    too_many_orders = 70,
+    stale_connection = 71,
+    id_too_old = 72,
+    deadline_passed = 73,
+    gateway_down = 74,
+};
+
+constexpr Verdict verdict_of(Reason reason) {
+    if (reason == Reason::none) return Verdict::approve;
+    return reason < Reason::budget_elsewhere ? Verdict::block : Verdict::refuse_unavailable;
+}
+
+std::string_view name_of(Verdict verdict);
+std::string_view name_of(Reason reason);
+
+struct Answer {
+    Verdict verdict = Verdict::refuse_unavailable;
+    Reason reason = Reason::gateway_down;
+    bool repeated = false;             // The id was seen before, and this is its first answer.
+    std::uint32_t retry_after_us = 0;  // If not zero, a retry under a new id may pass after this.
+    Money charge;                      // What it took, or would have. For an amend, the extra.
+    Token token;                       // A denial has only the unit charge.
+    Price worst_price;                 // The order's limit, or the collar of a market order.
+    std::int64_t decided_ns = 0;       // The check's own clock reading (CLOCK_BOOTTIME).
+};
+
+enum class ReportKind : std::uint8_t {
+    fill,            // `quantity` traded at `price`. The order ends when all of it has.
+    cancelled,       // The rest was cancelled or expired.
+    rejected,        // The exchange did not take the order.
+    amended,         // The amend with this token took effect.
+    amend_rejected,  // The amend with this token did not; the old order stands, if it is open.
+};
+
+// What an exchange says about an order, under the token that was in force at the exchange.
+struct Report {
+    Token token;
+    Price price;
+    std::int32_t quantity = 0;
+    ReportKind kind = ReportKind::fill;
+    std::uint8_t padding[3]{};
+};
+
+}  // namespace headroom

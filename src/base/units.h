@@ -1,0 +1,57 @@
+// Time, and arithmetic on the public value types.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <optional>
+#include <type_traits>
+
+#include "headroom/types.h"
+
+namespace headroom {
+
+using namespace std::chrono_literals;
+
+// Local elapsed time. It has no now(): a state machine is told the time. Instants of different
+// machines can't be compared, and every real one is later than Instant{}.
+struct ElapsedTime {
+    using duration = Duration;
+};
+using Instant = std::chrono::time_point<ElapsedTime, Duration>;
+
+constexpr std::int64_t nanos(Instant instant) { return instant.time_since_epoch().count(); }
+constexpr double seconds_in(Duration duration) { return duration.count() * 1e-9; }
+
+// The number behind an id.
+template <class Id>
+constexpr auto raw(Id id) {
+    return static_cast<std::underlying_type_t<Id>>(id);
+}
+
+// No limit, charge or balance is larger, which leaves room to add a few without overflow.
+inline constexpr Money money_max{1'000'000'000'000'000'000};
+
+constexpr double to_double(Money money) { return static_cast<double>(money.micros) * 1e-6; }
+constexpr double to_double(Price price) { return static_cast<double>(price.micros) * 1e-6; }
+
+// Costs round up and budgets round down. Both saturate at money_max.
+inline Money money_above(double amount) {
+    return {static_cast<std::int64_t>(std::clamp(std::ceil(amount * 1e6), -1e18, 1e18))};
+}
+inline Money money_below(double amount) { return Money{} - money_above(-amount); }
+inline Price price_near(double amount) { return {std::llround(amount * 1e6)}; }
+
+// Sizes come from outside, so overflow is an answer and not a crash.
+[[nodiscard]] constexpr std::optional<Money> times(Money unit, Quantity quantity) {
+    std::int64_t micros = 0;
+    if (__builtin_mul_overflow(unit.micros, quantity, &micros)) return std::nullopt;
+    if (micros > money_max.micros || micros < -money_max.micros) return std::nullopt;
+    return Money{micros};
+}
+
+constexpr Quantity signed_quantity(Side side, Quantity quantity) {
+    return side == Side::buy ? quantity : -quantity;
+}
+
+}  // namespace headroom

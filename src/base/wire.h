@@ -1,0 +1,109 @@
+// Turns plain structs into bytes and back, for messages and stored records.
+//
+// A trivially copyable value is its own little-endian bytes, so give it explicit padding. A vector
+// or string is a 32-bit count and its elements, a pair or any other aggregate its fields in order.
+// Changing a struct changes its format: raise the version of whatever carries it.
+#pragma once
+
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace headroom {
+
+static_assert(std::endian::native == std::endian::little);
+
+using Bytes = std::span<const std::uint8_t>;
+using Buffer = std::vector<std::uint8_t>;
+
+namespace wire {
+
+template <class T>
+concept Flat = std::is_trivially_copyable_v<T>;
+template <class T>
+concept List = requires(T list) {
+    list.resize(0), list.data();
+};
+template <class T>
+concept Pair = requires {
+    typename T::first_type;
+};
+
+inline void put_bytes(Buffer& out, const void* data, std::size_t size) {
+    const auto* bytes = static_cast<const std::uint8_t*>(data);
+    out.insert(out.end(), bytes, bytes + size);
+}
+
+template <class T>
+void put(Buffer& out, const T& value) {
+    if constexpr (Pair<T>) {
+        put(out, value.first);
+        put(out, value.second);
+    } else if constexpr (Flat<T>) {
+        put_bytes(out, &value, sizeof value);
+    } else if constexpr (List<T>) {
+        put(out, static_cast<std::uint32_t>(value.size()));
+        if constexpr (Flat<typename T::value_type>) {
+            put_bytes(out, value.data(), value.size() * sizeof(typename T::value_type));
+        } else {
+            for (const auto& element : value) put(out, element);
+        }
+    } else {
+        boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
+    }
+}
+
+[[nodiscard]] inline bool take_bytes(Bytes& in, void* data, std::size_t size) {
+    if (in.size() < size) return false;
+    if (size != 0) std::memcpy(data, in.data(), size);
+    in = in.subspan(size);
+    return true;
+}
+
+// Reads a value from the front of `in`. False if the bytes run out.
+template <class T>
+[[nodiscard]] bool take(Bytes& in, T& value) {
+    if constexpr (Pair<T>) {
+        return take(in, value.first) && take(in, value.second);
+    } else if constexpr (Flat<T>) {
+        return take_bytes(in, &value, sizeof value);
+    } else if constexpr (List<T>) {
+        using Element = typename T::value_type;
+        std::uint32_t count = 0;
+        if (!take(in, count)) return false;
+        if (count > in.size() / (Flat<Element> ? sizeof(Element) : 1)) return false;
+        value.resize(count);
+        if constexpr (Flat<Element>) return take_bytes(in, value.data(), count * sizeof(Element));
+        for (auto& element : value) {
+            if (!take(in, element)) return false;
+        }
+        return true;
+    } else {
+        bool whole = true;
+        boost::pfr::for_each_field(value, [&](auto& field) { whole = whole && take(in, field); });
+        return whole;
+    }
+}
+
+template <class T>
+Buffer encode(const T& value) {
+    Buffer out;
+    put(out, value);
+    return out;
+}
+
+// Empty unless `in` is exactly one T.
+template <class T>
+std::optional<T> decode(Bytes in) {
+    T value{};
+    if (!take(in, value) || !in.empty()) return std::nullopt;
+    return value;
+}
+
+}  // namespace wire
+}  // namespace headroom

@@ -1,0 +1,77 @@
+// Journals: one writer, three copies on three keepers, saved once two have synced.
+//
+// Each class here is a part of a node, which passes it every message (on_message is false if the
+// frame is not for this object) and every tick.
+#pragma once
+
+#include <memory>
+
+#include "protocol/node.h"
+#include "protocol/settings.h"
+
+namespace headroom::journal {
+
+class Disk;
+
+// Entries are numbered from 1, and hold at most this much.
+using Index = std::uint64_t;
+inline constexpr std::size_t entry_bytes_max = 8 << 20;
+
+// Writes a new incarnation's journal. It needs no round trip before its first append.
+class Writer {
+public:
+    virtual ~Writer() = default;
+    virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
+    virtual void on_tick(Instant now) = 0;
+    virtual Index append(Instant now, Bytes entry) = 0;
+    // A keeper has received all up to here. Tracked only if the answer setting needs it.
+    [[nodiscard]] virtual Index copied() const = 0;
+    [[nodiscard]] virtual Index saved() const = 0;
+    // Someone has begun to seal the journal. An idle writer learns that too.
+    [[nodiscard]] virtual bool sealed() const = 0;
+};
+std::unique_ptr<Writer> make_writer(Host& host, const Settings& settings, Incarnation incarnation);
+
+// Ends an incarnation's journal for good, even one never written. Several may run at once.
+class Sealer {
+public:
+    virtual ~Sealer() = default;
+    virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
+    virtual void on_tick(Instant now) = 0;
+    // Nothing after last_entry() was or will be reported saved, and all up to it is saved.
+    [[nodiscard]] virtual bool done() const = 0;
+    [[nodiscard]] virtual Bytes last_entry() const = 0;  // Empty if the journal is.
+};
+std::unique_ptr<Sealer> make_sealer(Host& host, const Settings& settings, Incarnation incarnation);
+
+// The deterministic state that a shard's journal describes.
+class StateMachine {
+public:
+    virtual ~StateMachine() = default;
+    // A saved entry that this node did not append in its present term. Never an empty one.
+    virtual void apply(Instant now, Index index, Bytes entry) = 0;
+    // Called only while following, when the state holds nothing unsaved.
+    [[nodiscard]] virtual Buffer checkpoint() const = 0;
+    // Replaces the state with a checkpoint's or, given no bytes, with the empty state.
+    virtual void restore(Instant now, Bytes checkpoint) = 0;
+    // All of the journal is applied, and this node may append. Epochs ascend.
+    virtual void on_elected(Instant now, std::uint64_t epoch) = 0;
+    // The state may hold unsaved entries, so restore() comes before any further apply().
+    virtual void on_deposed() = 0;
+};
+
+// One ledger node's part in one shard: it follows the journal, takes over when the leader falls
+// silent, and keeps checkpoints. The leader applies what it appends by itself, at once.
+class Replica {
+public:
+    virtual ~Replica() = default;
+    virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
+    virtual void on_tick(Instant now) = 0;
+    // Only between on_elected and on_deposed. It never calls the state machine.
+    virtual Index append(Instant now, Bytes entry) = 0;
+    [[nodiscard]] virtual Index saved() const = 0;
+};
+std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
+                                      std::uint32_t node, std::uint32_t shard, StateMachine& state);
+
+}  // namespace headroom::journal

@@ -1,0 +1,36 @@
+// An order's charge: an upper bound on the margin that it can add, however it fills, plus the loss
+// against the market that its price locks in.
+#pragma once
+
+#include "protocol/reference.h"
+
+namespace headroom::model {
+
+// What one side of an instrument risks, for one unit. Eight bytes, so that a thread can publish it
+// in one store.
+struct alignas(8) SideQuote {
+    float mark = 0;  // The instrument's value.
+    float loss = 0;  // The worst loss of trading it at `mark`. Always above zero.
+};
+
+// Sound while the underlying stays within quote_band() of the price that it was made for.
+struct Quote {
+    SideQuote buy;
+    SideQuote sell;
+};
+
+double quote_band(const Contract& contract);
+Quote quote_for(const Contract& contract, Price underlying_price);
+
+// Always above zero. It saturates at money_max.
+inline Money unit_charge(SideQuote quote, double multiplier, Side side, Price price) {
+    const double over_mark = to_double(price) - quote.mark;
+    const double locked_loss = std::max(0.0, side == Side::buy ? over_mark : -over_mark);
+    return money_above((quote.loss + locked_loss) * multiplier);
+}
+
+// How fast charges go stale. If an order was charged C, and its underlying has since moved by the
+// fraction m (at most 0.25), then its worst loss is now at most C x (1 + staleness x m).
+double staleness(const Contract& contract);
+
+}  // namespace headroom::model

@@ -1,0 +1,1 @@
+headroom_module(protocol hr_base)

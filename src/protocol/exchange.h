@@ -1,0 +1,111 @@
+// What gateways and ledgers say to an exchange, or to a firm's adapter in front of a real one.
+//
+// Each incarnation has one login at each exchange, opened by its first message. Each shard has a
+// drop copy there: one numbered stream of all that the ledger must book for the shard's accounts.
+#pragma once
+
+#include <vector>
+
+#include "protocol/node.h"
+
+namespace headroom {
+
+enum class RequestKind : std::uint8_t { order, amend, cancel };
+
+struct OrderRequest {
+    std::uint64_t serial = 0;    // The token's. A cancel names the order's token here.
+    std::uint64_t replaces = 0;  // For an amend, the serial in force.
+    Money unit_charge;
+    Price price;  // A market order trades at the latest price, but never beyond this.
+    std::uint64_t venue_data = 0;
+    std::uint64_t client_sequence = 0;  // With `connection`, the client's order id.
+    std::uint32_t connection = 0;
+    AccountId account{};
+    InstrumentId instrument{};
+    std::int32_t quantity = 0;  // The total. An amend to no more than has filled is rejected.
+    RequestKind kind = RequestKind::order;
+    Side side = Side::buy;
+    std::uint8_t is_market = 0;
+    std::uint8_t padding[5]{};
+};
+
+// Two streams (see stream.h), each of which confirms the other. Also sent as a heartbeat.
+struct OrderBatch {
+    static constexpr MessageType type = 400;
+    Incarnation login{};
+    std::uint64_t reports_wanted = 0;
+    std::uint64_t first = 0;
+    std::vector<OrderRequest> requests;
+};
+struct ReportBatch {
+    static constexpr MessageType type = 401;
+    Incarnation login{};
+    std::uint8_t closed = 0;  // The login takes nothing more, ever.
+    std::uint64_t requests_wanted = 0;
+    std::uint64_t first = 0;
+    std::vector<Report> reports;
+};
+
+enum class DropKind : std::uint8_t {
+    // A trade. A bust is a new fill on the other side with no token, so order doesn't matter.
+    fill,
+    // The answer to CloseLogin is these three, with nothing in between:
+    unsaved,       // each order or amend that it ever got with a serial above `saved_serial`,
+    resting,       // each open order, under its token in force, with its open quantity,
+    login_closed,  // and then this, with only the token's incarnation set.
+    // After login_closed: the open quantity of a resting order was cancelled or expired.
+    released,
+};
+
+struct DropEvent {
+    Token token;
+    Price price;
+    // A fill: its id, from 1 with no gaps within the stream. The same fill may be sent again, or
+    // after later ones. An unsaved order: the client's sequence.
+    std::uint64_t id = 0;
+    AccountId account{};
+    InstrumentId instrument{};
+    std::int32_t quantity = 0;
+    std::uint32_t connection = 0;  // For an unsaved order.
+    DropKind kind = DropKind::fill;
+    Side side = Side::buy;
+    std::uint8_t padding[6]{};
+};
+
+// From the shard's leader, whenever more is saved and as a heartbeat. The exchange sends to the
+// sender with the highest `epoch`, and starts again from `saved` when that changes.
+struct DropConfirm {
+    static constexpr MessageType type = 402;
+    std::uint32_t shard = 0;
+    std::uint64_t epoch = 0;
+    std::uint64_t saved = 0;
+};
+struct DropBatch {
+    static constexpr MessageType type = 403;
+    std::uint32_t shard = 0;
+    std::uint64_t first = 0;
+    std::vector<DropEvent> events;
+};
+
+// Closes the login for good, even one never seen, and answers once in this shard's drop copy.
+struct CloseLogin {
+    static constexpr MessageType type = 404;
+    std::uint32_t shard = 0;
+    Incarnation login{};
+    std::uint64_t saved_serial = 0;
+};
+
+// Cancels an account's open orders, newest first, until they free `charge`, sparing those with no
+// charge. With money_max it cancels all of them.
+struct AccountCancel {
+    AccountId account{};
+    std::uint32_t padding = 0;
+    Money charge;
+};
+struct MassCancel {
+    static constexpr MessageType type = 405;
+    std::vector<AccountCancel> accounts;
+    std::vector<std::uint32_t> gateways;  // All open orders that came through these.
+};
+
+}  // namespace headroom

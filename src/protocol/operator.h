@@ -1,0 +1,165 @@
+// Commands and questions from operators. Send them to every replica of a shard: only its leader
+// answers. Repeat a request until it is answered.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "protocol/node.h"
+#include "protocol/reference.h"
+#include "protocol/settings.h"
+
+namespace headroom {
+
+enum class Scope : std::uint8_t { account, desk, gateway, firm };
+
+// Those marked "one" go to the account's shard. The others go to every shard.
+enum class CommandKind : std::uint8_t {
+    kill,          // scope, target (or desk); `flag` also cancels open orders. One, for an account.
+    revive,        // scope, target (or desk). One, for an account.
+    transfer,      // One. target: account. amount: a deposit, or a withdrawal if negative.
+    cap_limit,     // One. target: account. amount: the cap, or money_max for none.
+    restrict,      // target: instrument. flag: restricted or not.
+    set_controls,  // controls.
+    add_accounts,  // accounts. target: the id of the first, which must be the next free one.
+    add_instruments,  // instruments. target: likewise.
+    close_day,        // Stops trading and cancels every open order.
+    open_day,
+};
+
+struct Command {
+    std::uint64_t id = 0;  // Random. A repeat takes effect once.
+    CommandKind kind = CommandKind::kill;
+    Scope scope = Scope::account;
+    std::uint8_t flag = 0;
+    std::uint32_t target = 0;
+    std::string desk;
+    Money amount;
+    Controls controls;
+    std::vector<Account> accounts;
+    std::vector<Instrument> instruments;
+    std::string who;
+    std::string why;
+    std::int64_t wall_ns = 0;
+};
+
+struct CommandRequest {
+    static constexpr MessageType type = 600;
+    std::uint32_t shard = 0;
+    Command command;
+};
+
+enum class CommandState : std::uint8_t {
+    rejected,
+    saved,     // Ask again to learn when it is in force.
+    in_force,  // Every gateway has applied it or outlived its lease.
+};
+struct CommandReply {
+    static constexpr MessageType type = 601;
+    std::uint32_t shard = 0;
+    std::uint64_t id = 0;
+    CommandState state = CommandState::rejected;
+    std::string error;
+};
+
+struct AccountRow {
+    AccountId account{};
+    std::uint8_t deficit = 0;
+    std::uint8_t killed = 0;
+    std::uint8_t shocked = 0;        // Prices are past the threshold since its run.
+    std::uint8_t limit_pending = 0;  // A lower limit waits for recalls.
+    Money limit;
+    Money capacity;    // What may be leased now: the limit, less what prices have done since.
+    Money held;        // All budgets, spent or not, and the ledger's own charges.
+    Money exposure;    // The spent part, as gateways last reported it.
+    Money unabsorbed;  // The part of that from fills which no completed run has seen.
+    Money cash;
+    double cover = 0;  // The price move that its budgets are good for.
+    Duration run_age{};
+};
+
+enum class HolderState : std::uint8_t {
+    leased,
+    expired,         // Held: the shard can't yet tell whether it or the gateway is cut off.
+    sealing,         // Held: waiting for keepers.
+    closing_logins,  // Held: waiting for exchanges.
+    adopted,         // Only its resting orders and unabsorbed fills remain.
+};
+struct HolderRow {
+    Incarnation incarnation{};
+    HolderState state = HolderState::leased;
+    std::uint8_t padding[7]{};
+    Money held;
+    Money free;  // As last reported.
+};
+
+struct ShardQuery {
+    static constexpr MessageType type = 602;
+    std::uint32_t shard = 0;
+    std::uint8_t with_accounts = 0;
+    std::uint8_t with_commands = 0;
+};
+struct ShardView {
+    static constexpr MessageType type = 603;
+    std::uint32_t shard = 0;
+    std::uint64_t epoch = 0;
+    std::uint8_t opened = 0;  // The opening runs are done.
+    std::uint8_t day_closed = 0;
+    std::uint32_t day = 0;
+    std::uint64_t fills = 0;
+    std::uint64_t runs = 0;
+    std::uint64_t reports = 0;  // Messages from gateways that asked for or returned budget.
+    std::uint32_t risk_workers = 0;
+    std::uint32_t accounts_shocked = 0;
+    std::uint32_t accounts_in_deficit = 0;
+    Controls controls;
+    std::vector<HolderRow> holders;
+    std::vector<AccountRow> accounts;
+    std::vector<Command> commands;  // Every one so far, oldest first.
+};
+
+// Answered for each of the accounts that belongs to the shard.
+struct AccountQuery {
+    static constexpr MessageType type = 604;
+    std::uint32_t shard = 0;
+    std::vector<AccountId> accounts;
+};
+struct AccountDetail {
+    AccountRow row;
+    std::vector<HolderRow> holders;
+    std::vector<Position> positions;
+};
+struct AccountView {
+    static constexpr MessageType type = 605;
+    std::uint32_t shard = 0;
+    std::vector<AccountDetail> accounts;
+};
+
+// Sent to a gateway. The counts cover its process's life.
+struct GatewayQuery {
+    static constexpr MessageType type = 606;
+    std::uint8_t with_accounts = 0;
+};
+struct GatewayAccountRow {
+    AccountId account{};
+    std::uint32_t padding = 0;
+    Money open;
+    Money free;
+};
+struct GatewayView {
+    static constexpr MessageType type = 607;
+    Incarnation incarnation{};
+    std::uint8_t ready = 0;
+    std::uint64_t open_orders = 0;
+    std::uint64_t unsaved_records = 0;
+    std::uint64_t journal_bytes = 0;
+    std::uint64_t refill_messages = 0;
+    std::array<std::uint64_t, 128> answers{};  // By Reason; the first counts approvals.
+    // Entry i counts durations that need i bits, in nanoseconds. Checks are sampled.
+    std::array<std::uint64_t, 40> check_ns{};
+    std::array<std::uint64_t, 40> saved_ns{};
+    std::vector<GatewayAccountRow> accounts;
+};
+
+}  // namespace headroom

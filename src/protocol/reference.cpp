@@ -1,0 +1,105 @@
+#include "protocol/reference.h"
+
+namespace headroom {
+namespace {
+
+constexpr std::size_t name_bytes_max = 64;
+
+Result<> check_name(std::string_view what, std::string_view name) {
+    if (name.empty()) return failure("the {} is empty", what);
+    if (name.size() > name_bytes_max) {
+        return failure("the {} is longer than {} bytes", what, name_bytes_max);
+    }
+    if (std::any_of(name.begin(), name.end(),
+                    [](unsigned char c) { return c < ' ' || c == 127; })) {
+        return failure("the {} contains a control character", what);
+    }
+    return {};
+}
+
+Result<> check_contract(const Contract& contract) {
+    if (contract.kind > InstrumentKind::put) return failure("the kind is unknown");
+    if (!(contract.multiplier > 0 && contract.multiplier <= 1e9)) {
+        return failure("multiplier must be above 0 and at most 1e9, not {}", contract.multiplier);
+    }
+    if (!(contract.scan_range > 0 && contract.scan_range <= 1)) {
+        return failure("scan_range must be above 0 and at most 1, not {}", contract.scan_range);
+    }
+    if (!contract.is_option()) return {};
+    if (!(contract.strike > 0 && contract.strike < 1e12)) return failure("strike must be above 0");
+    if (!(contract.expiry_days >= 0 && contract.expiry_days <= 36'500)) {
+        return failure("expiry_days must be from 0 to 36500, not {}", contract.expiry_days);
+    }
+    if (!(contract.volatility > 0 && contract.volatility <= 10)) {
+        return failure("volatility must be above 0 and at most 10, not {}", contract.volatility);
+    }
+    return {};
+}
+
+}  // namespace
+
+Result<InstrumentId> Reference::add(Instrument instrument) {
+    const auto id = static_cast<InstrumentId>(instruments_.size());
+    Contract& added = instrument.contract;
+    const auto valid =
+        check_name("symbol", instrument.symbol).and_then([&] { return check_contract(added); });
+    if (!valid) return tl::unexpected(valid.error());
+    if (find_instrument(instrument.symbol)) {
+        return failure("the symbol '{}' exists already", instrument.symbol);
+    }
+    if (added.is_option()) {
+        if (added.underlying >= id || contract(added.underlying).is_option()) {
+            return failure("the underlying of '{}' is not a stock or a future", instrument.symbol);
+        }
+        added.opening_price = contract(added.underlying).opening_price;
+        added.sector = contract(added.underlying).sector;
+    } else {
+        added.underlying = id;
+        added.sector =
+            sector_names_.try_emplace(instrument.sector, sector_names_.size()).first->second;
+    }
+    instrument_names_.emplace(instrument.symbol, raw(id));
+    instruments_.push_back(std::move(instrument));
+    return id;
+}
+
+Result<AccountId> Reference::add(Account account) {
+    const auto id = static_cast<AccountId>(accounts_.size());
+    const auto valid = check_name("account", account.name).and_then([&] {
+        return check_name("desk", account.desk);
+    });
+    if (!valid) return tl::unexpected(valid.error());
+    if (find_account(account.name)) return failure("the account '{}' exists already", account.name);
+    if (account.equity > money_max || account.equity < Money{} - money_max) {
+        return failure("the equity of '{}' is beyond {}", account.name, to_double(money_max));
+    }
+    for (const Position& position : account.positions) {
+        if (raw(position.instrument) >= instruments_.size()) {
+            return failure("'{}' holds an unknown instrument", account.name);
+        }
+    }
+    account_names_.emplace(account.name, raw(id));
+    accounts_.push_back(std::move(account));
+    return id;
+}
+
+std::optional<InstrumentId> Reference::find_instrument(std::string_view symbol) const {
+    const auto found = instrument_names_.find(symbol);
+    if (found == instrument_names_.end()) return std::nullopt;
+    return InstrumentId{found->second};
+}
+
+std::optional<AccountId> Reference::find_account(std::string_view name) const {
+    const auto found = account_names_.find(name);
+    if (found == account_names_.end()) return std::nullopt;
+    return AccountId{found->second};
+}
+
+std::vector<Price> Reference::opening_prices() const {
+    std::vector<Price> prices;
+    prices.reserve(instruments_.size());
+    for (const Instrument& each : instruments_) prices.push_back(each.contract.opening_price);
+    return prices;
+}
+
+}  // namespace headroom

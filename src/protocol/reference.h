@@ -1,0 +1,87 @@
+// The firm's instruments and accounts. Both lists only grow, so an id is a position in one.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace headroom {
+
+enum class InstrumentKind : std::uint32_t { stock, future, call, put };
+
+// All that the model needs to know about an instrument.
+struct Contract {
+    InstrumentId underlying{};  // Itself, for a stock or a future. Only underlyings have ticks.
+    InstrumentKind kind = InstrumentKind::stock;
+    std::uint32_t sector = 0;
+    std::uint32_t padding = 0;
+    double multiplier = 1;
+    double scan_range = 0;
+    Price opening_price;  // Of the underlying.
+    double strike = 0;
+    double expiry_days = 0;
+    double volatility = 0;
+
+    [[nodiscard]] bool is_option() const { return kind >= InstrumentKind::call; }
+};
+
+struct Instrument {
+    std::string symbol;
+    std::string sector;
+    Contract contract;
+};
+
+enum class AccountKind : std::uint32_t { client, house };
+
+struct Position {
+    InstrumentId instrument{};
+    std::uint32_t padding = 0;
+    Quantity quantity = 0;
+};
+
+struct Account {
+    std::string name;
+    std::string desk;
+    AccountKind kind = AccountKind::client;
+    bool cancel_on_deficit = true;
+    Money equity;                     // At opening prices.
+    std::vector<Position> positions;  // At the opening, one for each instrument.
+};
+
+class Reference {
+public:
+    // Numbers the sector. For a stock or future it sets `underlying`; an option's must exist, and
+    // gives it the opening price. Fails on a repeated name or an impossible contract.
+    Result<InstrumentId> add(Instrument instrument);
+    Result<AccountId> add(Account account);
+
+    [[nodiscard]] const std::vector<Instrument>& instruments() const { return instruments_; }
+    [[nodiscard]] const std::vector<Account>& accounts() const { return accounts_; }
+    [[nodiscard]] const Contract& contract(InstrumentId id) const {
+        return instruments_[raw(id)].contract;
+    }
+    [[nodiscard]] const Account& account(AccountId id) const { return accounts_[raw(id)]; }
+    [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol) const;
+    [[nodiscard]] std::optional<AccountId> find_account(std::string_view name) const;
+    // By instrument id. An option's entry is its underlying's.
+    [[nodiscard]] std::vector<Price> opening_prices() const;
+
+private:
+    struct NameHash : std::hash<std::string_view> {
+        using is_transparent = void;
+    };
+    using Names = std::unordered_map<std::string, std::uint32_t, NameHash, std::equal_to<>>;
+
+    std::vector<Instrument> instruments_;
+    std::vector<Account> accounts_;
+    Names instrument_names_;
+    Names account_names_;
+    Names sector_names_;
+};
+
+}  // namespace headroom

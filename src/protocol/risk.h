@@ -1,0 +1,31 @@
+// Between ledgers and risk workers. Workers announce themselves to every ledger node, so one can
+// join at any time. A worker queues what it is sent, and serves the shards in turn.
+#pragma once
+
+#include "protocol/node.h"
+
+namespace headroom {
+
+// At once when a slot frees up, and as a heartbeat every 100 ms.
+struct WorkerStatus {
+    static constexpr MessageType type = 500;
+    std::uint32_t slots = 0;          // How many runs it does at once.
+    std::vector<std::uint64_t> jobs;  // Those that it is running or has queued.
+};
+
+struct RunRequest {
+    static constexpr MessageType type = 501;
+    std::uint64_t job = 0;
+    std::uint32_t shard = 0;
+    Buffer portfolio;  // A model::Portfolio.
+};
+
+struct RunReply {
+    static constexpr MessageType type = 502;
+    std::uint64_t job = 0;
+    std::uint32_t shard = 0;
+    Duration cpu{};
+    Buffer outcome;  // A model::Outcome.
+};
+
+}  // namespace headroom

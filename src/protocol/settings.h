@@ -1,0 +1,110 @@
+// What every node of a cluster must agree on.
+#pragma once
+
+#include "base/units.h"
+
+namespace headroom {
+
+// How many nodes there are of each role.
+struct Topology {
+    std::uint32_t gateways = 2;
+    std::uint32_t ledgers = 3;
+    std::uint32_t keepers = 3;
+    std::uint32_t risk_workers = 2;
+    std::uint32_t price_relays = 2;
+    std::uint32_t exchanges = 2;
+    // These two decide where data lives, so they are fixed when the cluster is founded.
+    std::uint32_t shards = 3;
+    std::uint32_t ledger_keepers = 3;  // The first so many keepers store the ledger's journals.
+
+    [[nodiscard]] std::uint32_t shard_of(AccountId account) const { return raw(account) % shards; }
+    [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const { return raw(id) % exchanges; }
+    // The ledger nodes of a shard. Rank 0 leads when all are well.
+    [[nodiscard]] std::uint32_t replicas() const { return std::min(ledgers, 3U); }
+    [[nodiscard]] std::uint32_t ledger_of(std::uint32_t shard, std::uint32_t rank) const {
+        return (shard + rank) % ledgers;
+    }
+};
+inline constexpr std::uint32_t shards_max = 32;
+inline constexpr std::uint32_t gateways_max = 1024;
+inline constexpr std::uint32_t exchanges_max = 32;
+
+// The rules that every order must pass besides margin. Zero turns a rule off.
+struct Controls {
+    Quantity quantity_max = order_quantity_max;
+    Money value_max;
+    double price_collar = 0;  // How far through the market a limit price may be, as a fraction.
+    // The next two count for one account on one gateway.
+    std::uint32_t duplicates_max = 0;  // Identical orders in a row, each within a second.
+    std::uint32_t orders_per_s_max = 0;
+};
+
+enum class AnswerWhen : std::uint8_t {
+    recorded,  // The record is in this machine's shared memory.
+    copied,    // A second machine has it too.
+    saved,     // It is synced on two machines.
+};
+
+struct Settings {
+    Topology topology;
+    Controls controls;  // Those in force until an operator changes them.
+
+    Duration lease_term = 1s;
+    Duration lease_renewal = 100ms;
+    Duration lease_margin = 50ms;  // Each side's allowance for clocks that run at different rates.
+    Duration leader_heartbeat = 20ms;
+    Duration leader_timeout = 200ms;
+    Duration tick = 500us;  // Nodes batch their messages for this long.
+
+    double price_threshold = 0.02;
+    double market_collar = 0.01;
+    Duration price_age_max = 250ms;
+
+    AnswerWhen answer_when = AnswerWhen::recorded;
+    Duration answer_deadline = 20ms;  // For the two stricter settings.
+    Duration unsaved_age_max = 1s;
+
+    std::uint32_t ring_records = 1U << 19;      // A power of two.
+    std::uint32_t open_orders_max = 8'000'000;  // On one gateway.
+    std::uint32_t connections_max = 256;
+    std::uint32_t answers_remembered = 1U << 13;  // For each connection; a power of two.
+    std::uint32_t additions_max = 4096;  // Accounts, and instruments, added beyond the files.
+
+    Duration run_age_max = 600s;  // An older run goes ahead of more useful ones.
+};
+
+// Calls visit(key, field) for every setting outside the topology and the controls.
+template <class SettingsType, class Visitor>
+void visit_settings(SettingsType& settings, Visitor&& visit) {
+    visit("lease_term", settings.lease_term);
+    visit("lease_renewal", settings.lease_renewal);
+    visit("lease_margin", settings.lease_margin);
+    visit("leader_heartbeat", settings.leader_heartbeat);
+    visit("leader_timeout", settings.leader_timeout);
+    visit("tick", settings.tick);
+    visit("price_threshold", settings.price_threshold);
+    visit("market_collar", settings.market_collar);
+    visit("price_age_max", settings.price_age_max);
+    visit("answer_when", settings.answer_when);
+    visit("answer_deadline", settings.answer_deadline);
+    visit("unsaved_age_max", settings.unsaved_age_max);
+    visit("ring_records", settings.ring_records);
+    visit("open_orders_max", settings.open_orders_max);
+    visit("connections_max", settings.connections_max);
+    visit("answers_remembered", settings.answers_remembered);
+    visit("additions_max", settings.additions_max);
+    visit("run_age_max", settings.run_age_max);
+}
+
+// An incarnation is the gateway's index (10 bits), the number of keepers when it began (8 bits),
+// which fixes where its journal lives, and 46 random bits, so that starting needs nobody's leave.
+constexpr Incarnation make_incarnation(std::uint32_t gateway, std::uint32_t keepers,
+                                       std::uint64_t random) {
+    return Incarnation{std::uint64_t{gateway} << 54 | std::uint64_t{keepers} << 46 | random >> 18};
+}
+constexpr std::uint32_t gateway_of(Incarnation incarnation) { return raw(incarnation) >> 54; }
+constexpr std::uint32_t keepers_of(Incarnation incarnation) {
+    return raw(incarnation) >> 46 & 0xff;
+}
+
+}  // namespace headroom

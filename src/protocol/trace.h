@@ -1,0 +1,48 @@
+// What nodes tell a recorded history about events that no client or exchange can see.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace headroom {
+
+// Events marked "saved" come from every replica of a shard once the record is saved, and again
+// when a replica replays it, so a reader keeps the earliest. The leader traces them before it
+// sends anything that rests on them. A run is named by its account and its id, which ascends.
+enum class TraceKind : std::uint32_t {
+    // Saved. subject: account. values: run id. The run sees exactly the fills traced before it by
+    // the same replica; fill_saved also names it.
+    run_started = 1,
+    // Saved. subject: account. values: run id, underlying, the price that the run rests on.
+    // One for each underlying that the account holds, just before run_completed.
+    run_price = 2,
+    // Leader only: a result has arrived. subject: account. values: run id, limit.
+    run_computed = 3,
+    // Saved. subject: account. values: run id, limit, CPU nanoseconds (0 for an opening run),
+    // cash. Also traced, with the same run id, when an operator's command changes the limit.
+    run_completed = 4,
+    // Saved. subject: account. values: run id, instrument, signed quantity that may be closed.
+    run_closable = 5,
+    // Saved. subject: account. values: exchange, fill id, id of the account's last started run
+    // (every later run sees the fill), what the ledger itself charged (for a fill with no token).
+    fill_saved = 6,
+    // Leader only. subject: shard. values: incarnation, the gateway's own time of the request.
+    lease_renewed = 7,
+    // Saved. subject: shard. values: incarnation. Its unspent budget is free again.
+    reclaimed = 8,
+    // Leader only. subject: shard. values: ledger node. Its first grant or renewal is sent.
+    leading = 9,
+    // Gateway. subject: shard. values: incarnation, index of the shard's journal that the applied
+    // update rests on. It orders approvals after ledger events without comparing clocks.
+    update_applied = 10,
+    // Saved. subject: shard. values: index of the journal entry that the next events come from.
+    entry_applied = 11,
+};
+
+struct Trace {
+    TraceKind kind{};
+    std::uint32_t subject = 0;
+    std::array<std::int64_t, 4> values{};
+};
+
+}  // namespace headroom

@@ -1,0 +1,1 @@
+headroom_test(protocol hr_protocol)
