@@ -1,0 +1,67 @@
+// Reads a table as people and spreadsheets save it, one row at a time.
+//
+// The file is UTF-8, plain or compressed with zstd. Fields are separated by commas, semicolons or
+// tabs. Headers match whatever their order, letter case and spacing; other columns, empty rows and
+// title rows above the header are skipped.
+//
+// The first error sticks and ends the reading, so a caller reads a whole row, looks at ok() before
+// it uses the values, and returns status() after the loop.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace headroom::csv {
+
+struct Column {
+    std::string_view name;  // In lower case, with underscores.
+    bool required = true;   // A column that is left out reads as empty.
+};
+
+// FOLDER/NAME.csv or FOLDER/NAME.csv.zst, whichever exists.
+std::optional<std::filesystem::path> find_table(const std::filesystem::path& folder,
+                                                std::string_view name);
+
+class Reader {
+public:
+    // Below, `column` is a position in `columns`. A failure to open shows in status().
+    Reader(const std::filesystem::path& file, std::vector<Column> columns);
+    ~Reader();
+
+    // Moves to the next row. False at the end, or after an error.
+    [[nodiscard]] bool next();
+    [[nodiscard]] bool ok() const;
+    // An error names the file, the line, the column and the cause.
+    [[nodiscard]] Result<> status() const;
+    [[nodiscard]] std::uint64_t line() const;
+
+    [[nodiscard]] bool empty(std::size_t column) const;
+    // Valid until next(). Without surrounding spaces, or the guard that Writer adds.
+    [[nodiscard]] std::string_view text(std::size_t column) const;
+
+    // On an empty or unfit field, these record an error and return zero.
+    std::int64_t integer(std::size_t column, std::int64_t min = INT64_MIN,
+                         std::int64_t max = INT64_MAX);
+    // A decimal number in millionths. Further digits round to the nearest.
+    std::int64_t micros(std::size_t column);
+    double number(std::size_t column);
+    // The position of the field among `words`, whatever its letter case.
+    std::size_t choice(std::size_t column, std::initializer_list<std::string_view> words);
+
+    // Records the caller's own objection to a field, or to a whole row.
+    void fail(std::size_t column, std::string_view cause);
+    void fail_row(std::uint64_t line, std::string_view cause);
+
+private:
+    struct State;
+    std::unique_ptr<State> state_;
+};
+
+}  // namespace headroom::csv

@@ -1,0 +1,28 @@
+// A firm's instruments.csv, accounts.csv and positions.csv, as described in docs/data-files.md.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "protocol/reference.h"
+
+namespace headroom::csv {
+
+// Ids follow the order of the rows, except that an option waits for its underlying.
+// Only positions.csv may be missing.
+Result<Reference> load_reference(const std::filesystem::path& folder);
+
+// An empty path is a file that isn't given.
+struct ReferenceFiles {
+    std::filesystem::path instruments;
+    std::filesystem::path accounts;
+    std::filesystem::path positions;  // Only of the accounts in `accounts`.
+};
+
+// Returns `base` with the files' rows after its own, so the additions are the ids past its sizes.
+Result<Reference> extend_reference(Reference base, const ReferenceFiles& files);
+
+// load_reference gives the same ids and values back.
+Result<> write_reference(const Reference& reference, const std::filesystem::path& folder);
+
+}  // namespace headroom::csv

@@ -1,0 +1,14 @@
+// A price relay takes the full feed and passes conflated moves on to every Client that pings it.
+#pragma once
+
+#include <memory>
+
+#include "protocol/node.h"
+#include "protocol/settings.h"
+
+namespace headroom::prices {
+
+// It follows the node {Role::feed, 0}, and keeps nothing across a restart.
+std::unique_ptr<Node> make_relay(Host& host, const Settings& settings);
+
+}  // namespace headroom::prices

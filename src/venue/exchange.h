@@ -1,0 +1,30 @@
+// The simulated exchange. It speaks protocol/exchange.h, and script.h decides each order's fate.
+#pragma once
+
+#include <memory>
+
+#include "base/result.h"
+#include "protocol/node.h"
+#include "protocol/reference.h"
+#include "protocol/settings.h"
+#include "venue/control.h"
+#include "venue/observer.h"
+
+namespace headroom::venue {
+
+// It stands for the outside world, so it never loses state: save it when it is stopped.
+class Exchange : public Node {
+public:
+    // Versioned bytes. Orders keep the life that they had left at `now`.
+    [[nodiscard]] virtual Buffer save(Instant now) const = 0;
+    // Call it before the first message.
+    [[nodiscard]] virtual Result<> restore(Instant now, Bytes saved) = 0;
+};
+
+// It follows the price relays for market orders. `observer` may be null.
+std::unique_ptr<Exchange> make_exchange(Host& host, const Settings& settings,
+                                        const Reference& reference,
+                                        ExchangeObserver* observer = nullptr,
+                                        const Mischief& mischief = {});
+
+}  // namespace headroom::venue

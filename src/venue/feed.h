@@ -1,0 +1,32 @@
+// The simulated price feed. It plays a source of ticks to every relay that pings it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/node.h"
+#include "protocol/reference.h"
+#include "protocol/settings.h"
+#include "venue/control.h"
+#include "venue/observer.h"
+
+namespace headroom::venue {
+
+class TickSource {
+public:
+    virtual ~TickSource() = default;
+    // Appends the ticks that are due by `now`. Returns when the next is due, or Instant::max().
+    // It is asked at least every 25 ms whatever it returns.
+    virtual Instant take_due(Instant now, std::vector<prices::Tick>& ticks) = 0;
+};
+
+// Every underlying wanders within about 0.5% of its opening price.
+std::unique_ptr<TickSource> make_random_walk(const Reference& reference, std::uint64_t seed,
+                                             std::uint32_t ticks_per_s = 1000);
+
+// Without a source, prices move only by hand. `observer` may be null.
+std::unique_ptr<Node> make_feed(Host& host, const Settings& settings, const Reference& reference,
+                                std::unique_ptr<TickSource> source,
+                                FeedObserver* observer = nullptr);
+
+}  // namespace headroom::venue
