@@ -1,0 +1,1 @@
+headroom_module(sim hr_protocol)

@@ -1,0 +1,1 @@
+headroom_test(sim_world hr_sim)
