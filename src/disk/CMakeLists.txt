@@ -1,0 +1,1 @@
+headroom_module(disk hr_base)

@@ -1,0 +1,126 @@
+#include "disk/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "base/units.h"
+#include "disk/files.h"
+
+namespace headroom::disk {
+
+namespace {
+
+using journal::Job;
+
+// Runs one lane's jobs in order. Those not begun when it is destroyed are dropped.
+class Worker {
+public:
+    Worker(const std::filesystem::path& folder, int folder_descriptor, int wake)
+        : files_(folder, folder_descriptor), wake_(wake), thread_([this] { run(); }) {}
+
+    ~Worker() {
+        {
+            const std::lock_guard lock(mutex_);
+            stopping_ = true;
+        }
+        changed_.notify_one();
+        thread_.join();
+    }
+
+    void push(Job job) {
+        {
+            const std::lock_guard lock(mutex_);
+            jobs_.push_back(std::move(job));
+        }
+        changed_.notify_one();
+    }
+
+private:
+    void run() {
+        while (const Job job = pop()) {
+            if (auto result = files_.perform(*job); !result) job->error = result.error();
+            job->finished.store(true, std::memory_order_release);
+            eventfd_write(wake_, 1);
+        }
+    }
+
+    Job pop() {
+        std::unique_lock lock(mutex_);
+        changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+        if (stopping_) return nullptr;
+        Job job = std::move(jobs_.front());
+        jobs_.pop_front();
+        return job;
+    }
+
+    Files files_;
+    int wake_;
+    std::mutex mutex_;
+    std::condition_variable changed_;
+    std::deque<Job> jobs_;
+    bool stopping_ = false;
+    std::thread thread_;
+};
+
+class ThreadedDisk final : public FileDisk {
+public:
+    ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake)
+        : folder_(std::move(folder)), locked_(std::move(locked)), wake_(std::move(wake)) {}
+
+    Job start(journal::DiskRequest request) override {
+        auto& worker = workers_.at(raw(request.lane));
+        if (!worker) worker = std::make_unique<Worker>(folder_, locked_.get(), wake_.get());
+        auto job = std::make_shared<journal::DiskJob>(std::move(request));
+        worker->push(job);
+        return job;
+    }
+
+    [[nodiscard]] int wake_descriptor() const override { return wake_.get(); }
+
+private:
+    std::filesystem::path folder_;
+    Descriptor locked_;
+    Descriptor wake_;
+    std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
+};
+
+// A new folder survives a power cut only once its parent is synced.
+Result<> create_durably(const std::filesystem::path& folder) {
+    std::error_code error;
+    if (std::filesystem::exists(folder, error) || !folder.has_relative_path()) return {};
+    if (auto parent = create_durably(folder.parent_path()); !parent) return parent;
+    std::filesystem::create_directory(folder, error);
+    if (error) return failure("{}: {}", folder.string(), error.message());
+    const Descriptor parent(open(folder.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+    if (fsync(parent.get()) != 0) return system_failure(folder.parent_path());
+    return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder) {
+    if (auto created = create_durably(std::filesystem::absolute(folder)); !created) {
+        return tl::unexpected(created.error());
+    }
+    Descriptor locked(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!locked) return system_failure(folder);
+    if (flock(locked.get(), LOCK_EX | LOCK_NB) != 0) {
+        return failure("{}: another process is using this folder", folder.string());
+    }
+    if (auto settled = settle(folder, locked.get()); !settled) {
+        return tl::unexpected(settled.error());
+    }
+    Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+    if (!wake) return system_failure("eventfd");
+    return std::make_unique<ThreadedDisk>(folder, std::move(locked), std::move(wake));
+}
+
+}  // namespace headroom::disk

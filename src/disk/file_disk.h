@@ -1,0 +1,20 @@
+// The journal::Disk of a real node: a folder, and one thread for each lane.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "journal/disk.h"
+
+namespace headroom::disk {
+
+class FileDisk : public journal::Disk {
+public:
+    // A non-blocking eventfd, readable once a job has finished. Read it, then tick the node.
+    [[nodiscard]] virtual int wake_descriptor() const = 0;
+};
+
+// Creates the folder if need be, and locks it against other processes.
+Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder);
+
+}  // namespace headroom::disk

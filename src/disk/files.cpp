@@ -1,0 +1,182 @@
+#include "disk/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace headroom::disk {
+
+using journal::DiskAction;
+using journal::DiskJob;
+
+namespace {
+
+constexpr mode_t file_mode = 0600;
+constexpr std::string_view unfinished_extension = ".unfinished";
+
+bool write_all(int descriptor, Bytes data, std::uint64_t offset) {
+    while (!data.empty()) {
+        const ssize_t count = pwrite(descriptor, data.data(), data.size(), off_t(offset));
+        if (count < 0 && errno == EINTR) continue;
+        if (count <= 0) return false;
+        data = data.subspan(count);
+        offset += count;
+    }
+    return true;
+}
+
+// Direct writes spare the page cache, but not every file system has them.
+Descriptor open_direct(const std::filesystem::path& path) {
+    const int flags = O_WRONLY | O_CREAT | O_CLOEXEC;
+    Descriptor file(open(path.c_str(), flags | O_DIRECT, file_mode));
+    if (!file && errno == EINVAL) return Descriptor(open(path.c_str(), flags, file_mode));
+    return file;
+}
+
+// Copies the data to a block boundary inside `staging`, as direct writes require.
+Bytes aligned_copy(Buffer& staging, Bytes data) {
+    staging.resize(std::max(staging.size(), data.size() + journal::block_bytes));
+    void* start = staging.data();
+    std::size_t room = staging.size();
+    std::align(journal::block_bytes, data.size(), start, room);
+    std::copy(data.begin(), data.end(), static_cast<std::uint8_t*>(start));
+    return {static_cast<std::uint8_t*>(start), data.size()};
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+    if (number_ >= 0) close(number_);
+}
+
+tl::unexpected<std::string> system_failure(const std::filesystem::path& path) {
+    const std::string cause = std::generic_category().message(errno);
+    return failure("{}: {}", path.string(), cause);
+}
+
+Result<> settle(const std::filesystem::path& folder, int folder_descriptor) {
+    // Only the newest files can have had a write under way, and each sync costs a disk flush.
+    constexpr std::size_t newest_count = 4 * journal::lane_count;
+    std::vector<std::pair<std::filesystem::file_time_type, std::filesystem::path>> files;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+        if (entry.path().extension() == unfinished_extension) {
+            unlink(entry.path().c_str());
+        } else if (entry.is_regular_file(error)) {
+            files.emplace_back(entry.last_write_time(error), entry.path());
+        }
+    }
+    if (error) return failure("{}: {}", folder.string(), error.message());
+    std::sort(files.rbegin(), files.rend());
+    files.resize(std::min(files.size(), newest_count));
+    for (const auto& [time, path] : files) {
+        const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+        if (!file || fdatasync(file.get()) != 0) return system_failure(path);
+    }
+    if (fsync(folder_descriptor) != 0) return system_failure(folder);
+    return {};
+}
+
+Result<> Files::perform(DiskJob& job) {
+    switch (job.action) {
+        case DiskAction::write:
+            return write(job);
+        case DiskAction::reserve:
+            return reserve(job);
+        case DiskAction::replace:
+            return replace(job);
+        case DiskAction::remove:
+            return remove(job);
+        case DiskAction::read:
+            return read(job);
+        case DiskAction::list:
+            break;
+    }
+    return list(job);
+}
+
+Result<> Files::write(const DiskJob& job) {
+    if (job.file != written_name_) {
+        written_name_.clear();
+        written_ = open_direct(folder_ / job.file);
+        if (!written_) return system_failure(folder_ / job.file);
+        if (auto synced = sync_folder(); !synced) return synced;
+        written_name_ = job.file;
+    }
+    if (!write_all(written_.get(), aligned_copy(staging_, job.data), job.offset) ||
+        fdatasync(written_.get()) != 0) {
+        return system_failure(folder_ / job.file);
+    }
+    return {};
+}
+
+Result<> Files::reserve(const DiskJob& job) {
+    const auto path = folder_ / job.file;
+    const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
+    if (!file) return system_failure(path);
+    if (fallocate(file.get(), 0, 0, off_t(job.size)) != 0 && errno != EOPNOTSUPP) {
+        return system_failure(path);
+    }
+    if (fsync(file.get()) != 0) return system_failure(path);
+    return sync_folder();
+}
+
+Result<> Files::replace(const DiskJob& job) {
+    const auto path = folder_ / job.file;
+    const auto draft = path.string().append(unfinished_extension);
+    const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
+    if (!file || !write_all(file.get(), job.data, 0) || fdatasync(file.get()) != 0 ||
+        rename(draft.c_str(), path.c_str()) != 0) {
+        auto error = system_failure(path);
+        unlink(draft.c_str());
+        return error;
+    }
+    return sync_folder();
+}
+
+Result<> Files::remove(const DiskJob& job) {
+    const auto path = folder_ / job.file;
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) return system_failure(path);
+    return sync_folder();
+}
+
+Result<> Files::read(DiskJob& job) {
+    const auto path = folder_ / job.file;
+    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const off_t size = file ? lseek(file.get(), 0, SEEK_END) : -1;
+    if (size < 0) return system_failure(path);
+    job.data.resize(std::min(job.size, size - std::min<std::uint64_t>(size, job.offset)));
+    std::size_t filled = 0;
+    while (filled < job.data.size()) {
+        const ssize_t count = pread(file.get(), &job.data[filled], job.data.size() - filled,
+                                    off_t(job.offset + filled));
+        if (count < 0 && errno == EINTR) continue;
+        if (count < 0) return system_failure(path);
+        if (count == 0) break;
+        filled += count;
+    }
+    job.data.resize(filled);
+    return {};
+}
+
+Result<> Files::list(DiskJob& job) {
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(folder_, error)) {
+        std::error_code vanished;
+        const auto size = entry.file_size(vanished);
+        if (vanished || entry.path().extension() == unfinished_extension) continue;
+        job.files.push_back({entry.path().filename(), size});
+    }
+    if (error) return failure("{}: {}", folder_.string(), error.message());
+    std::sort(job.files.begin(), job.files.end(),
+              [](const auto& left, const auto& right) { return left.name < right.name; });
+    return {};
+}
+
+Result<> Files::sync_folder() {
+    if (fsync(folder_descriptor_) != 0) return system_failure(folder_);
+    return {};
+}
+
+}  // namespace headroom::disk

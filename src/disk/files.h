@@ -1,0 +1,61 @@
+// The blocking system calls behind each kind of disk job.
+#pragma once
+
+#include <filesystem>
+#include <utility>
+
+#include "base/result.h"
+#include "journal/disk.h"
+
+namespace headroom::disk {
+
+class Descriptor {
+public:
+    explicit Descriptor(int number = -1) : number_(number) {}
+    Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+    Descriptor& operator=(Descriptor&& other) noexcept {
+        std::swap(number_, other.number_);
+        return *this;
+    }
+    ~Descriptor();
+
+    [[nodiscard]] int get() const { return number_; }
+    explicit operator bool() const { return number_ >= 0; }
+
+private:
+    int number_;
+};
+
+// Names the path and errno.
+tl::unexpected<std::string> system_failure(const std::filesystem::path& path);
+
+// Syncs what a killed process left unsynced, since its successor will vouch for all that it reads,
+// and removes unfinished replacements.
+Result<> settle(const std::filesystem::path& folder, int folder_descriptor);
+
+// For one thread.
+class Files {
+public:
+    Files(std::filesystem::path folder, int folder_descriptor)
+        : folder_(std::move(folder)), folder_descriptor_(folder_descriptor) {}
+
+    Result<> perform(journal::DiskJob& job);
+
+private:
+    Result<> write(const journal::DiskJob& job);
+    Result<> reserve(const journal::DiskJob& job);
+    Result<> replace(const journal::DiskJob& job);
+    Result<> remove(const journal::DiskJob& job);
+    Result<> read(journal::DiskJob& job);
+    Result<> list(journal::DiskJob& job);
+    Result<> sync_folder();
+
+    std::filesystem::path folder_;
+    int folder_descriptor_;
+    // A lane writes to one file for a long time, so that file stays open.
+    std::string written_name_;
+    Descriptor written_;
+    Buffer staging_;
+};
+
+}  // namespace headroom::disk

@@ -1,0 +1,64 @@
+// One node's folder of files, worked on in the background.
+//
+// A node starts a job, keeps the handle, and looks at it in on_tick, which its host calls after
+// any job has finished. Dropping the handle does not cancel the job.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/wire.h"
+
+namespace headroom::journal {
+
+inline constexpr std::size_t block_bytes = 4096;
+
+// Jobs in one lane run in order. Lanes don't wait for each other.
+enum class Lane : std::uint8_t { urgent, bulk, reads, background };
+inline constexpr std::size_t lane_count = 4;
+
+// A change is durable, with the file's name, once its job has finished without an error.
+enum class DiskAction : std::uint8_t {
+    write,    // Puts `data` at `offset`, both in whole blocks. Creates the file if need be.
+    reserve,  // Creates a file of `size` zeros, so that writes into it sync faster.
+    replace,  // Makes `data` the whole file. A power cut leaves the old file or the new one.
+    remove,   // A missing file is no error.
+    read,     // Fills `data` with `size` bytes from `offset`, or fewer if the file ends.
+    list,     // Fills `files`, sorted by name.
+};
+
+struct DiskRequest {
+    Lane lane = Lane::background;
+    DiskAction action = DiskAction::list;
+    std::string file;
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    Buffer data;
+};
+
+struct FileInfo {
+    std::string name;
+    std::uint64_t size = 0;
+};
+
+// All else belongs to the disk until done().
+struct DiskJob : DiskRequest {
+    explicit DiskJob(DiskRequest request) : DiskRequest(std::move(request)) {}
+    [[nodiscard]] bool done() const { return finished.load(std::memory_order_acquire); }
+
+    std::vector<FileInfo> files;
+    std::string error;  // Empty on success. A failed write may have left any part of its data.
+    std::atomic<bool> finished{false};
+};
+using Job = std::shared_ptr<DiskJob>;
+
+class Disk {
+public:
+    virtual ~Disk() = default;
+    // Never blocks.
+    virtual Job start(DiskRequest request) = 0;
+};
+
+}  // namespace headroom::journal

@@ -1,0 +1,21 @@
+// The node that stores copies of journals.
+#pragma once
+
+#include <memory>
+
+#include "journal/disk.h"
+#include "protocol/node.h"
+#include "protocol/settings.h"
+
+namespace headroom::journal {
+
+// Sizes of the keeper's files. Small ones suit a disk in memory.
+struct KeeperSizes {
+    std::uint64_t segment_bytes = 64 << 20;
+    std::uint64_t cache_bytes = 64 << 20;  // The newest entries, for each of the two logs.
+};
+
+std::unique_ptr<Node> make_keeper(Host& host, Disk& disk, const Settings& settings,
+                                  std::uint32_t index, KeeperSizes sizes = {});
+
+}  // namespace headroom::journal

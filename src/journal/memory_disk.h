@@ -1,0 +1,65 @@
+// A Disk in memory, on simulated time, that can be made to fail.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <random>
+
+#include "base/units.h"
+#include "journal/disk.h"
+
+namespace headroom::journal {
+
+// It outlives the nodes that use it. The same seed and calls give the same results.
+class MemoryDisk final : public Disk {
+public:
+    // Only what has been written takes memory, so reserved files are cheap.
+    struct File {
+        Buffer written;
+        std::uint64_t size = 0;
+    };
+    using Snapshot = std::map<std::string, File>;
+
+    explicit MemoryDisk(std::uint64_t seed = 0) : random_(seed) {}
+
+    // A job takes from `latency` to twice that, counted from the last advance().
+    Job start(DiskRequest request) override;
+    // Call it before each call into the node. True if a job finished, so that a tick is owed.
+    bool advance(Instant now);
+    // When advance() next has something to do, or Instant::max().
+    [[nodiscard]] Instant next_due() const;
+
+    void set_latency(Duration latency) { latency_ = latency; }
+    // While it is full, changes other than removals fail, and a write may leave a part behind.
+    void set_full(bool full) { full_ = full; }
+
+    // The next three drop all unfinished jobs, so destroy the node with them.
+    // For any crash: each lane's running job is lost, done or torn, sector by sector.
+    void power_loss();
+    void wipe() { rollback({}); }
+    void rollback(Snapshot snapshot);
+
+    [[nodiscard]] Snapshot snapshot() const { return files_; }
+    // Changes one random byte of those written. False if there is none.
+    bool corrupt_byte();
+
+private:
+    struct Queued {
+        Job job;
+        Instant due;
+    };
+
+    void perform(DiskJob& job);
+    void tear(const DiskJob& job);
+    void put(const std::string& name, std::uint64_t offset, Bytes data);
+
+    Snapshot files_;
+    std::array<std::deque<Queued>, lane_count> lanes_;
+    std::mt19937_64 random_;
+    Instant now_;
+    Duration latency_ = 200us;
+    bool full_ = false;
+};
+
+}  // namespace headroom::journal

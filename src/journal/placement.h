@@ -1,0 +1,48 @@
+// Names journals, and says which keepers hold each one.
+#pragma once
+
+#include <array>
+
+#include "protocol/node.h"
+#include "protocol/settings.h"
+
+namespace headroom::journal {
+
+// An incarnation, or a shard's number. No incarnation is that small, as it counts its keepers.
+enum class JournalId : std::uint64_t {};
+
+constexpr JournalId journal_of(Incarnation incarnation) { return JournalId{raw(incarnation)}; }
+constexpr JournalId journal_of_shard(std::uint32_t shard) { return JournalId{shard}; }
+constexpr bool is_shard(JournalId journal) { return raw(journal) < shards_max; }
+constexpr Incarnation incarnation_of(JournalId journal) { return Incarnation{raw(journal)}; }
+
+inline constexpr std::size_t copy_count = 3;
+
+// The three keepers of a journal. A copy is named by its place among them.
+class Placement {
+public:
+    Placement(const Topology& topology, JournalId journal)
+        : first_(is_shard(journal) ? raw(journal) : gateway_of(incarnation_of(journal))),
+          keepers_(is_shard(journal) ? topology.ledger_keepers
+                                     : keepers_of(incarnation_of(journal))) {}
+
+    // Nothing else may be called unless this holds.
+    [[nodiscard]] bool valid() const { return keepers_ >= copy_count; }
+
+    [[nodiscard]] NodeId keeper(std::size_t copy) const {
+        return {Role::keeper, static_cast<std::uint32_t>((first_ + copy) % keepers_)};
+    }
+
+    [[nodiscard]] std::optional<std::size_t> copy_on(NodeId node) const {
+        for (std::size_t copy = 0; copy < copy_count; ++copy) {
+            if (keeper(copy) == node) return copy;
+        }
+        return std::nullopt;
+    }
+
+private:
+    std::uint32_t first_;
+    std::uint32_t keepers_;
+};
+
+}  // namespace headroom::journal

@@ -1,0 +1,50 @@
+// Lets tools read journals without disturbing their writers.
+//
+// Like the classes in journal.h, these are parts of a node. Tick them at least every 10 ms. They
+// keep trying for ever, so the caller sets the deadline.
+#pragma once
+
+#include "journal/journal.h"
+#include "journal/placement.h"
+
+namespace headroom::journal {
+
+struct JournalInfo {
+    JournalId journal{};
+    Index last = 0;  // On the longest copy, so the last few entries may not be saved.
+    std::uint64_t bytes = 0;
+    bool sealed = false;
+};
+
+class Lister {
+public:
+    virtual ~Lister() = default;
+    virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
+    virtual void on_tick(Instant now) = 0;
+    // So many keepers have answered that no journal with a saved entry can be missing.
+    [[nodiscard]] virtual bool done() const = 0;
+    [[nodiscard]] virtual std::vector<JournalInfo> journals() const = 0;  // Sorted by id.
+};
+std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings);
+
+struct Entry {
+    Index index = 0;
+    Buffer bytes;
+};
+
+// Streams saved entries in order, from whichever copies answer, and follows a live journal.
+class Reader {
+public:
+    virtual ~Reader() = default;
+    virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
+    virtual void on_tick(Instant now) = 0;
+    // The next entry, if it has arrived. Empty entries are skipped. It reads only a few megabytes
+    // ahead of this call.
+    virtual std::optional<Entry> next() = 0;
+    // next() has given every entry that was reported saved before this reader was made.
+    [[nodiscard]] virtual bool at_end() const = 0;
+};
+std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,
+                                    Index first = 1);
+
+}  // namespace headroom::journal
