@@ -34,7 +34,8 @@ concept Pair = requires {
     typename T::first_type;
 };
 
-inline void put_bytes(Buffer& out, const void* data, std::size_t size) {
+// Not inlined: g++ 12 then reports an overflow that can't happen (-Wstringop-overflow).
+[[gnu::noinline]] inline void put_bytes(Buffer& out, const void* data, std::size_t size) {
     const auto* bytes = static_cast<const std::uint8_t*>(data);
     out.insert(out.end(), bytes, bytes + size);
 }
