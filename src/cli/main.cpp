@@ -1,0 +1,58 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+namespace headroom::cli {
+
+#define COMMAND(function) void function(Commands& commands);
+#include "cli/command_list.h"
+#undef COMMAND
+
+CLI::App& Commands::add(const std::string& name, const std::string& help, Action action) {
+    return add(program_, name, help, std::move(action));
+}
+
+CLI::App& Commands::add(CLI::App& parent, const std::string& name, const std::string& help,
+                        Action action) {
+    CLI::App* command = parent.add_subcommand(name, help);
+    if (!action) command->require_subcommand(1);
+    // CLI11 calls the innermost subcommand's callback first.
+    command->callback([this, action = std::move(action)] {
+        if (!chosen_) chosen_ = action;
+    });
+    return *command;
+}
+
+namespace {
+
+Result<int> run(int count, char** arguments) {
+    CLI::App program("Pre-trade margin checks from escrowed headroom", "headroom");
+    program.set_version_flag("--version", HEADROOM_VERSION);
+    program.require_subcommand(0, 1);
+    Commands commands(program);
+#define COMMAND(function) function(commands);
+#include "cli/command_list.h"
+#undef COMMAND
+    try {
+        program.parse(count, arguments);
+    } catch (const CLI::ParseError& error) {
+        return program.exit(error) == 0 ? 0 : 2;
+    }
+    if (commands.chosen()) return commands.chosen()();
+    fmt::print(stderr, "{}", program.help());
+    return 2;
+}
+
+}  // namespace
+}  // namespace headroom::cli
+
+int main(int count, char** arguments) {
+    headroom::Result<int> status;
+    try {
+        status = headroom::cli::run(count, arguments);
+    } catch (const std::exception& error) {
+        status = headroom::failure("{}", error.what());
+    }
+    if (!status) fmt::print(stderr, "headroom: {}\n", status.error());
+    return status.value_or(1);
+}

@@ -1,0 +1,89 @@
+// cluster.toml: what a cluster is made of, and where its parts live. See docs/configuration.md.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/settings.h"
+#include "runtime/loop.h"
+
+namespace headroom::config {
+
+using Path = std::filesystem::path;
+
+// One [nodes."ROLE:N"] table. Whatever is empty or zero takes its default.
+struct Placement {
+    std::string host;
+    std::uint16_t port = 0;
+    std::uint16_t fix_port = 0;     // Gateways.
+    std::uint16_t binary_port = 0;  // Gateways.
+    std::uint16_t http_port = 0;    // The console.
+    std::uint16_t peer_port = 0;    // etcd members.
+    std::vector<int> cpus;
+};
+
+struct ClusterFile {
+    Path path;  // Of the file itself. After load(), this and all other paths are absolute.
+    Settings settings;
+    std::uint32_t etcd_members = 3;  // Zero runs without a directory.
+    std::uint32_t feeds = 1;         // Zero or one: the simulated price feed.
+    std::uint32_t consoles = 1;      // Zero or one.
+    std::uint32_t risk_slots = 1;    // Runs at once on each risk worker.
+    std::uint32_t ticks_per_s = 1000;  // Of the simulated feed.
+
+    Path data_folder = "data";
+    Path reference_folder = "reference";  // instruments.csv, accounts.csv and positions.csv.
+    Path history_folder;                  // Empty: no history is recorded.
+    Path ring_folder;  // Empty: a folder under /dev/shm that is named after the data folder.
+    Path secret_file;  // Empty: cluster.key in secrets_folder().
+
+    std::string host = "127.0.0.1";  // Of every node that names no other.
+    // Nodes take fixed offsets from it. With zero, found() picks a free range and remembers it.
+    std::uint16_t base_port = 0;
+    std::map<std::string, Placement> placements;   // By node, such as "gateway:0" or "etcd:1".
+    std::map<std::string, std::vector<int>> cpus;  // By role, such as "risk" or "etcd".
+
+    bool fault_hooks = false;
+    Duration link_delay{};  // One way, between any two nodes.
+
+    [[nodiscard]] std::uint32_t count(Role role) const;
+    [[nodiscard]] std::vector<NodeId> nodes(Role role) const;
+    [[nodiscard]] std::vector<NodeId> replicas(std::uint32_t shard) const;
+    // Every process in the order of starting: "etcd:0", ..., "keeper:0", ..., "console:0".
+    [[nodiscard]] std::vector<std::string> process_names() const;
+
+    [[nodiscard]] std::string host_of(const std::string& name) const;
+    [[nodiscard]] std::vector<int> cpus_of(const std::string& name) const;  // Empty: any.
+    [[nodiscard]] runtime::Address address(NodeId node) const;
+    [[nodiscard]] runtime::Address fix_address(std::uint32_t gateway) const;
+    [[nodiscard]] runtime::Address binary_address(std::uint32_t gateway) const;
+    [[nodiscard]] runtime::Address console_address() const;
+    [[nodiscard]] runtime::Address etcd_client_address(std::uint32_t member) const;
+    [[nodiscard]] runtime::Address etcd_peer_address(std::uint32_t member) const;
+
+    // A node's disk, which a `wipe` empties: DATA/ledger-0.
+    [[nodiscard]] Path disk_folder(const std::string& name) const;
+    [[nodiscard]] Path disk_folder(NodeId node) const;
+    [[nodiscard]] Path log_file(const std::string& name) const;
+    [[nodiscard]] Path fault_file(const std::string& name) const;
+    [[nodiscard]] Path run_folder() const { return data_folder / "run"; }
+    [[nodiscard]] Path secrets_folder() const { return data_folder / "secrets"; }
+    [[nodiscard]] Path secret_path() const;
+    [[nodiscard]] Path rings_root() const;
+    // Belongs to this gateway alone. It may not exist yet.
+    [[nodiscard]] Path gateway_ring_folder(std::uint32_t gateway) const;
+};
+
+// Errors name the file, the line and the cause. Relative paths start at the file's folder.
+Result<ClusterFile> load(const Path& path);
+Result<ClusterFile> parse(std::string_view text, const Path& path);
+std::string to_toml(const ClusterFile& file);
+Result<> save(const ClusterFile& file, const Path& path);
+
+// Reads the secret. The cluster must have been founded (see founding.h).
+Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self);
+
+}  // namespace headroom::config

@@ -1,0 +1,15 @@
+// Secrets are files of hexadecimal text that only their owner may read.
+#pragma once
+
+#include "config/cluster_file.h"
+
+namespace headroom::config {
+
+// Writes a new random secret with mode 0600, unless the file exists.
+Result<> create_secret(const Path& path);
+// Refuses a file that other users can read.
+Result<runtime::Secret> read_secret(const Path& path);
+// A password or token for one purpose, such as "etcd root", that reveals nothing of the secret.
+std::string derive_token(const runtime::Secret& secret, std::string_view purpose);
+
+}  // namespace headroom::config

@@ -1,0 +1,56 @@
+// The real Host: one thread that runs one Node over TCP.
+//
+// It installs no signal handler and has no global state, so it can live inside a library.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/result.h"
+#include "runtime/address.h"
+
+namespace headroom::runtime {
+
+using Secret = std::array<std::uint8_t, 32>;
+
+inline constexpr std::size_t frame_bytes_max = 64 << 20;
+
+// config::loop_options fills these from a cluster file.
+struct LoopOptions {
+    NodeId self;                          // A tool's index is replaced with a random one.
+    std::map<NodeId, Address> addresses;  // The loop listens on its own, if that is here.
+    Secret secret{};
+    std::filesystem::path history_folder;  // If not empty, traces go to a new file there.
+    std::filesystem::path fault_file;      // If not empty, the loop obeys it (see faults.h).
+    Duration link_delay{};                 // Added to all that is sent to other nodes.
+    // A peer that falls further behind than this loses its connection and what was queued.
+    std::size_t queue_bytes_max = 2 * frame_bytes_max;
+};
+
+class Loop : public Host {
+public:
+    static Result<std::unique_ptr<Loop>> open(LoopOptions options);
+
+    // Calls the node until stop(), and sends what it has queued before returning.
+    virtual void run(Node& node) = 0;
+    // One turn: sends what is queued, waits for input but not beyond `deadline` or the instant that
+    // the node asked for, delivers it, calls on_tick and sends again. A past deadline polls.
+    virtual void turn(Node& node, Instant deadline) = 0;
+    // Whenever `descriptor` is readable, the loop calls `on_ready`, which must drain it, and then
+    // the node's on_tick. The caller keeps the descriptor open.
+    virtual void watch(int descriptor, std::function<void()> on_ready) = 0;
+    [[nodiscard]] virtual NodeId self() const = 0;
+
+    // These may be called from any thread.
+    virtual void stop() = 0;
+    virtual void wake() = 0;                            // Causes a turn, and so an on_tick.
+    virtual void post(std::function<void()> task) = 0;  // Runs on the loop's thread.
+    virtual void set_address(NodeId node, const Address& address) = 0;
+    // How much longer an injected fault wants each disk sync to take. Zero in production.
+    [[nodiscard]] virtual Duration disk_delay() const = 0;
+};
+
+}  // namespace headroom::runtime
