@@ -1,0 +1,29 @@
+// Judges a recorded history against the promises, with books of its own. See docs/audit.md.
+#pragma once
+
+#include "audit/findings.h"
+#include "history/history.h"
+
+namespace headroom::audit {
+
+struct Options {
+    unsigned threads = 1;  // Zero takes every core. With one, no thread is started.
+    // Audits only the accounts whose id % share_count is share_index.
+    std::uint32_t share_index = 0;
+    std::uint32_t share_count = 1;
+};
+
+// Fails only if the history is malformed. Broken promises are findings.
+Result<Findings> audit(const history::History& history, const Options& options = {});
+
+// The report, as JSON. The keys in History::facts (hardware, floor_late_ppm, risk_cores and the
+// like) are added to it, and replace the audit's `settings`.
+std::string report_json(const history::History& history, const Findings& findings);
+
+// A few lines for a person: the main figures, then each violation with examples.
+std::string summary(const Findings& findings);
+
+// Writes answers.csv and its companions into the folder.
+Result<> export_csv(const history::History& history, const std::filesystem::path& folder);
+
+}  // namespace headroom::audit

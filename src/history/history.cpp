@@ -1,0 +1,110 @@
+#include "history/history.h"
+
+#include <random>
+
+namespace headroom::history {
+namespace {
+
+constexpr std::array<std::string_view, 10> file_prefixes{
+    "", "orders", "marks", "events", "fills", "ticks", "traces", "faults", "approvals", "document"};
+
+Result<History> assemble(const std::vector<std::shared_ptr<const Segment>>& segments) {
+    History history;
+    bool has_setup = false;
+    for (const auto& segment : segments) {
+        const Header& header = segment->header();
+        if (header.type != RecordType::document) {
+            history.segments.push_back(segment);
+            continue;
+        }
+        const Bytes bytes = segment->records<std::uint8_t>();
+        if (header.node.index == raw(Document::setup)) {
+            auto setup = wire::decode<Setup>(bytes);
+            if (!setup) return failure("the setup is damaged, or from another version");
+            if (has_setup) return failure("there is more than one setup, so more than one run");
+            history.setup = std::move(*setup);
+            history.clock = header.clock;
+            has_setup = true;
+        } else if (header.node.index == raw(Document::books)) {
+            history.books = wire::decode<Books>(bytes);
+            if (!history.books) return failure("the books are damaged, or from another version");
+        } else {
+            history.facts.assign(bytes.begin(), bytes.end());
+        }
+    }
+    if (!has_setup) return failure("there is no setup, so this is not a whole history");
+    return history;
+}
+
+bool is_history_file(const std::filesystem::path& file) {
+    return (file.extension() == ".zst" ? file.stem() : file).extension() == ".hist";
+}
+
+}  // namespace
+
+Result<History> load(const std::filesystem::path& folder) {
+    std::error_code error;
+    std::vector<std::filesystem::path> files;
+    for (std::filesystem::recursive_directory_iterator entry(folder, error), end;
+         !error && entry != end; entry.increment(error)) {
+        if (is_history_file(entry->path())) files.push_back(entry->path());
+    }
+    if (error) return failure("{}: {}", folder.string(), error.message());
+    std::sort(files.begin(), files.end());
+
+    std::vector<std::shared_ptr<const Segment>> segments;
+    for (const auto& file : files) {
+        auto segment = Segment::read(file);
+        if (!segment) return tl::unexpected(segment.error());
+        segments.push_back(std::move(*segment));
+    }
+    return assemble(segments).map_error(
+        [&](const std::string& why) { return folder.string() + ": " + why; });
+}
+
+Recorder::Recorder(std::filesystem::path folder)
+    : folder_(std::move(folder)), clock_(this_machine_clock()) {
+    std::filesystem::create_directories(folder_);
+}
+
+void Recorder::write(const Setup& setup) { write_document(Document::setup, wire::encode(setup)); }
+
+void Recorder::write(const Books& books) { write_document(Document::books, wire::encode(books)); }
+
+void Recorder::write_facts(std::string_view json) {
+    write_document(Document::facts, Buffer(json.begin(), json.end()));
+}
+
+std::uint64_t Recorder::new_writer() {
+    if (folder_.empty()) return ++writers_;
+    std::random_device random;
+    return std::uint64_t{random()} << 32 | random();
+}
+
+Result<History> Recorder::history() const {
+    return folder_.empty() ? assemble(segments_) : load(folder_);
+}
+
+std::shared_ptr<Segment> Recorder::create(RecordType type, std::size_t record_bytes, NodeId node,
+                                          std::size_t capacity, std::uint64_t writer) {
+    const Header header{.record_bytes = static_cast<std::uint16_t>(record_bytes),
+                        .type = type,
+                        .node = node,
+                        .clock = clock_,
+                        .writer = writer != 0 ? writer : new_writer()};
+    if (folder_.empty()) {
+        auto segment = std::make_shared<Segment>(header, capacity);
+        segments_.push_back(segment);
+        return segment;
+    }
+    const auto name =
+        fmt::format("{}-{}-{:016x}.hist", file_prefixes[raw(type)], node.index, header.writer);
+    return std::make_shared<Segment>(header, capacity, folder_ / name);
+}
+
+void Recorder::write_document(Document document, Bytes bytes) {
+    create(RecordType::document, 1, {Role::tool, raw(document)}, bytes.size(), 0)
+        ->append_bytes(bytes);
+}
+
+}  // namespace headroom::history

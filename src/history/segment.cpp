@@ -1,0 +1,186 @@
+#include "history/segment.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#include <zstd.h>
+
+#include <fstream>
+#include <system_error>
+
+namespace headroom::history {
+namespace {
+
+// Doubling a large file would touch gigabytes that may never be used.
+constexpr std::size_t file_growth_bytes_max = 16 << 20;
+
+[[noreturn]] void fail(int error, const std::string& what) {
+    throw std::system_error(error, std::generic_category(), what);
+}
+
+std::int64_t read_clock(clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+std::size_t record_bytes_of(RecordType type) {
+    switch (type) {
+        case RecordType::order:
+            return sizeof(OrderRecord);
+        case RecordType::mark:
+            return sizeof(Mark);
+        case RecordType::order_event:
+            return sizeof(OrderEvent);
+        case RecordType::fill:
+            return sizeof(FillRecord);
+        case RecordType::tick:
+            return sizeof(TickRecord);
+        case RecordType::trace:
+            return sizeof(TraceRecord);
+        case RecordType::fault:
+            return sizeof(FaultRecord);
+        case RecordType::approval:
+            return sizeof(ApprovalRecord);
+        case RecordType::document:
+            return 1;
+    }
+    return 0;
+}
+
+Result<> validate(Bytes bytes) {
+    Header header;
+    if (!wire::take(bytes, header) || header.magic != Header{}.magic) {
+        return failure("not a history file");
+    }
+    if (header.version != format_version) {
+        return failure("format version {}, but this program reads {}", header.version,
+                       format_version);
+    }
+    if (header.record_bytes == 0 || header.record_bytes != record_bytes_of(header.type)) {
+        return failure("unknown record type {}", raw(header.type));
+    }
+    if (header.count > bytes.size() / header.record_bytes) {
+        return failure("cut short: it should hold {} records", header.count);
+    }
+    return {};
+}
+
+}  // namespace
+
+ClockId this_machine_clock() {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    // Machines restored from one snapshot share a boot id.
+    std::array<char, 256> host{};
+    gethostname(host.data(), host.size() - 1);
+    return {std::hash<std::string>{}(boot_id + host.data()),
+            read_clock(CLOCK_REALTIME) - read_clock(CLOCK_BOOTTIME)};
+}
+
+Segment::Segment(const Header& header, std::size_t capacity)
+    : header_(static_cast<Header*>(std::malloc(sizeof header + capacity * header.record_bytes))),
+      capacity_(capacity) {
+    if (header_ == nullptr) throw std::bad_alloc();
+    *header_ = header;
+}
+
+Segment::Segment(const Header& header, std::size_t capacity, const std::filesystem::path& file)
+    : Segment() {
+    // The file gets its name once it is valid.
+    const std::string draft = file.string() + ".new";
+    file_ = ::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    if (file_ < 0) fail(errno, "can't create " + draft);
+    if (::write(file_, &header, sizeof header) != sizeof header)
+        fail(errno, "can't write " + draft);
+    void* memory = mmap(nullptr, sizeof header, PROT_READ | PROT_WRITE, MAP_SHARED, file_, 0);
+    if (memory == MAP_FAILED) fail(errno, "can't map " + draft);
+    header_ = static_cast<Header*>(memory);
+    mapped_bytes_ = sizeof header;
+    std::filesystem::rename(draft, file);
+    reserve(capacity);
+}
+
+Segment::~Segment() {
+    if (file_ >= 0) {
+        // Failing to give back the spare room harms nothing.
+        [[maybe_unused]] const int ignored =
+            header_ == nullptr ? 0 : ftruncate(file_, static_cast<off_t>(bytes().size()));
+        ::close(file_);
+    }
+    if (mapped_bytes_ != 0) {
+        munmap(header_, mapped_bytes_);
+    } else {
+        std::free(header_);
+    }
+}
+
+Bytes Segment::bytes() const {
+    return {reinterpret_cast<const std::uint8_t*>(header_),
+            sizeof(Header) + count() * header_->record_bytes};
+}
+
+void Segment::append_bytes(Bytes records) {
+    if (records.empty()) return;
+    const std::uint64_t total = header_->count + records.size() / header_->record_bytes;
+    if (total > capacity_) grow(total);
+    std::memcpy(reinterpret_cast<std::uint8_t*>(header_) + bytes().size(), records.data(),
+                records.size());
+    std::atomic_ref(header_->count).store(total, std::memory_order_release);
+}
+
+void Segment::grow(std::size_t capacity_min) {
+    std::size_t step = std::max<std::size_t>(capacity_, 64);
+    if (file_ >= 0) step = std::min(step, file_growth_bytes_max / header_->record_bytes);
+    reserve(std::max(capacity_min, capacity_ + step));
+}
+
+void Segment::reserve(std::size_t capacity) {
+    const std::size_t size = sizeof(Header) + capacity * header_->record_bytes;
+    if (file_ < 0) {
+        void* memory = std::realloc(header_, size);
+        if (memory == nullptr) throw std::bad_alloc();
+        header_ = static_cast<Header*>(memory);
+    } else if (size > mapped_bytes_) {
+        // Allocating the blocks turns a full disk into an error here, instead of a later SIGBUS.
+        const int error = posix_fallocate(file_, static_cast<off_t>(mapped_bytes_),
+                                          static_cast<off_t>(size - mapped_bytes_));
+        if (error != 0) fail(error, "can't grow a history file");
+        void* memory = mremap(header_, mapped_bytes_, size, MREMAP_MAYMOVE);
+        if (memory == MAP_FAILED) fail(errno, "can't map a history file");
+        header_ = static_cast<Header*>(memory);
+        std::memset(static_cast<std::uint8_t*>(memory) + mapped_bytes_, 0, size - mapped_bytes_);
+        mapped_bytes_ = size;
+    }
+    capacity_ = capacity;
+}
+
+Result<std::shared_ptr<Segment>> Segment::read(const std::filesystem::path& file) {
+    const auto failed = [&](std::string_view why) { return failure("{}: {}", file.string(), why); };
+    const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return failed(std::generic_category().message(errno));
+    auto size = static_cast<std::size_t>(lseek(descriptor, 0, SEEK_END));
+    void* memory = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
+    ::close(descriptor);
+    if (memory == MAP_FAILED) return failed("empty, or not a history file");
+    std::shared_ptr<Segment> segment(new Segment);
+    segment->header_ = static_cast<Header*>(memory);
+    segment->mapped_bytes_ = size;
+
+    if (file.extension() == ".zst") {
+        const std::size_t whole = ZSTD_getFrameContentSize(memory, size);
+        if (ZSTD_isError(whole) != 0) return failed("not a Zstandard frame of known size");
+        std::shared_ptr<Segment> inflated(new Segment);
+        inflated->header_ = static_cast<Header*>(std::malloc(whole + 1));
+        if (inflated->header_ == nullptr) return failed("too large to inflate");
+        size = ZSTD_decompress(inflated->header_, whole, memory, size);
+        if (ZSTD_isError(size) != 0) return failed(ZSTD_getErrorName(size));
+        segment = inflated;
+    }
+    const auto valid = validate({reinterpret_cast<const std::uint8_t*>(segment->header_), size});
+    if (!valid) return failed(valid.error());
+    segment->capacity_ = segment->header_->count;
+    return segment;
+}
+
+}  // namespace headroom::history
