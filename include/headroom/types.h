@@ -82,6 +82,10 @@ struct Order {
     Price price = market_price;
     std::uint64_t venue_data = 0;  // Passed to the exchange untouched.
     Replaced replaces;
+    // The order only closes a position. If there is no budget for it, it may pass uncharged on the
+    // closable quantity, which takes a round trip to fetch. Its price must be within the market
+    // collar.
+    bool closes = false;
 };
 
 enum class Verdict : std::uint8_t {

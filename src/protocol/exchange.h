@@ -49,7 +49,7 @@ struct ReportBatch {
 enum class DropKind : std::uint8_t {
     // A trade. A bust is a new fill on the other side with no token, so order doesn't matter.
     fill,
-    // The answer to CloseLogin is these three, with nothing in between:
+    // The answer to CloseLogin follows all of the login's earlier fills. It is these three:
     unsaved,       // each order or amend that it ever got with a serial above `saved_serial`,
     resting,       // each open order, under its token in force, with its open quantity,
     login_closed,  // and then this, with only the token's incarnation set.

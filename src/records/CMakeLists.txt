@@ -1,0 +1,1 @@
+headroom_module(records hr_protocol)

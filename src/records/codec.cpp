@@ -1,0 +1,159 @@
+#include "records/codec.h"
+
+namespace headroom::records {
+namespace {
+
+constexpr std::size_t record_bytes_max = 160;
+
+// A record's first byte: its kind in the low two bits, and these.
+constexpr std::uint8_t kind_mask = 3;
+constexpr std::uint8_t sells = 1 << 2;
+constexpr std::uint8_t at_market = 1 << 3;
+constexpr std::uint8_t amends = 1 << 4;
+constexpr std::uint8_t new_connection = 1 << 5;
+constexpr std::uint8_t own_charge = 1 << 6;  // The charge is not quantity x unit charge.
+constexpr std::uint8_t new_incarnation = 1 << 7;
+constexpr int report_shift = 2;  // Reports use bits 2 to 4 for their kind.
+
+// The writer and the reader walk a record with the same function, transcribe(), so that they
+// can't disagree. Each field goes as its zigzag difference from `base`, seven bits to a byte.
+struct Put {
+    std::uint8_t* out;
+
+    template <class Field>
+    void operator()(const Field& field, std::uint64_t base = 0) {
+        const std::uint64_t difference = static_cast<std::uint64_t>(field) - base;
+        std::uint64_t rest = difference << 1 ^ (0 - (difference >> 63));
+        for (; rest >= 128; rest >>= 7) *out++ = static_cast<std::uint8_t>(rest | 128);
+        *out++ = static_cast<std::uint8_t>(rest);
+    }
+};
+
+struct Take {
+    Bytes in;
+    bool whole = true;
+
+    template <class Field>
+    void operator()(Field& field, std::uint64_t base = 0) {
+        std::uint64_t value = 0;
+        std::uint8_t byte = 128;
+        for (int shift = 0; whole && byte >= 128; shift += 7) {
+            whole = shift < 64 && wire::take(in, byte);
+            if (whole) value |= std::uint64_t{byte & 127U} << shift;
+        }
+        field = static_cast<Field>(base + (value >> 1 ^ (0 - (value & 1))));
+    }
+};
+
+bool is_answer(Kind kind) { return kind == Kind::approval || kind == Kind::denial; }
+
+std::int64_t plain_charge(const Record& record) {
+    return times(record.token.unit_charge, record.quantity).value_or(money_max).micros;
+}
+
+template <class Code, class RecordType>
+void transcribe(Code& code, std::uint8_t tag, RecordType& record, Record& previous) {
+    if (tag & new_incarnation) {
+        code(record.token.incarnation);
+        previous.token.incarnation = record.token.incarnation;
+    }
+    code(record.token.serial, previous.token.serial);
+    if (!is_answer(record.kind)) {
+        if (record.kind == Kind::report && record.report == ReportKind::fill) {
+            code(record.quantity);
+            code(record.price.micros);
+        }
+        return;
+    }
+    if (tag & new_connection) code(record.connection);
+    code(record.sequence, previous.sequence);
+    code(record.wall_us, previous.wall_us);
+    code(record.account);
+    code(record.instrument);
+    code(record.quantity);
+    code(record.price.micros);
+    code(record.token.unit_charge.micros);
+    if (record.kind == Kind::denial) code(record.reason);
+    if (tag & amends) code(record.replaces, record.token.serial);
+    if (tag & own_charge) code(record.charge.micros);
+    previous.token.serial = record.token.serial;
+    previous.connection = record.connection;
+    previous.sequence = record.sequence;
+    previous.wall_us = record.wall_us;
+}
+
+std::uint8_t tag_of(const Record& record, const Record& previous) {
+    std::uint8_t tag = raw(record.kind);
+    if (record.token.incarnation != previous.token.incarnation) tag |= new_incarnation;
+    if (!is_answer(record.kind)) return tag | raw(record.report) << report_shift;
+    if (record.side == Side::sell) tag |= sells;
+    if (record.is_market) tag |= at_market;
+    if (record.replaces != 0) tag |= amends;
+    if (record.connection != previous.connection) tag |= new_connection;
+    if (record.charge.micros != plain_charge(record)) tag |= own_charge;
+    return tag;
+}
+
+Record read_record(Take& take, Record& previous) {
+    std::uint8_t tag = 0;
+    take.whole = wire::take(take.in, tag);
+    Record record{.kind = static_cast<Kind>(tag & kind_mask)};
+    record.token.incarnation = previous.token.incarnation;
+    if (is_answer(record.kind)) {
+        record.side = tag & sells ? Side::sell : Side::buy;
+        record.is_market = tag & at_market;
+        record.connection = previous.connection;
+    } else {
+        record.report = static_cast<ReportKind>(tag >> report_shift & 7);
+    }
+    transcribe(take, tag, record, previous);
+    if (is_answer(record.kind) && !(tag & own_charge)) record.charge.micros = plain_charge(record);
+    return record;
+}
+
+}  // namespace
+
+void EntryWriter::begin(Incarnation incarnation) {
+    incarnation_ = incarnation;
+    previous_ = Record{.token = {.incarnation = incarnation}};
+    size_ = sizeof(EntryHeader);
+    bytes_.resize(std::max(bytes_.size(), size_));
+}
+
+void EntryWriter::add(const Record& record) {
+    if (bytes_.size() < size_ + record_bytes_max) bytes_.resize(2 * size_ + record_bytes_max);
+    const std::uint8_t tag = tag_of(record, previous_);
+    bytes_[size_] = tag;
+    Put put{&bytes_[size_ + 1]};
+    transcribe(put, tag, record, previous_);
+    size_ = static_cast<std::size_t>(put.out - bytes_.data());
+}
+
+Bytes EntryWriter::finish(std::uint64_t last_serial) {
+    const EntryHeader header{.incarnation = incarnation_, .last_serial = last_serial};
+    std::memcpy(bytes_.data(), &header, sizeof header);
+    return {bytes_.data(), size_};
+}
+
+Result<EntryHeader> read_header(Bytes entry) {
+    EntryHeader header;
+    if (!wire::take(entry, header)) return failure("a gateway's journal entry has no header");
+    if (header.version != EntryHeader{}.version) {
+        return failure("a gateway's journal entry has format {}, which this release can't read",
+                       header.version);
+    }
+    return header;
+}
+
+Result<std::vector<Record>> read_entry(Bytes entry) {
+    const auto header = read_header(entry);
+    if (!header) return tl::unexpected(header.error());
+    Take take{entry.subspan(sizeof(EntryHeader))};
+    Record previous{.token = {.incarnation = header->incarnation}};
+    std::vector<Record> found;
+    while (take.whole && !take.in.empty()) found.push_back(read_record(take, previous));
+    if (!take.whole) return failure("a gateway's journal entry ends inside a record");
+    return found;
+}
+
+}  // namespace headroom::records

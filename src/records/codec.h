@@ -1,0 +1,69 @@
+// What an incarnation's journal holds: every answer, and what became of each approval.
+//
+// An entry is a header and its records. Numbers are variable-length and mostly differences from the
+// record before, which keeps an order and its release to about 24 bytes.
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "base/wire.h"
+
+namespace headroom::records {
+
+enum class Kind : std::uint8_t {
+    approval,
+    denial,
+    voided,  // A stricter answer setting ran out of time: the client got a refusal for `token`.
+    report,  // The exchange's word on `token`. A fill has a quantity and a price.
+};
+
+// A record whose token names another incarnation was salvaged from that one's ring. It may be in
+// that one's journal too.
+struct Record {
+    Kind kind = Kind::approval;
+    Reason reason = Reason::none;
+    ReportKind report = ReportKind::fill;
+    Side side = Side::buy;
+    bool is_market = false;
+    Token token;  // Only approvals and denials keep the unit charge.
+    std::uint32_t connection = 0;
+    std::uint64_t sequence = 0;
+    AccountId account{};
+    InstrumentId instrument{};
+    Quantity quantity = 0;
+    Price price;
+    std::uint64_t replaces = 0;  // For an amend, the serial that it replaces.
+    Money charge;
+    std::int64_t wall_us = 0;  // For approvals and denials.
+
+    friend bool operator==(const Record&, const Record&) = default;
+};
+
+struct EntryHeader {
+    std::uint8_t version = 1;
+    std::uint8_t padding[7]{};
+    Incarnation incarnation{};
+    std::uint64_t last_serial = 0;  // This entry and those before it hold all approvals up to it.
+};
+
+class EntryWriter {
+public:
+    void begin(Incarnation incarnation);
+    void add(const Record& record);
+    // Valid until the next begin().
+    [[nodiscard]] Bytes finish(std::uint64_t last_serial);
+    [[nodiscard]] std::size_t size() const { return size_; }
+
+private:
+    Buffer bytes_;
+    std::size_t size_ = 0;
+    Incarnation incarnation_{};
+    Record previous_;
+};
+
+Result<EntryHeader> read_header(Bytes entry);
+Result<std::vector<Record>> read_entry(Bytes entry);
+
+}  // namespace headroom::records
