@@ -10,8 +10,12 @@
 
 namespace headroom::prices {
 
-// Relays pass on no move smaller than this fraction, so a client's price may be that far behind.
-inline constexpr double conflation = 0.0002;
+// How far a client's price may be from the feed's, as a fraction, once messages have travelled:
+//   - within prompt_move + conflation after one Settings::tick at each hop,
+//   - within conflation after small_move_wait more. This is the bound behind fresh_until().
+inline constexpr double conflation = 0.0004;
+inline constexpr double prompt_move = 0.001;
+inline constexpr Duration small_move_wait = 5ms;
 
 class Client {
 public:
@@ -21,7 +25,8 @@ public:
 
     // False if the frame belongs to another protocol.
     bool on_message(Instant now, NodeId from, Frame frame);
-    void on_tick(Instant now);
+    // Call it again no later than the instant that it returns, which is at most 25 ms away.
+    Instant on_tick(Instant now);
 
     // For an underlying added while trading. It has no effect once a tick has come.
     void set_opening(InstrumentId underlying, Price price);

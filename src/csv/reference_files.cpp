@@ -1,0 +1,237 @@
+#include "csv/reference_files.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "csv/reader.h"
+#include "csv/writer.h"
+
+namespace headroom::csv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Quantity position_max = 1'000'000'000'000;
+
+// In the order of their enums.
+const std::initializer_list<std::string_view> instrument_kinds{"stock", "future", "call", "put"};
+const std::initializer_list<std::string_view> account_kinds{"client", "house"};
+
+struct InstrumentRow {
+    std::uint64_t line = 0;
+    Instrument instrument;
+    std::string underlying;
+    bool has_scan_range = false;
+};
+
+InstrumentRow read_instrument(Reader& reader) {
+    enum { symbol, kind, multiplier, price, scan_range, sector, underlying, strike, days, vol };
+    InstrumentRow row{reader.line(),
+                      {std::string(reader.text(symbol)), std::string(reader.text(sector))},
+                      std::string(reader.text(underlying)),
+                      !reader.empty(scan_range)};
+    Contract& contract = row.instrument.contract;
+    contract.kind = static_cast<InstrumentKind>(reader.choice(kind, instrument_kinds));
+    contract.multiplier = reader.number(multiplier);
+    if (!contract.is_option() || row.has_scan_range)
+        contract.scan_range = reader.number(scan_range);
+    if (contract.is_option()) {
+        contract.strike = reader.number(strike);
+        contract.expiry_days = reader.number(days);
+        contract.volatility = reader.number(vol);
+        return row;
+    }
+    contract.opening_price = Price{reader.micros(price)};
+    if (!row.underlying.empty() && row.underlying != row.instrument.symbol) {
+        reader.fail(underlying, "for a stock or a future it must be empty or the symbol itself");
+    }
+    return row;
+}
+
+Result<InstrumentId> add_instrument(Reference& reference, InstrumentRow row) {
+    Contract& contract = row.instrument.contract;
+    if (contract.is_option()) {
+        const auto id = reference.find_instrument(row.underlying);
+        if (!id) return failure("the underlying '{}' is not a known symbol", row.underlying);
+        const Instrument& underlying = reference.instruments()[raw(*id)];
+        contract.underlying = *id;
+        if (!row.has_scan_range) contract.scan_range = underlying.contract.scan_range;
+        if (row.instrument.sector.empty()) row.instrument.sector = underlying.sector;
+    }
+    return reference.add(std::move(row.instrument));
+}
+
+Result<> read_instruments(Reference& reference, const fs::path& file) {
+    Reader reader(file, {{"symbol"},
+                         {"kind"},
+                         {"multiplier"},
+                         {"price"},
+                         {"scan_range"},
+                         {"sector"},
+                         {"underlying", false},
+                         {"strike", false},
+                         {"expiry_days", false},
+                         {"volatility", false}});
+    const auto add = [&](InstrumentRow& row) {
+        const std::uint64_t line = row.line;
+        const auto added = add_instrument(reference, std::move(row));
+        if (!added) reader.fail_row(line, added.error());
+    };
+    std::vector<InstrumentRow> waiting;
+    while (reader.next()) {
+        InstrumentRow row = read_instrument(reader);
+        if (!reader.ok()) break;
+        if (row.instrument.contract.is_option() && !reference.find_instrument(row.underlying)) {
+            waiting.push_back(std::move(row));
+        } else {
+            add(row);
+        }
+    }
+    for (InstrumentRow& row : waiting) add(row);
+    return reader.status();
+}
+
+// Returns the accounts with no positions yet, each checked as if it were added to `reference`.
+Result<Reference> read_accounts(Reference reference, const fs::path& file) {
+    enum { name, desk, kind, equity, cancel };
+    Reader reader(file,
+                  {{"account"}, {"desk"}, {"kind"}, {"equity"}, {"cancel_on_deficit", false}});
+    while (reader.next()) {
+        Account account{std::string(reader.text(name)), std::string(reader.text(desk))};
+        account.kind = static_cast<AccountKind>(reader.choice(kind, account_kinds));
+        account.equity = Money{reader.micros(equity)};
+        account.cancel_on_deficit =
+            reader.empty(cancel) ||
+            reader.choice(cancel, {"yes", "no", "true", "false", "y", "n", "1", "0"}) % 2 == 0;
+        if (!reader.ok()) break;
+        const auto added = reference.add(std::move(account));
+        if (!added) reader.fail_row(reader.line(), added.error());
+    }
+    return reader.status().map([&] { return std::move(reference); });
+}
+
+// `added` holds the last accounts of `names`.
+Result<> read_positions(const Reference& names, std::vector<Account>& added, const fs::path& file) {
+    enum { name, symbol, quantity };
+    Reader reader(file, {{"account"}, {"symbol"}, {"quantity"}});
+    const std::size_t first_added = names.accounts().size() - added.size();
+    boost::unordered_flat_map<std::pair<AccountId, InstrumentId>, std::size_t> places;
+    while (reader.next()) {
+        const auto account = names.find_account(reader.text(name));
+        const auto instrument = names.find_instrument(reader.text(symbol));
+        if (!account || raw(*account) < first_added) {
+            reader.fail(name, fmt::format("'{}' is not in the accounts file", reader.text(name)));
+            break;
+        }
+        if (!instrument) {
+            reader.fail(symbol, fmt::format("'{}' is not a known symbol", reader.text(symbol)));
+            break;
+        }
+        std::vector<Position>& positions = added[raw(*account) - first_added].positions;
+        const auto [place, is_new] = places.try_emplace({*account, *instrument}, positions.size());
+        if (is_new) positions.push_back({.instrument = *instrument});
+        Quantity& total = positions[place->second].quantity;
+        total += reader.integer(quantity, -position_max, position_max);
+        if (std::abs(total) > position_max) {
+            reader.fail(quantity, fmt::format("the rows add up to more than {}", position_max));
+        }
+    }
+    return reader.status();
+}
+
+Result<> add_accounts(Reference& reference, const ReferenceFiles& files) {
+    const auto names = read_accounts(reference, files.accounts);
+    if (!names) return tl::unexpected(names.error());
+    std::vector<Account> added(names->accounts().begin() + std::ssize(reference.accounts()),
+                               names->accounts().end());
+    if (!files.positions.empty()) {
+        if (auto read = read_positions(*names, added, files.positions); !read) return read;
+    }
+    for (Account& account : added) {
+        std::erase_if(account.positions, [](const Position& each) { return each.quantity == 0; });
+        if (auto id = reference.add(std::move(account)); !id) return tl::unexpected(id.error());
+    }
+    return {};
+}
+
+Result<> write_instruments(const Reference& reference, const fs::path& file) {
+    Writer writer(file, {"symbol", "underlying", "sector", "kind", "multiplier", "price",
+                         "scan_range", "strike", "expiry_days", "volatility"});
+    for (const Instrument& instrument : reference.instruments()) {
+        const Contract& contract = instrument.contract;
+        writer.text(instrument.symbol)
+            .text(reference.instruments()[raw(contract.underlying)].symbol)
+            .text(instrument.sector)
+            .text(instrument_kinds.begin()[raw(contract.kind)])
+            .number(contract.multiplier);
+        if (contract.is_option()) {
+            writer.blank().number(contract.scan_range);
+            writer.number(contract.strike).number(contract.expiry_days).number(contract.volatility);
+        } else {
+            writer.micros(contract.opening_price.micros).number(contract.scan_range);
+            writer.blank().blank().blank();
+        }
+        writer.end_row();
+    }
+    return writer.finish();
+}
+
+Result<> write_accounts(const Reference& reference, const fs::path& file) {
+    Writer writer(file, {"account", "desk", "kind", "equity", "cancel_on_deficit"});
+    for (const Account& account : reference.accounts()) {
+        writer.text(account.name).text(account.desk).text(account_kinds.begin()[raw(account.kind)]);
+        writer.micros(account.equity.micros).text(account.cancel_on_deficit ? "yes" : "no");
+        writer.end_row();
+    }
+    return writer.finish();
+}
+
+Result<> write_positions(const Reference& reference, const fs::path& file) {
+    Writer writer(file, {"account", "symbol", "quantity"});
+    for (const Account& account : reference.accounts()) {
+        for (const Position& position : account.positions) {
+            writer.text(account.name)
+                .text(reference.instruments()[raw(position.instrument)].symbol);
+            writer.integer(position.quantity).end_row();
+        }
+    }
+    return writer.finish();
+}
+
+}  // namespace
+
+Result<Reference> extend_reference(Reference base, const ReferenceFiles& files) {
+    if (files.accounts.empty() && !files.positions.empty()) {
+        return failure("{}: positions can be added only with their accounts",
+                       files.positions.string());
+    }
+    Result<> read;
+    if (!files.instruments.empty()) read = read_instruments(base, files.instruments);
+    if (read && !files.accounts.empty()) read = add_accounts(base, files);
+    return read.map([&] { return std::move(base); });
+}
+
+Result<Reference> load_reference(const fs::path& folder) {
+    const ReferenceFiles files{
+        find_table(folder, "instruments").value_or(folder / "instruments.csv"),
+        find_table(folder, "accounts").value_or(folder / "accounts.csv"),
+        find_table(folder, "positions").value_or(fs::path{})};
+    auto reference = extend_reference({}, files);
+    if (reference && reference->instruments().empty()) {
+        return failure("{}: it lists no instruments", files.instruments.string());
+    }
+    if (reference && reference->accounts().empty()) {
+        return failure("{}: it lists no accounts", files.accounts.string());
+    }
+    return reference;
+}
+
+Result<> write_reference(const Reference& reference, const fs::path& folder) {
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (error) return failure("{}: can't create it: {}", folder.string(), error.message());
+    return write_instruments(reference, folder / "instruments.csv")
+        .and_then([&] { return write_accounts(reference, folder / "accounts.csv"); })
+        .and_then([&] { return write_positions(reference, folder / "positions.csv"); });
+}
+
+}  // namespace headroom::csv

@@ -1,0 +1,1 @@
+headroom_module(prices hr_protocol)
