@@ -12,6 +12,8 @@ namespace {
 constexpr Duration never = Duration::max();
 // A node that asks for another tick at once gets it after this, so that time always moves on.
 constexpr Duration spin_time = 5us;
+// Origins are this far apart, so that an instant tells which boot it is from.
+constexpr Duration boot_spacing = 1h;
 constexpr std::int64_t wall_origin_ns = 1'700'000'000'000'000'000;
 
 template <class T>
@@ -52,23 +54,30 @@ public:
     }
 
     [[nodiscard]] Instant clock() const {
-        const Duration elapsed = world_.now_ - set_at_;
-        return set_to_ + elapsed + Duration(static_cast<std::int64_t>(elapsed.count() * drift_));
+        const Setting& last = settings_.back();
+        const Duration elapsed = world_.now_ - last.at;
+        return last.to + elapsed +
+               Duration(static_cast<std::int64_t>(elapsed.count() * last.drift));
     }
-    // A true time at which the clock shows `instant` or a few nanoseconds more.
+    // A true time at which the clock will show `instant` or a few nanoseconds more.
     [[nodiscard]] Duration time_of(Instant instant) const {
-        const Duration wait = std::min<Duration>(std::max(instant, clock()) - clock(), 1h);
-        if (wait == Duration{}) return world_.now_ + spin_time;
-        return world_.now_ + Duration(static_cast<std::int64_t>(wait.count() / (1 + drift_)) + 2);
+        const Instant now = clock();
+        if (instant <= now) return world_.now_ + spin_time;
+        return world_.now_ + settings_.back().true_length(std::min(instant, now + 1h) - now) + 2ns;
     }
-    void set_drift(double drift) {
-        set_to_ = clock();
-        set_at_ = world_.now_;
-        drift_ = drift;
+    [[nodiscard]] Duration past_time_of(Instant instant) const {
+        const auto setting = std::find_if(settings_.rbegin(), settings_.rend(), [&](auto& each) {
+            return instant >= each.to && instant < each.to + boot_spacing;
+        });
+        INVARIANT(setting != settings_.rend());
+        return std::min(world_.now_,
+                        setting->at + setting->true_length(instant - setting->to) + 1ns);
     }
+    void set_drift(double drift) { settings_.push_back({world_.now_, clock(), drift}); }
     void reset_clock() {
-        set_to_ = Instant{random_.spread(10s, 1000h)};
-        set_at_ = world_.now_;
+        const double drift = settings_.empty() ? 0 : settings_.back().drift;
+        const Duration origin = boot_spacing * random_.below(100'000) + random_.between(10s, 11s);
+        settings_.push_back({world_.now_, Instant{origin}, drift});
     }
     Link& link_to(std::uint32_t peer) {
         if (peer >= links.size()) links.resize(peer + 1);
@@ -88,11 +97,19 @@ public:
     std::vector<Link> links;
 
 private:
+    struct Setting {
+        Duration at{};
+        Instant to;
+        double drift = 0;
+
+        [[nodiscard]] Duration true_length(Duration local) const {
+            return Duration(static_cast<std::int64_t>(local.count() / (1 + drift)));
+        }
+    };
+
     World& world_;
     Random random_;
-    Instant set_to_;
-    Duration set_at_{};
-    double drift_ = 0;
+    std::vector<Setting> settings_;
 };
 
 World::World(std::uint64_t seed, Network network) : random_(seed), network_(network) {}
@@ -131,6 +148,7 @@ std::vector<NodeId> World::nodes() const {
 Node* World::node(NodeId id) { return machine(id).node.get(); }
 Host& World::host(NodeId id) { return machine(id); }
 Instant World::clock(NodeId id) { return machine(id).clock(); }
+Duration World::true_time(NodeId id, Instant instant) { return machine(id).past_time_of(instant); }
 
 bool World::running(NodeId id) const {
     const auto found = numbers_.find(id);

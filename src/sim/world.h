@@ -57,6 +57,8 @@ public:
     void wake(NodeId id, Duration delay = {});
 
     [[nodiscard]] Instant clock(NodeId id);
+    // The true time at which the node's clock showed `instant`, in this boot or an earlier one.
+    [[nodiscard]] Duration true_time(NodeId id, Instant instant);
     // With 0.01 the clock gains 10 ms each second. It does not jump.
     void set_drift(NodeId id, double drift);
     // Gives the clock a new origin, as a reboot does. Only while the node is down.
