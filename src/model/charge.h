@@ -9,7 +9,7 @@ namespace headroom::model {
 // What one side of an instrument risks, for one unit. Eight bytes, so that a thread can publish it
 // in one store.
 struct alignas(8) SideQuote {
-    float mark = 0;  // The instrument's value.
+    float mark = 0;  // The instrument's value: in the band, the least to buy and the most to sell.
     float loss = 0;  // The worst loss of trading it at `mark`. Always above zero.
 };
 
@@ -26,11 +26,14 @@ Quote quote_for(const Contract& contract, Price underlying_price);
 inline Money unit_charge(SideQuote quote, double multiplier, Side side, Price price) {
     const double over_mark = to_double(price) - quote.mark;
     const double locked_loss = std::max(0.0, side == Side::buy ? over_mark : -over_mark);
-    return money_above((quote.loss + locked_loss) * multiplier);
+    return std::max(Money{1}, money_above((quote.loss + locked_loss) * multiplier));
 }
 
+inline constexpr double staleness_move_max = 0.25;
+
 // How fast charges go stale. If an order was charged C, and its underlying has since moved by the
-// fraction m (at most 0.25), then its worst loss is now at most C x (1 + staleness x m).
+// fraction m (at most staleness_move_max), then its worst loss, which is what its fill can take
+// off the limit, is now at most C x (1 + staleness x m).
 double staleness(const Contract& contract);
 
 }  // namespace headroom::model

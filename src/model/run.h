@@ -17,20 +17,37 @@ struct Holding {
     Contract contract;
 };
 
-// Equity is cash plus the sum of quantity x multiplier x value, for futures too.
+inline double units_of(const Holding& holding) {
+    return static_cast<double>(holding.quantity) * holding.contract.multiplier;
+}
+
+// Equity is cash plus the sum of quantity x multiplier x value, for futures too. Each instrument
+// appears once, and all holdings on one underlying give it the same price.
 struct Portfolio {
     Money cash;
     std::vector<Holding> holdings;
 };
 
+// The grid spans this move of an underlying's price, either way.
+inline constexpr double grid_reach = 0.32;
 inline constexpr std::size_t grid_points = 17;
 
 // What a move of one underlying can do to the limit, whatever the others do.
 struct Sensitivity {
     InstrumentId underlying{};
     std::uint32_t sector = 0;
-    Price price;                                // The one that the run rests on.
-    std::array<float, grid_points + 1> grid{};  // Read it only through bound_at().
+    Price price;  // The one that the run rests on.
+    // The rest is only for bound_at(). Both are zero if the underlying has a Curve instead.
+    double value = 0;
+    double margin = 0;  // Of this position alone.
+};
+
+// The same for an underlying with options on it. Only for bound_at(); bound.cpp explains it.
+struct Curve {
+    std::uint32_t sensitivity = 0;  // A position in Outcome::sensitivities.
+    float best_gain = 0;
+    std::array<float, grid_points> alone{};
+    std::array<float, grid_points> change{};
 };
 
 struct Outcome {
@@ -38,8 +55,9 @@ struct Outcome {
     Money limit;                             // Equity less margin. It may be negative.
     std::vector<Sensitivity> sensitivities;  // One for each underlying held.
     // Parts of positions (with their sign) that can be closed, in any combination and in part,
-    // without raising margin.
+    // without raising margin above the run's.
     std::vector<Position> closable;
+    std::vector<Curve> curves;
 };
 
 // The value of one unit, before the multiplier.

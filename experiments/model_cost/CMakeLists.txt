@@ -1,0 +1,3 @@
+add_executable(experiment_model_cost main.cpp)
+target_include_directories(experiment_model_cost PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(experiment_model_cost PRIVATE hr_model)

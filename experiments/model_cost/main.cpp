@@ -1,0 +1,98 @@
+// The CPU time of each entry point of the model, on one core.
+#include <fmt/core.h>
+
+#include <ctime>
+
+#include "base/wire.h"
+#include "model/charge.h"
+#include "model/market.h"
+
+namespace headroom::model {
+namespace {
+
+constexpr const Style& mixed = styles[3];
+
+template <class Work>
+double cpu_seconds(Work work) {
+    const std::clock_t before = std::clock();
+    work();
+    return static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC;
+}
+
+void time_tables(Market& market) {
+    std::vector<Portfolio> portfolios;
+    for (int account = 0; account < 12'000; ++account) {
+        const double size = account % 100 == 0 ? 500 : market.between(1, 41);
+        portfolios.push_back(market.portfolio(mixed, static_cast<std::size_t>(size)));
+    }
+    const double first = cpu_seconds([&] { run_from_tables(portfolios[1]); });
+    fmt::print("first run from tables: {:.1f} ms\n", first * 1e3);
+    std::vector<Outcome> outcomes;
+    const double opening = cpu_seconds([&] {
+        for (const Portfolio& each : portfolios) outcomes.push_back(run_from_tables(each));
+    });
+    const double limits = cpu_seconds([&] {
+        for (const Portfolio& each : portfolios) limit_from_tables(each);
+    });
+    double underlyings = 0;
+    double bytes = 0;
+    for (const Outcome& each : outcomes) {
+        underlyings += static_cast<double>(each.sensitivities.size());
+        bytes += static_cast<double>(wire::encode(each).size());
+    }
+    std::vector<Price> prices = market.prices;
+    for (Price& price : prices) price = moved(price, market.between(-0.06, -0.04));
+    const double bounds = cpu_seconds([&] {
+        for (int round = 0; round < 100; ++round) {
+            for (const Outcome& each : outcomes) bound_at(each, prices, 0.02);
+        }
+    });
+    fmt::print("12,000 opening runs, {:.1f} underlyings and {:.0f} bytes each: {:.2f} s\n",
+               underlyings / 12e3, bytes / 12e3, opening);
+    fmt::print("limit_from_tables: {:.1f} us\n", limits / 12e3 * 1e6);
+    fmt::print("bound_at: {:.1f} ns an underlying\n", bounds / 100 / underlyings * 1e9);
+}
+
+void time_quotes(Market& market, bool options) {
+    std::vector<Contract> contracts(1000);
+    for (Contract& contract : contracts) contract = market.contract(options);
+    const double seconds = cpu_seconds([&] {
+        for (int round = 0; round < 1000; ++round) {
+            for (const Contract& each : contracts) quote_for(each, each.opening_price);
+        }
+    });
+    // The charge at the market against the margin of one lot alone.
+    for (const Side side : {Side::buy, Side::sell}) {
+        double charges = 0;
+        double margins = 0;
+        for (const Contract& each : contracts) {
+            const Price price = each.opening_price;
+            const Quote quote = quote_for(each, price);
+            const Money charge = unit_charge(side == Side::buy ? quote.buy : quote.sell, 1, side,
+                                             price_near(value_of(each, price)));
+            const Outcome alone = run_from_tables(
+                {{}, {{each.underlying, 0, signed_quantity(side, 1), price, each}}});
+            charges += to_double(charge) / to_double(price);
+            margins += to_double(alone.equity - alone.limit) / each.multiplier / to_double(price);
+        }
+        fmt::print("{} {}: quote_for {:.0f} ns, charge / margin {:.3f}\n",
+                   side == Side::buy ? "buy" : "sell", options ? "option" : "stock or future",
+                   seconds * 1e3, charges / margins);
+    }
+}
+
+}  // namespace
+}  // namespace headroom::model
+
+int main() {
+    using namespace headroom::model;
+    Market market(1, 5000, false);
+    time_tables(market);
+    time_quotes(market, false);
+    time_quotes(market, true);
+    for (const std::size_t size : {0, 1, 10, 25, 100, 250, 500, 5000}) {
+        const Portfolio portfolio = market.portfolio(mixed, size);
+        fmt::print("run, {} holdings: {:.0f} ms\n", size,
+                   cpu_seconds([&] { run(portfolio); }) * 1e3);
+    }
+}

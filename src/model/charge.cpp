@@ -1,0 +1,94 @@
+#include "model/charge.h"
+
+#include "model/pricing.h"
+#include "prices/client.h"
+
+namespace headroom::model {
+namespace {
+
+// The prices that a quote must be sound for, as ratios to the one that it was made for.
+struct Band {
+    double cheap = 1;  // The end where the instrument is worth least.
+    double dear = 1;
+    double cheap_value = 0;
+    double dear_value = 0;
+    int direction = 1;  // Which way the underlying moves to make the instrument dearer.
+
+    [[nodiscard]] double top() const { return std::max(cheap, dear); }
+};
+
+struct SideRisk {
+    double margin = 0;  // The most that one unit needs anywhere in the band.
+    double growth = 0;  // How much its worst loss can grow, for each unit of move beyond the band.
+};
+
+Band band_around(const Contract& contract, Price price, const Pricer& unshocked) {
+    // The last factor pays for compounding the two moves.
+    const double reach = (quote_band(contract) + prices::conflation) * 1.002;
+    const int direction = contract.kind == InstrumentKind::put ? -1 : 1;
+    const double to_dear = price < Price{} ? -direction * reach : direction * reach;
+    return {1 - to_dear, 1 + to_dear, unshocked.at(1 - to_dear).value,
+            unshocked.at(1 + to_dear).value, direction};
+}
+
+// Margin is one convex function less another. The first lies under its chord and the second over
+// its tangent, so two straight lines bound it, and only the band's ends need to be tried.
+double widest_gap(const Band& band, double cheap_value, double dear_value, Valuation lower) {
+    return std::max(cheap_value - lower.slope * (band.cheap - 1),
+                    dear_value - lower.slope * (band.dear - 1)) -
+           lower.value;
+}
+
+SideRisk buyer_risk(const Contract& contract, Price price, const Band& band) {
+    const Valuation worst = Pricer(contract, price, {-band.direction * price_level_max, -1}).at();
+    return {widest_gap(band, band.cheap_value, band.dear_value, worst), std::abs(worst.slope)};
+}
+
+SideRisk seller_risk(const Contract& contract, Price price, const Band& band, Valuation now) {
+    const Pricer worst(contract, price, {band.direction * price_level_max, 1});
+    const double dear_value = worst.at(band.dear).value;
+    const double far = band.dear * (1 + std::copysign(staleness_move_max, band.dear - 1));
+    return {widest_gap(band, worst.at(band.cheap).value, dear_value, now),
+            (worst.at(far).value - dear_value) / std::abs(far - band.dear)};
+}
+
+// So that no order is free: not at a price of zero, and not for a worthless option.
+double least_loss(const Contract& contract, Price price) {
+    const double scale =
+        std::max(std::abs(to_double(price)), std::abs(to_double(contract.opening_price)));
+    return std::max(0.01 * contract.scan_range * scale, 1e-6);
+}
+
+// Narrows to a float that lies on the `direction` side of `value`.
+float rounded(double value, int direction) {
+    return static_cast<float>(value + direction * std::abs(value) * 0x1p-23);
+}
+
+}  // namespace
+
+double quote_band(const Contract& contract) {
+    if (contract.is_option()) return 0.005;
+    // The band is charged on top of the scan range, so a narrow range gets a narrow band.
+    return std::clamp(contract.scan_range / 80, 0.0003, 0.0015);
+}
+
+Quote quote_for(const Contract& contract, Price underlying_price) {
+    const Pricer unshocked(contract, underlying_price);
+    const Band band = band_around(contract, underlying_price, unshocked);
+    const auto loss_of = [&](SideRisk risk) {
+        const double keeps_fresh = risk.growth * band.top() / staleness(contract);
+        const double loss =
+            std::max({risk.margin, keeps_fresh, least_loss(contract, underlying_price)});
+        return rounded(loss + pricing_error(contract, underlying_price), 1);
+    };
+    return {.buy = {rounded(band.cheap_value, -1),
+                    loss_of(buyer_risk(contract, underlying_price, band))},
+            .sell = {rounded(band.dear_value, 1),
+                     loss_of(seller_risk(contract, underlying_price, band, unshocked.at()))}};
+}
+
+double staleness(const Contract& contract) {
+    return (1 + contract.scan_range) / contract.scan_range;
+}
+
+}  // namespace headroom::model

@@ -1,0 +1,76 @@
+#include "model/pricing.h"
+
+#include <numbers>
+
+namespace headroom::model {
+namespace {
+
+// The standard normal distribution as cubic Hermite pieces, within 1e-10 of std::erfc's.
+class NormalTable {
+public:
+    NormalTable() {
+        for (std::size_t index = 0; index < pieces_.size(); ++index) {
+            const double left = static_cast<double>(index) * step - reach;
+            const double rise = exact(left + step) - exact(left);
+            const double left_slope = density(left) * step;
+            const double right_slope = density(left + step) * step;
+            pieces_[index] = {exact(left), left_slope, 3 * rise - 2 * left_slope - right_slope,
+                              left_slope + right_slope - 2 * rise};
+        }
+    }
+
+    [[nodiscard]] double probability_below(double deviations) const {
+        if (!(deviations > -reach)) return 0;
+        if (deviations >= reach) return 1;
+        const double position = (deviations + reach) / step;
+        const int index = static_cast<int>(position);
+        const double part = position - index;
+        const auto& terms = pieces_[index];
+        return terms[0] + part * (terms[1] + part * (terms[2] + part * terms[3]));
+    }
+
+private:
+    static constexpr double reach = 7;
+    static constexpr double step = 1.0 / 64;
+
+    static double exact(double at) { return 0.5 * std::erfc(-at / std::numbers::sqrt2); }
+    static double density(double at) {
+        return std::exp(-0.5 * at * at) * std::numbers::inv_sqrtpi / std::numbers::sqrt2;
+    }
+
+    std::array<std::array<double, 4>, static_cast<std::size_t>(2 * reach / step) + 1> pieces_{};
+};
+
+// Black's formula, with no interest. The slope is by the logarithm of the price.
+Valuation call_value(double price, double strike, double deviation) {
+    if (price <= 0 || deviation <= 0) {
+        return price > strike ? Valuation{price - strike, price} : Valuation{};
+    }
+    static const NormalTable normal;
+    const double upper = std::log(price / strike) / deviation + deviation / 2;
+    const double slope = price * normal.probability_below(upper);
+    const double value = slope - strike * normal.probability_below(upper - deviation);
+    return {std::max({value, price - strike, 0.0}), slope};
+}
+
+}  // namespace
+
+Pricer::Pricer(const Contract& contract, Price underlying_price, Shock shock)
+    : kind_(contract.kind), strike_(contract.strike) {
+    const double price = to_double(underlying_price);
+    const double move = contract.scan_range * shock.price_level / price_level_max;
+    shocked_price_ = price + std::abs(price) * move;
+    if (!contract.is_option()) return;
+    const double volatility = contract.volatility * (1 + volatility_shock * shock.volatility_level);
+    deviation_ = volatility * std::sqrt(contract.expiry_days / 365);
+}
+
+Valuation Pricer::at(double ratio) const {
+    const double price = shocked_price_ * ratio;
+    if (kind_ < InstrumentKind::call) return {price, shocked_price_};
+    const Valuation call = call_value(price, strike_, deviation_);
+    if (kind_ == InstrumentKind::call) return {call.value, call.slope / ratio};
+    return {call.value - (price - strike_), (call.slope - price) / ratio};
+}
+
+}  // namespace headroom::model
