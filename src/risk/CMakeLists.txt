@@ -1,0 +1,1 @@
+headroom_module(risk hr_model hr_protocol)

@@ -1,0 +1,46 @@
+#include <map>
+
+#include "risk/executor.h"
+
+namespace headroom::risk {
+namespace {
+
+class SimulatedExecutor final : public Executor {
+public:
+    SimulatedExecutor(std::uint32_t slots, Duration base, Duration per_holding)
+        : slots_(slots), base_(base), per_holding_(per_holding) {}
+
+    [[nodiscard]] std::uint32_t slots() const override { return slots_; }
+
+    void start(Instant now, std::uint64_t ticket, model::Portfolio portfolio) override {
+        const Duration cpu = base_ + per_holding_ * std::ssize(portfolio.holdings);
+        by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, model::run_from_tables(portfolio)});
+    }
+
+    std::vector<FinishedRun> take_finished(Instant now) override {
+        std::vector<FinishedRun> finished;
+        while (!by_end_.empty() && by_end_.begin()->first <= now) {
+            finished.push_back(std::move(by_end_.extract(by_end_.begin()).mapped()));
+        }
+        return finished;
+    }
+
+    [[nodiscard]] Instant next_poll(Instant /*now*/) const override {
+        return by_end_.begin()->first;
+    }
+
+private:
+    std::uint32_t slots_;
+    Duration base_;
+    Duration per_holding_;
+    std::multimap<Instant, FinishedRun> by_end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Executor> make_simulated_executor(std::uint32_t slots, Duration base,
+                                                  Duration per_holding) {
+    return std::make_unique<SimulatedExecutor>(slots, base, per_holding);
+}
+
+}  // namespace headroom::risk
