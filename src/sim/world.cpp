@@ -1,7 +1,5 @@
 #include "sim/world.h"
 
-#include <fmt/core.h>
-
 #include <utility>
 
 #include "base/invariant.h"
@@ -15,6 +13,13 @@ constexpr Duration spin_time = 5us;
 // Origins are this far apart, so that an instant tells which boot it is from.
 constexpr Duration boot_spacing = 1h;
 constexpr std::int64_t wall_origin_ns = 1'700'000'000'000'000'000;
+
+std::string_view name_of(TraceKind kind) {
+    constexpr std::array names{"trace",         "run_started",  "run_price",      "run_computed",
+                               "run_completed", "run_closable", "fill_saved",     "lease_renewed",
+                               "reclaimed",     "leading",      "update_applied", "entry_applied"};
+    return names[raw(kind) < names.size() ? raw(kind) : 0];
+}
 
 template <class T>
 std::uint32_t take_slot(std::vector<T>& slots, std::vector<std::uint32_t>& free) {
@@ -38,7 +43,11 @@ std::string label_of(NodeId node) {
 class World::Machine final : public Host {
 public:
     Machine(World& world, NodeId id, std::uint32_t number)
-        : id(id), number(number), world_(world), random_(world.random_.split()) {
+        : id(id),
+          number(number),
+          world_(world),
+          label_(label_of(id)),
+          random_(world.random_.split()) {
         reset_clock();
     }
 
@@ -47,9 +56,13 @@ public:
     std::uint64_t random() override { return random_.next(); }
     std::int64_t wall_ns() override { return wall_origin_ns + world_.now_.count(); }
     void log(Severity severity, std::string_view text) override {
+        world_.narrate("{}: {}", label_, text);
         if (world_.on_log) world_.on_log(id, severity, text);
     }
     void trace(const Trace& event) override {
+        const auto& [a, b, c, d] = event.values;
+        world_.narrate("{}: {} {} ({} {} {} {})", label_, name_of(event.kind), event.subject, a, b,
+                       c, d);
         if (world_.on_trace) world_.on_trace(id, event);
     }
 
@@ -108,6 +121,7 @@ private:
     };
 
     World& world_;
+    std::string label_;
     Random random_;
     std::vector<Setting> settings_;
 };

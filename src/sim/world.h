@@ -5,6 +5,9 @@
 // true time, which only the test can see.
 #pragma once
 
+#include <fmt/core.h>
+
+#include <cstdio>
 #include <functional>
 #include <map>
 #include <memory>
@@ -81,6 +84,16 @@ public:
     // Tests `done` after every event. False if it is still false after `timeout`.
     [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration timeout);
 
+    // Writes every log line and trace, and all that narrate() is given, with the true time.
+    void narrate_to(std::FILE* file) { narration_ = file; }
+    template <class... Args>
+    void narrate(fmt::format_string<Args...> format, Args&&... args) {
+        if (narration_ == nullptr) return;
+        fmt::print(narration_, "{:11.6f} {}\n", seconds_in(now_),
+                   fmt::format(format, std::forward<Args>(args)...));
+        std::fflush(narration_);  // A broken invariant may come next.
+    }
+
     [[nodiscard]] std::uint64_t events() const { return events_run_; }
     [[nodiscard]] std::uint64_t frames_rejected() const { return frames_rejected_; }
     // A hash of every delivery so far, to show that a seed repeats.
@@ -128,6 +141,7 @@ private:
 
     Random random_;
     Network network_;
+    std::FILE* narration_ = nullptr;
     Duration now_{};
     std::priority_queue<Event> queue_;
     std::uint64_t events_scheduled_ = 0;
