@@ -1,91 +1,71 @@
 // Bounds the limit at moved prices without visiting a scenario.
 //
-// The limit is a minimum over scenarios of a sum over underlyings, and a bound must be a plain sum.
-// Taking each underlying's worst cell gives one, but forgets every hedge. So keep a share k of the
-// run's own scenario losses together, where they are known to total at most k x margin, and let
-// each underlying take its worst cell only for what is left. With x the ratio of its new price to
-// the run's, for any k >= 0:
+// The limit is a minimum over scenarios of a sum over underlyings, and a fast bound must be a plain
+// sum. Giving each underlying its worst cell makes one, but forgets every hedge. So the run also
+// works out the true limit for moves of all prices by one common ratio, and the worst cell is taken
+// only for the way from there to each underlying's own ratio:
 //
-//   limit >= equity - k x margin + sum of gain(x, k)
-//   gain(x, k) = least over cells of [value at x in the cell - value in the run + k x run's loss]
+//   limit >= limit at the common ratio + sum of the least change, in any cell, on the rest of the
+//   way
 //
-// For a stock or future the gain is value x (x - 1) - own margin x |x - k|. So k = x is exact when
-// all prices move alike, and k = 0 is exact when nothing is hedged. bound_at() tries 0, 1 and the
-// mean ratio. With options, a Curve has the gain on a grid of x for k = 0 (`alone`) and for k = 1
-// (`change`). The gain is concave in k, so mixing the two is sound.
-#include "model/bound.h"
-
-#include "model/pricing.h"
+// That holds for any common ratio. bound_at() takes the best of three bounds: with the mean ratio,
+// which is exact in a move of the whole market; with 1, which suits a move of a few names; and the
+// plain sum of worst cells, which is exact when nothing is hedged.
+#include "model/sensitivity.h"
 
 namespace headroom::model {
 namespace {
 
-constexpr double ratio_min = 1 - grid_reach;
-constexpr double grid_step = 2 * grid_reach / (grid_points - 1);
+constexpr Money no_bound = Money{} - money_max;
 
-using ByPoint = std::array<double, grid_points>;
+// A ratio, as a position on the grid.
+struct Place {
+    explicit Place(double ratio) {
+        const double position = (ratio - ratio_at(0)) * (1 / grid_step);
+        point = std::min<int>(static_cast<int>(position), grid_points - 2);
+        part = position - point;
+    }
+    [[nodiscard]] double mix(double at_point, double at_next) const {
+        return at_point + part * (at_next - at_point);
+    }
 
-// Values at the grid points, low enough that the lines between them never pass above the holding's.
-ByPoint lines_under(const Pricer& pricer, double units) {
-    std::array<Valuation, grid_points> at;
-    for (std::size_t point = 0; point < grid_points; ++point) {
-        at[point] = pricer.at(ratio_min + grid_step * static_cast<double>(point));
-    }
-    ByPoint values;
-    for (std::size_t point = 0; point < grid_points; ++point) {
-        // A convex value sags under its chord by at most a quarter of the step times the change of
-        // slope. A short position bulges above it instead.
-        const double before = at[point].slope - at[point == 0 ? 0 : point - 1].slope;
-        const double after = at[std::min(point + 1, grid_points - 1)].slope - at[point].slope;
-        const double sag = units > 0 ? std::max(before, after) * grid_step / 4 : 0;
-        values[point] = units * (at[point].value - sag);
-    }
-    return values;
+    int point;
+    double part;  // Of the way to the next point.
+};
+
+struct Reading {
+    double worst_value;
+    double least_rise;
+    double most_rise;
+};
+
+Reading read(const Curve& curve, Place place) {
+    const Curve::Point& left = curve.points[place.point];
+    const Curve::Point& right = curve.points[place.point + 1];
+    return {place.mix(left.worst_value, right.worst_value),
+            place.mix(left.least_rise, right.least_rise),
+            place.mix(left.most_rise, right.most_rise)};
 }
 
-float float_below(double value) { return static_cast<float>(value - std::abs(value) * 0x1p-23); }
-
-Curve curve_of(std::span<const Holding* const> holdings, std::uint32_t sensitivity) {
-    std::array<ByPoint, cell_count> gains{};
-    ByCell losses{};
-    for (const Holding* holding : holdings) {
-        const Contract& contract = holding->contract;
-        const double units = units_of(*holding);
-        const double value = units * value_of(contract, holding->underlying_price);
-        const double error = std::abs(units) * pricing_error(contract, holding->underlying_price);
-        for (int cell = 0; cell < cell_count; ++cell) {
-            const Pricer pricer(contract, holding->underlying_price, shock_of(cell));
-            losses[cell] += value - units * pricer.at().value;
-            const ByPoint moved = lines_under(pricer, units);
-            for (std::size_t point = 0; point < grid_points; ++point) {
-                gains[cell][point] += moved[point] - value - error;
-            }
-        }
-    }
-    Curve curve{sensitivity, -float_below(*std::min_element(losses.begin(), losses.end()))};
-    for (std::size_t point = 0; point < grid_points; ++point) {
-        double alone = HUGE_VAL;
-        double change = HUGE_VAL;
-        for (int cell = 0; cell < cell_count; ++cell) {
-            alone = std::min(alone, gains[cell][point]);
-            change = std::min(change, gains[cell][point] + losses[cell]);
-        }
-        curve.alone[point] = float_below(alone);
-        curve.change[point] = float_below(change);
-    }
-    return curve;
+Reading least_of(Reading a, Reading b) {
+    return {std::min(a.worst_value, b.worst_value), std::min(a.least_rise, b.least_rise),
+            std::min(a.most_rise, b.most_rise)};
 }
 
-void add_underlying(std::span<const Holding* const> holdings, Outcome& outcome) {
-    const Holding& first = *holdings.front();
-    Sensitivity added{first.contract.underlying, first.contract.sector, first.underlying_price};
-    if (holdings.size() == 1 && !first.contract.is_option()) {
-        added.value = units_of(first) * to_double(first.underlying_price);
-        added.margin = std::abs(added.value) * first.contract.scan_range;
-    } else {
-        outcome.curves.push_back(curve_of(holdings, outcome.sensitivities.size()));
+Reading least_within(const Curve& curve, double ratio, double cover) {
+    const Place low(ratio * (1 - cover));
+    const Place high(ratio * (1 + cover));
+    Reading least = least_of(read(curve, low), read(curve, high));
+    for (int point = low.point + 1; point <= high.point; ++point) {
+        const Curve::Point& inside = curve.points[point];
+        least = least_of(least, {inside.worst_value, inside.least_rise, inside.most_rise});
     }
-    outcome.sensitivities.push_back(added);
+    return least;
+}
+
+// Going up, the least rise is the worst; going down, the most.
+double least_change(Reading from, Reading to) {
+    return std::min(to.least_rise - from.least_rise, to.most_rise - from.most_rise);
 }
 
 // Not finite if the run's price was zero and has moved.
@@ -100,112 +80,68 @@ double worst_ratio(const Sensitivity& held, double ratio, double cover) {
     return ratio * (1 - std::copysign(cover, held.value));
 }
 
-// A range of ratios as a range of positions on the grid.
-class GridRange {
-public:
-    GridRange(double ratio, double cover)
-        : low_(place(ratio * (1 - cover))), high_(place(ratio * (1 + cover))) {}
-
-    [[nodiscard]] double least(const std::array<float, grid_points>& gains) const {
-        double least = std::min(low_.read(gains), high_.read(gains));
-        for (int point = low_.point + 1; point <= high_.point; ++point) {
-            least = std::min<double>(least, gains[point]);
-        }
-        return least;
+// The weighted mean of the ratios. Empty if one of them, with its cover, is beyond the grid.
+std::optional<double> mean_ratio(const Outcome& outcome, std::span<const Price> prices,
+                                 double cover) {
+    double weights = 0;
+    double sum = 0;
+    for (const Sensitivity& held : outcome.sensitivities) {
+        if (raw(held.underlying) >= prices.size()) return std::nullopt;
+        const double ratio = ratio_of(held, prices);
+        if (!(std::abs(ratio - 1) + std::abs(ratio * cover) <= grid_reach)) return std::nullopt;
+        weights += held.margin;
+        sum += held.margin * worst_ratio(held, ratio, cover);
     }
-
-private:
-    struct Place {
-        int point;
-        double part;  // Of the way to the next point.
-
-        [[nodiscard]] double read(const std::array<float, grid_points>& gains) const {
-            return gains[point] * (1 - part) + gains[point + 1] * part;
-        }
-    };
-
-    static Place place(double ratio) {
-        const double position = (ratio - ratio_min) * (1 / grid_step);
-        const int point = std::min<int>(static_cast<int>(position), grid_points - 2);
-        return {point, position - point};
+    for (const Curve& curve : outcome.curves) {
+        if (curve.sensitivity >= outcome.sensitivities.size()) return std::nullopt;
+        weights += curve.weight;
+        sum += curve.weight * ratio_of(outcome.sensitivities[curve.sensitivity], prices);
     }
-
-    Place low_;
-    Place high_;
-};
-
-struct CurveTotals {
-    double alone = 0;
-    double change = 0;
-    double best_gain = 0;
-
-    [[nodiscard]] double gain(double share) const {
-        return share <= 1 ? alone + share * (change - alone) : change - (share - 1) * best_gain;
-    }
-};
+    const double mean = sum / weights;
+    return std::abs(mean - 1) <= grid_reach ? mean : 1;
+}
 
 }  // namespace
 
-void add_sensitivities(const Portfolio& portfolio, Outcome& outcome) {
-    std::vector<const Holding*> sorted;
-    for (const Holding& holding : portfolio.holdings) {
-        if (holding.quantity != 0) sorted.push_back(&holding);
-    }
-    const auto by_underlying = [](const Holding* a, const Holding* b) {
-        return a->contract.underlying < b->contract.underlying;
-    };
-    std::stable_sort(sorted.begin(), sorted.end(), by_underlying);
-    for (auto first = sorted.begin(); first != sorted.end();) {
-        const auto last = std::upper_bound(first, sorted.end(), *first, by_underlying);
-        add_underlying({first, last}, outcome);
-        first = last;
-    }
-}
-
 Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cover) {
-    constexpr Money no_bound = Money{} - money_max;
-    // A saturated run has lost the margin that the formula needs.
-    if (outcome.limit <= no_bound) return no_bound;
-
-    double value_gain = 0;
-    double own_margins = 0;
-    double moved_margins = 0;
-    double margin_changes = 0;
-    for (const Sensitivity& held : outcome.sensitivities) {
-        if (raw(held.underlying) >= prices.size()) return no_bound;
-        const double ratio = ratio_of(held, prices);
-        if (!(std::abs(ratio - 1) + std::abs(ratio * cover) <= grid_reach)) return no_bound;
-        const double worst = worst_ratio(held, ratio, cover);
-        value_gain += held.value * (worst - 1);
-        own_margins += held.margin;
-        moved_margins += held.margin * worst;
-        margin_changes += held.margin * std::abs(worst - 1);
-    }
-    CurveTotals curves;
+    // A ledger goes through thousands of accounts, so their curves are rarely in the cache.
     for (const Curve& curve : outcome.curves) {
-        if (curve.sensitivity >= outcome.sensitivities.size()) return no_bound;
-        const GridRange range(ratio_of(outcome.sensitivities[curve.sensitivity], prices), cover);
-        curves.alone += range.least(curve.alone);
-        curves.change += range.least(curve.change);
-        curves.best_gain += curve.best_gain;
+        __builtin_prefetch(&curve);
+        __builtin_prefetch(&curve.points[grid_points / 2 - 2]);
+        __builtin_prefetch(&curve.points[grid_points / 2 + 2]);
     }
-    const double mean_ratio = own_margins > 0 ? moved_margins / own_margins : 1;
-    double margin_spread = 0;
-    for (const Sensitivity& held : outcome.sensitivities) {
-        const double worst = worst_ratio(held, ratio_of(held, prices), cover);
-        margin_spread += held.margin * std::abs(worst - mean_ratio);
-    }
+    const std::optional<double> mean = mean_ratio(outcome, prices, cover);
+    if (!mean || outcome.limit <= no_bound) return no_bound;
 
-    const double margin = to_double(outcome.equity - outcome.limit);
-    const auto gain_with = [&](double share, double left_over) {
-        return value_gain + (1 - share) * margin - left_over + curves.gain(share);
-    };
-    const double gain = std::max({gain_with(0, moved_margins), gain_with(1, margin_changes),
-                                  gain_with(mean_ratio, margin_spread)});
+    // Each is a bound on the new limit less the run's equity.
+    const Place common(*mean);
+    const auto& values = outcome.common_values;
+    double from_mean = common.mix(values[common.point], values[common.point + 1]);
+    double from_run = values[grid_points / 2];
+    double unhedged = 0;
     // This run and the one at the new prices both round, in doubles and then to micros.
-    const double rounding = 4e-6 + 1e-11 * (own_margins + std::abs(to_double(outcome.equity)));
-    if (!(gain - rounding < 0)) return std::isnan(gain) ? no_bound : outcome.limit;
-    return std::max(no_bound, outcome.limit + money_below(gain - rounding));
+    double rounding = 4e-6 + 1e-14 * std::abs(to_double(outcome.equity));
+
+    for (const Sensitivity& held : outcome.sensitivities) {
+        const double ratio = worst_ratio(held, ratio_of(held, prices), cover);
+        from_mean += held.value * (ratio - *mean) - held.margin * std::abs(ratio - *mean);
+        from_run += held.value * (ratio - 1) - held.margin * std::abs(ratio - 1);
+        unhedged += held.value * (ratio - 1) - held.margin * ratio;
+        rounding += 1e-13 * std::abs(held.value);
+    }
+    for (const Curve& curve : outcome.curves) {
+        const double ratio = ratio_of(outcome.sensitivities[curve.sensitivity], prices);
+        const Reading least = least_within(curve, ratio, cover);
+        const Curve::Point& middle = curve.points[grid_points / 2];
+        const Reading centre{middle.worst_value, middle.least_rise, middle.most_rise};
+        from_mean += least_change(read(curve, common), least);
+        from_run += least_change(centre, least);
+        unhedged += least.worst_value;
+        rounding += curve.rounding;
+    }
+    const double gain = std::max({from_mean, from_run, unhedged}) - rounding;
+    if (std::isnan(gain)) return no_bound;
+    return std::clamp(outcome.equity + money_below(gain), no_bound, outcome.limit);
 }
 
 }  // namespace headroom::model

@@ -68,8 +68,9 @@ float rounded(double value, int direction) {
 
 double quote_band(const Contract& contract) {
     if (contract.is_option()) return 0.005;
-    // The band is charged on top of the scan range, so a narrow range gets a narrow band.
-    return std::clamp(contract.scan_range / 80, 0.0003, 0.0015);
+    // An order at one end of the band pays for a move to the other. Keep that under 3% of its
+    // charge.
+    return std::clamp((0.028 * contract.scan_range - prices::conflation) / 2, 0.0002, 0.0015);
 }
 
 Quote quote_for(const Contract& contract, Price underlying_price) {

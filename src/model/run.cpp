@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "model/bound.h"
 #include "model/scenarios.h"
+#include "model/sensitivity.h"
 
 namespace headroom::model {
 namespace {
@@ -97,7 +97,7 @@ std::vector<Position> closable_of(const Portfolio& portfolio, const Scenarios& s
 Outcome run_over(const Portfolio& portfolio, const Scenarios& scenarios) {
     const Totals totals = revalue(portfolio, scenarios);
     Outcome outcome = outcome_of(portfolio.cash, totals);
-    add_sensitivities(portfolio, outcome);
+    add_sensitivities(portfolio, scenarios, totals.losses, outcome);
     if (outcome.limit > Money{} - money_max) {
         outcome.closable = closable_of(portfolio, scenarios, totals);
     }

@@ -44,10 +44,15 @@ struct Sensitivity {
 
 // The same for an underlying with options on it. Only for bound_at(); bound.cpp explains it.
 struct Curve {
+    struct Point {
+        float worst_value = 0;  // In its worst cell, less the value in the run.
+        float least_rise = 0;   // The least change in any cell, summed over the steps up to here.
+        float most_rise = 0;
+    };
     std::uint32_t sensitivity = 0;  // A position in Outcome::sensitivities.
-    float best_gain = 0;
-    std::array<float, grid_points> alone{};
-    std::array<float, grid_points> change{};
+    float weight = 0;               // What it costs the bound to move unlike the others.
+    float rounding = 0;             // More than two points can be off by, as floats.
+    std::array<Point, grid_points> points{};
 };
 
 struct Outcome {
@@ -57,7 +62,10 @@ struct Outcome {
     // Parts of positions (with their sign) that can be closed, in any combination and in part,
     // without raising margin above the run's.
     std::vector<Position> closable;
+    // Only for bound_at().
     std::vector<Curve> curves;
+    std::array<double, grid_points>
+        common_values{};  // Limit less equity, if all prices move alike.
 };
 
 // The value of one unit, before the multiplier.

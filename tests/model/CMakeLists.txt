@@ -1,0 +1,1 @@
+headroom_test(model hr_model)

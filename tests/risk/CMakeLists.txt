@@ -1,0 +1,1 @@
+headroom_test(risk hr_risk)
