@@ -40,17 +40,27 @@ void time_tables(Market& market) {
         underlyings += static_cast<double>(each.sensitivities.size());
         bytes += static_cast<double>(wire::encode(each).size());
     }
+    fmt::print("12,000 opening runs, {:.1f} underlyings and {:.0f} bytes each: {:.2f} s\n",
+               underlyings / 12e3, bytes / 12e3, opening);
+    fmt::print("limit_from_tables: {:.1f} us\n", limits / 12e3 * 1e6);
+}
+
+// One shard's accounts, over and over, as in a re-base.
+void time_bounds(Market& market, const Style& style) {
+    std::vector<Outcome> outcomes(4000);
+    double underlyings = 0;
+    for (Outcome& outcome : outcomes) {
+        outcome = run_from_tables(market.portfolio(style, 25));
+        underlyings += static_cast<double>(outcome.sensitivities.size());
+    }
     std::vector<Price> prices = market.prices;
     for (Price& price : prices) price = moved(price, market.between(-0.06, -0.04));
-    const double bounds = cpu_seconds([&] {
+    const double seconds = cpu_seconds([&] {
         for (int round = 0; round < 100; ++round) {
             for (const Outcome& each : outcomes) bound_at(each, prices, 0.02);
         }
     });
-    fmt::print("12,000 opening runs, {:.1f} underlyings and {:.0f} bytes each: {:.2f} s\n",
-               underlyings / 12e3, bytes / 12e3, opening);
-    fmt::print("limit_from_tables: {:.1f} us\n", limits / 12e3 * 1e6);
-    fmt::print("bound_at: {:.1f} ns an underlying\n", bounds / 100 / underlyings * 1e9);
+    fmt::print("bound_at, {}: {:.1f} ns an underlying\n", style.name, seconds / underlyings * 1e7);
 }
 
 void time_quotes(Market& market, bool options) {
@@ -88,6 +98,7 @@ int main() {
     using namespace headroom::model;
     Market market(1, 5000, false);
     time_tables(market);
+    for (const Style& style : {styles[2], mixed, styles[4]}) time_bounds(market, style);
     time_quotes(market, false);
     time_quotes(market, true);
     for (const std::size_t size : {0, 1, 10, 25, 100, 250, 500, 5000}) {

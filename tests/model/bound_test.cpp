@@ -58,7 +58,8 @@ TEST_P(Bound, HoldsBetweenGridPointsAndUpToTheEdges) {
             const auto prices = all_moved(market.prices, step * 0.001);
             const Money bound = bound_at(outcome, prices, 0);
             ASSERT_GT(bound, no_bound) << seed << " " << step;
-            ASSERT_LE(bound, limit_from_tables(at_prices(portfolio, prices))) << seed << " " << step;
+            ASSERT_LE(bound, limit_from_tables(at_prices(portfolio, prices)))
+                << seed << " " << step;
         }
     }
 }
