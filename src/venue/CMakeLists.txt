@@ -1,0 +1,1 @@
+headroom_module(venue hr_prices hr_model)

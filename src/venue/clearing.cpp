@@ -1,0 +1,87 @@
+#include "venue/clearing.h"
+
+namespace headroom::venue {
+
+Clearing::Clearing(Host& host, const Topology& topology, ExchangeObserver& observer)
+    : host_(host), topology_(topology), observer_(observer) {
+    for (std::uint32_t shard = 0; shard < topology.shards; ++shard)
+        drop_copies_.emplace_back(shard);
+}
+
+void Clearing::on_fill(Instant now, const DropEvent& fill) {
+    const bool busted = happens(mischief_.bust_chance);
+    const bool bust_first = busted && happens(0.5);
+    book(now, fill, EventKind::fill, bust_first || happens(mischief_.late_chance));
+    DropEvent extra = fill;
+    extra.token = {};
+    if (happens(mischief_.no_token_chance)) book(now, extra, EventKind::fill, false);
+    if (!busted) return;
+    extra.side = fill.side == Side::buy ? Side::sell : Side::buy;
+    book(now, extra, EventKind::bust, !bust_first);
+}
+
+void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
+    DropCopy& copy = drop_copies_[topology_.shard_of(fill.account)];
+    fill.id = copy.take_fill_id();
+    net_fill(fill.account, fill.instrument) += signed_quantity(fill.side, fill.quantity);
+    observer_.on_event(now, {fill.token, fill.price, fill.id, 0, fill.account, fill.instrument,
+                             fill.quantity, kind, fill.side});
+    if (late) {
+        copy.hold(now + mischief_.delay, fill);
+    } else {
+        copy.push(fill);
+    }
+    if (happens(mischief_.repeat_chance)) copy.hold(now + mischief_.delay, fill);
+}
+
+Quantity& Clearing::net_fill(AccountId account, InstrumentId instrument) {
+    return net_fills_[std::uint64_t{raw(account)} << 32 | raw(instrument)];
+}
+
+bool Clearing::happens(double chance) {
+    return chance > 0 && static_cast<double>(host_.random() >> 11) * 0x1p-53 < chance;
+}
+
+void Clearing::flush(Instant now) {
+    if (now < stalled_until_) return;
+    for (DropCopy& copy : drop_copies_) copy.flush(now, host_);
+}
+
+std::uint64_t Clearing::fills() const {
+    std::uint64_t count = 0;
+    for (const DropCopy& copy : drop_copies_) count += copy.fills();
+    return count;
+}
+
+std::uint64_t Clearing::backlog() const {
+    std::uint64_t count = 0;
+    for (const DropCopy& copy : drop_copies_) count += copy.backlog();
+    return count;
+}
+
+std::vector<NetFill> Clearing::net_fills() const {
+    std::vector<NetFill> totals;
+    for (const auto& [key, quantity] : net_fills_.sorted()) {
+        if (quantity == 0) continue;
+        totals.push_back({static_cast<AccountId>(key >> 32),
+                          static_cast<InstrumentId>(key & UINT32_MAX), quantity});
+    }
+    return totals;
+}
+
+Clearing::Saved Clearing::save() const {
+    Saved saved{.net_fills = net_fills()};
+    for (const DropCopy& copy : drop_copies_) saved.drop_copies.push_back(copy.save());
+    return saved;
+}
+
+void Clearing::restore(const Saved& saved) {
+    for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+        drop_copies_[shard].restore(saved.drop_copies[shard]);
+    }
+    for (const NetFill& each : saved.net_fills) {
+        net_fill(each.account, each.instrument) = each.quantity;
+    }
+}
+
+}  // namespace headroom::venue

@@ -1,0 +1,50 @@
+// Numbers an exchange's fills, totals them, and puts them on the drop copies, badly if asked to.
+#pragma once
+
+#include "protocol/settings.h"
+#include "venue/control.h"
+#include "venue/drop_copy.h"
+#include "venue/observer.h"
+#include "venue/split_map.h"
+
+namespace headroom::venue {
+
+class Clearing {
+public:
+    struct Saved {
+        std::vector<DropCopy::Saved> drop_copies;
+        std::vector<NetFill> net_fills;
+    };
+
+    Clearing(Host& host, const Topology& topology, ExchangeObserver& observer);
+
+    // `fill` has no id yet.
+    void on_fill(Instant now, const DropEvent& fill);
+    DropCopy& drop_copy(std::uint32_t shard) { return drop_copies_[shard]; }
+    void flush(Instant now);
+
+    void set_mischief(const Mischief& mischief) { mischief_ = mischief; }
+    void stall_until(Instant until) { stalled_until_ = until; }
+
+    [[nodiscard]] std::uint64_t fills() const;
+    [[nodiscard]] std::uint64_t backlog() const;
+    [[nodiscard]] std::vector<NetFill> net_fills() const;
+    [[nodiscard]] Saved save() const;
+    // `saved` must have a drop copy for each shard.
+    void restore(const Saved& saved);
+
+private:
+    void book(Instant now, DropEvent fill, EventKind kind, bool late);
+    Quantity& net_fill(AccountId account, InstrumentId instrument);
+    bool happens(double chance);
+
+    Host& host_;
+    Topology topology_;
+    ExchangeObserver& observer_;
+    std::vector<DropCopy> drop_copies_;
+    SplitMap<Quantity> net_fills_;
+    Mischief mischief_;
+    Instant stalled_until_;
+};
+
+}  // namespace headroom::venue

@@ -1,0 +1,40 @@
+#include "venue/drop_copy.h"
+
+namespace headroom::venue {
+
+void DropCopy::release_held(Instant until) {
+    while (!held_.empty() && held_.begin()->first <= until) {
+        stream_.push(held_.begin()->second);
+        held_.erase(held_.begin());
+    }
+}
+
+void DropCopy::on_confirm(Instant now, NodeId from, const DropConfirm& confirm) {
+    if (confirm.epoch < epoch_) return;
+    stream_.confirm(now, confirm.saved);
+    if (confirm.epoch > epoch_ || leader_ != from) stream_.rewind();
+    epoch_ = confirm.epoch;
+    leader_ = from;
+}
+
+void DropCopy::flush(Instant now, Host& host) {
+    release_held(now);
+    if (!leader_) return;
+    batch_.first = stream_.take_batch(now, batch_.events);
+    if (!batch_.events.empty()) host.send(*leader_, batch_);
+}
+
+DropCopy::Saved DropCopy::save() const {
+    Saved saved{epoch_, fills_, stream_.first()};
+    saved.events.assign(stream_.unconfirmed().begin(), stream_.unconfirmed().end());
+    for (const auto& [until, event] : held_) saved.events.push_back(event);
+    return saved;
+}
+
+void DropCopy::restore(const Saved& saved) {
+    epoch_ = saved.epoch;
+    fills_ = saved.fills;
+    stream_ = {saved.first, saved.events};
+}
+
+}  // namespace headroom::venue

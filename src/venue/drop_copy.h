@@ -1,0 +1,49 @@
+// One shard's numbered stream of all that its ledger must book.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/exchange.h"
+#include "protocol/stream.h"
+
+namespace headroom::venue {
+
+class DropCopy {
+public:
+    struct Saved {
+        std::uint64_t epoch = 0;
+        std::uint64_t fills = 0;
+        std::uint64_t first = 0;
+        std::vector<DropEvent> events;  // Held ones included.
+    };
+
+    explicit DropCopy(std::uint32_t shard) : batch_{shard} {}
+
+    std::uint64_t take_fill_id() { return ++fills_; }
+    void push(const DropEvent& event) { stream_.push(event); }
+    // Keeps the event out of the stream until then.
+    void hold(Instant until, const DropEvent& event) { held_.emplace(until, event); }
+    void release_held(Instant until);
+
+    void on_confirm(Instant now, NodeId from, const DropConfirm& confirm);
+    // Sends at most one batch.
+    void flush(Instant now, Host& host);
+
+    [[nodiscard]] std::uint64_t fills() const { return fills_; }
+    [[nodiscard]] std::uint64_t backlog() const {
+        return stream_.unconfirmed().size() + held_.size();
+    }
+    [[nodiscard]] Saved save() const;
+    void restore(const Saved& saved);
+
+private:
+    StreamSender<DropEvent> stream_;
+    std::multimap<Instant, DropEvent> held_;
+    std::optional<NodeId> leader_;
+    std::uint64_t epoch_ = 0;
+    std::uint64_t fills_ = 0;
+    DropBatch batch_;
+};
+
+}  // namespace headroom::venue

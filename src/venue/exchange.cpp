@@ -1,0 +1,220 @@
+#include "venue/exchange.h"
+
+#include "model/run.h"
+#include "prices/client.h"
+#include "venue/market.h"
+
+namespace headroom::venue {
+namespace {
+
+constexpr Duration heartbeat_interval = 100ms;
+constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
+constexpr std::uint32_t saved_version = 1;
+
+struct SavedExchange {
+    std::vector<Logins::Saved> logins;
+    Clearing::Saved clearing;
+    Market::Saved market;
+};
+
+class NoObserver final : public ExchangeObserver {
+public:
+    void on_event(Instant /*now*/, const Event& /*event*/) override {}
+};
+
+// Those of instruments added while trading are unknown until they tick.
+std::vector<Price> opening_prices(const Settings& settings, const Reference& reference) {
+    std::vector<Price> prices = reference.opening_prices();
+    prices.resize(prices.size() + settings.additions_max, market_price);
+    return prices;
+}
+
+class SimulatedExchange final : public Exchange {
+public:
+    SimulatedExchange(Host& host, const Settings& settings, const Reference& reference,
+                      ExchangeObserver* observer, const Mischief& mischief)
+        : host_(host),
+          settings_(settings),
+          observer_(observer ? *observer : no_observer_),
+          prices_(host, settings, opening_prices(settings, reference)),
+          logins_(settings.topology),
+          clearing_(host, settings.topology, observer_),
+          market_(settings, reference.accounts().size() + settings.additions_max, logins_,
+                  clearing_, observer_, [this](InstrumentId id) { return latest_price(id); }) {
+        for (const Instrument& each : reference.instruments()) contracts_.push_back(each.contract);
+        clearing_.set_mischief(mischief);
+    }
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        if (prices_.on_message(now, from, frame)) return;
+        has_news_ = true;
+        host_.dispatch<OrderBatch>(frame, [&](const auto& batch) { on_orders(now, from, batch); });
+        host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
+            if (confirm.shard >= settings_.topology.shards) return host_.reject_frame();
+            clearing_.drop_copy(confirm.shard).on_confirm(now, from, confirm);
+        });
+        host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request); });
+        host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
+        host_.dispatch<ExchangeControl>(frame,
+                                        [&](const auto& ask) { on_control(now, from, ask); });
+    }
+
+    Instant on_tick(Instant now) override {
+        const Instant next_ping = prices_.on_tick(now);
+        if (now >= flush_at_) {
+            market_.advance(now);
+            logins_.flush(now, host_);
+            clearing_.flush(now);
+            flush_at_ = now + settings_.tick;
+            has_news_ = false;
+        }
+        // Whatever is unconfirmed may be waiting for its turn, or to be sent again.
+        if (has_news_ || clearing_.backlog() > 0 || logins_.unconfirmed_reports() > 0) {
+            return std::min(next_ping, flush_at_);
+        }
+        return std::min(next_ping, std::max(flush_at_, market_.next_due(next_ping)));
+    }
+
+    [[nodiscard]] Buffer save(Instant now) const override {
+        Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
+        wire::put(bytes, SavedExchange{logins_.save(), clearing_.save(), market_.save(now)});
+        return bytes;
+    }
+
+    Result<> restore(Instant now, Bytes bytes) override {
+        std::pair<std::uint64_t, std::uint32_t> format;
+        if (!wire::take(bytes, format) || format.first != saved_magic) {
+            return failure("this is not an exchange's saved state");
+        }
+        if (format.second != saved_version) {
+            return failure("the exchange's saved state has version {}, but this program reads {}",
+                           format.second, saved_version);
+        }
+        const auto saved = wire::decode<SavedExchange>(bytes);
+        if (!saved) return failure("the exchange's saved state is damaged");
+        if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
+            return failure("the exchange's saved state has {} shards, but the cluster has {}",
+                           saved->clearing.drop_copies.size(), settings_.topology.shards);
+        }
+        for (const Logins::Saved& login : saved->logins) logins_.restore(now, login);
+        clearing_.restore(saved->clearing);
+        if (market_.restore(now, saved->market)) return {};
+        return failure("the exchange's saved state has orders of unknown accounts or logins");
+    }
+
+private:
+    void on_orders(Instant now, NodeId from, const OrderBatch& batch) {
+        const auto is_known = [](const OrderRequest& each) {
+            return each.kind <= RequestKind::cancel;
+        };
+        if (batch.login == Incarnation{} ||
+            !std::all_of(batch.requests.begin(), batch.requests.end(), is_known)) {
+            return host_.reject_frame();
+        }
+        Login& login = logins_.named(batch.login);
+        if (!login.session) return say_closed(from, login);
+        Session& session = *login.session;
+        session.peer = from;
+        session.reports.confirm(now, batch.reports_wanted);
+        if (!batch.requests.empty() || now - session.answered_at >= heartbeat_interval) {
+            session.owes_answer = true;
+        }
+        for (const OrderRequest& request :
+             fresh_part(login.requests_wanted, batch.first, batch.requests)) {
+            market_.on_request(now, login, request);
+            ++login.requests_wanted;
+        }
+    }
+
+    void on_close(Instant now, const CloseLogin& request) {
+        if (request.shard >= settings_.topology.shards) return host_.reject_frame();
+        Login& login = logins_.named(request.login);
+        if (login.answered(request.shard)) return;
+        if (login.session) {
+            observer_.on_event(
+                now, {.token = {.incarnation = login.id}, .kind = EventKind::login_closed});
+            say_closed(login.session->peer, login);
+        }
+        if (request.saved_serial < login.recent->forgotten_serial()) {
+            host_.log(
+                Severity::alert,
+                fmt::format("login {:x} saved only up to serial {}, but its orders up to {} "
+                            "are forgotten",
+                            raw(login.id), request.saved_serial, login.recent->forgotten_serial()));
+        }
+        market_.list_orders(login, request);
+        logins_.close(login, request.shard);
+    }
+
+    void say_closed(NodeId to, const Login& login) {
+        host_.send(to, ReportBatch{login.id, 1, login.requests_wanted});
+    }
+
+    void on_cancel(Instant now, const MassCancel& request) {
+        for (const AccountCancel& account : request.accounts) market_.cancel_account(now, account);
+        for (const std::uint32_t gateway : request.gateways) cancel_gateway(now, gateway);
+    }
+
+    // Of every gateway, if none is given.
+    void cancel_gateway(Instant now, std::optional<std::uint32_t> gateway) {
+        for (std::uint32_t place = 0; place < logins_.size(); ++place) {
+            const Login& login = logins_[place];
+            if (!gateway || gateway == gateway_of(login.id)) market_.cancel_login(now, login);
+        }
+    }
+
+    void on_control(Instant now, NodeId from, const ExchangeControl& control) {
+        switch (control.action) {
+            case ExchangeAction::query:
+                break;
+            case ExchangeAction::cancel_all:
+                cancel_gateway(now, std::nullopt);
+                break;
+            case ExchangeAction::set_mischief:
+                clearing_.set_mischief(control.mischief);
+                break;
+            case ExchangeAction::stall_fills:
+                clearing_.stall_until(now + control.stall);
+                break;
+            default:
+                return host_.reject_frame();
+        }
+        ExchangeView view{
+            control.id,        market_.orders_received(), market_.open_orders(),
+            clearing_.fills(), clearing_.backlog(),       logins_.unconfirmed_reports()};
+        if (control.with_net_fills != 0) view.net_fills = clearing_.net_fills();
+        host_.send(from, view);
+    }
+
+    [[nodiscard]] std::optional<Price> latest_price(InstrumentId id) const {
+        const std::span<const Price> prices = prices_.prices();
+        if (raw(id) < contracts_.size() && contracts_[raw(id)].is_option()) {
+            const Contract& option = contracts_[raw(id)];
+            return price_near(model::value_of(option, prices[raw(option.underlying)]));
+        }
+        if (raw(id) >= prices.size() || prices[raw(id)] == market_price) return std::nullopt;
+        return prices[raw(id)];
+    }
+
+    Host& host_;
+    Settings settings_;
+    NoObserver no_observer_;
+    ExchangeObserver& observer_;
+    std::vector<Contract> contracts_;
+    prices::Client prices_;
+    Logins logins_;
+    Clearing clearing_;
+    Market market_;
+    Instant flush_at_;
+    bool has_news_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Exchange> make_exchange(Host& host, const Settings& settings,
+                                        const Reference& reference, ExchangeObserver* observer,
+                                        const Mischief& mischief) {
+    return std::make_unique<SimulatedExchange>(host, settings, reference, observer, mischief);
+}
+
+}  // namespace headroom::venue

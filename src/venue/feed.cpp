@@ -1,0 +1,125 @@
+#include "venue/feed.h"
+
+#include <set>
+
+#include "prices/publisher.h"
+
+namespace headroom::venue {
+namespace {
+
+using prices::Tick;
+
+Price scaled(Price price, double factor) {
+    return price_near(std::clamp(to_double(price) * factor, -1e12, 1e12));
+}
+
+class Feed final : public Node {
+public:
+    Feed(Host& host, const Settings& settings, const Reference& reference,
+         std::unique_ptr<TickSource> source, FeedObserver* observer)
+        : host_(host),
+          tick_(settings.tick),
+          source_(std::move(source)),
+          observer_(observer),
+          publisher_(host, board_),
+          factors_(reference.instruments().size() + settings.additions_max, 1.0) {
+        std::vector<Tick> opening;
+        for (const Instrument& each : reference.instruments()) {
+            const Contract& contract = each.contract;
+            if (contract.is_option()) continue;
+            opening.push_back({contract.underlying, 0, contract.opening_price});
+        }
+        board_.grow(factors_.size());
+        board_.begin_feed(host.random() | 1);
+        board_.apply(1, opening);
+    }
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        host_.dispatch<prices::Ping>(
+            frame, [&](const prices::Ping& ping) { publisher_.on_ping(now, from, ping, 0ns); });
+        host_.dispatch<MovePrices>(frame, [&](const MovePrices& move) {
+            if (!is_valid(move)) return host_.reject_frame();
+            if (moves_done_.insert(move.id).second) on_move(now, move);
+            host_.send(from, PricesMoved{move.id, board_.place().sequence - 1});
+        });
+    }
+
+    Instant on_tick(Instant now) override {
+        if (!source_) return now + 1s;
+        if (now < play_at_) return play_at_;
+        ticks_.clear();
+        const Instant next_due = source_->take_due(now, ticks_);
+        std::erase_if(ticks_, [&](const Tick& tick) { return !is_listed(tick.underlying); });
+        for (Tick& tick : ticks_) {
+            const double factor = factors_[raw(tick.underlying)];
+            if (factor != 1) tick.price = scaled(tick.price, factor);
+        }
+        play(now, ticks_);
+        play_at_ = std::max(now + tick_, std::min(next_due, now + prices::ping_interval));
+        return play_at_;
+    }
+
+private:
+    [[nodiscard]] bool is_listed(InstrumentId id) const { return raw(id) < factors_.size(); }
+
+    [[nodiscard]] bool is_valid(const MovePrices& move) const {
+        bool valid = move.factor > 0 && move.factor <= 1e6;
+        for (const InstrumentId id : move.underlyings) valid = valid && is_listed(id);
+        for (const Tick& tick : move.set) valid = valid && is_listed(tick.underlying);
+        return valid;
+    }
+
+    void on_move(Instant now, const MovePrices& move) {
+        std::vector<Tick> moved = move.factor == 1 ? std::vector<Tick>{} : board_.snapshot();
+        const std::set<InstrumentId> chosen(move.underlyings.begin(), move.underlyings.end());
+        std::erase_if(moved, [&](const Tick& tick) {
+            return !chosen.empty() && !chosen.contains(tick.underlying);
+        });
+        for (Tick& tick : moved) tick.price = scaled(tick.price, move.factor);
+        play_lasting(now, moved);
+        play_lasting(now, move.set);
+    }
+
+    void play_lasting(Instant now, std::span<const Tick> ticks) {
+        for (const Tick& tick : ticks) {
+            const double ratio =
+                to_double(tick.price) / to_double(board_.prices()[raw(tick.underlying)]);
+            // A move to, from or across zero has no factor, so it lasts only until the next tick.
+            if (std::isfinite(ratio) && ratio > 0) factors_[raw(tick.underlying)] *= ratio;
+        }
+        play(now, ticks);
+    }
+
+    void play(Instant now, std::span<const Tick> ticks) {
+        if (ticks.empty()) return;
+        if (observer_) observer_->on_played(now, ticks);
+        // A backlog goes in parts, to keep each message small.
+        for (std::span<const Tick> part; !ticks.empty(); ticks = ticks.subspan(part.size())) {
+            part = ticks.first(std::min(ticks.size(), message_ticks_max));
+            board_.apply(board_.place().sequence + part.size(), part);
+            publisher_.publish(now, part);
+        }
+    }
+
+    static constexpr std::size_t message_ticks_max = 16'384;
+
+    Host& host_;
+    Duration tick_;
+    std::unique_ptr<TickSource> source_;
+    FeedObserver* observer_;
+    prices::Board board_;
+    prices::Publisher publisher_;
+    std::vector<double> factors_;  // What moves by hand have done to each underlying.
+    std::set<std::uint64_t> moves_done_;
+    std::vector<Tick> ticks_;
+    Instant play_at_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_feed(Host& host, const Settings& settings, const Reference& reference,
+                                std::unique_ptr<TickSource> source, FeedObserver* observer) {
+    return std::make_unique<Feed>(host, settings, reference, std::move(source), observer);
+}
+
+}  // namespace headroom::venue

@@ -1,0 +1,245 @@
+#include "venue/market.h"
+
+namespace headroom::venue {
+namespace {
+
+constexpr std::int32_t fill_parts_max = 4;
+constexpr std::size_t prefetch_distance = 8;
+
+void report(Login& login, const Report& report) {
+    if (login.session) login.session->reports.push(report);
+}
+
+bool can_amend(const OpenOrder& order, const OrderRequest& amend) {
+    return order.serial == amend.replaces && order.account == amend.account &&
+           order.instrument == amend.instrument && order.side == amend.side &&
+           order.filled < amend.quantity;
+}
+
+}  // namespace
+
+Market::Market(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
+               ExchangeObserver& observer, LatestPrice latest_price)
+    : topology_(settings.topology),
+      remember_for_(3 * settings.unsaved_age_max),
+      logins_(logins),
+      clearing_(clearing),
+      observer_(observer),
+      latest_price_(std::move(latest_price)),
+      book_(accounts) {}
+
+void Market::on_request(Instant now, Login& login, const OrderRequest& request) {
+    if (request.kind == RequestKind::cancel) {
+        // An order that has ended needs no answer: the report of its end is on its way.
+        const Slot slot = login.find(request.serial);
+        if (slot != no_slot) release(now, slot, EventKind::cancelled);
+        return;
+    }
+    login.recent->add(now, remember_for_, request);
+    if (request.kind == RequestKind::amend) return on_amend(now, login, request);
+    on_order(now, login, request);
+}
+
+void Market::on_order(Instant now, Login& login, const OrderRequest& request) {
+    ++orders_received_;
+    if (!is_acceptable(login, request)) return answer(now, login, request, EventKind::rejected);
+    answer(now, login, request, EventKind::accepted);
+    const Slot slot = add({.serial = request.serial,
+                           .alias = request.serial,
+                           .unit_charge = request.unit_charge,
+                           .price = request.price,
+                           .login = login.place,
+                           .account = request.account,
+                           .instrument = request.instrument,
+                           .quantity = request.quantity,
+                           .side = request.side,
+                           .is_market = request.is_market});
+    start_script(now, slot, unpack(request.venue_data));
+}
+
+void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
+    const Slot slot = login.find(request.replaces);
+    if (slot == no_slot || login.find(request.serial) != no_slot) {
+        return answer(now, login, request, EventKind::amend_rejected);
+    }
+    OpenOrder& order = book_[slot];
+    const bool accepted = is_acceptable(login, request) && can_amend(order, request);
+    answer(now, login, request, accepted ? EventKind::amended : EventKind::amend_rejected);
+    if (order.alias != order.serial) login.slots->erase(order.alias);
+    order.alias = request.serial;
+    (*login.slots)[order.alias] = slot;
+    if (!accepted) return;
+    std::swap(order.serial, order.alias);
+    order.unit_charge = request.unit_charge;
+    order.price = request.price;
+    order.quantity = request.quantity;
+    order.is_market = request.is_market;
+    if (request.venue_data != 0) start_script(now, slot, unpack(request.venue_data));
+}
+
+bool Market::is_acceptable(const Login& login, const OrderRequest& request) const {
+    return request.quantity > 0 && request.side <= Side::sell &&
+           raw(request.account) < book_.accounts() &&
+           unpack(request.venue_data).fate != Fate::reject && login.find(request.serial) == no_slot;
+}
+
+void Market::answer(Instant now, Login& login, const OrderRequest& request, EventKind kind) {
+    const Token token{login.id, request.serial, request.unit_charge};
+    observer_.on_event(now, {token, request.price, 0, request.replaces, request.account,
+                             request.instrument, request.quantity, kind, request.side});
+    if (kind == EventKind::accepted) return;
+    ReportKind said = ReportKind::rejected;
+    if (kind == EventKind::amended) said = ReportKind::amended;
+    if (kind == EventKind::amend_rejected) said = ReportKind::amend_rejected;
+    report(login, {token, request.price, request.quantity, said});
+}
+
+void Market::start_script(Instant now, Slot slot, Script script) {
+    OpenOrder& order = book_[slot];
+    order.steps_left = 0;
+    if (script.fate == Fate::rest) return;
+    order.fill_target = static_cast<std::int32_t>(script.fill_quantity);
+    const bool in_parts = script.fate == Fate::fill_in_parts;
+    order.steps_left = in_parts ? std::clamp(order.fill_target, 1, fill_parts_max) : 1;
+    order.step = Duration{std::chrono::microseconds{script.life_us}} / order.steps_left;
+    order.due = now + order.step;
+    timers_.set({order.due, slot});
+}
+
+void Market::advance(Instant now) {
+    due_.clear();
+    timers_.take_due(now, due_);
+    for (std::size_t index = 0; index < due_.size(); ++index) {
+        if (index + prefetch_distance < due_.size()) {
+            book_.prefetch(due_[index + prefetch_distance].slot);
+        }
+        const OpenOrder& order = book_[due_[index].slot];
+        if (order.steps_left > 0 && order.due == due_[index].due) play_step(now, due_[index].slot);
+    }
+}
+
+void Market::play_step(Instant now, Slot slot) {
+    OpenOrder& order = book_[slot];
+    const std::int32_t to_fill = std::min(order.fill_target, order.quantity) - order.filled;
+    if (const std::int32_t part = to_fill / order.steps_left; part > 0) fill(now, order, part);
+    if (order.open_quantity() == 0) return remove(slot);
+    if (--order.steps_left == 0) return release(now, slot, EventKind::expired);
+    order.due += order.step;
+    timers_.set({order.due, slot});
+}
+
+void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity) {
+    DropEvent event = drop_event(order, DropKind::fill);
+    event.quantity = quantity;
+    if (order.is_market) {
+        const Price latest = latest_price_(order.instrument).value_or(order.price);
+        event.price =
+            order.side == Side::buy ? std::min(latest, order.price) : std::max(latest, order.price);
+    }
+    order.filled += quantity;
+    clearing_.on_fill(now, event);
+    report(logins_[order.login], {event.token, event.price, quantity, ReportKind::fill});
+}
+
+void Market::release(Instant now, Slot slot, EventKind kind) {
+    const OpenOrder& order = book_[slot];
+    const DropEvent event = drop_event(order, DropKind::released);
+    observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
+                             event.quantity, kind, order.side});
+    Login& login = logins_[order.login];
+    report(login, {event.token, order.price, event.quantity, ReportKind::cancelled});
+    if (!login.session) {
+        // A shard that has yet to close the login will just not find the order resting.
+        const std::uint32_t shard = topology_.shard_of(order.account);
+        if (login.answered(shard)) clearing_.drop_copy(shard).push(event);
+    }
+    remove(slot);
+}
+
+Slot Market::add(const OpenOrder& order) {
+    const Slot slot = book_.add(order);
+    Login& login = logins_[order.login];
+    if (!login.slots) login.slots = std::make_unique<SplitMap<Slot>>();
+    (*login.slots)[order.serial] = slot;
+    if (order.alias != order.serial) (*login.slots)[order.alias] = slot;
+    ++login.open_orders;
+    return slot;
+}
+
+void Market::remove(Slot slot) {
+    const OpenOrder& order = book_[slot];
+    Login& login = logins_[order.login];
+    login.slots->erase(order.serial);
+    if (order.alias != order.serial) login.slots->erase(order.alias);
+    --login.open_orders;
+    login.free_unused();
+    book_.remove(slot);
+}
+
+void Market::cancel_account(Instant now, const AccountCancel& request) {
+    if (raw(request.account) >= book_.accounts()) return;
+    const bool all = request.charge >= money_max;
+    Money wanted = request.charge;
+    Slot next = book_.newest(request.account);
+    while (next != no_slot && wanted > Money{}) {
+        const Slot slot = std::exchange(next, book_.older(next));
+        const OpenOrder& order = book_[slot];
+        if (!all && order.unit_charge <= Money{}) continue;
+        if (!all) wanted -= times(order.unit_charge, order.open_quantity()).value_or(money_max);
+        release(now, slot, EventKind::cancelled);
+    }
+}
+
+void Market::cancel_login(Instant now, const Login& login) {
+    for (const Slot slot : slots_of(login)) release(now, slot, EventKind::cancelled);
+}
+
+void Market::list_orders(const Login& login, const CloseLogin& request) {
+    DropCopy& copy = clearing_.drop_copy(request.shard);
+    const auto push = [&](const DropEvent& event) {
+        if (topology_.shard_of(event.account) == request.shard) copy.push(event);
+    };
+    // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
+    copy.release_held(Instant::max());
+    login.recent->visit_unsaved(login.id, request.saved_serial, push);
+    for (const Slot slot : slots_of(login)) push(drop_event(book_[slot], DropKind::resting));
+    copy.push({.token = {.incarnation = login.id}, .kind = DropKind::login_closed});
+}
+
+std::vector<Slot> Market::slots_of(const Login& login) const {
+    std::vector<Slot> slots;
+    if (!login.slots) return slots;
+    for (const auto& [serial, slot] : login.slots->sorted()) {
+        if (book_[slot].serial == serial) slots.push_back(slot);
+    }
+    return slots;
+}
+
+DropEvent Market::drop_event(const OpenOrder& order, DropKind kind) {
+    return {.token = {logins_[order.login].id, order.serial, order.unit_charge},
+            .price = order.price,
+            .account = order.account,
+            .instrument = order.instrument,
+            .quantity = order.open_quantity(),
+            .kind = kind,
+            .side = order.side};
+}
+
+Market::Saved Market::save(Instant now) const {
+    Saved saved{orders_received_, book_.orders()};
+    for (OpenOrder& order : saved.orders) order.due = Instant{std::max(order.due - now, 0ns)};
+    return saved;
+}
+
+bool Market::restore(Instant now, const Saved& saved) {
+    orders_received_ = saved.orders_received;
+    for (OpenOrder order : saved.orders) {
+        if (order.login >= logins_.size() || raw(order.account) >= book_.accounts()) return false;
+        order.due = now + order.due.time_since_epoch();
+        const Slot slot = add(order);
+        if (order.steps_left > 0) timers_.set({order.due, slot});
+    }
+    return true;
+}
+
+}  // namespace headroom::venue

@@ -1,0 +1,76 @@
+// The life of each order at the exchange: accepted, amended, filled by its script, cancelled.
+#pragma once
+
+#include <functional>
+
+#include "venue/book.h"
+#include "venue/clearing.h"
+#include "venue/logins.h"
+#include "venue/script.h"
+#include "venue/timer_wheel.h"
+
+namespace headroom::venue {
+
+class Market {
+public:
+    // What an instrument last traded at, if that is known.
+    using LatestPrice = std::function<std::optional<Price>(InstrumentId)>;
+
+    struct Saved {
+        std::uint64_t orders_received = 0;
+        std::vector<OpenOrder> orders;  // With `due` counted from the moment of saving.
+    };
+
+    Market(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
+           ExchangeObserver& observer, LatestPrice latest_price);
+
+    // The login must be open.
+    void on_request(Instant now, Login& login, const OrderRequest& request);
+    // Plays the steps of scripts that are due.
+    void advance(Instant now);
+    [[nodiscard]] Instant next_due(Instant latest) const { return timers_.next_due(latest); }
+
+    void cancel_account(Instant now, const AccountCancel& request);
+    void cancel_login(Instant now, const Login& login);
+    // Puts the answer to a CloseLogin on the shard's drop copy.
+    void list_orders(const Login& login, const CloseLogin& request);
+
+    [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
+    [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
+    [[nodiscard]] Saved save(Instant now) const;
+    // False if an order's login or account doesn't exist.
+    [[nodiscard]] bool restore(Instant now, const Saved& saved);
+
+private:
+    // Timers are never removed. One counts only if its slot's order is due at the same instant.
+    struct Timer {
+        Instant due;
+        Slot slot = no_slot;
+    };
+
+    void on_order(Instant now, Login& login, const OrderRequest& request);
+    void on_amend(Instant now, Login& login, const OrderRequest& request);
+    [[nodiscard]] bool is_acceptable(const Login& login, const OrderRequest& request) const;
+    void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
+    void start_script(Instant now, Slot slot, Script script);
+    void play_step(Instant now, Slot slot);
+    void fill(Instant now, OpenOrder& order, std::int32_t quantity);
+    void release(Instant now, Slot slot, EventKind kind);
+    Slot add(const OpenOrder& order);
+    void remove(Slot slot);
+    [[nodiscard]] std::vector<Slot> slots_of(const Login& login) const;
+    DropEvent drop_event(const OpenOrder& order, DropKind kind);
+
+    Topology topology_;
+    Duration remember_for_;
+    Logins& logins_;
+    Clearing& clearing_;
+    ExchangeObserver& observer_;
+    LatestPrice latest_price_;
+    Book book_;
+    TimerWheel<Timer> timers_;
+    std::vector<Timer> due_;
+    std::uint64_t orders_received_ = 0;
+};
+
+}  // namespace headroom::venue

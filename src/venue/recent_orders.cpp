@@ -1,0 +1,45 @@
+#include "venue/recent_orders.h"
+
+namespace headroom::venue {
+
+void RecentOrders::add(Instant now, Duration keep, const OrderRequest& request) {
+    if (chunks_.empty() || chunks_.back().entries.size() >= chunk_entries) {
+        while (!chunks_.empty() && now - chunks_.front().last_at > keep) {
+            forgotten_serial_ = chunks_.front().entries.back().serial;
+            chunks_.pop_front();
+        }
+        chunks_.emplace_back().entries.reserve(chunk_entries);
+    }
+    chunks_.back().last_at = now;
+    chunks_.back().entries.push_back({request.serial, request.unit_charge, request.price,
+                                      request.client_sequence, request.connection, request.account,
+                                      raw(request.instrument), request.side == Side::sell,
+                                      request.quantity});
+}
+
+DropEvent RecentOrders::unsaved_event(Incarnation login, const Entry& entry) {
+    return {.token = {login, entry.serial, entry.unit_charge},
+            .price = entry.price,
+            .id = entry.client_sequence,
+            .account = entry.account,
+            .instrument = InstrumentId{entry.instrument},
+            .quantity = entry.quantity,
+            .connection = entry.connection,
+            .kind = DropKind::unsaved,
+            .side = entry.is_sell ? Side::sell : Side::buy};
+}
+
+RecentOrders::Saved RecentOrders::save() const {
+    Saved saved{forgotten_serial_};
+    for (const Chunk& chunk : chunks_) {
+        saved.entries.insert(saved.entries.end(), chunk.entries.begin(), chunk.entries.end());
+    }
+    return saved;
+}
+
+void RecentOrders::restore(Instant now, const Saved& saved) {
+    forgotten_serial_ = saved.forgotten_serial;
+    if (!saved.entries.empty()) chunks_.push_back({now, saved.entries});
+}
+
+}  // namespace headroom::venue

@@ -1,0 +1,55 @@
+// Millions of timers, each set and fired in constant time. A timer never fires early, and at most
+// one slot late. One that is due beyond a turn of the wheel is set again on every turn.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "base/units.h"
+
+namespace headroom::venue {
+
+template <class Timer>  // It has an Instant `due`.
+class TimerWheel {
+public:
+    static constexpr Duration slot_width = 250us;
+    static constexpr std::int64_t slot_count = 1 << 14;
+
+    void set(const Timer& timer) {
+        const std::int64_t slot = slot_at(timer.due + slot_width - 1ns);
+        slots_[std::max(slot, next_slot_) % slot_count].push_back(timer);
+    }
+
+    // Appends the timers that are due.
+    void take_due(Instant now, std::vector<Timer>& due) {
+        const std::int64_t last = slot_at(now);
+        // After a long gap, one turn visits every timer.
+        next_slot_ = std::max(next_slot_, last - slot_count + 1);
+        while (next_slot_ <= last) {
+            for (const Timer& timer : std::exchange(slots_[next_slot_++ % slot_count], {})) {
+                if (timer.due <= now) {
+                    due.push_back(timer);
+                } else {
+                    set(timer);
+                }
+            }
+        }
+    }
+
+    // When take_due next has work, or `latest` if that is sooner.
+    [[nodiscard]] Instant next_due(Instant latest) const {
+        const std::int64_t end = std::min(slot_at(latest) + 1, next_slot_ + slot_count);
+        for (std::int64_t slot = next_slot_; slot < end; ++slot) {
+            if (!slots_[slot % slot_count].empty()) return Instant{slot * slot_width};
+        }
+        return latest;
+    }
+
+private:
+    static std::int64_t slot_at(Instant at) { return at.time_since_epoch() / slot_width; }
+
+    std::vector<std::vector<Timer>> slots_{slot_count};
+    std::int64_t next_slot_ = 0;
+};
+
+}  // namespace headroom::venue
