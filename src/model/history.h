@@ -14,7 +14,7 @@ inline constexpr std::size_t path_count = 192;
 
 // The market and the sectors are made of the common series, and single names of the others.
 inline constexpr std::uint32_t common_series = 64;
-inline constexpr std::uint32_t name_series = 448;
+inline constexpr std::uint32_t name_series = 400;
 inline constexpr std::uint32_t series_count = common_series + name_series;
 
 // One series' return on each path. Its standard deviation is about `return_deviation`.
