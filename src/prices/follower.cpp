@@ -3,12 +3,7 @@
 namespace headroom::prices {
 
 Follower::Follower(Host& host, Role role, std::uint32_t publishers, Board board)
-    : host_(host),
-      role_(role),
-      id_(host.random()),
-      links_(publishers),
-      board_(std::move(board)),
-      grows_(board_.prices().empty()) {}
+    : host_(host), role_(role), id_(host.random()), links_(publishers), board_(std::move(board)) {}
 
 bool Follower::on_message(NodeId from, Frame frame) {
     if (frame.type != Moves::type && frame.type != Echo::type) return false;
@@ -41,13 +36,15 @@ Instant Follower::on_tick(Instant now) {
 
 void Follower::on_moves(Link& link, const Moves& moves) {
     if (moves.feed.life != board_.place().life) return lose_step(link);
-    // Even after a gap these are newer than what we have, and a shock must not wait for a snapshot.
-    apply(moves.feed, moves.ticks);
     if (link.held == StreamPlace{moves.stream.life, moves.stream.messages - 1}) {
         link.held = moves.stream;
     } else {
         lose_step(link);
     }
+    // After a gap a client still wants these, as a shock must not wait for a snapshot. A relay must
+    // wait: it stamps all its prices with the board's sequence, and one that it missed would then
+    // beat the right one from another relay.
+    if (link.held || !is_relay()) apply(moves.feed, moves.ticks);
 }
 
 void Follower::on_echo(Link& link, const Echo& echo) {
@@ -72,7 +69,7 @@ void Follower::on_echo(Link& link, const Echo& echo) {
 }
 
 void Follower::apply(FeedPlace place, std::span<const Tick> ticks) {
-    if (grows_) {
+    if (is_relay()) {
         std::uint32_t id_max = 0;
         for (const Tick& tick : ticks) id_max = std::max(id_max, raw(tick.underlying));
         if (id_max >= instruments_max) return host_.reject_frame();

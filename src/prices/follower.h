@@ -7,7 +7,7 @@ namespace headroom::prices {
 
 class Follower {
 public:
-    // It follows the first `publishers` nodes of `role`. An empty `board` grows as prices come.
+    // It follows the first `publishers` nodes of `role`. A relay's board grows as prices come.
     Follower(Host& host, Role role, std::uint32_t publishers, Board board);
 
     // False if the frame is neither Moves nor an Echo.
@@ -30,13 +30,13 @@ private:
     void on_echo(Link& link, const Echo& echo);
     void apply(FeedPlace place, std::span<const Tick> ticks);
     static void lose_step(Link& link);
+    [[nodiscard]] bool is_relay() const { return role_ == Role::feed; }
 
     Host& host_;
     Role role_;
     std::uint64_t id_;
     std::vector<Link> links_;
     Board board_;
-    bool grows_;
     std::optional<Instant> complete_at_;
     std::uint64_t snapshots_ = 0;
     Moves moves_;  // Kept between messages, to save an allocation.
