@@ -1,0 +1,1 @@
+headroom_test(csv hr_csv)

@@ -1,0 +1,135 @@
+#include "csv/reader.h"
+
+#include "csv/folder.h"
+#include "csv/writer.h"
+
+namespace headroom::csv {
+namespace {
+
+using testing::HasSubstr;
+
+class Table : public FolderTest {
+protected:
+    // The rows as "name=micros", or the error.
+    std::string read(std::string_view bytes) { return read_file(put("t.csv", bytes)); }
+
+    static std::string read_file(const std::filesystem::path& file) {
+        Reader reader(file, {{"name"}, {"unit_price"}, {"note", false}});
+        std::string rows;
+        while (reader.next()) rows += fmt::format("{}={} ", reader.text(0), reader.micros(1));
+        return reader.ok() ? rows : reader.status().error();
+    }
+};
+
+TEST_F(Table, ReadsTheSameHoweverItWasSaved) {
+    for (const char* bytes : {
+             "name,unit_price\nA,1.5\nB,2\n",
+             "name,unit_price\nA,1.5\nB,2",
+             "\xEF\xBB\xBFname,unit_price\r\nA,1.5\r\nB,2\r\n",
+             "name,unit_price\rA,1.5\rB,2\r",
+             "name;unit_price\nA;1,5\nB;2\n",
+             "name\tunit_price\nA\t1.5\nB\t2\n",
+             " Unit Price ,Other,NAME\n 1.5 ,x, A \n2,y,B\n",
+             "Prices, \"as of\" today\n\nname,unit_price\n\nA,1.5\n,\nB,2\n\n",
+             "\"name\";\"unit_price\"\n\"A\";\"1.5\"\n\"B\";\"+2.0e0\"\n",
+             "name,unit_price\nA,1.5,\nB,2,\n",
+             "name,unit_price,note\nA,1.5\nB,2,\"two\nlines\"\n",
+         }) {
+        EXPECT_EQ(read(bytes), "A=1500000 B=2000000 ") << bytes;
+    }
+}
+
+TEST_F(Table, DecimalsAreExact) {
+    EXPECT_EQ(read("name,unit_price\nA,9007199254.740993\nB,-.0000005\nC,1e-06\nD,0.1234564\n"),
+              "A=9007199254740993 B=-1 C=1 D=123456 ");
+}
+
+TEST_F(Table, OtherNumbersInTheFileDecideWhatAMarkMeans) {
+    EXPECT_EQ(read("name;unit_price\nA;1.234\nB;0,5\n"), "A=1234000000 B=500000 ");
+    EXPECT_EQ(read("name;unit_price\nA;1.234\nB;0.5\n"), "A=1234000 B=500000 ");
+    EXPECT_EQ(read("name,unit_price\nA,\"1,234\"\nB,\"1,234.5\"\n"), "A=1234000000 B=1234500000 ");
+    EXPECT_EQ(read("name,unit_price\nA,1.234\n"), "A=1234000 ");
+}
+
+TEST_F(Table, AnAmbiguousNumberIsAnError) {
+    EXPECT_THAT(read("name;unit_price\nA;1.234\n"), HasSubstr("write 1234 or 1.2340"));
+    EXPECT_THAT(read("name,unit_price\nA,\"1,234\"\n"), HasSubstr("'1,234' is ambiguous"));
+    EXPECT_THAT(read("name;unit_price\nA;0.5\nB;0,5\nC;1.234\n"), HasSubstr("ambiguous"));
+}
+
+TEST_F(Table, ErrorsNameTheFileLineColumnAndCause) {
+    const std::pair<std::string_view, const char*> cases[] = {
+        {"title\r\nname,unit_price\r\n\"a\r\nb\",1\r\n\r\nB,x\r\n",
+         "t.csv, line 6, column unit_price: 'x' is not a number"},
+        {"name,unit_price\nA,\n", "line 2, column unit_price: it is empty"},
+        {"name,unit_price\nA,nan\n", "'nan' is not a number"},
+        {"name,unit_price\nA,1e13\n", "too large"},
+        {"name,unit_price\nA,1,000\n", "line 2: the row has 3 fields, not 2"},
+        {"name,unit_price,note\nA,1,\nB,1,000,\n", "line 3: the row has 4 fields, not 3"},
+        {"name,unit_price\nA,1\n\"B,2\nC,3\n", "line 3: a quote is never closed"},
+        {"name,unit_price\nA\"x,1\n", "line 2: a stray quote"},
+        {"name,unit_price\nCaf\xE9,1\n", "column name: this is not UTF-8"},
+        {{"n\0a\0m\0e\0", 8}, "not UTF-8"},
+        {"name,cost\n", "line 1: the header has no column unit_price"},
+        {"name,unit_price,Name\n", "the column name twice"},
+        {"", "no header row"},
+    };
+    for (const auto& [bytes, error] : cases) EXPECT_THAT(read(bytes), HasSubstr(error));
+    EXPECT_THAT(read_file(folder_ / "none.csv"), HasSubstr("none.csv: can't open it"));
+    EXPECT_THAT(read("name,unit_price\n\"" + std::string(2 << 20, 'x')), HasSubstr("1 MiB"));
+}
+
+TEST_F(Table, AnIntegerMustBeWholeAndInRange) {
+    const auto integer = [&](const std::string& text) {
+        Reader reader(put("t.csv", "n\n" + text), {{"n"}});
+        const std::int64_t value = reader.next() ? reader.integer(0, -5, 5000) : 0;
+        return reader.ok() ? std::to_string(value) : reader.status().error();
+    };
+    EXPECT_EQ(integer("12.0"), "12");
+    EXPECT_EQ(integer("1e3"), "1000");
+    EXPECT_THAT(integer("1.5"), HasSubstr("not a whole number"));
+    EXPECT_THAT(integer("-6"), HasSubstr("from -5 to 5000"));
+    EXPECT_THAT(integer("99999999999999999999"), HasSubstr("too large"));
+}
+
+TEST_F(Table, ACompressedTableOfManyBlocksComesBackWhole) {
+    constexpr std::int64_t rows = 100'000;
+    const std::filesystem::path file = folder_ / "t.csv.zst";
+    Writer writer(file, {"name", "unit_price"});
+    for (std::int64_t row = 0; row < rows; ++row) {
+        writer.text(fmt::format("a,\"{}\"", row)).micros(row * 1001 - 500).end_row();
+    }
+    ASSERT_TRUE(writer.finish());
+    ASSERT_EQ(find_table(folder_, "t"), file);
+
+    Reader reader(file, {{"name"}, {"unit_price"}});
+    std::int64_t row = 0;
+    for (; reader.next(); ++row) {
+        ASSERT_EQ(reader.text(0), fmt::format("a,\"{}\"", row));
+        ASSERT_EQ(reader.micros(1), row * 1001 - 500);
+        ASSERT_EQ(reader.line(), row + 2);
+    }
+    EXPECT_TRUE(reader.ok());
+    EXPECT_EQ(row, rows);
+
+    std::filesystem::resize_file(file, std::filesystem::file_size(file) - 1);
+    EXPECT_THAT(read_file(file), HasSubstr("cut short"));
+}
+
+TEST_F(Table, TextIsGuardedFromSpreadsheetsAndReadsBackUnchanged) {
+    Writer writer(folder_ / "t.csv", {"name", "unit_price"});
+    for (const char* name : {"=1+1", "'x", "@a;b", "007"}) writer.text(name).integer(-1).end_row();
+    ASSERT_TRUE(writer.finish());
+    std::ifstream file(folder_ / "t.csv");
+    EXPECT_EQ(std::string(std::istreambuf_iterator<char>(file), {}),
+              "name,unit_price\n'=1+1,-1\n''x,-1\n\"'@a;b\",-1\n007,-1\n");
+    EXPECT_EQ(read_file(folder_ / "t.csv"),
+              "=1+1=-1000000 'x=-1000000 @a;b=-1000000 007=-1000000 ");
+}
+
+TEST_F(Table, AFailedWriteIsReported) {
+    EXPECT_THAT(Writer(folder_ / "no/t.csv", {"a"}).finish().error(), HasSubstr("can't write it"));
+}
+
+}  // namespace
+}  // namespace headroom::csv

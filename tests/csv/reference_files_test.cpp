@@ -1,0 +1,112 @@
+#include "csv/reference_files.h"
+
+#include "base/wire.h"
+#include "csv/folder.h"
+
+namespace headroom::csv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* instrument_header =
+    "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,volatility\n";
+
+class ReferenceFolder : public FolderTest {
+protected:
+    ReferenceFolder() { put_all(); }
+
+    void put_all() {
+        put_instruments(
+            "ACME C100,ACME,,Call,100,,,100,30,0.25\n"
+            "ACME,ACME,tech,stock,1,101.25,0.12,,,\n"
+            "OIL,,energy,future,1000,-3.5,0.2,,,\n");
+        put("accounts.csv",
+            "account,desk,kind,equity,cancel_on_deficit\n007,=A,client,1000.5,\nB,\"x,y\",house,-2,"
+            "No\n");
+        put("positions.csv",
+            "account,symbol,quantity\n007,ACME,10\nB,OIL,5\n007,ACME,-25\nB,OIL,-5\n");
+    }
+    std::filesystem::path put_instruments(const std::string& rows) {
+        return put("instruments.csv", instrument_header + rows);
+    }
+    // It mends the files again, for the next case.
+    std::string error() {
+        const auto reference = load_reference(folder_);
+        put_all();
+        return reference ? "" : reference.error();
+    }
+};
+
+TEST_F(ReferenceFolder, Loads) {
+    const Reference reference = load_reference(folder_).value();
+    const Contract& option = reference.contract(InstrumentId{2});
+    EXPECT_EQ(reference.find_instrument("ACME C100"), InstrumentId{2});
+    EXPECT_EQ(option.underlying, reference.find_instrument("ACME"));
+    EXPECT_EQ(option.opening_price, Price{101'250'000});
+    EXPECT_EQ(option.scan_range, 0.12);
+    EXPECT_EQ(option.volatility, 0.25);
+
+    const Account& first = reference.accounts()[0];
+    EXPECT_EQ(first.name, "007");
+    EXPECT_EQ(first.equity, Money{1'000'500'000});
+    EXPECT_TRUE(first.cancel_on_deficit);
+    ASSERT_EQ(first.positions.size(), 1);
+    EXPECT_EQ(first.positions[0].quantity, -15);
+    EXPECT_FALSE(reference.accounts()[1].cancel_on_deficit);
+    EXPECT_TRUE(reference.accounts()[1].positions.empty());
+}
+
+TEST_F(ReferenceFolder, WhatIsWrittenLoadsAsItWas) {
+    const Reference before = load_reference(folder_).value();
+    ASSERT_TRUE(write_reference(before, folder_ / "copy"));
+    const Reference after = load_reference(folder_ / "copy").value();
+    EXPECT_EQ(wire::encode(after.instruments()), wire::encode(before.instruments()));
+    EXPECT_EQ(wire::encode(after.accounts()), wire::encode(before.accounts()));
+}
+
+TEST_F(ReferenceFolder, BadInstrumentsAreNamed) {
+    const std::pair<const char*, const char*> cases[] = {
+        {"A,,t,stock,1,,0.1\n", "instruments.csv, line 2, column price: it is empty"},
+        {"A,,t,bond,1,1,0.1\n", "'bond' is not one of stock, future, call, put"},
+        {"A,,t,stock,1,1,12\n", "line 2: scan_range must be"},
+        {"A,B,t,stock,1,1,0.1\n", "column underlying"},
+        {"A,,t,stock,1,1,0.1\nA,,t,stock,1,1,0.1\n", "line 3: the symbol 'A' exists already"},
+        {"P,Z,t,put,1,,0.1,1,1,1\nA,,t,stock,1,1,0.1\n", "line 2: the underlying 'Z' is not"},
+        {"", "it lists no instruments"},
+    };
+    for (const auto& [rows, cause] : cases) {
+        std::filesystem::remove(folder_ / "positions.csv");
+        put_instruments(rows);
+        EXPECT_THAT(error(), HasSubstr(cause));
+    }
+}
+
+TEST_F(ReferenceFolder, BadAccountsAndPositionsAreNamed) {
+    put("accounts.csv", "account,desk,kind,equity\nA,d,client,1\nA,d,client,1\n");
+    EXPECT_THAT(error(), HasSubstr("accounts.csv, line 3: the account 'A' exists already"));
+    std::filesystem::remove(folder_ / "accounts.csv");
+    EXPECT_THAT(error(), HasSubstr("accounts.csv: can't open it"));
+    put("positions.csv", "account,symbol,quantity\n7,ACME,1\n");
+    EXPECT_THAT(error(), HasSubstr("positions.csv, line 2, column account: '7' is not"));
+    put("positions.csv", "account,symbol,quantity\nB,NONE,1\n");
+    EXPECT_THAT(error(), HasSubstr("column symbol: 'NONE' is not a known symbol"));
+    put("positions.csv", "account,symbol,quantity\nB,OIL,1e12\nB,OIL,1\n");
+    EXPECT_THAT(error(), HasSubstr("line 3, column quantity: the rows add up"));
+}
+
+TEST_F(ReferenceFolder, AdditionsFollowWhatExists) {
+    const Reference base = load_reference(folder_).value();
+    const ReferenceFiles files{put_instruments("OIL P5,OIL,,put,1000,,,5,10,0.5\n"),
+                               put("accounts.csv", "account,desk,kind,equity\nC,d,client,1\n"),
+                               put("positions.csv", "account,symbol,quantity\nC,OIL P5,2\n")};
+    const Reference more = extend_reference(base, files).value();
+    EXPECT_EQ(more.find_account("C"), AccountId{2});
+    EXPECT_EQ(more.accounts()[2].positions.at(0).instrument, InstrumentId{3});
+
+    put("positions.csv", "account,symbol,quantity\nB,OIL,2\n");
+    EXPECT_THAT(extend_reference(base, files).error(),
+                HasSubstr("'B' is not in the accounts file"));
+}
+
+}  // namespace
+}  // namespace headroom::csv

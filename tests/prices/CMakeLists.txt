@@ -1,0 +1,1 @@
+headroom_test(prices hr_venue hr_sim)

@@ -1,0 +1,283 @@
+// The real feed, two relays and a client, on simulated time.
+#include <gmock/gmock.h>
+
+#include "prices/client.h"
+#include "prices/relay.h"
+#include "sim/world.h"
+#include "venue/feed.h"
+
+namespace headroom::prices {
+namespace {
+
+constexpr NodeId feed{Role::feed, 0};
+constexpr NodeId relay_a{Role::prices, 0};
+constexpr NodeId relay_b{Role::prices, 1};
+constexpr NodeId subscriber{Role::gateway, 0};
+constexpr NodeId tool{Role::tool, 0};
+constexpr std::uint32_t names = 8;
+
+struct Subscriber final : Node {
+    Subscriber(Host& host, const Settings& settings, std::vector<Price> opening)
+        : client(host, settings, std::move(opening)) {}
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        EXPECT_TRUE(client.on_message(now, from, frame));
+    }
+    Instant on_tick(Instant now) override { return client.on_tick(now); }
+
+    Client client;
+};
+
+class Prices : public testing::Test, venue::FeedObserver {
+protected:
+    struct Played {
+        Duration time;
+        double price = 0;
+    };
+
+    explicit Prices(std::uint64_t seed = 1) : world_(seed) {
+        for (std::uint32_t id = 0; id < names; ++id) {
+            const Contract contract{.scan_range = 0.1, .opening_price = price_near(100)};
+            EXPECT_TRUE(reference_.add({fmt::format("S{}", id), "all", contract}));
+        }
+        world_.add(feed, [this](Host& host) {
+            first_name_.push_back({world_.now(), 100});
+            auto source = walking_ ? venue::make_random_walk(reference_, 1, 20'000) : nullptr;
+            return venue::make_feed(host, settings_, reference_, std::move(source), this);
+        });
+        for (const NodeId relay : {relay_a, relay_b}) {
+            world_.add(relay, [this](Host& host) { return make_relay(host, settings_); });
+        }
+        world_.add(subscriber, [this](Host& host) {
+            std::vector<Price> opening = reference_.opening_prices();
+            opening.resize(names + 1);
+            return std::make_unique<Subscriber>(host, settings_, opening);
+        });
+        world_.run_for(100ms);
+    }
+
+    void on_played(Instant /*now*/, std::span<const Tick> ticks) override {
+        for (const Tick& tick : ticks) {
+            if (raw(tick.underlying) != 0) continue;
+            first_name_.push_back({world_.now(), to_double(tick.price)});
+        }
+    }
+
+    Client& client() { return static_cast<Subscriber*>(world_.node(subscriber))->client; }
+    bool fresh() { return client().fresh_until() > world_.clock(subscriber); }
+    double price(std::uint32_t id = 0) { return to_double(client().prices()[id]); }
+
+    void set(double price, std::uint32_t id = 0) {
+        const Tick tick{InstrumentId{id}, 0, price_near(price)};
+        world_.host(tool).send(feed, venue::MovePrices{.id = ++move_id_, .set = {tick}});
+    }
+    void restart(NodeId node) {
+        world_.kill(node);
+        world_.start(node);
+    }
+    void start_walking() {
+        walking_ = true;
+        restart(feed);
+        world_.run_for(200ms);
+    }
+    // Whether the feed showed about the client's price at some time since `start`.
+    bool feed_agreed_since(Duration start) {
+        for (auto played = first_name_.rbegin(); played != first_name_.rend(); ++played) {
+            if (std::abs(price() / played->price - 1) <= conflation) return true;
+            if (played->time <= start) break;
+        }
+        return false;
+    }
+
+    Settings settings_;
+    Reference reference_;
+    bool walking_ = false;
+    std::vector<Played> first_name_;
+    std::uint64_t move_id_ = 0;
+    sim::World world_;
+};
+
+TEST_F(Prices, AQuietFeedStaysFreshOnPingsAlone) {
+    int moves = 0;
+    world_.on_send = [&](NodeId, NodeId, Frame frame) {
+        moves += frame.type == Moves::type;
+        return true;
+    };
+    EXPECT_FALSE(world_.run_until([&] { return !fresh(); }, 5s));
+    EXPECT_EQ(moves, 0);
+}
+
+TEST_F(Prices, ADeadFeedGoesStaleWithinTheAgeLimit) {
+    world_.kill(feed);
+    world_.run_for(settings_.price_age_max);
+    EXPECT_FALSE(world_.run_until([&] { return fresh(); }, 1s));
+}
+
+TEST_F(Prices, ALargeMoveGoesAtOnceASmallOneWaitsAndATinyOneStays) {
+    world_.set_network({.delay_min = 10us, .delay_max = 10us});
+    set(95);
+    world_.run_for(100us);
+    EXPECT_EQ(price(), 95);
+    set(95.05);
+    world_.run_for(small_move_wait - 1ms);
+    EXPECT_EQ(price(), 95);
+    world_.run_for(2ms);
+    EXPECT_EQ(price(), 95.05);
+    set(95.06);
+    world_.run_for(1s);
+    EXPECT_EQ(price(), 95.05);
+    set(90);
+    world_.run_for(100us);
+    set(80);
+    world_.run_for(settings_.tick);
+    EXPECT_EQ(price(), 80);
+}
+
+TEST_F(Prices, EachChangedNameIsReportedOnce) {
+    for (const double level : {99, 98}) {
+        set(level, 3);
+        world_.run_for(10ms);
+    }
+    std::vector<InstrumentId> changed;
+    client().take_changed(changed);
+    EXPECT_THAT(changed, testing::ElementsAre(InstrumentId{3}));
+    client().take_changed(changed);
+    EXPECT_THAT(changed, testing::IsEmpty());
+}
+
+TEST_F(Prices, LosingOneRelayCostsNothing) {
+    for (const NodeId relay : {relay_a, relay_b}) {
+        world_.kill(relay);
+        set(90 + relay.index);
+        EXPECT_FALSE(world_.run_until([&] { return !fresh(); }, 1s));
+        EXPECT_EQ(price(), 90 + relay.index);
+        world_.start(relay);
+        world_.run_for(100ms);
+    }
+}
+
+TEST_F(Prices, ASlowRelayCannotBringBackAnOlderPrice) {
+    world_.stall(relay_a, subscriber, 100ms);
+    set(90);
+    world_.run_for(10ms);
+    world_.cut(feed, relay_a);
+    set(80);
+    world_.run_for(10ms);
+    EXPECT_FALSE(world_.run_until([&] { return price() != 80; }, 1s));
+}
+
+TEST_F(Prices, ARelayThatMissedATickCannotOverrideOneThatSawIt) {
+    int moves = 0;
+    world_.on_send = [&](NodeId from, NodeId to, Frame frame) {
+        return from != feed || to != relay_a || (frame.type == Moves::type && moves++ > 0);
+    };
+    set(90);
+    set(99, 1);
+    world_.run_for(10ms);
+    world_.stall(relay_a, subscriber, 5ms);
+    restart(subscriber);
+    world_.run_for(10ms);
+    EXPECT_EQ(price(), 90);
+}
+
+TEST_F(Prices, AMissedMessageStopsFreshnessUntilASnapshotComes) {
+    world_.on_send = [](NodeId, NodeId to, Frame frame) {
+        if (to != subscriber) return true;
+        return frame.type == Echo::type && wire::decode<Echo>(frame.body)->snapshot.empty();
+    };
+    set(90);
+    world_.run_for(settings_.price_age_max + 1ms);
+    EXPECT_FALSE(fresh());
+    world_.on_send = nullptr;
+    ASSERT_TRUE(world_.run_until([&] { return fresh(); }, 100ms));
+    EXPECT_EQ(price(), 90);
+}
+
+TEST_F(Prices, EchoesThatSatInAQueueProveNothing) {
+    world_.stall(relay_a, subscriber, 1s);
+    world_.stall(relay_b, subscriber, 1s);
+    world_.run_for(500ms);
+    world_.kill(feed);
+    EXPECT_FALSE(world_.run_until([&] { return fresh(); }, 2s));
+}
+
+TEST_F(Prices, ANewSubscriberIsStaleUntilItHasEveryPrice) {
+    set(90);
+    world_.run_for(10ms);
+    restart(subscriber);
+    EXPECT_FALSE(fresh());
+    ASSERT_TRUE(world_.run_until([&] { return fresh(); }, 10ms));
+    EXPECT_EQ(price(), 90);
+}
+
+TEST_F(Prices, ARestartedFeedIsFollowedThoughOneRelayKnowsOnlyTheOldOne) {
+    for (int step = 0; step < 10; ++step) set(90 - step);
+    world_.run_for(10ms);
+    world_.cut(feed, relay_a);
+    restart(feed);
+    EXPECT_FALSE(world_.run_until([&] { return !fresh(); }, 1s));
+    EXPECT_EQ(price(), 100);
+}
+
+TEST_F(Prices, AnAddedNameKeepsItsOpeningPriceOnlyUntilItTicks) {
+    client().set_opening(InstrumentId{names}, price_near(5));
+    EXPECT_EQ(price(names), 5);
+    set(6, names);
+    set(7, names + 1);
+    world_.run_for(10ms);
+    client().set_opening(InstrumentId{names}, price_near(5));
+    EXPECT_EQ(price(names), 6);
+}
+
+TEST_F(Prices, AShockByHandLastsAndARepeatOfItDoesNothing) {
+    start_walking();
+    const venue::MovePrices shock{.id = 77, .factor = 0.95, .underlyings = {InstrumentId{1}}};
+    world_.host(tool).send(feed, shock);
+    world_.host(tool).send(feed, shock);
+    world_.run_for(1s);
+    EXPECT_NEAR(price(1), 95, 0.6);
+    EXPECT_NEAR(price(0), 100, 0.6);
+}
+
+TEST_F(Prices, MalformedAndMisplacedFramesAreRejected) {
+    const Buffer garbage{1, 2, 3};
+    world_.host(relay_a).send_frame(subscriber, {Moves::type, garbage});
+    world_.host(tool).send(subscriber, Moves{});
+    world_.host(tool).send(feed, venue::MovePrices{.factor = -1});
+    world_.run_for(10ms);
+    EXPECT_EQ(world_.frames_rejected(), 3);
+}
+
+class PricesInChaos : public Prices, public testing::WithParamInterface<int> {
+protected:
+    PricesInChaos() : Prices(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PricesInChaos, testing::Range(1, 11));
+
+// The promise of fresh_until(), while everything that can fail does.
+TEST_P(PricesInChaos, AFreshPriceIsNeverOlderThanTheAgeLimit) {
+    start_walking();
+    world_.set_network({.delay_max = 3ms, .loss_chance = 0.01, .loss_time_max = 100ms});
+    const NodeId nodes[] = {feed, relay_a, relay_b};
+    std::uint64_t fresh_steps = 0;
+    for (int step = 0; step < 30'000; ++step) {
+        Host& dice = world_.host(tool);
+        const NodeId node = nodes[dice.random() % 3];
+        if (step % 70 == 0) set(50 + static_cast<double>(dice.random() % 100));
+        if (step % 701 == 0) restart(node);
+        if (step % 503 == 0) world_.stall(node, node == feed ? relay_a : subscriber, 400ms);
+        if (step % 1999 == 0) {
+            world_.pause(node);
+            world_.after(400ms, [this, node] { world_.resume(node); });
+        }
+        world_.run_for(1ms);
+        if (!fresh()) continue;
+        ++fresh_steps;
+        const Instant promised = client().fresh_until() - settings_.price_age_max;
+        const Duration age = world_.clock(subscriber) - promised;
+        ASSERT_TRUE(feed_agreed_since(world_.now() - age)) << step;
+    }
+    EXPECT_GT(fresh_steps, 15'000);
+}
+
+}  // namespace
+}  // namespace headroom::prices

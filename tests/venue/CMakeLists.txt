@@ -1,0 +1,1 @@
+headroom_test(venue hr_venue)

@@ -1,0 +1,150 @@
+#include "venue/exchange_fixture.h"
+
+namespace headroom::venue {
+namespace {
+
+using Orders = ExchangeTest;
+
+TEST_F(Orders, FillAndExpireWhenTheirScriptsSay) {
+    request({order(1, 10, {Fate::fill, 5000, 4}), order(2, 10, {Fate::fill, 5000, 99}),
+             order(3, 10), order(4, 10, {Fate::fill, 60'000'000, 0})});
+    run_for(4999us);
+    EXPECT_EQ(new_reports(), Lines{});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x4", "cancelled 1 x6", "fill 2 x10"}));
+    EXPECT_EQ(new_drops(), (Lines{"fill 1 x4", "fill 2 x10"}));
+    EXPECT_EQ(drops_[0][1].id, 2);
+    EXPECT_EQ(drops_[0][1].token, (Token{login, 2, Money{10}}));
+    run_for(59s);
+    EXPECT_EQ(new_reports(), Lines{});
+    run_for(1s);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 4 x10"});
+    EXPECT_EQ(control().open_orders, 1);
+}
+
+TEST_F(Orders, FillInPartsUntilCancelled) {
+    request({order(1, 20, {Fate::fill_in_parts, 40'000, 10})});
+    run_for(35ms);
+    request({cancel(1), cancel(1), cancel(99)});
+    run_for(1s);
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x2", "fill 1 x2", "fill 1 x3", "cancelled 1 x13"}));
+}
+
+TEST_F(Orders, ACancelledOrdersTimerLeavesTheNextInItsSlotAlone) {
+    request(
+        {order(1, 10, {Fate::fill, 5000, 10}), cancel(1), order(2, 10, {Fate::fill, 9000, 10})});
+    run_for(8ms);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
+}
+
+TEST_F(Orders, BadOnesAreRejected) {
+    request({order(1, 5, {Fate::reject}), order(2, 0), order(3, 5, {}, 1'000'000)});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"rejected 1 x5", "rejected 2 x0", "rejected 3 x5"}));
+    EXPECT_EQ(control().open_orders, 0);
+}
+
+TEST_F(Orders, MarketOrdersTradeAtTheLatestPriceWithinTheirCollar) {
+    const auto fill_price = [&](Side side, double collar, std::uint32_t instrument = 0) {
+        OrderRequest market = order(requests_sent_ + 1, 1, {Fate::fill, 0, 1});
+        market.is_market = 1;
+        market.side = side;
+        market.price = price_near(collar);
+        market.instrument = InstrumentId{instrument};
+        request({market});
+        run_for(1ms);
+        return to_double(reports_.back().price);
+    };
+    EXPECT_EQ(fill_price(Side::buy, 101), 100);
+    EXPECT_EQ(fill_price(Side::buy, 99), 99);
+    EXPECT_EQ(fill_price(Side::sell, 99), 100);
+    EXPECT_EQ(fill_price(Side::sell, 101), 101);
+    EXPECT_NEAR(fill_price(Side::buy, 50, 1), 10, 0.5);
+    EXPECT_EQ(fill_price(Side::buy, 50, 2), 50);
+}
+
+TEST_F(Orders, AnAmendChangesTheTokenThatFillsCarry) {
+    request({order(1, 10, {Fate::fill_in_parts, 40'000, 8})});
+    run_for(25ms);
+    request({amend(2, 1, 4), amend(3, 1, 9), amend(4, 1, 20), amend(5, 99, 20)});
+    run_for(1s);
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x2", "fill 1 x2", "amend_rejected 2 x4", "amended 3 x9",
+                                    "amend_rejected 4 x20", "amend_rejected 5 x20", "fill 3 x2",
+                                    "fill 3 x2", "cancelled 3 x1"}));
+}
+
+TEST_F(Orders, ACancelThatRacedAnAmendStillWorks) {
+    request({order(1, 10), amend(2, 1, 5), cancel(1), order(3, 10), amend(4, 3, 0), cancel(4)});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(),
+              (Lines{"amended 2 x5", "cancelled 2 x5", "amend_rejected 4 x0", "cancelled 3 x10"}));
+}
+
+TEST_F(Orders, RepeatedAndEarlyBatchesDoNothing) {
+    const OrderBatch first{login, 0, 0, {order(1, 10)}};
+    tell(gateway, first);
+    tell(gateway, first);
+    tell(gateway, OrderBatch{login, 0, 2, {order(3, 10)}});
+    run_for(1ms);
+    EXPECT_EQ(control().orders, 1);
+    ASSERT_EQ(report_batches_.size(), 1);
+    EXPECT_EQ(report_batches_[0].requests_wanted, 1);
+}
+
+TEST_F(Orders, ReportsAreSentAgainUntilConfirmedAndThenAllIsQuiet) {
+    request({order(1, 10), cancel(1)});
+    run_for(150ms);
+    ASSERT_EQ(report_batches_.size(), 2);
+    EXPECT_EQ(report_batches_[1].reports.size(), 1);
+    request({});
+    run_for(10s);
+    EXPECT_EQ(report_batches_.size(), 2);
+}
+
+TEST_F(Orders, AMassCancelFreesTheChargeNewestFirstAndSparesClosingOrders) {
+    OrderRequest closing = order(4, 10);
+    closing.unit_charge = {};
+    request({order(1, 10), order(2, 10), order(3, 10), closing, order(5, 10, {}, 1)});
+    tell(ledger, MassCancel{{{AccountId{0}, 0, Money{101}}}});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancelled 3 x10", "cancelled 2 x10"}));
+    tell(ledger, MassCancel{{{AccountId{0}, 0, money_max}}, {gateway.index + 1}});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancelled 4 x10", "cancelled 1 x10"}));
+    tell(ledger, MassCancel{{}, {gateway.index}});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 5 x10"});
+}
+
+TEST_F(Orders, TheObserverCanAccountForEveryLot) {
+    std::mt19937 dice(1);
+    for (std::uint64_t serial = 1; serial < 30'000; serial += 3) {
+        const auto roll = [&](std::uint32_t sides) {
+            return static_cast<std::uint32_t>(dice() % sides);
+        };
+        const Script script{static_cast<Fate>(roll(4)), roll(200'000), roll(12)};
+        request({order(serial, 10, script, roll(5)), cancel(serial - roll(300))});
+        run_for(100us);
+    }
+    EXPECT_EQ(control({.action = ExchangeAction::cancel_all}).open_orders, 0);
+    std::map<std::uint64_t, std::int64_t> open;
+    for (const Event& event : events_) {
+        if (event.kind == EventKind::rejected) continue;
+        open[event.token.serial] +=
+            event.kind == EventKind::accepted ? event.quantity : -event.quantity;
+    }
+    EXPECT_GT(open.size(), 7000);
+    EXPECT_THAT(open, testing::Each(testing::Pair(testing::_, 0)));
+}
+
+TEST_F(Orders, MalformedMessagesAreRejected) {
+    exchange_->on_message(now_, gateway, {OrderBatch::type, Buffer{1}});
+    tell(gateway, OrderBatch{login, 0, 0, {{.kind = RequestKind{9}}}});
+    tell(gateway, OrderBatch{});
+    tell(ledger, DropConfirm{.shard = 2});
+    tell(ledger, CloseLogin{.shard = 2});
+    EXPECT_EQ(rejected_frames_, 5);
+}
+
+}  // namespace
+}  // namespace headroom::venue
