@@ -11,7 +11,6 @@
 #include <mutex>
 #include <thread>
 
-#include "base/units.h"
 #include "disk/files.h"
 
 namespace headroom::disk {
@@ -23,8 +22,11 @@ using journal::Job;
 // Runs one lane's jobs in order. Those not begun when it is destroyed are dropped.
 class Worker {
 public:
-    Worker(const std::filesystem::path& folder, int folder_descriptor, int wake)
-        : files_(folder, folder_descriptor), wake_(wake), thread_([this] { run(); }) {}
+    Worker(const std::filesystem::path& folder, int folder_descriptor, int wake, Delay delay)
+        : files_(folder, folder_descriptor),
+          wake_(wake),
+          delay_(std::move(delay)),
+          thread_([this] { run(); }) {}
 
     ~Worker() {
         {
@@ -46,6 +48,7 @@ public:
 private:
     void run() {
         while (const Job job = pop()) {
+            if (delay_) std::this_thread::sleep_for(delay_());
             if (auto result = files_.perform(*job); !result) job->error = result.error();
             job->finished.store(true, std::memory_order_release);
             eventfd_write(wake_, 1);
@@ -63,6 +66,7 @@ private:
 
     Files files_;
     int wake_;
+    Delay delay_;
     std::mutex mutex_;
     std::condition_variable changed_;
     std::deque<Job> jobs_;
@@ -72,12 +76,15 @@ private:
 
 class ThreadedDisk final : public FileDisk {
 public:
-    ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake)
-        : folder_(std::move(folder)), locked_(std::move(locked)), wake_(std::move(wake)) {}
+    ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake, Delay delay)
+        : folder_(std::move(folder)),
+          locked_(std::move(locked)),
+          wake_(std::move(wake)),
+          delay_(std::move(delay)) {}
 
     Job start(journal::DiskRequest request) override {
         auto& worker = workers_.at(raw(request.lane));
-        if (!worker) worker = std::make_unique<Worker>(folder_, locked_.get(), wake_.get());
+        if (!worker) worker = std::make_unique<Worker>(folder_, locked_.get(), wake_.get(), delay_);
         auto job = std::make_shared<journal::DiskJob>(std::move(request));
         worker->push(job);
         return job;
@@ -89,6 +96,7 @@ private:
     std::filesystem::path folder_;
     Descriptor locked_;
     Descriptor wake_;
+    Delay delay_;
     std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
 };
 
@@ -106,7 +114,7 @@ Result<> create_durably(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder) {
+Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder, Delay delay) {
     if (auto created = create_durably(std::filesystem::absolute(folder)); !created) {
         return tl::unexpected(created.error());
     }
@@ -120,7 +128,8 @@ Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& fo
     }
     Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
     if (!wake) return system_failure("eventfd");
-    return std::make_unique<ThreadedDisk>(folder, std::move(locked), std::move(wake));
+    return std::make_unique<ThreadedDisk>(folder, std::move(locked), std::move(wake),
+                                          std::move(delay));
 }
 
 }  // namespace headroom::disk

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "journal/disk.h"
 
 namespace headroom::disk {
@@ -14,7 +16,11 @@ public:
     [[nodiscard]] virtual int wake_descriptor() const = 0;
 };
 
+// Called from the disk's threads: how long to hold each job back, to rehearse a slow disk.
+using Delay = std::function<Duration()>;
+
 // Creates the folder if need be, and locks it against other processes.
-Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder);
+Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder,
+                                                 Delay delay = {});
 
 }  // namespace headroom::disk

@@ -26,6 +26,18 @@ bool write_all(int descriptor, Bytes data, std::uint64_t offset) {
     return true;
 }
 
+// What lies past the end of the file is left as it was.
+bool read_all(int descriptor, std::span<std::uint8_t> data, std::uint64_t offset) {
+    while (!data.empty()) {
+        const ssize_t count = pread(descriptor, data.data(), data.size(), off_t(offset));
+        if (count < 0 && errno == EINTR) continue;
+        if (count <= 0) return count == 0;
+        data = data.subspan(count);
+        offset += count;
+    }
+    return true;
+}
+
 // Direct writes spare the page cache, but not every file system has them.
 Descriptor open_direct(const std::filesystem::path& path) {
     const int flags = O_WRONLY | O_CREAT | O_CLOEXEC;
@@ -90,6 +102,8 @@ Result<> Files::perform(DiskJob& job) {
             return remove(job);
         case DiskAction::read:
             return read(job);
+        case DiskAction::gather:
+            return gather(job);
         case DiskAction::list:
             break;
     }
@@ -147,16 +161,28 @@ Result<> Files::read(DiskJob& job) {
     const off_t size = file ? lseek(file.get(), 0, SEEK_END) : -1;
     if (size < 0) return system_failure(path);
     job.data.resize(std::min(job.size, size - std::min<std::uint64_t>(size, job.offset)));
-    std::size_t filled = 0;
-    while (filled < job.data.size()) {
-        const ssize_t count = pread(file.get(), &job.data[filled], job.data.size() - filled,
-                                    off_t(job.offset + filled));
-        if (count < 0 && errno == EINTR) continue;
-        if (count < 0) return system_failure(path);
-        if (count == 0) break;
-        filled += count;
+    if (!read_all(file.get(), job.data, job.offset)) return system_failure(path);
+    return {};
+}
+
+Result<> Files::gather(DiskJob& job) {
+    if (job.ranges.empty()) return {};
+    const auto path = folder_ / job.file;
+    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return system_failure(path);
+    std::size_t total = 0;
+    for (const journal::Range range : job.ranges) total += range.size;
+    job.data.resize(total);
+    // The bytes in between belong to other journals, which are usually read next. This advice
+    // doubles the kernel's read-ahead, so that they arrive in a few large reads.
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_SEQUENTIAL);
+    std::span<std::uint8_t> rest = job.data;
+    for (const journal::Range range : job.ranges) {
+        if (!read_all(file.get(), rest.first(range.size), range.offset)) {
+            return system_failure(path);
+        }
+        rest = rest.subspan(range.size);
     }
-    job.data.resize(filled);
     return {};
 }
 

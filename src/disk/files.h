@@ -47,6 +47,7 @@ private:
     Result<> replace(const journal::DiskJob& job);
     Result<> remove(const journal::DiskJob& job);
     Result<> read(journal::DiskJob& job);
+    Result<> gather(journal::DiskJob& job);
     Result<> list(journal::DiskJob& job);
     Result<> sync_folder();
 

@@ -26,7 +26,13 @@ enum class DiskAction : std::uint8_t {
     replace,  // Makes `data` the whole file. A power cut leaves the old file or the new one.
     remove,   // A missing file is no error.
     read,     // Fills `data` with `size` bytes from `offset`, or fewer if the file ends.
+    gather,   // Fills `data` with the bytes of all `ranges`, with zeros for any past the end.
     list,     // Fills `files`, sorted by name.
+};
+
+struct Range {
+    std::uint32_t offset = 0;
+    std::uint32_t size = 0;
 };
 
 struct DiskRequest {
@@ -36,6 +42,7 @@ struct DiskRequest {
     std::uint64_t offset = 0;
     std::uint64_t size = 0;
     Buffer data;
+    std::vector<Range> ranges;  // In ascending order.
 };
 
 struct FileInfo {

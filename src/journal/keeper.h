@@ -12,7 +12,7 @@ namespace headroom::journal {
 // Sizes of the keeper's files. Small ones suit a disk in memory.
 struct KeeperSizes {
     std::uint64_t segment_bytes = 64 << 20;
-    std::uint64_t cache_bytes = 64 << 20;  // The newest entries, for each of the two logs.
+    std::uint64_t backlog_bytes = 64 << 20;  // With this much unsynced, a log takes no more.
 };
 
 std::unique_ptr<Node> make_keeper(Host& host, Disk& disk, const Settings& settings,

@@ -5,8 +5,18 @@
 namespace headroom::journal {
 
 namespace {
+
 constexpr std::size_t sector_bytes = 512;
+
+void copy_out(Bytes written, std::uint64_t offset, std::uint64_t size, Buffer& out) {
+    const std::size_t end = out.size() + size;
+    if (offset < written.size()) {
+        wire::put_bytes(out, &written[offset], std::min(size, written.size() - offset));
+    }
+    out.resize(end);
 }
+
+}  // namespace
 
 Job MemoryDisk::start(DiskRequest request) {
     if (request.action == DiskAction::write) {
@@ -94,6 +104,7 @@ void MemoryDisk::perform(DiskJob& job) {
             for (const auto& [name, file] : files_) job.files.push_back({name, file.size});
             return;
         case DiskAction::read:
+        case DiskAction::gather:
             break;
     }
     const auto found = files_.find(job.file);
@@ -101,11 +112,10 @@ void MemoryDisk::perform(DiskJob& job) {
         job.error = job.file + ": No such file or directory";
         return;
     }
-    const auto& [written, size] = found->second;
-    job.data.assign(std::min(job.size, size - std::min(size, job.offset)), 0);
-    if (job.offset >= written.size()) return;
-    std::copy_n(&written[job.offset], std::min(job.data.size(), written.size() - job.offset),
-                job.data.begin());
+    const File& file = found->second;
+    const std::uint64_t available = file.size - std::min(file.size, job.offset);
+    copy_out(file.written, job.offset, std::min(job.size, available), job.data);
+    for (const Range range : job.ranges) copy_out(file.written, range.offset, range.size, job.data);
 }
 
 void MemoryDisk::tear(const DiskJob& job) {

@@ -1,0 +1,50 @@
+#include "journal/ballot.h"
+
+#include "base/invariant.h"
+
+namespace headroom::journal {
+
+namespace {
+constexpr int vote_life_intervals = 5;
+}
+
+Ballot::Ballot(Host& host, const Topology& topology, JournalId journal, Duration interval,
+               Epoch epoch)
+    : host_(host),
+      placement_(topology, journal),
+      canvass_{host.random(), journal, epoch},
+      interval_(interval) {
+    INVARIANT(placement_.valid());
+}
+
+bool Ballot::on_message(Instant now, NodeId from, Frame frame) {
+    return dispatch_reply<Vote>(host_, canvass_.client, frame, [&](Vote& vote) {
+        const auto copy = placement_.copy_on(from);
+        if (!copy || !vote.state.valid()) return host_.reject_frame();
+        votes_[*copy] = std::move(vote);
+        voted_at_[*copy] = now;
+    });
+}
+
+void Ballot::on_tick(Instant now) {
+    if (asked_at_ != Instant{} && now - asked_at_ < interval_) return;
+    asked_at_ = now;
+    for (std::size_t copy = 0; copy < copy_count; ++copy) {
+        if (now - voted_at_[copy] > vote_life_intervals * interval_) votes_[copy] = {};
+        host_.send(placement_.keeper(copy), canvass_);
+    }
+}
+
+Standings Ballot::standings() const {
+    return {votes_[0].standing, votes_[1].standing, votes_[2].standing};
+}
+
+Epoch Ballot::highest_promise() const {
+    return std::max({votes_[0].state.promised, votes_[1].state.promised, votes_[2].state.promised});
+}
+
+Index Ballot::highest_saved() const {
+    return std::max({votes_[0].state.saved, votes_[1].state.saved, votes_[2].state.saved});
+}
+
+}  // namespace headroom::journal

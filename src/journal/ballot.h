@@ -1,0 +1,55 @@
+// Asks a journal's three keepers, again and again, where they stand.
+#pragma once
+
+#include "journal/messages.h"
+
+namespace headroom::journal {
+
+class Ballot {
+public:
+    // An epoch other than zero is asked for as a promise.
+    Ballot(Host& host, const Topology& topology, JournalId journal, Duration interval,
+           Epoch epoch = 0);
+
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void on_tick(Instant now);
+
+    // The latest of each copy. One that is missing or old is empty.
+    [[nodiscard]] const std::array<Vote, copy_count>& votes() const { return votes_; }
+    [[nodiscard]] Standings standings() const;
+    [[nodiscard]] Epoch highest_promise() const;
+    [[nodiscard]] Index highest_saved() const;
+
+    // If two votes that pass the test count together: the copy, of those two, that ends later.
+    template <class Test>
+    [[nodiscard]] std::optional<std::size_t> best_of_quorum(Test&& test) const {
+        const auto end = [&](std::size_t copy) { return votes_[copy].state.lineage.end(); };
+        const Standings all = standings();
+        std::optional<std::size_t> best;
+        for (const CopyPair pair : copy_pairs) {
+            const auto [left, right] = pair;
+            if (!count_together(all, pair) || !test(votes_[left]) || !test(votes_[right])) continue;
+            // Any quorum will do, and the one that ends soonest leaves the least to recover.
+            const std::size_t later = end(left) < end(right) ? right : left;
+            if (!best || end(later) < end(*best)) best = later;
+        }
+        return best;
+    }
+
+    // Two keepers have not heard from the holder of their promise for this long.
+    [[nodiscard]] bool silent_for(Duration patience) const {
+        return best_of_quorum([&](const Vote& vote) { return vote.silence >= patience; })
+            .has_value();
+    }
+
+private:
+    Host& host_;
+    Placement placement_;
+    Canvass canvass_;
+    Duration interval_;
+    Instant asked_at_;
+    std::array<Vote, copy_count> votes_;
+    std::array<Instant, copy_count> voted_at_{};
+};
+
+}  // namespace headroom::journal

@@ -1,0 +1,133 @@
+#include "journal/checkpoints.h"
+
+#include <fmt/core.h>
+
+namespace headroom::journal {
+
+namespace {
+constexpr std::size_t part_bytes = 1 << 20;
+constexpr std::uint64_t checkpoint_bytes_max = 1ULL << 31;
+constexpr Duration reply_timeout = 100ms;
+constexpr int retries_max = 5;
+}  // namespace
+
+Checkpoints::Checkpoints(Host& host, Disk& disk, const Topology& topology, std::uint32_t node,
+                         std::uint32_t shard)
+    : host_(host), disk_(disk), shard_(shard), file_(fmt::format("shard-{}.checkpoint", shard)) {
+    for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
+        const std::uint32_t peer = topology.ledger_of(shard, rank);
+        if (peer != node) peers_.push_back({Role::ledger, peer});
+    }
+    job_ = disk_.start({.action = DiskAction::read, .file = file_, .size = checkpoint_bytes_max});
+}
+
+Bytes Checkpoints::state() const {
+    return record_.empty() ? Bytes{} : Bytes(record_).subspan(sizeof(RecordHeader));
+}
+
+void Checkpoints::keep(Index index, Bytes state) {
+    record_.clear();
+    put_record(
+        record_,
+        {.kind = RecordKind::checkpoint, .journal = journal_of_shard(shard_), .index = index},
+        state);
+    index_ = index;
+    save();
+}
+
+// A checkpoint only shortens a replay, so nothing waits for it to reach the disk.
+void Checkpoints::save() {
+    if (job_) return;
+    job_ = disk_.start({.action = DiskAction::replace, .file = file_, .data = record_});
+}
+
+bool Checkpoints::adopt(Buffer record) {
+    const auto parsed = parse_record(record, 0);
+    if (!parsed || parsed->size() != record.size() || parsed->header.version != format_version ||
+        parsed->header.kind != RecordKind::checkpoint ||
+        parsed->header.journal != journal_of_shard(shard_)) {
+        host_.log(Severity::warning,
+                  fmt::format("Ignoring {}: it is damaged or of another version", file_));
+        return false;
+    }
+    index_ = parsed->header.index;
+    record_ = std::move(record);
+    return true;
+}
+
+void Checkpoints::search() {
+    if (stage_ == Stage::idle) stage_ = Stage::starting;
+}
+
+void Checkpoints::on_tick(Instant now) {
+    if (job_ && job_->done()) {
+        const Job job = std::move(job_);
+        if (stage_ == Stage::reading) {
+            if (job->error.empty()) adopt(std::move(job->data));
+            stage_ = Stage::starting;
+        } else if (!job->error.empty()) {
+            host_.log(Severity::warning, fmt::format("Can't save a checkpoint: {}", job->error));
+        }
+    }
+    if (stage_ == Stage::starting) {
+        stage_ = Stage::asking;
+        client_ = host_.random();
+        deadline_ = now + reply_timeout;
+        answers_ = 0;
+        retries_ = 0;
+        offered_ = index_;
+        for (const NodeId peer : peers_) host_.send(peer, CheckpointQuery{client_, shard_});
+    }
+    if (stage_ == Stage::asking && (answers_ == peers_.size() || now >= deadline_)) {
+        stage_ = offered_ > index_ ? Stage::pulling : Stage::idle;
+        pulled_.clear();
+        if (stage_ == Stage::pulling) pull(now);
+    } else if (stage_ == Stage::pulling && now >= deadline_) {
+        if (++retries_ > retries_max) return void(stage_ = Stage::starting);
+        pull(now);
+    }
+}
+
+void Checkpoints::pull(Instant now) {
+    deadline_ = now + reply_timeout;
+    host_.send(source_, CheckpointQuery{client_, shard_, offered_, pulled_.size()});
+}
+
+bool Checkpoints::on_message(Instant now, NodeId from, Frame frame) {
+    if (frame.type == CheckpointQuery::type) {
+        const auto query = wire::decode<CheckpointQuery>(frame.body);
+        if (!query || query->shard != shard_) return false;
+        answer(from, *query);
+        return true;
+    }
+    return dispatch_reply<CheckpointPart>(
+        host_, client_, frame, [&](const CheckpointPart& part) { on_part(now, from, part); });
+}
+
+void Checkpoints::answer(NodeId from, const CheckpointQuery& query) {
+    CheckpointPart part{query.client, index_, record_.size(), query.offset};
+    if (query.index == index_ && query.offset < record_.size()) {
+        const Bytes rest = Bytes(record_).subspan(query.offset);
+        wire::put_bytes(part.bytes, rest.data(), std::min(rest.size(), part_bytes));
+    }
+    host_.send(from, part);
+}
+
+void Checkpoints::on_part(Instant now, NodeId from, const CheckpointPart& part) {
+    if (stage_ == Stage::asking) {
+        ++answers_;
+        if (part.index <= offered_ || part.size > checkpoint_bytes_max) return;
+        offered_ = part.index;
+        source_ = from;
+        pulled_.reserve(part.size);
+    }
+    if (stage_ != Stage::pulling || from != source_ || part.offset != pulled_.size()) return;
+    if (part.index != offered_) return void(stage_ = Stage::starting);
+    pulled_.insert(pulled_.end(), part.bytes.begin(), part.bytes.end());
+    retries_ = 0;
+    if (pulled_.size() < part.size) return pull(now);
+    stage_ = Stage::idle;
+    if (adopt(std::move(pulled_))) save();
+}
+
+}  // namespace headroom::journal

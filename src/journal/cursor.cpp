@@ -1,0 +1,93 @@
+#include "journal/cursor.h"
+
+#include "base/invariant.h"
+
+namespace headroom::journal {
+
+namespace {
+constexpr std::size_t read_ahead_bytes = 2 << 20;
+constexpr Duration poll_interval = 10ms;
+constexpr Duration reply_timeout = 60ms;
+constexpr Duration shun_for = 1s;
+}  // namespace
+
+Cursor::Cursor(Host& host, const Topology& topology, JournalId journal, Index first)
+    : host_(host),
+      journal_(journal),
+      placement_(topology, journal),
+      client_(host.random()),
+      wanted_(std::max<Index>(first, 1)),
+      copy_(client_ % copy_count) {
+    INVARIANT(placement_.valid());
+}
+
+void Cursor::accept(Lineage lineage) {
+    accepted_ = std::move(lineage);
+    if (!waiting_) ask_at_ = {};
+}
+
+void Cursor::prefer(std::size_t copy) {
+    copy_ = copy;
+    waiting_ = false;
+    ask_at_ = {};
+}
+
+bool Cursor::on_message(Instant now, NodeId from, Frame frame) {
+    return dispatch_reply<Fetched>(host_, client_, frame, [&](Fetched& reply) {
+        const auto copy = placement_.copy_on(from);
+        if (!copy || !reply.state.valid()) return host_.reject_frame();
+        on_fetched(now, *copy, reply);
+    });
+}
+
+void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
+    shunned_until_[copy] = {};
+    if (reply.first != wanted_) return;
+    const Lineage& lineage = reply.state.lineage;
+    const Index usable = std::max(reply.state.saved, common_prefix(accepted_, lineage));
+    for (Buffer& entry : reply.entries) {
+        if (wanted_ > usable) break;
+        ready_bytes_ += entry.size() + sizeof(Item);
+        ready_.push_back({{lineage.epoch_at(wanted_), wanted_}, std::move(entry)});
+        ++wanted_;
+    }
+    // A late reply is as good as any if it brings entries.
+    const bool progressed = wanted_ > reply.first;
+    if (!progressed && copy != copy_) return;
+    copy_ = copy;
+    waiting_ = false;
+    ask_at_ = progressed && wanted_ <= usable ? now : now + poll_interval;
+    if (!progressed) turn_to_next_copy(now);
+    on_tick(now);
+}
+
+void Cursor::on_tick(Instant now) {
+    if (now < ask_at_ || ready_bytes_ >= read_ahead_bytes) return;
+    if (waiting_) {
+        shunned_until_[copy_] = now + shun_for;
+        turn_to_next_copy(now);
+    }
+    waiting_ = true;
+    ask_at_ = now + reply_timeout;
+    const Index last = wanted_ <= accepted_.last ? accepted_.last : 0;
+    host_.send(placement_.keeper(copy_), Fetch{client_, journal_, wanted_, last});
+}
+
+void Cursor::turn_to_next_copy(Instant now) {
+    for (std::size_t step = 1; step <= copy_count; ++step) {
+        if (now < shunned_until_[(copy_ + step) % copy_count]) continue;
+        copy_ = (copy_ + step) % copy_count;
+        return;
+    }
+    copy_ = (copy_ + 1) % copy_count;
+}
+
+std::optional<Cursor::Item> Cursor::next() {
+    if (ready_.empty()) return std::nullopt;
+    Item item = std::move(ready_.front());
+    ready_.pop_front();
+    ready_bytes_ -= item.bytes.size() + sizeof(Item);
+    return item;
+}
+
+}  // namespace headroom::journal

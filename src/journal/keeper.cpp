@@ -1,0 +1,205 @@
+#include "journal/keeper.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "journal/fetches.h"
+#include "journal/loader.h"
+#include "journal/repair.h"
+
+namespace headroom::journal {
+
+namespace {
+
+// Longer than the pause between any writer's heartbeats.
+constexpr Duration writer_absent_after = 150ms;
+constexpr Duration loading_tick = 100ms;
+
+struct Client {
+    NodeId node;
+    ClientId id = 0;
+};
+
+// Who is using a journal at present.
+struct Users {
+    std::optional<Client> writer;
+    std::optional<Client> candidate;  // It waits for its promise to be synced.
+    Instant heard_at;                 // From either, if it holds the promise.
+    bool in_conflict = false;
+};
+
+bool well_formed(const Append& append) {
+    const AppendHeader& header = append.header;
+    const auto too_long = [](const Buffer& entry) { return entry.size() > entry_bytes_max; };
+    return header.epoch != 0 && header.first != 0 && header.first < index_max &&
+           header.saved < header.first &&
+           (header.terms.empty() || (header.terms.back().epoch == header.epoch &&
+                                     Lineage{header.terms, index_max}.valid())) &&
+           std::none_of(append.entries.begin(), append.entries.end(), too_long);
+}
+
+class Keeper final : public Node {
+public:
+    Keeper(Host& host, Disk& disk, const Topology& topology, std::uint32_t index, KeeperSizes sizes)
+        : host_(host),
+          topology_(topology),
+          self_{Role::keeper, index},
+          store_(host, disk, sizes),
+          loader_(std::in_place, host, disk, store_),
+          fetches_(host, disk, store_),
+          peers_(host, store_, topology, index),
+          repair_(host, store_, peers_, topology, [this](Instant now, JournalId journal) {
+              const Users& users = users_[journal];
+              return users.writer && now - users.heard_at < writer_absent_after;
+          }) {}
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        if (loader_) return;
+        const auto if_held = [&](JournalId journal) {
+            const Placement placement(topology_, journal);
+            const bool held = placement.valid() && placement.copy_on(self_);
+            if (!held) host_.reject_frame();
+            return held;
+        };
+        const auto append = [&](const Append& got) {
+            if (if_held(got.header.journal)) on_append(now, from, got);
+        };
+        const auto canvass = [&](const Canvass& got) {
+            if (if_held(got.journal)) on_canvass(now, from, got);
+        };
+        const auto fetched = [&](Fetched& got) {
+            if (if_held(got.journal)) repair_.on_fetched(now, from, got);
+        };
+        const bool known =
+            host_.dispatch<Append>(frame, append) || host_.dispatch<Canvass>(frame, canvass) ||
+            host_.dispatch<Fetched>(frame, fetched) ||
+            host_.dispatch<Fetch>(frame, [&](const Fetch& got) { fetches_.on_fetch(from, got); }) ||
+            host_.dispatch<List>(frame, [&](const List& got) { on_list(from, got); }) ||
+            peers_.on_message(now, from, frame);
+        if (!known) host_.reject_frame();
+    }
+
+    Instant on_tick(Instant now) override {
+        if (loader_) {
+            if (!loader_->on_tick()) return now + loading_tick;
+            loader_.reset();
+        }
+        for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
+        fetches_.on_tick();
+        peers_.on_tick(now);
+        return repair_.on_tick(now);
+    }
+
+private:
+    void on_append(Instant now, NodeId from, const Append& append) {
+        if (!well_formed(append)) return host_.reject_frame();
+        const AppendHeader& header = append.header;
+        const Client writer{from, header.client};
+        Copy& copy = store_.copy(header.journal);
+        if (header.epoch < copy.state.promised) return acknowledge(writer, copy, false);
+
+        Users& users = users_[header.journal];
+        users.writer = writer;
+        users.heard_at = now;
+        if (!peers_.may_acknowledge(header.journal) || store_.backlogged(header.journal)) {
+            // The writer learns of the gap once this keeper can take entries again.
+            if (append.entries.empty()) acknowledge(writer, copy, false);
+            return;
+        }
+        store_.promise(copy, header.epoch);
+        const Merged merged = merge(copy, append);
+        if (merged == Merged::conflict && !std::exchange(users.in_conflict, true)) {
+            host_.log(Severity::alert,
+                      fmt::format("Refusing the writer of journal {:x}, which contradicts saved "
+                                  "entries: two of the three copies must have been lost",
+                                  raw(header.journal)));
+        }
+        if (merged != Merged::written || append.entries.empty() || header.wants_receipt != 0) {
+            acknowledge(writer, copy, merged == Merged::gap);
+        }
+    }
+
+    Merged merge(Copy& copy, const Append& append) {
+        const AppendHeader& header = append.header;
+        const Index last = header.first - 1 + append.entries.size();
+        const bool knows_terms = copy.state.lineage.end().epoch == header.epoch;
+        if (!knows_terms && header.terms.empty() && last > 0) return Merged::gap;
+        source_.terms = knows_terms ? copy.state.lineage.terms : header.terms;
+        source_.last = last;
+        source_.truncate(last);
+        return store_.merge(copy, source_, header.saved, append.entries);
+    }
+
+    void on_canvass(Instant now, NodeId from, const Canvass& canvass) {
+        const Client client{from, canvass.client};
+        if (canvass.epoch == 0) {
+            const Copy* copy = store_.find(canvass.journal);
+            return vote(now, client, copy != nullptr ? *copy : Copy{.journal = canvass.journal});
+        }
+        Copy& copy = store_.copy(canvass.journal);
+        if (canvass.epoch >= copy.state.promised) {
+            store_.promise(copy, canvass.epoch);
+            Users& users = users_[canvass.journal];
+            users.writer.reset();
+            users.heard_at = now;
+            if (copy.fenced < canvass.epoch) return void(users.candidate = client);
+        }
+        vote(now, client, copy);
+    }
+
+    void on_synced(Instant now, const Copy& copy) {
+        Users& users = users_[copy.journal];
+        if (users.writer) acknowledge(*users.writer, copy, false);
+        if (users.candidate && copy.fenced == copy.state.promised) {
+            vote(now, *std::exchange(users.candidate, std::nullopt), copy);
+        }
+    }
+
+    void on_list(NodeId from, const List& list) {
+        Listing listing{list.client, peers_.all_reported()};
+        for (const auto& [journal, copy] : store_.copies()) {
+            const bool sealed = !is_shard(journal) && copy.state.sealed();
+            listing.journals.push_back({journal, copy.state.lineage.last, copy.bytes, sealed});
+        }
+        host_.send(from, listing);
+    }
+
+    Standing standing(const Copy& copy) {
+        return {peers_.boots(copy.journal), copy.state.promised, copy.fenced, copy.synced};
+    }
+
+    void acknowledge(Client writer, const Copy& copy, bool gap) {
+        host_.send(writer.node, Appended{writer.id, standing(copy), copy.state.lineage.end(), gap});
+    }
+
+    void vote(Instant now, Client client, const Copy& copy) {
+        const auto users = users_.find(copy.journal);
+        const Instant heard_at = users == users_.end() ? Instant{} : users->second.heard_at;
+        // A writer that has not been heard at all gets its time from when this keeper could count.
+        const Instant since = heard_at == Instant{} ? peers_.joined_at() : heard_at;
+        Vote vote{client.id, standing(copy), copy.state, now - since};
+        if (!peers_.may_vote(copy.journal)) vote.standing.boots = {};
+        host_.send(client.node, vote);
+    }
+
+    Host& host_;
+    Topology topology_;
+    NodeId self_;
+    Store store_;
+    std::optional<Loader> loader_;
+    Fetches fetches_;
+    Peers peers_;
+    Repair repair_;
+    std::map<JournalId, Users> users_;
+    Lineage source_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_keeper(Host& host, Disk& disk, const Settings& settings,
+                                  std::uint32_t index, KeeperSizes sizes) {
+    return std::make_unique<Keeper>(host, disk, settings.topology, index, sizes);
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,146 @@
+#include "journal/loader.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+namespace headroom::journal {
+
+Loader::Loader(Host& host, Disk& disk, Store& store)
+    : host_(host), disk_(disk), store_(store), job_(disk.start({.action = DiskAction::list})) {}
+
+bool Loader::on_tick() {
+    if (refused_ || !job_->done()) return false;
+    if (job_->action == DiskAction::list) {
+        on_listed(*job_);
+    } else if (Segment& segment = segments_.front(); segment.summarized) {
+        segment.summarized = load_summary(segment, job_->data);
+        if (segment.summarized) segments_.pop_front();
+    } else {
+        if (job_->error.empty()) {
+            scan(segment, std::move(job_->data));
+        } else {
+            host_.log(Severity::alert, fmt::format("Passing over a segment: {}", job_->error));
+        }
+        segments_.pop_front();
+    }
+    if (refused_) return false;
+    if (segments_.empty()) {
+        finish();
+        return true;
+    }
+    read_next();
+    return false;
+}
+
+// The bulk log comes last, since it holds the replacements for damaged entries of both.
+void Loader::on_listed(const DiskJob& job) {
+    refused_ = !job.error.empty();
+    if (refused_) return host_.log(Severity::alert, fmt::format("Can't start: {}", job.error));
+    std::set<std::string_view> names;
+    for (const FileInfo& file : job.files) names.insert(file.name);
+    for (std::uint32_t id = 0; id < log_count; ++id) {
+        const Log& log = store_.log(id);
+        for (const FileInfo& file : job.files) {
+            const auto number = log.segment_number(file.name);
+            if (!number) continue;
+            segments_.push_back(
+                {id, *number, file.size, names.contains(log.summary_file(*number))});
+            next_numbers_[id] = *number + 1;
+        }
+        // A summary whose segment was deleted must not be taken for a later one's.
+        while (names.contains(log.summary_file(next_numbers_[id]))) ++next_numbers_[id];
+    }
+}
+
+void Loader::read_next() {
+    const Segment& segment = segments_.front();
+    const Log& log = store_.log(segment.log);
+    job_ = disk_.start({.lane = Lane::reads,
+                        .action = DiskAction::read,
+                        .file = segment.summarized ? log.summary_file(segment.number)
+                                                   : log.segment_file(segment.number),
+                        .size = std::numeric_limits<std::uint32_t>::max()});
+}
+
+bool Loader::load_summary(const Segment& segment, Bytes file) {
+    const auto record = parse_record(file, 0);
+    if (record && !check_version(*record)) return false;
+    auto summary = record ? wire::decode<SegmentSummary>(record->payload) : std::nullopt;
+    if (!summary || record->header.index != segment.number) {
+        host_.log(Severity::warning, fmt::format("{} is damaged; rebuilding it", job_->file));
+        return false;
+    }
+    for (const auto& row : summary->rows) {
+        Copy& copy = store_.copy(row.journal);
+        copy.bytes += row.bytes;
+        for (const Run& run : row.runs) copy.runs.add(run);
+    }
+    for (auto& [journal, state] : summary->states) store_.copy(journal).state = std::move(state);
+    store_.log(segment.log).add_summarized(segment.number, *summary);
+    return true;
+}
+
+void Loader::scan(const Segment& segment, Buffer file) {
+    SegmentImage image{.log = segment.log, .number = segment.number, .bytes = std::move(file)};
+    std::size_t end = 0;
+    std::size_t skipped = 0;
+    while (const auto record = find_record(image.bytes, end)) {
+        if (!check_version(*record)) return;
+        skipped += record->offset - end;
+        end = record->offset + record->size();
+        Copy& copy = store_.copy(record->header.journal);
+        copy.bytes += record->size();
+        const Range place{static_cast<std::uint32_t>(record->offset),
+                          static_cast<std::uint32_t>(record->size())};
+        if (const auto run = image.note(record->header, place)) copy.runs.add(*run);
+        replay(*record);
+    }
+    if (skipped > 0) {
+        host_.log(Severity::warning,
+                  fmt::format("{}: passed over {} torn or damaged bytes", job_->file, skipped));
+    }
+    if (end == 0) {
+        disk_.start({.action = DiskAction::remove, .file = job_->file});
+        return;
+    }
+    image.bytes.resize(end);
+    Log::States states = store_.states_in(image);
+    store_.log(segment.log).add_scanned(std::move(image), std::move(states));
+}
+
+void Loader::replay(const Record& record) {
+    const RecordHeader& header = record.header;
+    CopyState& state = store_.copy(header.journal).state;
+    if (header.kind == RecordKind::state) {
+        auto newer = wire::decode<CopyState>(record.payload);
+        if (newer && newer->valid()) state = std::move(*newer);
+    } else if (header.kind == RecordKind::entry && header.epoch == state.lineage.end().epoch) {
+        state.lineage.last = std::max(state.lineage.last, header.index);
+        state.saved = std::max(state.saved, header.saved);
+    }
+}
+
+bool Loader::check_version(const Record& record) {
+    if (record.header.version == format_version) return true;
+    refused_ = true;
+    host_.log(Severity::alert,
+              fmt::format("Can't start: {} has format version {}, and this build reads only {}",
+                          job_->file, record.header.version, format_version));
+    return false;
+}
+
+void Loader::finish() {
+    for (auto& [journal, copy] : store_.copies()) {
+        CopyState& state = copy.state;
+        // A copy must not vote for an unsaved entry that it can't produce.
+        if (const auto hole = find_hole(copy, state.saved + 1)) {
+            state.lineage.truncate(hole->first - 1);
+        }
+        copy.fenced = state.promised;
+        copy.synced = state.lineage.end();
+    }
+    for (std::uint32_t id = 0; id < log_count; ++id) store_.log(id).open(next_numbers_[id]);
+}
+
+}  // namespace headroom::journal

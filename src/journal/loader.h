@@ -1,0 +1,43 @@
+// Fills a Store from the disk when a keeper starts.
+//
+// Whatever is torn, damaged or missing is passed over. That can only make the disk look older than
+// it is, which a keeper assumes anyway until it has heard from its peers.
+#pragma once
+
+#include "journal/store.h"
+
+namespace headroom::journal {
+
+class Loader {
+public:
+    Loader(Host& host, Disk& disk, Store& store);
+
+    // True once the store is ready. It never is if the files are of another version.
+    bool on_tick();
+
+private:
+    struct Segment {
+        std::uint32_t log = 0;
+        std::uint32_t number = 0;
+        std::uint64_t size = 0;
+        bool summarized = false;
+    };
+
+    void on_listed(const DiskJob& job);
+    void read_next();
+    bool load_summary(const Segment& segment, Bytes file);
+    void scan(const Segment& segment, Buffer file);
+    void replay(const Record& record);
+    bool check_version(const Record& record);
+    void finish();
+
+    Host& host_;
+    Disk& disk_;
+    Store& store_;
+    Job job_;
+    std::deque<Segment> segments_;
+    std::array<std::uint32_t, log_count> next_numbers_{};
+    bool refused_ = false;
+};
+
+}  // namespace headroom::journal

@@ -1,0 +1,176 @@
+#include "journal/log.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace headroom::journal {
+
+namespace {
+
+constexpr Duration retry_interval = 100ms;
+
+std::string_view name_of(std::uint32_t log) { return log == ledger_log ? "ledger" : "bulk"; }
+
+}  // namespace
+
+bool StubbornJob::finish(Instant now) {
+    if (!job_ || !job_->done()) return false;
+    if (job_->error.empty()) {
+        if (std::exchange(failing_, false)) {
+            host_.log(Severity::info, fmt::format("{} can be written again", job_->file));
+        }
+        job_.reset();
+        return true;
+    }
+    if (!std::exchange(failing_, true)) {
+        host_.log(Severity::alert,
+                  fmt::format("Can't save, and will keep trying: {}", job_->error));
+    }
+    if (now >= retry_at_) {
+        retry_at_ = now + retry_interval;
+        start(std::move(*job_));
+    }
+    return false;
+}
+
+Log::Log(Host& host, Disk& disk, std::uint32_t id, KeeperSizes sizes)
+    : disk_(disk), id_(id), sizes_(sizes), write_(host, disk), summarizing_(host, disk) {}
+
+std::string Log::segment_file(std::uint32_t number) const {
+    return fmt::format("{}-{:010}.log", name_of(id_), number);
+}
+
+std::string Log::summary_file(std::uint32_t number) const {
+    return fmt::format("{}-{:010}.summary", name_of(id_), number);
+}
+
+std::optional<std::uint32_t> Log::segment_number(const std::string& file) const {
+    const std::size_t digits_at = std::min(name_of(id_).size() + 1, file.size());
+    std::uint32_t number = 0;
+    std::from_chars(file.data() + digits_at, file.data() + file.size(), number);
+    if (file != segment_file(number)) return std::nullopt;
+    return number;
+}
+
+void Log::add_summarized(std::uint32_t number, const SegmentSummary& summary) {
+    auto& offsets = table_offsets_[number];
+    offsets.reserve(summary.rows.size());
+    for (const auto& row : summary.rows) offsets.emplace_back(row.journal, row.table_offset);
+}
+
+void Log::add_scanned(SegmentImage image, States states) {
+    closed_.push_back({std::move(image), {.states = std::move(states)}, Stage::synced});
+}
+
+void Log::open(std::uint32_t number) {
+    open_ = {.log = id_, .number = number, .bytes = std::move(spare_)};
+    open_.bytes.clear();
+    open_.bytes.reserve(sizes_.segment_bytes + sizes_.segment_bytes / 4);
+    written_ = 0;
+}
+
+std::optional<Run> Log::append(const RecordHeader& header, Bytes payload) {
+    const std::size_t offset = open_.bytes.size();
+    put_record(open_.bytes, header, payload);
+    return open_.note(header, {static_cast<std::uint32_t>(offset),
+                               static_cast<std::uint32_t>(open_.bytes.size() - offset)});
+}
+
+// The segment grows past its size rather than wait for the next one's file.
+bool Log::full() const {
+    return open_.bytes.size() >= sizes_.segment_bytes && (!reserving_ || reserving_->done());
+}
+
+// The last block is written again with the same bytes and more, so that small writes waste no room.
+void Log::write() {
+    INVARIANT(can_write());
+    const std::uint64_t offset = written_ / block_bytes * block_bytes;
+    const Bytes bytes = Bytes(open_.bytes).subspan(offset);
+    Buffer data;
+    data.reserve(round_up_to_block(bytes.size()));
+    data.assign(bytes.begin(), bytes.end());
+    data.resize(round_up_to_block(bytes.size()));
+    writing_bytes_ = unwritten();
+    written_ = open_.bytes.size();
+    write_.start({.lane = id_ == ledger_log ? Lane::urgent : Lane::bulk,
+                  .action = DiskAction::write,
+                  .file = segment_file(open_.number),
+                  .offset = offset,
+                  .data = std::move(data)});
+}
+
+void Log::close_segment(States states) {
+    INVARIANT(unwritten() == 0);
+    const std::uint32_t next = open_.number + 1;
+    closed_.push_back({std::move(open_), {.states = std::move(states)}});
+    reserving_.reset();
+    open(next);
+}
+
+bool Log::finish_write(Instant now) {
+    if (!write_.finish(now)) return false;
+    writing_bytes_ = 0;
+    if (!closed_.empty() && closed_.back().stage == Stage::syncing) {
+        closed_.back().stage = Stage::synced;
+    }
+    return true;
+}
+
+void Log::tend_segments(Instant now) {
+    const bool half_full = open_.bytes.size() >= sizes_.segment_bytes / 2;
+    if (half_full && !reserving_) {
+        reserving_ = disk_.start({.action = DiskAction::reserve,
+                                  .file = segment_file(open_.number + 1),
+                                  .size = sizes_.segment_bytes});
+    }
+    // The previous segment stays in memory for a while, as standbys are still reading its end.
+    while (!closed_.empty() && closed_.front().stage == Stage::summarized &&
+           (half_full || closed_.size() > 1)) {
+        spare_ = std::move(closed_.front().image.bytes);
+        closed_.pop_front();
+    }
+    for (Closed& closed : closed_) {
+        if (closed.stage != Stage::summarized) return summarize(now, closed);
+    }
+}
+
+void Log::summarize(Instant now, Closed& closed) {
+    const std::uint32_t number = closed.image.number;
+    if (closed.stage == Stage::synced) {
+        DiskRequest request = closed.image.write_tables(closed.summary);
+        request.file = segment_file(number);
+        summarizing_.start(std::move(request));
+        closed.stage = Stage::writing_tables;
+    } else if (closed.stage == Stage::writing_tables && summarizing_.finish(now)) {
+        DiskRequest request{.action = DiskAction::replace, .file = summary_file(number)};
+        put_record(request.data, {.kind = RecordKind::summary, .index = number},
+                   wire::encode(closed.summary));
+        summarizing_.start(std::move(request));
+        closed.stage = Stage::summarizing;
+    } else if (closed.stage == Stage::summarizing && summarizing_.finish(now)) {
+        add_summarized(number, closed.summary);
+        closed.stage = Stage::summarized;
+    }
+}
+
+const SegmentImage* Log::image(std::uint32_t number) const {
+    if (number == open_.number) return &open_;
+    for (const Closed& closed : closed_) {
+        if (closed.image.number == number) return &closed.image;
+    }
+    return nullptr;
+}
+
+std::uint64_t Log::table_offset(std::uint32_t number, JournalId journal) const {
+    const auto& offsets = table_offsets_.at(number);
+    const auto found = std::lower_bound(offsets.begin(), offsets.end(),
+                                        std::pair<JournalId, std::uint64_t>{journal, 0});
+    INVARIANT(found != offsets.end());
+    return found->second;
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,98 @@
+// A chain of segments with one write under way at a time. Whatever arrives meanwhile goes into the
+// next write, so a sync serves every journal at once.
+#pragma once
+
+#include <deque>
+
+#include "journal/keeper.h"
+#include "journal/segment.h"
+
+namespace headroom::journal {
+
+// A disk job that is repeated until it succeeds. It writes all of its data again, so it does not
+// rely on what a failed sync left behind.
+class StubbornJob {
+public:
+    StubbornJob(Host& host, Disk& disk) : host_(host), disk_(disk) {}
+
+    void start(DiskRequest request) { job_ = disk_.start(std::move(request)); }
+    [[nodiscard]] bool busy() const { return job_ != nullptr; }
+    // True once, when the job has succeeded.
+    bool finish(Instant now);
+
+private:
+    Host& host_;
+    Disk& disk_;
+    Job job_;
+    bool failing_ = false;
+    Instant retry_at_;
+};
+
+class Log {
+public:
+    using States = std::vector<std::pair<JournalId, CopyState>>;
+
+    Log(Host& host, Disk& disk, std::uint32_t id, KeeperSizes sizes);
+
+    [[nodiscard]] std::string segment_file(std::uint32_t number) const;
+    [[nodiscard]] std::string summary_file(std::uint32_t number) const;
+    // The number of the segment, if this is the name of one of this log's.
+    [[nodiscard]] std::optional<std::uint32_t> segment_number(const std::string& file) const;
+
+    // These three are for loading, in this order.
+    void add_summarized(std::uint32_t number, const SegmentSummary& summary);
+    void add_scanned(SegmentImage image, States states);
+    void open(std::uint32_t number);
+
+    std::optional<Run> append(const RecordHeader& header, Bytes payload);
+    [[nodiscard]] std::uint64_t backlog() const { return writing_bytes_ + unwritten(); }
+    [[nodiscard]] const SegmentImage& open_segment() const { return open_; }
+
+    [[nodiscard]] bool can_write() const { return !write_.busy() && unwritten() > 0; }
+    [[nodiscard]] bool full() const;
+    // Starts to write all that has been appended.
+    void write();
+    // Follows a write() that left the segment full().
+    void close_segment(States states);
+    // True once, when that write is durable.
+    bool finish_write(Instant now);
+    void tend_segments(Instant now);
+
+    // Null unless the segment is in memory.
+    [[nodiscard]] const SegmentImage* image(std::uint32_t number) const;
+    [[nodiscard]] std::uint64_t table_offset(std::uint32_t number, JournalId journal) const;
+
+private:
+    enum class Stage : std::uint8_t { syncing, synced, writing_tables, summarizing, summarized };
+    struct Closed {
+        SegmentImage image;
+        SegmentSummary summary;
+        Stage stage = Stage::syncing;
+    };
+
+    [[nodiscard]] std::uint64_t unwritten() const { return open_.bytes.size() - written_; }
+    void summarize(Instant now, Closed& closed);
+
+    Disk& disk_;
+    std::uint32_t id_;
+    KeeperSizes sizes_;
+    SegmentImage open_;
+    std::uint64_t written_ = 0;
+    std::uint64_t writing_bytes_ = 0;
+    StubbornJob write_;
+    StubbornJob summarizing_;
+    Job reserving_;
+    std::deque<Closed> closed_;
+    Buffer spare_;
+    std::map<std::uint32_t, std::vector<std::pair<JournalId, std::uint64_t>>> table_offsets_;
+};
+
+// Grants wait for the ledger's entries, so those have a log and a sync of their own.
+inline constexpr std::uint32_t ledger_log = 0;
+inline constexpr std::uint32_t bulk_log = 1;
+inline constexpr std::uint32_t log_count = 2;
+constexpr std::uint32_t home_log(JournalId journal) {
+    return is_shard(journal) ? ledger_log : bulk_log;
+}
+
+}  // namespace headroom::journal

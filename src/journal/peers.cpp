@@ -1,0 +1,148 @@
+#include "journal/peers.h"
+
+#include <fmt/core.h>
+
+namespace headroom::journal {
+
+namespace {
+constexpr Duration survey_interval = 100ms;
+constexpr Duration first_survey_interval = 10ms;
+constexpr std::uint32_t keepers_max = 255;
+}  // namespace
+
+Peers::Peers(Host& host, Store& store, const Topology& topology, std::uint32_t index)
+    : host_(host),
+      store_(store),
+      topology_(topology),
+      self_{Role::keeper, index},
+      boot_(host.random() | 1) {
+    for (std::uint32_t other = 0; other < topology.keepers; ++other) {
+        if (other != index) peer(other);
+    }
+}
+
+// A keeper that was added later becomes a peer when it, or a journal that it shares, turns up.
+Peers::Peer& Peers::peer(std::uint32_t index) {
+    const auto [found, added] = peers_.try_emplace(index);
+    if (added) found->second.nonce = host_.random();
+    return found->second;
+}
+
+std::array<Boot, copy_count> Peers::boots(JournalId journal) {
+    const Placement placement(topology_, journal);
+    std::array<Boot, copy_count> boots{};
+    for (std::size_t copy = 0; copy < copy_count; ++copy) {
+        const NodeId keeper = placement.keeper(copy);
+        if (keeper == self_) {
+            boots[copy] = boot_;
+        } else if (const Peer& other = peer(keeper.index); other.reported) {
+            boots[copy] = other.boot;
+        }
+    }
+    return boots;
+}
+
+bool Peers::may_acknowledge(JournalId journal) {
+    const auto known = boots(journal);
+    return std::find(known.begin(), known.end(), 0) == known.end();
+}
+
+bool Peers::may_vote(JournalId journal) {
+    if (!may_acknowledge(journal)) return false;
+    const auto found = views_.find(journal);
+    if (found == views_.end()) return true;
+    const Stamp end = store_.copy(journal).state.lineage.end();
+    for (View& view : found->second) {
+        if (end < view.floor) return false;
+        view.floor = {};
+    }
+    return true;
+}
+
+bool Peers::all_reported() const {
+    return std::all_of(peers_.begin(), peers_.end(),
+                       [](const auto& entry) { return entry.second.reported; });
+}
+
+void Peers::on_tick(Instant now) {
+    for (auto& [index, other] : peers_) {
+        if (now < other.ask_at) continue;
+        other.ask_at = now + (other.reported ? survey_interval : first_survey_interval);
+        host_.send({Role::keeper, index}, Survey{other.nonce, boot_, other.boot, other.changes});
+    }
+}
+
+bool Peers::on_message(Instant now, NodeId from, Frame frame) {
+    if (from.role != Role::keeper || from.index >= keepers_max || from == self_) return false;
+    return host_.dispatch<Survey>(frame, [&](const Survey& got) { on_survey(now, from, got); }) ||
+           host_.dispatch<Report>(frame, [&](Report& got) { on_report(now, from, got); });
+}
+
+std::optional<std::size_t> Peers::shared_copy(JournalId journal, NodeId other) const {
+    const Placement placement(topology_, journal);
+    if (!placement.valid() || !placement.copy_on(self_)) return std::nullopt;
+    return placement.copy_on(other);
+}
+
+// A survey may be from a run that has since ended, so a boot id is believed only in a report,
+// which answers this keeper's latest question.
+void Peers::on_survey(Instant now, NodeId from, const Survey& survey) {
+    Peer& other = peer(from.index);
+    if (survey.asker != other.boot) other.ask_at = now;
+    Report report{survey.nonce, other.boot, boot_, store_.changes()};
+    if (survey.asker == other.boot) {
+        const std::uint64_t since = survey.asked == boot_ ? survey.since : 0;
+        for (const auto& [journal, copy] : store_.copies()) {
+            if (copy.changed < since || !shared_copy(journal, from)) continue;
+            report.copies.emplace_back(journal, copy.state);
+        }
+    }
+    host_.send(from, report);
+}
+
+void Peers::on_report(Instant now, NodeId from, Report& report) {
+    Peer& other = peer(from.index);
+    if (report.nonce != other.nonce) return;
+    for (const auto& [journal, state] : report.copies) {
+        if (!state.valid() || !shared_copy(journal, from)) return host_.reject_frame();
+    }
+    ++other.nonce;
+    if (report.asked != other.boot) other.changes = 0;
+    other.boot = report.asked;
+    if (report.asker != boot_) {
+        other.ask_at = std::min(other.ask_at, now + first_survey_interval);
+        return;
+    }
+
+    const bool of_everything = other.changes == 0;
+    other.changes = report.changes + 1;
+    if (of_everything) {
+        for (auto& [journal, views] : views_) {
+            if (const auto copy = shared_copy(journal, from)) views[*copy].state = {};
+        }
+    }
+    for (auto& [journal, state] : report.copies) {
+        learn(journal, *shared_copy(journal, from), std::move(state));
+    }
+    // A peer only ever drops entries that were not saved, so the floor may fall with its copy.
+    for (auto& [journal, views] : views_) {
+        const auto copy = shared_copy(journal, from);
+        if (!copy) continue;
+        View& view = views[*copy];
+        const Stamp end = view.state.lineage.end();
+        view.floor = other.reported ? std::min(view.floor, end) : end;
+    }
+    if (other.reported) return;
+    other.reported = true;
+    joined_at_ = now;
+    if (all_reported()) host_.log(Severity::info, "Every other keeper has reported; now counting");
+}
+
+void Peers::learn(JournalId journal, std::size_t copy, CopyState state) {
+    Copy& own = store_.copy(journal);
+    store_.promise(own, std::max(state.promised, state.lineage.end().epoch));
+    store_.mark_saved(own, std::min(state.saved, common_prefix(own.state.lineage, state.lineage)));
+    views_[journal][copy].state = std::move(state);
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,64 @@
+// What a keeper knows of the other keepers, and so whether it may count.
+//
+// A keeper can't tell an intact disk from an older copy, so every start is treated as a loss. All
+// that it ever helped to save or to fence is also on one of the journal's other two keepers, and it
+// can't know which. So it acknowledges nothing until both have reported their promises, and votes
+// "unknown" until its copy ends no sooner than theirs did.
+#pragma once
+
+#include "journal/messages.h"
+#include "journal/store.h"
+
+namespace headroom::journal {
+
+class Peers {
+public:
+    // Another keeper's copy of a journal.
+    struct View {
+        CopyState state;
+        Stamp floor;  // This keeper may have vouched for entries up to here in an earlier run.
+    };
+    using Views = std::array<View, copy_count>;
+
+    Peers(Host& host, Store& store, const Topology& topology, std::uint32_t index);
+
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void on_tick(Instant now);
+
+    // The ids for a Standing: zero for a peer that has not yet reported.
+    std::array<Boot, copy_count> boots(JournalId journal);
+    bool may_acknowledge(JournalId journal);
+    bool may_vote(JournalId journal);
+    [[nodiscard]] bool all_reported() const;
+    // When a peer last reported for the first time.
+    [[nodiscard]] Instant joined_at() const { return joined_at_; }
+
+    Views& views(JournalId journal) { return views_[journal]; }
+    // Takes in a peer's promise and saved mark.
+    void learn(JournalId journal, std::size_t copy, CopyState state);
+
+private:
+    struct Peer {
+        Boot boot = 0;
+        bool reported = false;
+        std::uint64_t nonce = 0;
+        std::uint64_t changes = 0;
+        Instant ask_at;
+    };
+
+    Peer& peer(std::uint32_t index);
+    void on_survey(Instant now, NodeId from, const Survey& survey);
+    void on_report(Instant now, NodeId from, Report& report);
+    [[nodiscard]] std::optional<std::size_t> shared_copy(JournalId journal, NodeId other) const;
+
+    Host& host_;
+    Store& store_;
+    Topology topology_;
+    NodeId self_;
+    Boot boot_;
+    std::map<std::uint32_t, Peer> peers_;
+    std::map<JournalId, Views> views_;
+    Instant joined_at_;
+};
+
+}  // namespace headroom::journal

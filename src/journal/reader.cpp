@@ -1,0 +1,123 @@
+#include "journal/reader.h"
+
+#include <map>
+
+#include "journal/ballot.h"
+#include "journal/cursor.h"
+
+namespace headroom::journal {
+
+namespace {
+
+constexpr Duration ask_interval = 50ms;
+
+class JournalLister final : public Lister {
+public:
+    JournalLister(Host& host, std::uint32_t keepers)
+        : host_(host), client_(host.random()), listings_(keepers) {}
+
+    bool on_message(Instant /*now*/, NodeId from, Frame frame) override {
+        return dispatch_reply<Listing>(host_, client_, frame, [&](Listing& listing) {
+            if (from.role != Role::keeper || from.index >= listings_.size()) return;
+            listings_[from.index] = std::move(listing);
+        });
+    }
+
+    void on_tick(Instant now) override {
+        if (now < ask_at_ || done()) return;
+        ask_at_ = now + ask_interval;
+        for (std::uint32_t keeper = 0; keeper < listings_.size(); ++keeper) {
+            host_.send({Role::keeper, keeper}, List{client_});
+        }
+    }
+
+    [[nodiscard]] bool done() const override {
+        std::size_t answered = 0;
+        std::size_t caught_up = 0;
+        for (const auto& listing : listings_) {
+            answered += listing.has_value();
+            caught_up += listing && listing->caught_up != 0;
+        }
+        return answered == listings_.size() || caught_up + 1 >= listings_.size();
+    }
+
+    [[nodiscard]] std::vector<JournalInfo> journals() const override {
+        std::map<JournalId, JournalInfo> merged;
+        for (const auto& listing : listings_) {
+            if (!listing) continue;
+            for (const ListedJournal& row : listing->journals) {
+                JournalInfo& info = merged[row.journal];
+                info = {row.journal, std::max(info.last, row.last), std::max(info.bytes, row.bytes),
+                        info.sealed || row.sealed != 0};
+            }
+        }
+        std::vector<JournalInfo> journals;
+        journals.reserve(merged.size());
+        for (const auto& [journal, info] : merged) journals.push_back(info);
+        return journals;
+    }
+
+private:
+    Host& host_;
+    ClientId client_;
+    std::vector<std::optional<Listing>> listings_;
+    Instant ask_at_;
+};
+
+class JournalReader final : public Reader {
+public:
+    JournalReader(Host& host, const Topology& topology, JournalId journal, Index first)
+        : ballot_(host, topology, journal, ask_interval), cursor_(host, topology, journal, first) {}
+
+    bool on_message(Instant now, NodeId from, Frame frame) override {
+        if (!ballot_.on_message(now, from, frame)) return cursor_.on_message(now, from, frame);
+        on_vote();
+        return true;
+    }
+
+    void on_tick(Instant now) override {
+        if (!at_end()) ballot_.on_tick(now);
+        cursor_.on_tick(now);
+    }
+
+    std::optional<Entry> next() override {
+        while (auto item = cursor_.next()) {
+            epoch_read_ = item->stamp.epoch;
+            if (!item->bytes.empty()) return Entry{item->stamp.index, std::move(item->bytes)};
+        }
+        return std::nullopt;
+    }
+
+    [[nodiscard]] bool at_end() const override {
+        return end_ && (cursor_.next_index() > end_->index || epoch_read_ > end_->epoch);
+    }
+
+private:
+    void on_vote() {
+        const auto best = ballot_.best_of_quorum([](const Vote&) { return true; });
+        if (!best) return;
+        Lineage lineage = ballot_.votes()[*best].state.lineage;
+        end_ = std::min(end_.value_or(lineage.end()), lineage.end());
+        // A writer that has died never told the keepers that its last entries were saved.
+        lineage.truncate(saved_in(lineage.end().epoch, ballot_.standings()));
+        cursor_.accept(std::move(lineage));
+    }
+
+    Ballot ballot_;
+    Cursor cursor_;
+    std::optional<Stamp> end_;
+    Epoch epoch_read_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings) {
+    return std::make_unique<JournalLister>(host, settings.topology.keepers);
+}
+
+std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,
+                                    Index first) {
+    return std::make_unique<JournalReader>(host, settings.topology, journal, first);
+}
+
+}  // namespace headroom::journal

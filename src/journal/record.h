@@ -1,0 +1,55 @@
+// The checksummed frame around everything that this module puts on a disk.
+//
+//   0         8      10       11    12    16       24     32     40     48
+//   | checksum | "HJ" | version | kind | size | journal | epoch | index | saved | payload ...
+//
+// The checksum is XXH3 of all that follows it, seeded with the record's offset in its file, so a
+// record that has strayed, or that is quoted inside another, does not pass. The first 16 bytes keep
+// their meaning in every version.
+#pragma once
+
+#include "journal/lineage.h"
+#include "journal/placement.h"
+
+namespace headroom::journal {
+
+inline constexpr std::uint8_t format_version = 1;
+
+enum class RecordKind : std::uint8_t {
+    entry = 1,
+    state = 2,       // A CopyState, which replaces all earlier ones.
+    summary = 3,     // A SegmentSummary, alone in its file.
+    checkpoint = 4,  // A state machine's bytes as of `index`, alone in its file.
+};
+
+struct RecordHeader {
+    std::uint64_t checksum = 0;
+    std::array<char, 2> magic{'H', 'J'};
+    std::uint8_t version = format_version;
+    RecordKind kind{};
+    std::uint32_t size = 0;
+    JournalId journal{};
+    Epoch epoch = 0;
+    Index index = 0;
+    Index saved = 0;
+};
+static_assert(sizeof(RecordHeader) == 48);
+
+struct Record {
+    RecordHeader header;
+    Bytes payload;
+    std::size_t offset = 0;
+
+    [[nodiscard]] std::size_t size() const { return sizeof header + payload.size(); }
+};
+
+// Adds a record to the end of a file's contents. It fills in the size and the checksum.
+void put_record(Buffer& file, RecordHeader header, Bytes payload);
+
+// The record, of any version, at the front of `bytes`, which were read from `offset`.
+std::optional<Record> parse_record(Bytes bytes, std::size_t offset);
+
+// The first sound record at or after `offset`, so that damage costs only what it touches.
+std::optional<Record> find_record(Bytes file, std::size_t offset);
+
+}  // namespace headroom::journal

@@ -1,0 +1,148 @@
+#include "journal/repair.h"
+
+#include <fmt/core.h>
+
+namespace headroom::journal {
+
+namespace {
+constexpr Duration scan_interval = 10ms;
+constexpr Duration reply_timeout = 100ms;
+constexpr Duration fill_time_per_byte = 16ns;  // 62 MB/s, to leave the disks to live traffic.
+constexpr std::uint64_t fill_backlog_bytes_max = 4 << 20;
+constexpr std::size_t fills_per_scan = 2;
+}  // namespace
+
+Repair::Repair(Host& host, Store& store, Peers& peers, const Topology& topology,
+               HasWriter has_writer)
+    : host_(host),
+      store_(store),
+      peers_(peers),
+      topology_(topology),
+      has_writer_(std::move(has_writer)),
+      tail_client_(host.random()),
+      hole_client_(host.random()) {}
+
+Instant Repair::on_tick(Instant now) {
+    if (now >= tails_at_) {
+        tails_at_ = now + scan_interval;
+        for (auto& [journal, copy] : store_.copies()) ask_for_tail(now, copy);
+    }
+    if (now >= holes_at_) {
+        holes_at_ = now + scan_interval;
+        if (store_.log(bulk_log).backlog() < fill_backlog_bytes_max) ask_for_holes(now);
+    }
+    return std::min(tails_at_, holes_at_);
+}
+
+// Takes the peers whose copies pass the test in turns, since either may be dead or lack the entry.
+template <class Test>
+std::optional<std::size_t> Repair::choose_peer(Instant now, JournalId journal, Errand& errand,
+                                               Test&& test) {
+    if (now < errand.ask_at) return std::nullopt;
+    const Peers::Views& views = peers_.views(journal);
+    for (std::size_t step = 1; step <= copy_count; ++step) {
+        const std::size_t copy = (errand.turn + step) % copy_count;
+        if (!test(views[copy].state)) continue;
+        errand = {now + reply_timeout, copy};
+        return copy;
+    }
+    return std::nullopt;
+}
+
+void Repair::ask_for_tail(Instant now, Copy& copy) {
+    const Lineage& own = copy.state.lineage;
+    if (copy.state.sealed() && !is_shard(copy.journal) && peers_.may_vote(copy.journal)) return;
+    if (store_.backlogged(copy.journal) || has_writer_(now, copy.journal)) return;
+    const auto peer =
+        choose_peer(now, copy.journal, errands_[copy.journal].tail,
+                    [&](const CopyState& other) { return other.lineage.end() > own.end(); });
+    if (!peer) return;
+    const CopyState& other = peers_.views(copy.journal)[*peer].state;
+    const Index first = std::max(other.saved, common_prefix(own, other.lineage)) + 1;
+    host_.send(Placement(topology_, copy.journal).keeper(*peer),
+               Fetch{tail_client_, copy.journal, first, index_max});
+}
+
+void Repair::ask_for_holes(Instant now) {
+    auto& copies = store_.copies();
+    auto at = copies.upper_bound(last_filled_);
+    std::size_t asked = 0;
+    bool whole = true;
+    for (std::size_t step = 0; step < copies.size() && asked < fills_per_scan; ++step, ++at) {
+        if (at == copies.end()) at = copies.begin();
+        Copy& copy = at->second;
+        if (ask_for_hole(now, copy)) {
+            last_filled_ = copy.journal;
+            ++asked;
+        }
+        whole = whole && copy.whole == copy.state.lineage.last;
+    }
+    if (whole && filled_bytes_ > 0) {
+        host_.log(Severity::info, fmt::format("Every copy is whole again, after taking {} bytes "
+                                              "from other keepers",
+                                              filled_bytes_));
+        filled_bytes_ = 0;
+    }
+}
+
+bool Repair::ask_for_hole(Instant now, Copy& copy) {
+    const Lineage& own = copy.state.lineage;
+    const auto hole = find_hole(copy, copy.whole + 1);
+    copy.whole = hole ? hole->first - 1 : own.last;
+    if (!hole) return false;
+    const auto peer = choose_peer(
+        now, copy.journal, errands_[copy.journal].hole,
+        [&](const CopyState& other) { return common_prefix(own, other.lineage) >= hole->first; });
+    if (!peer) return false;
+    host_.send(Placement(topology_, copy.journal).keeper(*peer),
+               Fetch{hole_client_, copy.journal, hole->first, hole->last});
+    return true;
+}
+
+void Repair::on_fetched(Instant now, NodeId from, Fetched& reply) {
+    if (reply.client != tail_client_ && reply.client != hole_client_) return;
+    const auto peer = Placement(topology_, reply.journal).copy_on(from);
+    if (!peer || !reply.state.valid() || reply.first == 0) return host_.reject_frame();
+    peers_.learn(reply.journal, *peer, reply.state);
+    Copy& copy = store_.copy(reply.journal);
+    const bool is_tail = reply.client == tail_client_;
+    if (is_tail) {
+        take_tail(copy, reply);
+    } else {
+        take_fill(now, copy, reply);
+    }
+    // A peer that had something is asked again first, and without delay.
+    Errands& errands = errands_[reply.journal];
+    if (!reply.entries.empty()) (is_tail ? errands.tail : errands.hole) = {now, *peer + 2};
+}
+
+// The promise does not stand in the way of this: a fenced writer is told nothing of the entries.
+void Repair::take_tail(Copy& copy, const Fetched& reply) {
+    Lineage source = reply.state.lineage;
+    const Index last = reply.first - 1 + reply.entries.size();
+    if (source.end() <= copy.state.lineage.end() || reply.first > index_max || last > source.last) {
+        return;
+    }
+    source.truncate(last);
+    store_.merge(copy, source, reply.state.saved, reply.entries);
+}
+
+void Repair::take_fill(Instant now, Copy& copy, const Fetched& reply) {
+    const Index common = common_prefix(copy.state.lineage, reply.state.lineage);
+    std::uint64_t bytes = 0;
+    Index index = reply.first;
+    for (const Buffer& entry : reply.entries) {
+        if (index > common) break;
+        if (!copy.runs.find({copy.state.lineage.epoch_at(index), index})) {
+            store_.fill(copy, index, entry);
+            bytes += sizeof(RecordHeader) + entry.size();
+        }
+        ++index;
+    }
+    filled_bytes_ += bytes;
+    paid_until_ =
+        std::max(paid_until_, now) + static_cast<std::int64_t>(bytes) * fill_time_per_byte;
+    if (bytes > 0) holes_at_ = paid_until_;
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,59 @@
+// Brings a keeper's copies level with its peers'.
+//
+// A copy that ends too soon skips to the peer's last saved entry and takes the few after it, so it
+// counts again within a round trip however much it has missed. The holes are then filled at a
+// gentle pace, all journals in turn, which reads each of the peer's segments about once.
+#pragma once
+
+#include <functional>
+
+#include "journal/peers.h"
+
+namespace headroom::journal {
+
+class Repair {
+public:
+    // Whether a journal's writer is in touch, and so will send the copy its tail unasked.
+    using HasWriter = std::function<bool(Instant now, JournalId journal)>;
+
+    Repair(Host& host, Store& store, Peers& peers, const Topology& topology, HasWriter has_writer);
+
+    void on_fetched(Instant now, NodeId from, Fetched& reply);
+    // Returns when it next has something to do.
+    Instant on_tick(Instant now);
+
+private:
+    struct Errand {
+        Instant ask_at;
+        std::size_t turn = 0;
+    };
+    struct Errands {
+        Errand tail;
+        Errand hole;
+    };
+
+    void ask_for_tail(Instant now, Copy& copy);
+    bool ask_for_hole(Instant now, Copy& copy);
+    void ask_for_holes(Instant now);
+    void take_tail(Copy& copy, const Fetched& reply);
+    void take_fill(Instant now, Copy& copy, const Fetched& reply);
+    template <class Test>
+    std::optional<std::size_t> choose_peer(Instant now, JournalId journal, Errand& errand,
+                                           Test&& test);
+
+    Host& host_;
+    Store& store_;
+    Peers& peers_;
+    Topology topology_;
+    HasWriter has_writer_;
+    ClientId tail_client_;
+    ClientId hole_client_;
+    std::map<JournalId, Errands> errands_;
+    JournalId last_filled_{};
+    Instant tails_at_;
+    Instant holes_at_;
+    Instant paid_until_;  // When the bytes filled so far would have arrived at the gentle pace.
+    std::uint64_t filled_bytes_ = 0;
+};
+
+}  // namespace headroom::journal

@@ -1,0 +1,199 @@
+// A standby reads the journal from the keepers, and hears the leader's heartbeats through them too.
+// It bids only when two keepers have lost the leader, so a standby that is cut off, or has just
+// come back, can't unseat a leader who is able to save.
+#include "journal/replica.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/invariant.h"
+#include "journal/checkpoints.h"
+#include "journal/takeover.h"
+
+namespace headroom::journal {
+
+namespace {
+
+// In leader timeouts: how long each rank of a new cluster waits for the one before it to start.
+constexpr int founding_patience = 10;
+constexpr Duration search_interval = 10s;
+
+std::uint32_t rank_of(const Topology& topology, std::uint32_t node, std::uint32_t shard) {
+    std::uint32_t rank = 0;
+    while (rank < topology.replicas() && topology.ledger_of(shard, rank) != node) ++rank;
+    INVARIANT(rank < topology.replicas());
+    return rank;
+}
+
+class ShardReplica final : public Replica {
+public:
+    ShardReplica(Host& host, Disk& disk, const Settings& settings, std::uint32_t node,
+                 std::uint32_t shard, StateMachine& state, ReplicaSizes sizes)
+        : host_(host),
+          settings_(settings),
+          sizes_(sizes),
+          journal_(journal_of_shard(shard)),
+          rank_(rank_of(settings.topology, node, shard)),
+          state_(state),
+          checkpoints_(host, disk, settings.topology, node, shard) {}
+
+    bool on_message(Instant now, NodeId from, Frame frame) override {
+        return (takeover_ && takeover_->on_message(now, from, frame)) ||
+               (cursor_ && cursor_->on_message(now, from, frame)) ||
+               (ballot_ && ballot_->on_message(now, from, frame)) ||
+               checkpoints_.on_message(now, from, frame);
+    }
+
+    void on_tick(Instant now) override {
+        checkpoints_.on_tick(now);
+        if (takeover_) run_takeover(now);
+        if (leading_ || checkpoints_.searching()) return;
+        if (!cursor_ || checkpoints_.index() > applied_) restore(now);
+        follow(now);
+        if (!takeover_) {
+            watch_leader(now);
+        } else if (takeover_->won()) {
+            lead_if_caught_up(now);
+        }
+    }
+
+    Index append(Instant now, Bytes entry) override {
+        INVARIANT(leading_);
+        return takeover_->appender().append(now, entry);
+    }
+
+    [[nodiscard]] Index saved() const override { return leading_ ? takeover_->saved() : applied_; }
+
+private:
+    void restore(Instant now) {
+        state_.restore(now, checkpoints_.state());
+        applied_ = checkpoints_.index();
+        bytes_since_checkpoint_ = 0;
+        cursor_.emplace(host_, settings_.topology, journal_, applied_ + 1);
+    }
+
+    void follow(Instant now) {
+        for (std::uint64_t bytes = 0; bytes < sizes_.applied_per_tick_bytes;) {
+            const auto item = cursor_->next();
+            if (!item) break;
+            applied_ = item->stamp.index;
+            if (!item->bytes.empty()) state_.apply(now, applied_, item->bytes);
+            bytes += item->bytes.size() + sizeof(RecordHeader);
+            bytes_since_checkpoint_ += item->bytes.size() + sizeof(RecordHeader);
+        }
+        cursor_->on_tick(now);
+    }
+
+    void watch_leader(Instant now) {
+        if (!ballot_) {
+            ballot_.emplace(host_, settings_.topology, journal_, settings_.leader_heartbeat);
+        }
+        ballot_->on_tick(now);
+        const Index saved = ballot_->highest_saved();
+        const Epoch promised = ballot_->highest_promise();
+        if (applied_ >= saved && ballot_->silent_for(patience(promised))) {
+            if (ahead_of_keepers()) return;
+            ballot_.reset();
+            takeover_.emplace(host_, settings_, journal_, promised, now);
+        } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
+            search_at_ = now + search_interval;
+            checkpoints_.search();
+        } else if (checkpoint_due()) {
+            checkpoints_.keep(applied_, state_.checkpoint());
+            bytes_since_checkpoint_ = 0;
+        }
+    }
+
+    // The keepers have lost saved entries, or the checkpoint is from another cluster.
+    bool ahead_of_keepers() {
+        const auto best = ballot_->best_of_quorum([](const Vote&) { return true; });
+        const Index last = ballot_->votes()[*best].state.lineage.last;
+        if (applied_ <= last) return false;
+        if (!std::exchange(alerted_, true)) {
+            host_.log(Severity::alert,
+                      fmt::format("Refusing to lead shard {}: this node has applied {} entries, "
+                                  "but the keepers hold only {}",
+                                  raw(journal_), applied_, last));
+        }
+        return true;
+    }
+
+    [[nodiscard]] Duration patience(Epoch promised) const {
+        if (promised == 0) return rank_ * founding_patience * settings_.leader_timeout;
+        return settings_.leader_timeout + rank_ * settings_.leader_heartbeat;
+    }
+
+    // Ranks differ, so that both standbys are never busy with one at the same moment.
+    [[nodiscard]] bool checkpoint_due() const {
+        const std::uint64_t every = sizes_.checkpoint_every_bytes;
+        return bytes_since_checkpoint_ >= every - rank_ * every / 8;
+    }
+
+    void run_takeover(Instant now) {
+        const bool had_won = takeover_->won();
+        takeover_->on_tick(now);
+        if (takeover_->lost()) return give_up();
+        if (had_won || !takeover_->won()) return;
+        cursor_->accept(takeover_->appender().lineage());
+        cursor_->prefer(takeover_->best_copy());
+    }
+
+    void lead_if_caught_up(Instant now) {
+        const Lineage& lineage = takeover_->appender().lineage();
+        if (applied_ != lineage.last) return;
+        leading_ = true;
+        cursor_.reset();
+        // Counting terms gives a small number that ascends as the epochs do.
+        const std::uint64_t term = lineage.terms.size();
+        host_.log(Severity::info, fmt::format("Leading shard {} in term {}, from entry {}",
+                                              raw(journal_), term, applied_));
+        state_.on_elected(now, term);
+    }
+
+    void give_up() {
+        if (leading_) {
+            applied_ = takeover_->saved();
+            leading_ = false;
+            host_.log(Severity::warning,
+                      fmt::format("No longer leading shard {}: {}", raw(journal_),
+                                  takeover_->appender().sealed() ? "another node has taken over"
+                                                                 : "the keepers are not saving"));
+            state_.on_deposed();
+            checkpoints_.search();
+        }
+        takeover_.reset();
+    }
+
+    Host& host_;
+    Settings settings_;
+    ReplicaSizes sizes_;
+    JournalId journal_;
+    std::uint32_t rank_;
+    StateMachine& state_;
+    Checkpoints checkpoints_;
+    std::optional<Cursor> cursor_;  // Present while the state is the journal up to `applied_`.
+    std::optional<Ballot> ballot_;
+    std::optional<Takeover> takeover_;
+    Index applied_ = 0;
+    std::uint64_t bytes_since_checkpoint_ = 0;
+    Instant search_at_;
+    bool leading_ = false;
+    bool alerted_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
+                                      std::uint32_t node, std::uint32_t shard, StateMachine& state,
+                                      ReplicaSizes sizes) {
+    return std::make_unique<ShardReplica>(host, disk, settings, node, shard, state, sizes);
+}
+
+std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
+                                      std::uint32_t node, std::uint32_t shard,
+                                      StateMachine& state) {
+    return make_replica(host, disk, settings, node, shard, state, {});
+}
+
+}  // namespace headroom::journal

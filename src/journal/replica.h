@@ -1,0 +1,20 @@
+// A Replica whose sizes can be chosen. Small ones suit a simulated cluster.
+#pragma once
+
+#include "journal/journal.h"
+
+namespace headroom::journal {
+
+struct ReplicaSizes {
+    std::uint64_t checkpoint_every_bytes = 256 << 20;
+    // Other shards on the same thread are leading, and must not wait long.
+    std::uint64_t applied_per_tick_bytes = 128 << 10;
+    // A standby this far behind looks for a peer's checkpoint instead of replaying.
+    Index lag_entries_max = 100'000;
+};
+
+std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
+                                      std::uint32_t node, std::uint32_t shard, StateMachine& state,
+                                      ReplicaSizes sizes);
+
+}  // namespace headroom::journal

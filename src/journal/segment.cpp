@@ -1,0 +1,27 @@
+#include "journal/segment.h"
+
+namespace headroom::journal {
+
+std::optional<Run> SegmentImage::note(const RecordHeader& header, Range place) {
+    Table& table = tables[header.journal];
+    table.bytes += place.size;
+    if (header.kind != RecordKind::entry) return std::nullopt;
+    const auto slot = static_cast<std::uint32_t>(table.places.size());
+    const Run run{{header.epoch, header.index}, 1, log, number, slot};
+    table.places.push_back(place);
+    table.runs.add(run);
+    return run;
+}
+
+DiskRequest SegmentImage::write_tables(SegmentSummary& summary) const {
+    DiskRequest request{.action = DiskAction::write, .offset = round_up_to_block(bytes.size())};
+    for (const auto& [journal, table] : tables) {
+        summary.rows.push_back(
+            {journal, request.offset + request.data.size(), table.bytes, table.runs.all()});
+        wire::put_bytes(request.data, table.places.data(), table.places.size() * sizeof(Range));
+    }
+    request.data.resize(round_up_to_block(request.data.size()));
+    return request;
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,150 @@
+#include "journal/store.h"
+
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace headroom::journal {
+
+std::optional<Hole> find_hole(const Copy& copy, Index from) {
+    const Lineage& lineage = copy.state.lineage;
+    while (from <= lineage.last) {
+        const Stamp stamp{lineage.epoch_at(from), from};
+        const Index term_end = lineage.term_end(from);
+        const auto run = copy.runs.find(stamp);
+        if (!run) return Hole{from, std::min(term_end, copy.runs.next_held(stamp) - 1)};
+        from = std::min(run->end().index, term_end + 1);
+    }
+    return std::nullopt;
+}
+
+Store::Store(Host& host, Disk& disk, KeeperSizes sizes)
+    : sizes_(sizes), logs_{Log(host, disk, ledger_log, sizes), Log(host, disk, bulk_log, sizes)} {}
+
+Copy& Store::copy(JournalId journal) {
+    Copy& copy = copies_[journal];
+    copy.journal = journal;
+    return copy;
+}
+
+const Copy* Store::find(JournalId journal) const {
+    const auto found = copies_.find(journal);
+    return found == copies_.end() ? nullptr : &found->second;
+}
+
+bool Store::backlogged(JournalId journal) const {
+    return logs_[home_log(journal)].backlog() >= sizes_.backlog_bytes;
+}
+
+void Store::promise(Copy& copy, Epoch epoch) {
+    if (epoch <= copy.state.promised) return;
+    copy.state.promised = epoch;
+    put_state(copy);
+}
+
+// The mark reaches the disk with the next entry. After a seal there will be none.
+void Store::mark_saved(Copy& copy, Index saved) {
+    if (saved <= copy.state.saved) return;
+    INVARIANT(saved <= copy.state.lineage.last);
+    copy.state.saved = saved;
+    copy.changed = ++changes_;
+    if (!is_shard(copy.journal) && copy.state.sealed()) put_state(copy);
+}
+
+Merged Store::merge(Copy& copy, const Lineage& source, Index saved,
+                    std::span<const Buffer> entries) {
+    CopyState& state = copy.state;
+    const Index first = source.last + 1 - entries.size();
+    const Index common = common_prefix(state.lineage, source);
+    if (source.last == common || first - 1 > std::max(common, saved)) {
+        mark_saved(copy, std::min(saved, common));
+        return source.last == common ? Merged::nothing_new : Merged::gap;
+    }
+    if (common < state.saved) return Merged::conflict;
+
+    const bool only_extends =
+        first - 1 <= common && source.end().epoch == state.lineage.end().epoch;
+    state.lineage = source;
+    state.saved = std::max(state.saved, std::min(saved, source.last));
+    copy.whole = std::min(copy.whole, common);
+    if (!only_extends) put_state(copy);
+    for (Index index = std::max(first, common + 1); index <= source.last; ++index) {
+        put(copy, home_log(copy.journal),
+            {.kind = RecordKind::entry,
+             .journal = copy.journal,
+             .epoch = source.epoch_at(index),
+             .index = index,
+             .saved = std::min(state.saved, index)},
+            entries[index - first]);
+    }
+    await_write(copy);
+    return Merged::written;
+}
+
+void Store::fill(Copy& copy, Index index, Bytes entry) {
+    put(copy, bulk_log,
+        {.kind = RecordKind::entry,
+         .journal = copy.journal,
+         .epoch = copy.state.lineage.epoch_at(index),
+         .index = index},
+        entry);
+}
+
+void Store::forget(Copy& copy, Stamp first, std::uint32_t count) {
+    copy.runs.erase(first, count);
+    copy.whole = std::min(copy.whole, first.index - 1);
+}
+
+void Store::put_state(Copy& copy) {
+    put(copy, home_log(copy.journal), {.kind = RecordKind::state, .journal = copy.journal},
+        wire::encode(copy.state));
+    await_write(copy);
+}
+
+void Store::put(Copy& copy, std::uint32_t log, const RecordHeader& header, Bytes payload) {
+    if (const auto run = logs_[log].append(header, payload)) copy.runs.add(*run);
+    copy.bytes += sizeof header + payload.size();
+}
+
+void Store::await_write(Copy& copy) {
+    copy.changed = ++changes_;
+    if (!std::exchange(copy.unwritten, true)) unwritten_[home_log(copy.journal)].push_back(&copy);
+}
+
+const std::vector<Copy*>& Store::on_tick(Instant now) {
+    synced_.clear();
+    for (std::uint32_t id = 0; id < log_count; ++id) {
+        if (logs_[id].finish_write(now)) {
+            for (const Writing& written : writing_[id]) {
+                written.copy->fenced = written.promised;
+                written.copy->synced = written.end;
+                synced_.push_back(written.copy);
+            }
+            writing_[id].clear();
+        }
+        if (logs_[id].can_write()) write(id);
+        logs_[id].tend_segments(now);
+    }
+    return synced_;
+}
+
+void Store::write(std::uint32_t id) {
+    for (Copy* copy : unwritten_[id]) {
+        copy->unwritten = false;
+        writing_[id].push_back({copy, copy->state.promised, copy->state.lineage.end()});
+    }
+    unwritten_[id].clear();
+    Log& log = logs_[id];
+    log.write();
+    if (log.full()) log.close_segment(states_in(log.open_segment()));
+}
+
+Log::States Store::states_in(const SegmentImage& segment) const {
+    Log::States states;
+    for (const auto& [journal, table] : segment.tables) {
+        if (home_log(journal) == segment.log) states.emplace_back(journal, find(journal)->state);
+    }
+    return states;
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,85 @@
+// A keeper's copies of journals, and the two logs that hold them.
+//
+// A copy's lineage says what the journal is; its runs say which of those entries are here. Saved
+// entries may be missing, after a skip or damage, and the copy still counts: other copies have
+// them, and no takeover can change them. Unsaved entries are always present.
+#pragma once
+
+#include "journal/log.h"
+
+namespace headroom::journal {
+
+struct Copy {
+    JournalId journal{};
+    CopyState state;  // It runs ahead of the disk.
+    Epoch fenced = 0;
+    Stamp synced;
+    Runs runs;
+    Index whole = 0;  // No entry up to here is missing.
+    std::uint64_t bytes = 0;
+    std::uint64_t changed = 0;  // The store's count of changes, when the state last changed.
+    bool unwritten = false;
+};
+
+struct Hole {
+    Index first = 0;
+    Index last = 0;
+};
+// The first stretch of the lineage whose entries are not here, at or after `from`.
+std::optional<Hole> find_hole(const Copy& copy, Index from);
+
+enum class Merged : std::uint8_t {
+    written,
+    nothing_new,
+    gap,       // The entries neither follow on from the copy, nor from a saved entry.
+    conflict,  // They contradict a saved entry, so more disks were lost than three copies allow.
+};
+
+class Store {
+public:
+    Store(Host& host, Disk& disk, KeeperSizes sizes);
+
+    Copy& copy(JournalId journal);  // An empty one, if the journal is new here.
+    [[nodiscard]] const Copy* find(JournalId journal) const;
+    [[nodiscard]] std::map<JournalId, Copy>& copies() { return copies_; }
+    [[nodiscard]] Log& log(std::uint32_t id) { return logs_.at(id); }
+    [[nodiscard]] std::uint64_t changes() const { return changes_; }
+    [[nodiscard]] bool backlogged(JournalId journal) const;
+
+    void promise(Copy& copy, Epoch epoch);
+    void mark_saved(Copy& copy, Index saved);
+    // Makes the copy follow `source`, whose last entries are given, dropping any that differ. The
+    // caller has checked that the source is the current writer's, or ends later than the copy.
+    Merged merge(Copy& copy, const Lineage& source, Index saved, std::span<const Buffer> entries);
+    // Stores an entry of the copy's lineage that was missing.
+    void fill(Copy& copy, Index index, Bytes entry);
+    // These entries can't be read back.
+    void forget(Copy& copy, Stamp first, std::uint32_t count);
+
+    // Tends the logs, and returns the copies of which more has just become durable.
+    const std::vector<Copy*>& on_tick(Instant now);
+    // The states of the journals that have their home in this segment's log, and are in it.
+    [[nodiscard]] Log::States states_in(const SegmentImage& segment) const;
+
+private:
+    struct Writing {
+        Copy* copy = nullptr;
+        Epoch promised = 0;
+        Stamp end;
+    };
+
+    void put_state(Copy& copy);
+    void put(Copy& copy, std::uint32_t log, const RecordHeader& header, Bytes payload);
+    void await_write(Copy& copy);
+    void write(std::uint32_t id);
+
+    KeeperSizes sizes_;
+    std::array<Log, log_count> logs_;
+    std::map<JournalId, Copy> copies_;
+    std::array<std::vector<Copy*>, log_count> unwritten_;
+    std::array<std::vector<Writing>, log_count> writing_;
+    std::vector<Copy*> synced_;
+    std::uint64_t changes_ = 1;
+};
+
+}  // namespace headroom::journal

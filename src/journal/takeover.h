@@ -1,0 +1,48 @@
+// Takes a journal from its writer, for a sealer or a new leader.
+//
+// It gets two keepers to promise a higher epoch, adopts the copy that ends later, and appends that
+// copy's unsaved tail again, followed by an empty entry of its own. Once that entry is saved, so is
+// all before it, and no earlier writer can save anything more.
+#pragma once
+
+#include "journal/appender.h"
+#include "journal/ballot.h"
+#include "journal/cursor.h"
+
+namespace headroom::journal {
+
+class Takeover {
+public:
+    Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above, Instant now);
+
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void on_tick(Instant now);
+
+    // Outbid, cut off or unable to save. It can follow won(), and is final.
+    [[nodiscard]] bool lost() const { return lost_; }
+    [[nodiscard]] bool won() const { return won_; }
+    // The rest are for use once it has won.
+    [[nodiscard]] Appender& appender() { return *appender_; }
+    [[nodiscard]] Index saved() const { return appender_->saved(); }
+    // A keeper that had the whole journal, and answered, a moment ago.
+    [[nodiscard]] std::size_t best_copy() const { return best_copy_; }
+
+private:
+    void adopt_best_copy(Instant now);
+    void collect_tail(Instant now);
+    void watch_appender(Instant now);
+
+    Host& host_;
+    Settings settings_;
+    Appender::Start start_;
+    Ballot ballot_;
+    std::optional<Cursor> tail_;
+    std::optional<Appender> appender_;
+    std::size_t best_copy_ = 0;
+    Instant deadline_;
+    Instant tail_deadline_;
+    bool won_ = false;
+    bool lost_ = false;
+};
+
+}  // namespace headroom::journal
