@@ -1,11 +1,15 @@
-// What an audit found.
+// What an audit found. Each thread fills one Findings, and they are merged at the end.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <array>
-#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "audit/histogram.h"
 
 namespace headroom::audit {
 
@@ -25,16 +29,103 @@ enum class Violation : std::uint8_t {
 inline constexpr std::size_t violation_kinds = 11;
 std::string_view name_of(Violation violation);
 
+inline constexpr std::int64_t never = INT64_MAX / 2;
+inline constexpr std::int64_t window_ns = 100'000'000;
+inline constexpr std::int64_t answer_ns_max = 50'000;
+inline constexpr std::int64_t reaction_allowed_ns = 5'000'000;
+
+// What became of some set of orders. Repeats of an order id count only as `orders` and `late`.
+struct Flow {
+    std::uint64_t orders = 0;
+    std::uint64_t late = 0;
+    std::uint64_t had_room = 0;
+    std::uint64_t denied_valid = 0;
+    std::uint64_t late_valid = 0;  // Had room and was approved, but late.
+    std::uint64_t approved = 0;
+    std::uint64_t ideal = 0;
+    double had_room_charge = 0;
+    double missed_charge = 0;
+    double approved_charge = 0;
+    double ideal_charge = 0;
+
+    Flow& operator+=(const Flow& other);
+    [[nodiscard]] std::optional<double> yield() const;
+};
+
+// Entry i is for accounts with room for fewer than 10^i mean orders; the last is for the rest.
+inline constexpr std::size_t scarcity_classes = 6;
+
+// Counts that threads add up.
+enum class Count : std::uint8_t {
+    fills,
+    closing_approvals,
+    over_true_limit,
+    over_true_limit_after_reaction,
+    over_pending_limit,
+    overspend_in_doubt,
+    unacknowledged_lost,
+    unseen_by_client,
+    runs_below_model,
+    accounts_shocked,
+    accounts_recomputed,
+};
+inline constexpr std::size_t count_kinds = 11;
+
 struct Findings {
+    static constexpr std::uint64_t examples_max = 5;
+
     std::array<std::uint64_t, violation_kinds> violations{};
     std::vector<std::string> examples;  // The first few violations of each kind, as sentences.
     std::uint64_t orders = 0;
     std::uint64_t approved = 0;
 
+    std::array<std::uint64_t, count_kinds> counts{};
+    std::array<std::uint64_t, 256> answers{};       // By Reason.
+    std::array<std::uint64_t, 256> denied_valid{};  // By Reason.
+    std::vector<Flow> timeline;                     // By the window of the intended arrival.
+    std::array<Flow, scarcity_classes> by_scarcity;
+    Flow hot;  // The busiest 1% of accounts.
+    Flow cold;
+    Flow busiest;
+    Flow shock_second;
+    double linear_charge = 0;   // For approved stocks and futures, with the product that it is
+    double linear_product = 0;  // compared with.
+    Histogram check_ns, answer_ns, saved_ns, fill_lag_ns, run_age_ns, run_cpu_ns;
+    Histogram reaction_ns;    // Of each unsound approval on a connected gateway.
+    Histogram recomputed_ns;  // From the shock to each shocked account's next calm run.
+
+    // These are set once, for the whole history.
+    std::uint64_t accounts = 0;
+    std::uint64_t ticks = 0;
+    std::uint32_t share_index = 0;
+    std::uint32_t share_count = 1;
+    std::int64_t start_ns = 0;
+    std::optional<std::int64_t> shock_ns;  // The first tick past the threshold.
+    std::optional<std::int64_t> reclaim_ns_max;
+    std::optional<std::int64_t> failover_ns_max;
+    std::size_t clocks = 1;
+    std::int64_t clock_doubt_ns = 0;
+    std::int64_t tape_doubt_ns = 0;
+
     [[nodiscard]] std::uint64_t count(Violation kind) const {
         return violations[static_cast<std::size_t>(kind)];
     }
+    [[nodiscard]] std::uint64_t count(Count kind) const {
+        return counts[static_cast<std::size_t>(kind)];
+    }
     [[nodiscard]] bool clean() const { return violations == decltype(violations){}; }
+    [[nodiscard]] Flow total() const;
+
+    void add(Count kind) { ++counts[static_cast<std::size_t>(kind)]; }
+    template <class... Args>
+    void add(Violation kind, std::int64_t time_ns, fmt::format_string<Args...> what,
+             Args&&... args) {
+        if (++violations[static_cast<std::size_t>(kind)] > examples_max) return;
+        examples.push_back(fmt::format("{} at {:.6f} s: {}", name_of(kind),
+                                       static_cast<double>(time_ns - start_ns) * 1e-9,
+                                       fmt::format(what, std::forward<Args>(args)...)));
+    }
+    void merge(const Findings& other);
 };
 
 }  // namespace headroom::audit

@@ -114,6 +114,9 @@ struct TraceRecord {
     std::int64_t time_ns = 0;
     Trace trace;
 };
+constexpr bool is_about_account(const Trace& trace) {
+    return trace.kind >= TraceKind::run_started && trace.kind <= TraceKind::fill_saved;
+}
 
 enum class FaultTarget : std::uint8_t {
     gateway,

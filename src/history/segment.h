@@ -33,7 +33,7 @@ struct Header {
     ClockId clock;
     std::uint64_t writer = 0;  // Pairs a log of orders with its log of marks.
     std::uint64_t count = 0;
-    std::uint64_t padding = 0;
+    std::uint64_t omitted = 0;  // Records that were left out when the history was cut down.
 };
 static_assert(sizeof(Header) == 64);
 

@@ -1,0 +1,1 @@
+headroom_module(audit hr_history hr_model hr_csv)

@@ -1,0 +1,66 @@
+#include "audit/evidence.h"
+
+namespace headroom::audit {
+
+using namespace history;
+
+namespace {
+
+template <class Record>
+std::size_t account_of(const Record& record, std::size_t accounts) {
+    return std::min<std::size_t>(raw(record.account), accounts);
+}
+
+std::size_t account_of(const TraceRecord& record, std::size_t accounts) {
+    return is_about_account(record.trace) && record.trace.subject < accounts ? record.trace.subject
+                                                                             : SIZE_MAX;
+}
+
+template <class Record>
+Partition<Record> by_account(const History& history, const Clocks& clocks, const Options& options) {
+    const std::size_t accounts = history.setup.accounts.size();
+    return {sources_of<Record>(history, clocks), accounts + 1, options.threads,
+            [&](const Record& record) {
+                const std::size_t account = account_of(record, accounts);
+                if (options.share_count == 1 || account == accounts) return account;
+                return account % options.share_count == options.share_index ? account : SIZE_MAX;
+            }};
+}
+
+}  // namespace
+
+Evidence::Evidence(const History& history, Reference reference_data, const Options& options)
+    : setup(history.setup),
+      settings(setup.settings),
+      reference(std::move(reference_data)),
+      clocks(align_clocks(history)),
+      outages(read_outages(history, clocks)),
+      clients(read_clients(history, clocks)),
+      tape(read_tape(history, clocks, options.threads)),
+      orders(by_account<OrderRecord>(history, clocks, options)),
+      order_events(by_account<OrderEvent>(history, clocks, options)),
+      fills(by_account<FillRecord>(history, clocks, options)),
+      approvals(by_account<ApprovalRecord>(history, clocks, options)),
+      traces(by_account<TraceRecord>(history, clocks, options)),
+      lives(settings.topology, traces.sources(), clients, outages),
+      entries(traces.sources().size()) {
+    in_parallel(options.threads, entries.size(), [&](std::size_t log, unsigned) {
+        entries[log].resize(settings.topology.shards);
+        for (const TraceRecord& record : traces.sources()[log].records) {
+            const Trace& trace = record.trace;
+            if (trace.kind == TraceKind::entry_applied && trace.subject < entries[log].size()) {
+                entries[log][trace.subject].push_back({&record, trace.values[0]});
+            }
+        }
+    });
+}
+
+EntryStart Evidence::entry_of(const TraceRecord& record, std::size_t log) const {
+    const auto& starts = entries[log][settings.topology.shard_of(AccountId{record.trace.subject})];
+    const auto after = std::partition_point(
+        starts.begin(), starts.end(), [&](const EntryStart& at) { return at.marker < &record; });
+    if (after == starts.begin()) return {traces.sources()[log].records.data(), 0};
+    return after[-1];
+}
+
+}  // namespace headroom::audit

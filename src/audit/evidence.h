@@ -1,0 +1,44 @@
+// A history, aligned and indexed. It is built once and then shared by all threads.
+#pragma once
+
+#include "audit/audit.h"
+#include "audit/lives.h"
+#include "audit/partition.h"
+#include "audit/tape.h"
+
+namespace headroom::audit {
+
+// Where, in one log of traces, the events of one journal entry begin.
+struct EntryStart {
+    const history::TraceRecord* marker = nullptr;
+    std::int64_t index = 0;
+};
+
+struct Evidence {
+    Evidence(const history::History& history, Reference reference_data, const Options& options);
+
+    // The key under which the partitions keep orders for accounts that don't exist.
+    [[nodiscard]] std::size_t unknown_account() const { return setup.accounts.size(); }
+    [[nodiscard]] bool knows(InstrumentId id) const { return raw(id) < setup.instruments.size(); }
+    [[nodiscard]] const std::string& name_of(AccountId id) const {
+        return reference.account(id).name;
+    }
+    [[nodiscard]] EntryStart entry_of(const history::TraceRecord& record, std::size_t log) const;
+
+    const history::Setup& setup;
+    const Settings& settings;
+    Reference reference;
+    Clocks clocks;
+    std::vector<Outage> outages;
+    std::vector<Client> clients;  // In the order of orders.sources().
+    Tape tape;
+    Partition<history::OrderRecord> orders;
+    Partition<history::OrderEvent> order_events;
+    Partition<history::FillRecord> fills;
+    Partition<history::ApprovalRecord> approvals;
+    Partition<history::TraceRecord> traces;  // Those whose subject is an account.
+    Lives lives;
+    std::vector<std::vector<std::vector<EntryStart>>> entries;  // By log of traces, then shard.
+};
+
+}  // namespace headroom::audit

@@ -1,0 +1,142 @@
+#include "audit/lives.h"
+
+namespace headroom::audit {
+
+using namespace history;
+
+namespace {
+
+void put_in_order(Lease& lease) {
+    std::sort(lease.renewals.begin(), lease.renewals.end(),
+              [](const auto& a, const auto& b) { return a.granted_ns < b.granted_ns; });
+    std::int64_t latest_ns = -never;
+    for (auto& renewal : lease.renewals) {
+        latest_ns = renewal.requested_ns = std::max(latest_ns, renewal.requested_ns);
+    }
+}
+
+// The fault that the incarnation never came back from or, with none, its last renewal.
+std::int64_t death_of(const Life& life, std::span<const Outage> outages) {
+    std::int64_t last_renewed_ns = -never;
+    std::int64_t reclaimed_ns = never;
+    for (const Lease& lease : life.leases) {
+        reclaimed_ns = std::min(reclaimed_ns, lease.reclaimed_ns);
+        if (lease.renewals.empty()) continue;
+        last_renewed_ns = std::max(last_renewed_ns, lease.renewals.back().granted_ns);
+    }
+    if (last_renewed_ns == -never) return never;
+    for (const Outage& outage : outages) {
+        if (!outage.hits(FaultTarget::gateway, gateway_of(life.incarnation))) continue;
+        if (outage.action == FaultAction::degrade) continue;
+        if (!outage.overlaps(last_renewed_ns, reclaimed_ns)) continue;
+        if (outage.ends_process() || reclaimed_ns != never) return outage.from_ns;
+    }
+    return reclaimed_ns == never ? never : last_renewed_ns;
+}
+
+std::int64_t first_answer_ns(const Client& client) {
+    if (client.orders.records.empty()) return never;
+    return client.orders.records.front().decided_ns + client.orders.offset_ns;
+}
+
+Fate find_fate(const Client& client, std::span<const Client> clients,
+               std::span<const Outage> outages) {
+    const std::int64_t born_ns = first_answer_ns(client);
+    std::int64_t salvaged_ns = never;
+    for (const Client& next : clients) {
+        if (next.gateway() != client.gateway() || next.acknowledgements.empty()) continue;
+        if (first_answer_ns(next) <= born_ns) continue;
+        const std::int64_t saved_ns = next.acknowledgements.front().second + next.orders.offset_ns;
+        salvaged_ns = std::min(salvaged_ns, saved_ns);
+    }
+    Fate fate;
+    for (const Outage& outage : outages) {
+        if (!outage.hits(FaultTarget::gateway, client.gateway())) continue;
+        if (outage.to_ns <= born_ns) continue;
+        fate.killed |= outage.ends_process();
+        fate.ring_lost |= outage.loses_machine() && outage.from_ns < salvaged_ns;
+    }
+    return fate;
+}
+
+void raise(std::optional<std::int64_t>& highest, std::int64_t value) {
+    highest = std::max(highest.value_or(0), value);
+}
+
+}  // namespace
+
+std::int64_t Lease::requested_ns(std::int64_t granted_by_ns) const {
+    const auto after = std::partition_point(
+        renewals.begin(), renewals.end(),
+        [&](const Renewal& renewal) { return renewal.granted_ns <= granted_by_ns; });
+    return after == renewals.begin() ? -never : after[-1].requested_ns;
+}
+
+Lives::Lives(const Topology& topology, const std::vector<Source<TraceRecord>>& traces,
+             std::span<const Client> clients, std::span<const Outage> outages)
+    : shards_(topology.shards), leaders_(topology.shards) {
+    life_of(Incarnation{});
+    for (const Client& client : clients) {
+        for (const Mark& mark : client.incarnations) life_of(Incarnation{mark.first});
+        fates_.push_back(find_fate(client, clients, outages));
+    }
+    for (const auto& log : traces) {
+        if (log.header->node.role == Role::gateway) continue;
+        for (const TraceRecord& record : log.records) {
+            read(record.trace, record.time_ns + log.offset_ns);
+        }
+    }
+    for (Life& life : lives_) {
+        for (Lease& lease : life.leases) put_in_order(lease);
+        life.death_ns = death_of(life, outages);
+    }
+}
+
+Life& Lives::life_of(Incarnation incarnation) {
+    const auto [entry, is_new] = numbers_.try_emplace(raw(incarnation), lives_.size());
+    if (is_new) lives_.push_back({incarnation, std::vector<Lease>(shards_)});
+    return lives_[entry->second];
+}
+
+void Lives::read(const Trace& trace, std::int64_t time_ns) {
+    if (trace.subject >= shards_) return;
+    const auto lease = [&]() -> Lease& {
+        return life_of(static_cast<Incarnation>(trace.values[0])).leases[trace.subject];
+    };
+    if (trace.kind == TraceKind::lease_renewed) {
+        lease().renewals.push_back({time_ns, trace.values[1]});
+    } else if (trace.kind == TraceKind::reclaimed) {
+        lease().reclaimed_ns = std::min(lease().reclaimed_ns, time_ns);
+    } else if (trace.kind == TraceKind::leading) {
+        leaders_[trace.subject].emplace(time_ns, trace.values[0]);
+    }
+}
+
+std::optional<std::int64_t> Lives::reclaim_ns_max() const {
+    std::optional<std::int64_t> longest;
+    for (const Life& life : lives_) {
+        for (const Lease& lease : life.leases) {
+            if (lease.reclaimed_ns == never || life.death_ns == never) continue;
+            raise(longest, lease.reclaimed_ns - life.death_ns);
+        }
+    }
+    return longest;
+}
+
+std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outages) const {
+    std::optional<std::int64_t> longest;
+    for (const Outage& outage : outages) {
+        if (outage.target != FaultTarget::ledger || outage.action == FaultAction::degrade) continue;
+        for (const auto& terms : leaders_) {
+            const auto next = terms.upper_bound(outage.from_ns);
+            if (next == terms.begin() || next == terms.end()) continue;
+            if (std::prev(next)->second != outage.index) continue;
+            // A leader that rode out a pause or a cut never died.
+            if (!outage.ends_process() && next->first > outage.to_ns) continue;
+            raise(longest, next->first - outage.from_ns);
+        }
+    }
+    return longest;
+}
+
+}  // namespace headroom::audit

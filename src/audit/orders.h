@@ -1,0 +1,68 @@
+// One account's orders, joined by token with the exchanges' events and the journals' records.
+#pragma once
+
+#include "audit/story.h"
+
+namespace headroom::audit {
+
+inline constexpr std::uint32_t no_approval = UINT32_MAX;
+inline constexpr std::uint32_t no_position = UINT32_MAX;
+
+// One answer to one client.
+struct Check {
+    const history::OrderRecord* order = nullptr;
+    std::uint32_t client = 0;
+    std::uint32_t approval = no_approval;  // None for a denial or a repeat.
+};
+
+// One token: a new order or an amend.
+struct Approval {
+    std::int64_t time_ns = 0;
+    Money unit_charge;
+    std::int32_t quantity = 0;
+    std::uint32_t life = 0;
+    std::uint32_t replaces = no_approval;
+    std::uint32_t position = no_position;  // A position_key(), if a client saw the approval.
+    bool sent = false;                     // An exchange got it.
+    bool accepted = false;
+    bool recorded = false;
+};
+
+constexpr std::uint32_t position_key(InstrumentId instrument, Side side) {
+    return raw(instrument) * 2 + raw(side);
+}
+
+// Steps at the same instant are taken in this order.
+enum class StepKind : std::uint8_t {
+    computed,     // index: into Story::computed.
+    completed,    // index: into Story::completed.
+    check,        // index: into Orders::checks.
+    unseen,       // index: an approval that only an exchange and the journals know.
+    amended,      // index: an approval, as for the next four.
+    turned_down,  // The exchange rejected it, or it was reclaimed without reaching one.
+    fill,         // index: into Story::fills.
+    cancelled,
+    abandoned,        // Its gateway died before it reached an exchange.
+    ledger_charge,    // index: into Story::fills. A fill with no token was booked.
+    charge_recalled,  // The same, once every gateway must have made room for it.
+    books,
+};
+
+struct Step {
+    std::int64_t time_ns = 0;
+    std::uint32_t index = 0;
+    StepKind kind{};
+};
+
+struct Orders {
+    std::vector<Check> checks;
+    std::vector<Approval> approvals;
+    std::vector<std::uint32_t> filled;  // For each of Story::fills, its approval or none.
+    std::vector<Step> steps;            // Unsorted, and only those that concern orders.
+};
+
+// Finds lost_approval, unacknowledged and double_charge.
+Orders read_orders(const Evidence& evidence, AccountId account, const Story& story,
+                   Findings& findings);
+
+}  // namespace headroom::audit

@@ -1,0 +1,59 @@
+#include "audit/outages.h"
+
+namespace headroom::audit {
+
+using namespace history;
+
+namespace {
+
+bool is_repair(FaultAction action) {
+    using enum FaultAction;
+    return action == start || action == resume || action == heal;
+}
+
+bool is_ended_by(const Outage& outage, FaultAction repair) {
+    if (outage.ends_process()) return repair == FaultAction::start;
+    if (outage.action == FaultAction::pause) return repair == FaultAction::resume;
+    return repair == FaultAction::heal;
+}
+
+}  // namespace
+
+std::vector<Outage> read_outages(const History& history, const Clocks& clocks) {
+    std::vector<Outage> faults;
+    for (const auto& log : sources_of<FaultRecord>(history, clocks)) {
+        for (const FaultRecord& fault : log.records) {
+            faults.push_back(
+                {fault.target, fault.index, fault.action, fault.time_ns + log.offset_ns});
+        }
+    }
+    std::stable_sort(faults.begin(), faults.end(),
+                     [](const Outage& a, const Outage& b) { return a.from_ns < b.from_ns; });
+
+    std::vector<Outage> outages;
+    for (const Outage& fault : faults) {
+        for (Outage& open : outages) {
+            if (open.to_ns != never || !open.hits(fault.target, fault.index)) continue;
+            const bool dies_paused = open.action == FaultAction::pause && fault.ends_process();
+            if (dies_paused || is_ended_by(open, fault.action)) open.to_ns = fault.from_ns;
+        }
+        if (!is_repair(fault.action)) outages.push_back(fault);
+    }
+    return outages;
+}
+
+bool beyond_one_fault(std::span<const Outage> outages, std::int64_t from_ns, std::int64_t to_ns) {
+    for (const Outage& one : outages) {
+        if (!one.overlaps(from_ns, to_ns)) continue;
+        if (one.target == FaultTarget::exchange) return true;
+        for (const Outage& other : outages) {
+            if (other.hits(one.target, one.index)) continue;
+            if (other.overlaps(std::max(from_ns, one.from_ns), std::min(to_ns, one.to_ns))) {
+                return true;
+            }
+        }
+    }
+    return false;
+}
+
+}  // namespace headroom::audit

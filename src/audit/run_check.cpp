@@ -1,0 +1,133 @@
+#include "audit/run_check.h"
+
+namespace headroom::audit {
+namespace {
+
+// Sums in another order, and each fill's cash rounded on its own, differ by less than this.
+constexpr double relative_tolerance = 1e-7;
+constexpr double absolute_tolerance = 0.001;
+
+class RunChecker {
+public:
+    RunChecker(const Evidence& evidence, AccountId account, Story& story, Findings& findings)
+        : evidence_(evidence),
+          name_(evidence.name_of(account)),
+          story_(story),
+          findings_(findings) {
+        const Account& opening = evidence.reference.account(account);
+        cash_ = to_double(model::opening_cash(evidence.reference, opening));
+        turnover_ = std::abs(cash_);
+        for (const Position& position : opening.positions) {
+            story.final_positions[position.instrument] += position.quantity;
+        }
+    }
+
+    void check_all() {
+        std::vector<Limit> kept;
+        for (const Limit& limit : story_.completed) {
+            if (kept.empty() || limit.run > kept.back().run) {
+                book_fills_seen_by(limit.run);
+                take_holdings(limit);
+                count_run(limit);
+            } else if (limit.run == kept.back().run) {
+                // Only an operator's transfer or cap completes a run again.
+                cash_ += to_double(limit.cash - kept.back().cash);
+            } else {
+                findings_.add(Violation::wrong_limit, limit.time_ns,
+                              "{}: run {} completed after the newer run {}", name_,
+                              story_.runs[limit.run].id, story_.runs[kept.back().run].id);
+                continue;
+            }
+            compare_with_model(limit);
+            kept.push_back(limit);
+        }
+        story_.completed = std::move(kept);
+        book_fills_seen_by(UINT32_MAX);
+        find_crossings();
+    }
+
+private:
+    void book_fills_seen_by(std::uint32_t run) {
+        for (; booked_ < story_.fills.size() && story_.fills[booked_].first_run <= run; ++booked_) {
+            const history::FillRecord& fill = *story_.fills[booked_].record;
+            const Quantity quantity = signed_quantity(fill.side, fill.quantity);
+            const double cost = static_cast<double>(quantity) * to_double(fill.price) *
+                                evidence_.reference.contract(fill.instrument).multiplier;
+            story_.final_positions[fill.instrument] += quantity;
+            cash_ -= cost;
+            turnover_ += std::abs(cost);
+        }
+    }
+
+    void take_holdings(const Limit& limit) {
+        Run& run = story_.runs[limit.run];
+        for (const auto& [instrument, quantity] : story_.final_positions) {
+            if (quantity == 0) continue;
+            const Contract& contract = evidence_.reference.contract(instrument);
+            const std::pair<std::int64_t, Price> first{raw(contract.underlying), {INT64_MIN}};
+            const auto price = std::lower_bound(run.prices.begin(), run.prices.end(), first);
+            const bool is_priced = price != run.prices.end() && price->first == first.first;
+            if (!is_priced) {
+                findings_.add(Violation::wrong_limit, limit.time_ns, "{}: run {} left out {}",
+                              name_, run.id, evidence_.setup.instruments[raw(instrument)].symbol);
+            }
+            run.holdings.push_back({instrument, 0, quantity,
+                                    is_priced ? price->second : contract.opening_price, contract});
+        }
+        run.prices = {};
+    }
+
+    void count_run(const Limit& limit) {
+        const history::Setup& setup = evidence_.setup;
+        if (limit.cpu_ns > 0 && limit.time_ns >= setup.start_ns && limit.time_ns <= setup.end_ns) {
+            findings_.run_cpu_ns.add(limit.cpu_ns);
+        }
+    }
+
+    // Only too high a limit breaks a promise. A cap or a withdrawal makes a lower one.
+    void compare_with_model(const Limit& limit) {
+        const Run& run = story_.runs[limit.run];
+        const Money cash = std::min(limit.cash, money_above(cash_));
+        const double modelled = to_double(model::limit_from_tables({cash, run.holdings}));
+        const double tolerance =
+            absolute_tolerance + relative_tolerance * (turnover_ + std::abs(modelled));
+        const double excess = to_double(limit.limit) - modelled;
+        if (excess > tolerance) {
+            findings_.add(Violation::wrong_limit, limit.time_ns,
+                          "{}: run {} gave {:.2f}, but the exchanges' fills give {:.2f}", name_,
+                          run.id, to_double(limit.limit), modelled);
+        } else if (excess < -tolerance || to_double(limit.cash) < cash_ - tolerance) {
+            findings_.add(Count::runs_below_model);
+        }
+    }
+
+    void find_crossings() {
+        std::int64_t until_ns = never;
+        for (auto limit = story_.completed.rbegin(); limit != story_.completed.rend(); ++limit) {
+            for (const model::Holding& holding : story_.runs[limit->run].holdings) {
+                const std::int64_t crossed_ns =
+                    evidence_.tape[raw(holding.contract.underlying)].first_past(
+                        holding.underlying_price, evidence_.settings.price_threshold,
+                        limit->time_ns, std::min(until_ns, limit->crossed_ns));
+                limit->crossed_ns = std::min(limit->crossed_ns, crossed_ns);
+            }
+            until_ns = limit->time_ns;
+        }
+    }
+
+    const Evidence& evidence_;
+    const std::string& name_;
+    Story& story_;
+    Findings& findings_;
+    std::size_t booked_ = 0;
+    double cash_ = 0;
+    double turnover_ = 0;
+};
+
+}  // namespace
+
+void check_runs(const Evidence& evidence, AccountId account, Story& story, Findings& findings) {
+    RunChecker(evidence, account, story, findings).check_all();
+}
+
+}  // namespace headroom::audit

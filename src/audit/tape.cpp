@@ -1,0 +1,76 @@
+#include "audit/tape.h"
+
+#include "audit/findings.h"
+#include "audit/partition.h"
+#include "model/run.h"
+
+namespace headroom::audit {
+
+Track::Track(std::vector<Point> points)
+    : points_(std::move(points)), lowest_(points_.front().price), highest_(lowest_) {
+    const auto earlier = [](const Point& a, const Point& b) { return a.time_ns < b.time_ns; };
+    if (!std::is_sorted(points_.begin(), points_.end(), earlier)) {
+        std::stable_sort(points_.begin(), points_.end(), earlier);
+    }
+    for (const Point& point : points_) {
+        lowest_ = std::min(lowest_, point.price);
+        highest_ = std::max(highest_, point.price);
+    }
+}
+
+std::size_t Track::find(std::int64_t time_ns, std::size_t hint) const {
+    std::size_t low = hint < points_.size() && points_[hint].time_ns <= time_ns ? hint : 0;
+    std::size_t step = 1;
+    for (; low + step < points_.size() && points_[low + step].time_ns <= time_ns; step *= 4) {
+        low += step;
+    }
+    const Point* after = std::partition_point(
+        points_.data() + low + 1, points_.data() + std::min(low + step, points_.size()),
+        [&](const Point& point) { return point.time_ns <= time_ns; });
+    return after - points_.data() - 1;
+}
+
+std::int64_t Track::next_tick_ns(std::int64_t after_ns) const {
+    const std::size_t next = find(after_ns, 0) + 1;
+    return next < points_.size() ? points_[next].time_ns : never;
+}
+
+std::pair<Price, Price> Track::range(std::int64_t from_ns, std::int64_t to_ns) const {
+    std::size_t i = find(from_ns, 0);
+    std::pair range{points_[i].price, points_[i].price};
+    for (; i < points_.size() && points_[i].time_ns <= to_ns; ++i) {
+        range = {std::min(range.first, points_[i].price), std::max(range.second, points_[i].price)};
+    }
+    return range;
+}
+
+std::int64_t Track::first_past(Price base, double threshold, std::int64_t from_ns,
+                               std::int64_t to_ns) const {
+    const auto is_past = [&](Price price) { return model::move_between(base, price) > threshold; };
+    if (!is_past(lowest_) && !is_past(highest_)) return never;
+    for (std::size_t i = find(from_ns, 0); i < points_.size() && points_[i].time_ns < to_ns; ++i) {
+        if (is_past(points_[i].price)) return std::max(from_ns, points_[i].time_ns);
+    }
+    return never;
+}
+
+Tape read_tape(const history::History& history, const Clocks& clocks, unsigned threads) {
+    using history::TickRecord;
+    const auto& instruments = history.setup.instruments;
+    const Partition<TickRecord> ticks(sources_of<TickRecord>(history, clocks), instruments.size(),
+                                      threads,
+                                      [](const TickRecord& tick) { return raw(tick.underlying); });
+    Tape tape(instruments.size());
+    in_parallel(threads, tape.size(), [&](std::size_t id, unsigned) {
+        std::vector<Track::Point> points;
+        points.reserve(ticks.count(id) + 1);
+        points.push_back({-never, instruments[id].contract.opening_price});
+        ticks.each(id, [&](const TickRecord& tick, std::size_t source) {
+            points.push_back({tick.time_ns + ticks.sources()[source].offset_ns, tick.price});
+        });
+        tape[id] = Track(std::move(points));
+    });
+    return tape;
+}
+
+}  // namespace headroom::audit
