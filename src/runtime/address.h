@@ -19,6 +19,13 @@ struct Address {
 };
 std::optional<Address> parse_address(std::string_view text);
 
+// The two halves of "ledger:2" or of "localhost:7000".
+struct NumberedName {
+    std::string_view name;
+    std::uint32_t number = 0;
+};
+std::optional<NumberedName> split_numbered(std::string_view text);
+
 std::string_view role_name(Role role);
 std::optional<Role> parse_role(std::string_view text);
 std::string node_name(NodeId node);  // "ledger:2"

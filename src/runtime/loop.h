@@ -44,7 +44,7 @@ public:
     virtual void watch(int descriptor, std::function<void()> on_ready) = 0;
     [[nodiscard]] virtual NodeId self() const = 0;
 
-    // These may be called from any thread.
+    // These, and log(), may be called from any thread.
     virtual void stop() = 0;
     virtual void wake() = 0;                            // Causes a turn, and so an on_tick.
     virtual void post(std::function<void()> task) = 0;  // Runs on the loop's thread.

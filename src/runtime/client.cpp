@@ -1,0 +1,48 @@
+#include "runtime/client.h"
+
+#include "runtime/clock.h"
+
+namespace headroom::runtime {
+namespace {
+
+struct Listener final : Node {
+    void on_message(Instant /*now*/, NodeId from, Frame frame) override { handle(from, frame); }
+    Instant on_tick(Instant /*now*/) override { return Instant::max(); }
+    std::function<void(NodeId, Frame)> handle;
+};
+
+}  // namespace
+
+Result<Client> Client::open(LoopOptions options) {
+    auto loop = Loop::open(std::move(options));
+    if (!loop) return tl::unexpected(loop.error());
+    return Client(std::move(*loop));
+}
+
+void Client::exchange(std::vector<NodeId> nodes, Frame request, Duration timeout,
+                      std::size_t wanted, const std::function<bool(NodeId, Frame)>& take) {
+    const Instant deadline = now() + timeout;
+    // What is already here answers earlier questions, and may be stale by now.
+    Listener listener;
+    listener.handle = [](NodeId, Frame) {};
+    loop_->turn(listener, Instant{});
+
+    listener.handle = [&](NodeId from, Frame frame) {
+        const auto asked = std::find(nodes.begin(), nodes.end(), from);
+        if (wanted == 0 || asked == nodes.end() || !take(from, frame)) return;
+        nodes.erase(asked);
+        --wanted;
+    };
+    Instant repeat_at;
+    Duration interval = repeat_after;
+    while (wanted > 0 && now() < deadline) {
+        if (now() >= repeat_at) {
+            for (const NodeId node : nodes) loop_->send_frame(node, request);
+            repeat_at = now() + interval;
+            interval = std::min(interval * 5 / 4, 5 * repeat_after);
+        }
+        loop_->turn(listener, std::min(repeat_at, deadline));
+    }
+}
+
+}  // namespace headroom::runtime

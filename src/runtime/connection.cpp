@@ -1,0 +1,122 @@
+#include "runtime/connection.h"
+
+#include <sys/socket.h>
+
+#include "runtime/clock.h"
+#include "runtime/socket.h"
+
+namespace headroom::runtime {
+namespace {
+
+// One read for each connection and turn, so that bulk from one peer can't hold up the others.
+constexpr std::size_t read_bytes_min = 4 << 10;
+constexpr std::size_t read_bytes_max = 512 << 10;
+
+bool should_retry() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence) {
+    const FrameHeader header{static_cast<std::uint32_t>(frame.body.size()), frame.type, 0,
+                             sequence};
+    queue.space(sizeof header + frame.body.size());
+    queue.append(bytes_of(header));
+    queue.append(frame.body);
+}
+
+Connection::Connection(Owner& owner, Poller& poller, const Identity& self, Descriptor socket,
+                       std::optional<NodeId> dialled)
+    : owner_(owner),
+      poller_(poller),
+      socket_(std::move(socket)),
+      peer_(dialled),
+      state_(dialled ? State::dialling : State::greeting),
+      created_(now()),
+      awaits_room_(dialled.has_value()),
+      read_bytes_(read_bytes_min),
+      handshake_(self, dialled, output_) {
+    if (!poller_.add(socket_.get(), dialled ? EPOLLIN | EPOLLOUT : EPOLLIN, *this)) {
+        state_ = State::closed;
+    }
+}
+
+void Connection::on_ready(std::uint32_t events) {
+    if (state_ == State::dialling) {
+        if (events & (EPOLLERR | EPOLLHUP)) return close();
+        enter(State::greeting);
+    }
+    if (state_ != State::closed && (events & ~EPOLLOUT)) read();
+    if (state_ != State::closed && (events & EPOLLOUT)) {
+        awaits_room_ = false;
+        poller_.change(socket_.get(), EPOLLIN, *this);
+        flush();
+    }
+}
+
+void Connection::flush() {
+    if (state_ == State::closed || awaits_room_ || output_.empty()) return;
+    const ssize_t sent = send(socket_.get(), output_.bytes().data(), output_.size(), MSG_NOSIGNAL);
+    if (sent < 0 && !should_retry()) return close();
+    if (sent > 0) output_.consume(sent);
+    if (output_.empty()) return;
+    awaits_room_ = true;
+    poller_.change(socket_.get(), EPOLLIN | EPOLLOUT, *this);
+}
+
+void Connection::close(std::string problem) {
+    if (state_ == State::closed) return;
+    problem_ = std::move(problem);
+    poller_.remove(socket_.get());
+    socket_ = {};
+    enter(State::closed);
+}
+
+bool Connection::stalled() const { return state_ == State::open && is_stalled(socket_.get()); }
+
+void Connection::enter(State state) {
+    state_ = state;
+    owner_.on_state(*this);
+}
+
+void Connection::read() {
+    const ssize_t count = recv(socket_.get(), input_.space(read_bytes_).data(), read_bytes_, 0);
+    if (count < 0 && should_retry()) return;
+    if (count <= 0) return close();
+    const Instant received = now();
+    input_.commit(count);
+    if (state_ == State::greeting) greet();
+    if (state_ != State::open) return;
+    if (static_cast<std::size_t>(count) == read_bytes_) {
+        read_bytes_ = std::min(4 * read_bytes_, read_bytes_max);
+    }
+    deliver(received);
+}
+
+void Connection::greet() {
+    if (auto step = handshake_.advance(input_, output_); !step) return close(step.error());
+    if (handshake_.done()) {
+        peer_ = handshake_.peer().from;
+        enter(State::open);
+    }
+    flush();
+}
+
+void Connection::deliver(Instant received) {
+    while (state_ == State::open) {
+        Bytes rest = input_.bytes();
+        FrameHeader header;
+        if (!wire::take(rest, header)) return;
+        if (header.size > frame_bytes_max || header.padding != 0) {
+            return close("it sent a malformed frame header");
+        }
+        if (rest.size() < header.size) {
+            // Room for the whole body at once saves copying it again and again as it grows.
+            input_.space(header.size - rest.size() + read_bytes_);
+            return;
+        }
+        owner_.on_frame(*this, received, header.sequence, {header.type, rest.first(header.size)});
+        input_.consume(sizeof header + header.size);
+    }
+}
+
+}  // namespace headroom::runtime

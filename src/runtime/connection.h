@@ -1,0 +1,71 @@
+// One TCP connection: its handshake, and then frames both ways.
+#pragma once
+
+#include "runtime/handshake.h"
+#include "runtime/poller.h"
+
+namespace headroom::runtime {
+
+struct FrameHeader {
+    std::uint32_t size = 0;  // Of the body.
+    MessageType type = 0;
+    std::uint16_t padding = 0;
+    // Ascends through the sending process's life. A frame that a later one has overtaken, by way
+    // of a newer connection, is dropped.
+    std::uint64_t sequence = 0;
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence);
+
+class Connection final : public Pollable {
+public:
+    enum class State : std::uint8_t { dialling, greeting, open, closed };
+
+    class Owner {
+    public:
+        virtual ~Owner() = default;
+        virtual void on_state(Connection& connection) = 0;
+        virtual void on_frame(Connection& connection, Instant received, std::uint64_t sequence,
+                              Frame frame) = 0;
+    };
+
+    Connection(Owner& owner, Poller& poller, const Identity& self, Descriptor socket,
+               std::optional<NodeId> dialled);
+
+    void on_ready(std::uint32_t events) override;
+    // Sends what the socket will take of output(). The rest follows as it drains.
+    void flush();
+    // Give a `problem` only if an operator should hear of it.
+    void close(std::string problem = {});
+
+    ByteQueue& output() { return output_; }
+    [[nodiscard]] State state() const { return state_; }
+    [[nodiscard]] Instant created() const { return created_; }
+    // Whom we dialled or, once it is open, who dialled us.
+    [[nodiscard]] std::optional<NodeId> peer() const { return peer_; }
+    [[nodiscard]] std::uint64_t peer_process() const { return handshake_.peer().process; }
+    [[nodiscard]] const std::string& problem() const { return problem_; }
+    [[nodiscard]] bool stalled() const;
+
+private:
+    void enter(State state);
+    void read();
+    void greet();
+    void deliver(Instant received);
+
+    Owner& owner_;
+    Poller& poller_;
+    Descriptor socket_;
+    std::optional<NodeId> peer_;
+    State state_;
+    Instant created_;
+    bool awaits_room_;
+    std::size_t read_bytes_;
+    ByteQueue input_;
+    ByteQueue output_;
+    Handshake handshake_;
+    std::string problem_;
+};
+
+}  // namespace headroom::runtime

@@ -1,0 +1,60 @@
+// How two nodes prove to each other that they hold the cluster's secret.
+//
+//   dialler  -> acceptor   Hello
+//   acceptor -> dialler    Hello, proof
+//   dialler  -> acceptor   proof, and then frames
+//
+// A proof is an HMAC over the prover's side and both Hellos, each of which has a fresh nonce, so
+// it can be neither replayed nor reflected. Every step has a fixed size: nothing that a stranger
+// sends makes us allocate. The frames that follow are neither encrypted nor signed.
+#pragma once
+
+#include "runtime/byte_queue.h"
+#include "runtime/loop.h"
+
+namespace headroom::runtime {
+
+// Raise it when the framing or any message changes.
+inline constexpr std::uint32_t protocol_version = 1;
+
+struct Identity {
+    NodeId node;
+    std::uint64_t process = 0;  // Random. It tells a restarted node from its former self.
+    Secret secret{};
+};
+
+struct Hello {
+    std::array<char, 8> magic{'H', 'E', 'A', 'D', 'R', 'O', 'O', 'M'};
+    std::uint32_t version = protocol_version;
+    std::uint32_t padding = 0;
+    NodeId from;
+    NodeId to;
+    std::uint64_t process = 0;
+    std::array<std::uint8_t, 24> nonce{};
+};
+static_assert(sizeof(Hello) == 64);
+
+class Handshake {
+public:
+    // A dialler knows whom it wants, and speaks first.
+    Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output);
+
+    // Takes what it can from `input`, and adds any answer to `output`.
+    Result<> advance(ByteQueue& input, ByteQueue& output);
+    [[nodiscard]] bool done() const { return done_; }
+    [[nodiscard]] const Hello& peer() const { return theirs_; }  // Proven only once done.
+
+private:
+    using Proof = std::array<std::uint8_t, 32>;
+    Result<> read_hello(ByteQueue& input, ByteQueue& output);
+    [[nodiscard]] Proof proof(bool of_dialler) const;
+
+    const Identity& self_;
+    bool is_dialler_;
+    bool has_hello_ = false;
+    bool done_ = false;
+    Hello ours_;
+    Hello theirs_;
+};
+
+}  // namespace headroom::runtime

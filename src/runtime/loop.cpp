@@ -1,0 +1,227 @@
+#include "runtime/loop.h"
+
+#include <sodium.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <list>
+#include <mutex>
+#include <random>
+
+#include "base/invariant.h"
+#include "runtime/clock.h"
+#include "runtime/fault_injector.h"
+#include "runtime/log.h"
+#include "runtime/network.h"
+#include "runtime/ping.h"
+#include "runtime/trace_file.h"
+
+namespace headroom::runtime {
+namespace {
+
+std::uint64_t secure_random() {
+    std::uint64_t number = 0;
+    randombytes_buf(&number, sizeof number);
+    return number;
+}
+
+struct Watch final : Pollable {
+    explicit Watch(std::function<void()> action) : action(std::move(action)) {}
+    void on_ready(std::uint32_t /*events*/) override { action(); }
+    std::function<void()> action;
+};
+
+class SocketLoop final : public Loop, private Network::Receiver {
+public:
+    SocketLoop(const LoopOptions& options, std::unique_ptr<FaultFile> faults,
+               std::unique_ptr<TraceWriter> traces)
+        : self_(options.self),
+          log_(node_name(self_)),
+          faults_(self_, std::move(faults), options.link_delay),
+          traces_(std::move(traces)),
+          network_(*this, poller_, {self_, secure_random(), options.secret},
+                   options.queue_bytes_max) {}
+
+    Result<> start(const std::map<NodeId, Address>& addresses) {
+        if (!poller_.is_open() || !waker_) return failure("no event loop: {}", last_error());
+        watch(waker_.get(), [this] { run_tasks(); });
+        faults_.refresh(now());
+        for (const auto& [node, address] : addresses) {
+            if (node == self_) continue;
+            if (const auto resolved = resolve(address)) {
+                network_.set_address(node, *resolved);
+            } else {
+                warn(fmt::format("{}: {}", node_name(node), resolved.error()));
+            }
+        }
+        const auto own = addresses.find(self_);
+        return own == addresses.end() ? Result<>{} : network_.listen(own->second);
+    }
+
+    void run(Node& node) override {
+        // The default slack of 50 us would be a tenth of a tick.
+        prctl(PR_SET_TIMERSLACK, 1000UL);
+        while (!stopping_.load(std::memory_order_acquire)) turn(node, Instant::max());
+        flush();
+    }
+
+    void turn(Node& node, Instant deadline) override {
+        if (std::exchange(node_, &node) != &node) tick_at_ = {};
+        const Instant wake_at = std::min(deadline, flush());
+        const Instant before = now();
+        const Duration timeout = std::min(wake_at - before, tick_at_ - faults_.node_time(before));
+        has_news_ = false;
+        poller_.poll(own_frames_.empty() ? timeout : Duration{});
+        deliver_own_frames();
+        const Instant after = now();
+        faults_.refresh(after);
+        const Instant node_now = faults_.node_time(after);
+        if (has_news_ || node_now >= tick_at_) {
+            tick_at_ = std::max(node.on_tick(node_now), node_now);
+        }
+        flush();
+    }
+
+    void watch(int descriptor, std::function<void()> on_ready) override {
+        Watch& added = watches_.emplace_back([this, on_ready = std::move(on_ready)] {
+            has_news_ = true;
+            on_ready();
+        });
+        INVARIANT(poller_.add(descriptor, EPOLLIN, added));
+    }
+
+    void stop() override {
+        stopping_.store(true, std::memory_order_release);
+        wake();
+    }
+
+    void wake() override { eventfd_write(waker_.get(), 1); }
+
+    void post(std::function<void()> task) override {
+        {
+            const std::lock_guard lock(tasks_mutex_);
+            tasks_.push_back(std::move(task));
+        }
+        wake();
+    }
+
+    void set_address(NodeId node, const Address& address) override {
+        if (const auto resolved = resolve(address)) {
+            post([this, node, target = *resolved] { network_.set_address(node, target); });
+        }
+    }
+
+    void send_frame(NodeId to, Frame frame) override {
+        if (frame.body.size() > frame_bytes_max) {
+            log(Severity::alert, fmt::format("dropped a message of type {}: {} bytes is too large",
+                                             frame.type, frame.body.size()));
+        } else if (to == self_) {
+            append_frame(own_frames_, frame, 0);
+        } else if (faults_.loses_to(to)) {
+            return;
+        } else if (faults_.delays_to(to)) {
+            faults_.hold(now(), to, frame);
+        } else {
+            network_.send(to, frame);
+        }
+    }
+
+    void trace(const Trace& event) override {
+        if (!traces_ || traces_->append(event)) return;
+        log(Severity::alert, "the history's disk is full, so no more is recorded");
+        traces_.reset();
+    }
+
+    void reject_frame() override { rejected_ = true; }
+    std::uint64_t random() override { return random_(); }
+    std::int64_t wall_ns() override { return runtime::wall_ns(); }
+    void log(Severity severity, std::string_view text) override { log_.write(severity, text); }
+    [[nodiscard]] NodeId self() const override { return self_; }
+    [[nodiscard]] Duration disk_delay() const override { return faults_.disk_delay(); }
+
+private:
+    bool receive(Instant received, NodeId from, Frame frame) override {
+        if (faults_.loses_from(from)) return true;
+        rejected_ = false;
+        const bool is_ping = dispatch<Ping>(frame, [&](const Ping& ping) {
+            send(from, Pong{ping.number, getpid(), received - started_});
+        });
+        if (!is_ping) {
+            has_news_ = true;
+            node_->on_message(faults_.node_time(received), from, frame);
+        }
+        return !rejected_;
+    }
+
+    void warn(std::string_view text) override { log(Severity::warning, text); }
+
+    Instant flush() {
+        const Instant real = now();
+        const Instant release_at =
+            faults_.release(real, [&](NodeId to, Frame frame) { network_.send(to, frame); });
+        return std::min(release_at, network_.flush(real));
+    }
+
+    void deliver_own_frames() {
+        if (own_frames_.empty()) return;
+        const ByteQueue batch = std::exchange(own_frames_, {});
+        const Instant node_now = faults_.node_time(now());
+        Bytes rest = batch.bytes();
+        for (FrameHeader header; wire::take(rest, header); rest = rest.subspan(header.size)) {
+            node_->on_message(node_now, self_, {header.type, rest.first(header.size)});
+        }
+        has_news_ = true;
+    }
+
+    void run_tasks() {
+        eventfd_t count = 0;
+        eventfd_read(waker_.get(), &count);
+        std::unique_lock lock(tasks_mutex_);
+        const auto tasks = std::exchange(tasks_, {});
+        lock.unlock();
+        for (const auto& task : tasks) task();
+    }
+
+    NodeId self_;
+    Log log_;
+    FaultInjector faults_;
+    std::unique_ptr<TraceWriter> traces_;
+    Poller poller_;
+    Network network_;
+    std::list<Watch> watches_;
+    ByteQueue own_frames_;
+    std::mt19937_64 random_{secure_random()};
+    Instant started_ = now();
+
+    Node* node_ = nullptr;
+    Instant tick_at_;  // On the node's clock.
+    bool has_news_ = false;
+    bool rejected_ = false;
+
+    Descriptor waker_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+    std::atomic<bool> stopping_ = false;
+    std::mutex tasks_mutex_;
+    std::vector<std::function<void()>> tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Loop>> Loop::open(LoopOptions options) {
+    if (sodium_init() < 0) return failure("libsodium failed to start");
+    if (options.self.role == Role::tool) options.self.index = randombytes_random();
+    Result<std::unique_ptr<FaultFile>> faults;
+    if (!options.fault_file.empty()) faults = FaultFile::open(options.fault_file);
+    if (!faults) return tl::unexpected(faults.error());
+    Result<std::unique_ptr<TraceWriter>> traces;
+    if (!options.history_folder.empty()) {
+        traces = TraceWriter::create(options.history_folder, options.self);
+    }
+    if (!traces) return tl::unexpected(traces.error());
+    auto loop = std::make_unique<SocketLoop>(options, std::move(*faults), std::move(*traces));
+    if (auto started = loop->start(options.addresses); !started) {
+        return tl::unexpected(started.error());
+    }
+    return loop;
+}
+
+}  // namespace headroom::runtime

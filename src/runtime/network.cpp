@@ -1,0 +1,206 @@
+#include "runtime/network.h"
+
+#include "runtime/clock.h"
+
+namespace headroom::runtime {
+namespace {
+
+using State = Connection::State;
+
+constexpr Duration sweep_period = 20ms;
+constexpr Duration dial_period = 25ms;
+constexpr Duration dial_timeout = 1s;
+constexpr Duration handshake_timeout = 3s;
+constexpr std::size_t strangers_max = 1024;  // Connections that have yet to prove themselves.
+constexpr int accepts_per_turn_max = 32;
+
+std::uint64_t key_of(NodeId node) { return std::bit_cast<std::uint64_t>(node); }
+
+// A copy, because closing a connection takes it off its peer's list.
+template <class Test>
+std::vector<Connection*> those(const std::vector<Connection*>& connections, Test test) {
+    std::vector<Connection*> chosen;
+    std::copy_if(connections.begin(), connections.end(), std::back_inserter(chosen),
+                 [&](const Connection* connection) { return test(*connection); });
+    return chosen;
+}
+
+std::vector<Connection*> in_state(const std::vector<Connection*>& connections, State state) {
+    return those(connections, [=](const Connection& other) { return other.state() == state; });
+}
+
+}  // namespace
+
+Network::Network(Receiver& receiver, Poller& poller, const Identity& self,
+                 std::size_t queue_bytes_max)
+    : receiver_(receiver), poller_(poller), self_(self), queue_bytes_max_(queue_bytes_max) {}
+
+Result<> Network::listen(const Address& address) {
+    auto listener = listen_on(address);
+    if (!listener) return tl::unexpected(listener.error());
+    listener_ = std::move(*listener);
+    if (poller_.add(listener_.get(), EPOLLIN, *this)) return {};
+    return failure("can't poll {}: {}", address.text(), last_error());
+}
+
+void Network::set_address(NodeId node, const sockaddr_in& address) { peer(node).address = address; }
+
+void Network::send(NodeId to, Frame frame) {
+    const auto found = peers_.find(key_of(to));
+    if (found == peers_.end()) return;
+    Peer& peer = found->second;
+    if (peer.route == nullptr && !peer.address) return;
+    ByteQueue& queue = peer.route != nullptr ? peer.route->output() : peer.waiting;
+    if (queue.size() + frame.body.size() > queue_bytes_max_) {
+        if (peer.route != nullptr) peer.route->close("it is too far behind");
+        peer.waiting = {};
+        return;
+    }
+    if (peer.route == nullptr && queue.empty()) peer.waiting_since = now();
+    append_frame(queue, frame, ++sequence_);
+    if (!std::exchange(peer.has_output, true)) with_output_.push_back(&peer);
+}
+
+Instant Network::flush(Instant now) {
+    for (Peer* peer : with_output_) {
+        peer->has_output = false;
+        peer->sent_since_heard = true;
+        if (peer->route != nullptr) {
+            peer->route->flush();
+        } else {
+            dial(now, *peer);
+        }
+    }
+    with_output_.clear();
+    if (now >= sweep_at_) sweep(now);
+    return sweep_at_;
+}
+
+Network::Peer& Network::peer(NodeId id) {
+    Peer& peer = peers_[key_of(id)];
+    peer.id = id;
+    return peer;
+}
+
+Connection* Network::adopt(Descriptor socket, std::optional<NodeId> dialled) {
+    if (!socket) return nullptr;
+    Owner& owner = *this;
+    auto added = std::make_unique<Connection>(owner, poller_, self_, std::move(socket), dialled);
+    if (added->state() == State::closed) return nullptr;
+    return connections_.emplace_back(std::move(added)).get();
+}
+
+// TCP repeats a lost SYN only after a second. So the oldest attempt is left to run, for a distant
+// peer, while a second one is made afresh every few milliseconds, for a peer that has just
+// returned.
+void Network::dial(Instant now, Peer& peer) {
+    if (now < peer.dial_after || !peer.address) return;
+    peer.dial_after = now + dial_period;
+    if (!in_state(peer.connections, State::greeting).empty()) return;
+    const auto attempts = in_state(peer.connections, State::dialling);
+    Connection* attempt = adopt(begin_dial(*peer.address), peer.id);
+    if (attempt != nullptr) peer.connections.push_back(attempt);
+    if (attempts.size() > 1) attempts.back()->close();
+    if (peer.connections.empty()) peer.waiting = {};
+}
+
+void Network::on_ready(std::uint32_t /*events*/) {
+    for (int i = 0; i < accepts_per_turn_max; ++i) {
+        if (adopt(accept_from(listener_.get()), std::nullopt) != nullptr) continue;
+        if (errno != EMFILE && errno != ENFILE) return;
+        // The listener stays readable, and would spin the loop.
+        warn(fmt::format("can't accept a connection: {}", last_error()));
+        poller_.change(listener_.get(), 0, *this);
+        listener_paused_ = true;
+        return;
+    }
+}
+
+void Network::on_state(Connection& connection) {
+    const auto id = connection.peer();
+    if (!connection.problem().empty()) {
+        warn(fmt::format("closed a connection with {}: {}", id ? node_name(*id) : "a stranger",
+                         connection.problem()));
+    }
+    if (!id) return;
+    Peer& known = peer(*id);
+    if (connection.state() == State::closed) return on_closed(known, connection);
+    if (connection.state() == State::open) return on_open(known, connection);
+    for (Connection* slower : in_state(known.connections, State::dialling)) slower->close();
+}
+
+void Network::on_open(Peer& peer, Connection& connection) {
+    if (std::count(peer.connections.begin(), peer.connections.end(), &connection) == 0) {
+        peer.connections.push_back(&connection);
+    }
+    const bool restarted = peer.process != connection.peer_process();
+    if (restarted) {
+        peer.process = connection.peer_process();
+        peer.sequence_seen = 0;
+    }
+    const auto useless = those(peer.connections, [&](const Connection& other) {
+        return &other != &connection && other.state() == State::open &&
+               (restarted || other.stalled());
+    });
+    for (Connection* other : useless) other->close();
+    if (peer.route == nullptr) peer.route = &connection;
+    peer.route->output().append(peer.waiting.bytes());
+    peer.waiting = {};
+}
+
+void Network::on_closed(Peer& peer, Connection& connection) {
+    std::erase(peer.connections, &connection);
+    if (peer.route == &connection) {
+        const auto others = in_state(peer.connections, State::open);
+        peer.route = others.empty() ? nullptr : others.back();
+    }
+    if (peer.connections.empty()) peer.waiting = {};
+}
+
+void Network::on_frame(Connection& connection, Instant received, std::uint64_t sequence,
+                       Frame frame) {
+    Peer& sender = peer(*connection.peer());
+    if (&connection == sender.route) sender.sent_since_heard = false;
+    if (sequence <= sender.sequence_seen) return;
+    sender.sequence_seen = sequence;
+    if (!receiver_.receive(received, sender.id, frame)) {
+        connection.close(fmt::format("it sent a malformed message of type {}", frame.type));
+    }
+}
+
+void Network::sweep(Instant now) {
+    sweep_at_ = now + sweep_period;
+    if (std::exchange(listener_paused_, false)) poller_.change(listener_.get(), EPOLLIN, *this);
+
+    // The newest strangers are the ones kept, so idle sockets can't lock real nodes out.
+    std::size_t strangers = 0;
+    for (auto newest = connections_.rbegin(); newest != connections_.rend(); ++newest) {
+        Connection& connection = **newest;
+        const Duration age = now - connection.created();
+        if (connection.state() == State::dialling && age > dial_timeout) connection.close();
+        if (connection.state() != State::greeting) continue;
+        if (age > handshake_timeout) connection.close("its handshake timed out");
+        if (!connection.peer() && ++strangers > strangers_max) connection.close("too many wait");
+    }
+    std::erase_if(connections_, [](const auto& each) { return each->state() == State::closed; });
+
+    for (auto next = peers_.begin(); next != peers_.end();) {
+        Peer& peer = next->second;
+        if (!peer.waiting.empty() && now - peer.waiting_since > handshake_timeout)
+            peer.waiting = {};
+        const bool stalled =
+            peer.route != nullptr && peer.sent_since_heard && peer.route->stalled();
+        if (stalled || !peer.waiting.empty()) dial(now, peer);
+        const bool gone = peer.id.role == Role::tool && peer.connections.empty();
+        next = gone ? peers_.erase(next) : std::next(next);
+    }
+}
+
+// Whoever can reach the port can cause a warning, so they are rationed.
+void Network::warn(std::string_view text) {
+    if (now() < warn_after_) return;
+    warn_after_ = now() + 1s;
+    receiver_.warn(text);
+}
+
+}  // namespace headroom::runtime

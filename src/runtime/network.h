@@ -1,0 +1,77 @@
+// Keeps a route to each peer: one open connection, dialled by either side, that we send on.
+//
+// After a partition or a power loss TCP doubles its waits, so a connection can stay silent for
+// seconds after the network is back. We don't wait for it, and we don't kill it on a guess either:
+// once it stalls we dial a second one, and the first of the two that works is the route.
+#pragma once
+
+#include <boost/unordered/unordered_map.hpp>
+#include <vector>
+
+#include "runtime/connection.h"
+#include "runtime/socket.h"
+
+namespace headroom::runtime {
+
+class Network final : private Connection::Owner, private Pollable {
+public:
+    class Receiver {
+    public:
+        virtual ~Receiver() = default;
+        // False if the frame was malformed.
+        virtual bool receive(Instant received, NodeId from, Frame frame) = 0;
+        virtual void warn(std::string_view text) = 0;
+    };
+
+    Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max);
+
+    Result<> listen(const Address& address);
+    void set_address(NodeId node, const sockaddr_in& address);
+    void send(NodeId to, Frame frame);
+    // Sends what is queued, with one call for each peer, and looks after the connections. Returns
+    // when it next wants to be called. Never call it from within Poller::poll.
+    Instant flush(Instant now);
+
+private:
+    struct Peer {
+        NodeId id;
+        std::optional<sockaddr_in> address;
+        std::vector<Connection*> connections;  // Those not closed, oldest first.
+        Connection* route = nullptr;
+        ByteQueue waiting;  // For a route.
+        Instant waiting_since;
+        Instant dial_after;
+        std::uint64_t process = 0;
+        std::uint64_t sequence_seen = 0;
+        bool has_output = false;
+        bool sent_since_heard = false;
+    };
+
+    void on_ready(std::uint32_t events) override;
+    void on_state(Connection& connection) override;
+    void on_frame(Connection& connection, Instant received, std::uint64_t sequence,
+                  Frame frame) override;
+
+    Peer& peer(NodeId id);
+    Connection* adopt(Descriptor socket, std::optional<NodeId> dialled);
+    void dial(Instant now, Peer& peer);
+    void on_open(Peer& peer, Connection& connection);
+    void on_closed(Peer& peer, Connection& connection);
+    void sweep(Instant now);
+    void warn(std::string_view text);
+
+    Receiver& receiver_;
+    Poller& poller_;
+    Identity self_;
+    std::size_t queue_bytes_max_;
+    Descriptor listener_;
+    boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
+    std::vector<std::unique_ptr<Connection>> connections_;
+    std::vector<Peer*> with_output_;
+    std::uint64_t sequence_ = 0;
+    Instant sweep_at_;
+    Instant warn_after_;
+    bool listener_paused_ = false;
+};
+
+}  // namespace headroom::runtime
