@@ -28,10 +28,10 @@ struct Placement {
 struct ClusterFile {
     Path path;  // Of the file itself. After load(), this and all other paths are absolute.
     Settings settings;
-    std::uint32_t etcd_members = 3;  // Zero runs without a directory.
-    std::uint32_t feeds = 1;         // Zero or one: the simulated price feed.
-    std::uint32_t consoles = 1;      // Zero or one.
-    std::uint32_t risk_slots = 1;    // Runs at once on each risk worker.
+    std::uint32_t etcd_members = 3;    // Zero runs without a directory.
+    std::uint32_t feeds = 1;           // Zero or one: the simulated price feed.
+    std::uint32_t consoles = 1;        // Zero or one.
+    std::uint32_t risk_slots = 1;      // Runs at once on each risk worker.
     std::uint32_t ticks_per_s = 1000;  // Of the simulated feed.
 
     Path data_folder = "data";
@@ -46,6 +46,9 @@ struct ClusterFile {
     std::map<std::string, Placement> placements;   // By node, such as "gateway:0" or "etcd:1".
     std::map<std::string, std::vector<int>> cpus;  // By role, such as "risk" or "etcd".
 
+    bool gateway_spin = false;  // A standalone gateway polls its clients without sleeping.
+    Path clients_file;          // Empty: clients.toml in secrets_folder().
+
     bool fault_hooks = false;
     Duration link_delay{};  // One way, between any two nodes.
 
@@ -55,6 +58,9 @@ struct ClusterFile {
     // Every process in the order of starting: "etcd:0", ..., "keeper:0", ..., "console:0".
     [[nodiscard]] std::vector<std::string> process_names() const;
 
+    [[nodiscard]] bool is_on_one_machine() const;  // Every node is on loopback.
+    // Every address that the process listens on.
+    [[nodiscard]] std::vector<runtime::Address> addresses_of(const std::string& name) const;
     [[nodiscard]] std::string host_of(const std::string& name) const;
     [[nodiscard]] std::vector<int> cpus_of(const std::string& name) const;  // Empty: any.
     [[nodiscard]] runtime::Address address(NodeId node) const;
@@ -69,13 +75,18 @@ struct ClusterFile {
     [[nodiscard]] Path disk_folder(NodeId node) const;
     [[nodiscard]] Path log_file(const std::string& name) const;
     [[nodiscard]] Path fault_file(const std::string& name) const;
+    [[nodiscard]] Path lock_file(const std::string& name) const;
     [[nodiscard]] Path run_folder() const { return data_folder / "run"; }
     [[nodiscard]] Path secrets_folder() const { return data_folder / "secrets"; }
     [[nodiscard]] Path secret_path() const;
+    [[nodiscard]] Path clients_path() const;
     [[nodiscard]] Path rings_root() const;
     // Belongs to this gateway alone. It may not exist yet.
     [[nodiscard]] Path gateway_ring_folder(std::uint32_t gateway) const;
 };
+
+// "ledger" for "ledger:2".
+std::string role_of(const std::string& name);
 
 // Errors name the file, the line and the cause. Relative paths start at the file's folder.
 Result<ClusterFile> load(const Path& path);

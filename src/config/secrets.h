@@ -9,7 +9,8 @@ namespace headroom::config {
 Result<> create_secret(const Path& path);
 // Refuses a file that other users can read.
 Result<runtime::Secret> read_secret(const Path& path);
-// A password or token for one purpose, such as "etcd root", that reveals nothing of the secret.
-std::string derive_token(const runtime::Secret& secret, std::string_view purpose);
+// A key for one purpose, such as "etcd authority", that reveals nothing of the secret.
+runtime::Secret derive_key(const runtime::Secret& secret, std::string_view purpose);
+std::string hex_of(Bytes bytes);
 
 }  // namespace headroom::config

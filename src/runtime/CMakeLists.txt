@@ -1,3 +1,3 @@
 find_package(spdlog REQUIRED)
 pkg_check_modules(SODIUM REQUIRED libsodium)
-headroom_module(runtime hr_protocol spdlog::spdlog ${SODIUM_LIBRARIES})
+headroom_module(runtime hr_history spdlog::spdlog ${SODIUM_LIBRARIES})

@@ -5,7 +5,7 @@
 
 #include <atomic>
 
-#include "runtime/descriptor.h"
+#include "base/descriptor.h"
 
 namespace headroom::runtime {
 namespace {

@@ -7,7 +7,10 @@ namespace headroom::runtime {
 Handshake::Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output)
     : self_(self),
       is_dialler_(dialled.has_value()),
-      ours_{.from = self.node, .to = dialled.value_or(NodeId{}), .process = self.process} {
+      ours_{.terms = self.terms,
+            .from = self.node,
+            .to = dialled.value_or(NodeId{}),
+            .process = self.process} {
     randombytes_buf(ours_.nonce.data(), ours_.nonce.size());
     if (is_dialler_) output.append(bytes_of(ours_));
 }
@@ -19,6 +22,11 @@ Result<> Handshake::advance(ByteQueue& input, ByteQueue& output) {
     if (!has_hello_ || input.size() < sizeof(Proof)) return {};
     if (crypto_verify_32(input.bytes().data(), proof(!is_dialler_).data()) != 0) {
         return failure("{} does not hold this cluster's secret", node_name(theirs_.from));
+    }
+    if (theirs_.terms != ours_.terms && theirs_.from.role != Role::tool &&
+        ours_.from.role != Role::tool) {
+        return failure("{} runs with another topology or other lease or price settings",
+                       node_name(theirs_.from));
     }
     input.consume(sizeof(Proof));
     if (is_dialler_) output.append(proof(true));

@@ -21,12 +21,13 @@ struct Identity {
     NodeId node;
     std::uint64_t process = 0;  // Random. It tells a restarted node from its former self.
     Secret secret{};
+    std::uint32_t terms = 0;
 };
 
 struct Hello {
     std::array<char, 8> magic{'H', 'E', 'A', 'D', 'R', 'O', 'O', 'M'};
     std::uint32_t version = protocol_version;
-    std::uint32_t padding = 0;
+    std::uint32_t terms = 0;
     NodeId from;
     NodeId to;
     std::uint64_t process = 0;

@@ -9,12 +9,12 @@
 #include <random>
 
 #include "base/invariant.h"
+#include "history/history.h"
 #include "runtime/clock.h"
 #include "runtime/fault_injector.h"
 #include "runtime/log.h"
 #include "runtime/network.h"
 #include "runtime/ping.h"
-#include "runtime/trace_file.h"
 
 namespace headroom::runtime {
 namespace {
@@ -33,13 +33,12 @@ struct Watch final : Pollable {
 
 class SocketLoop final : public Loop, private Network::Receiver {
 public:
-    SocketLoop(const LoopOptions& options, std::unique_ptr<FaultFile> faults,
-               std::unique_ptr<TraceWriter> traces)
+    SocketLoop(const LoopOptions& options, std::unique_ptr<FaultFile> faults)
         : self_(options.self),
           log_(node_name(self_)),
           faults_(self_, std::move(faults), options.link_delay),
-          traces_(std::move(traces)),
-          network_(*this, poller_, {self_, secure_random(), options.secret},
+          history_folder_(options.history_folder),
+          network_(*this, poller_, {self_, secure_random(), options.secret, options.terms},
                    options.queue_bytes_max) {}
 
     Result<> start(const std::map<NodeId, Address>& addresses) {
@@ -127,9 +126,17 @@ public:
     }
 
     void trace(const Trace& event) override {
-        if (!traces_ || traces_->append(event)) return;
-        log(Severity::alert, "the history's disk is full, so no more is recorded");
-        traces_.reset();
+        if (history_folder_.empty()) return;
+        try {
+            if (!traces_) {
+                traces_ =
+                    history::Recorder(history_folder_).open<history::TraceRecord>(self_, 1024);
+            }
+            traces_->append({nanos(now()), event});
+        } catch (const std::system_error& error) {
+            log(Severity::alert, fmt::format("no more history is recorded: {}", error.what()));
+            history_folder_.clear();
+        }
     }
 
     void reject_frame() override { rejected_ = true; }
@@ -185,7 +192,8 @@ private:
     NodeId self_;
     Log log_;
     FaultInjector faults_;
-    std::unique_ptr<TraceWriter> traces_;
+    std::filesystem::path history_folder_;
+    std::optional<history::Log<history::TraceRecord>> traces_;
     Poller poller_;
     Network network_;
     std::list<Watch> watches_;
@@ -212,12 +220,7 @@ Result<std::unique_ptr<Loop>> Loop::open(LoopOptions options) {
     Result<std::unique_ptr<FaultFile>> faults;
     if (!options.fault_file.empty()) faults = FaultFile::open(options.fault_file);
     if (!faults) return tl::unexpected(faults.error());
-    Result<std::unique_ptr<TraceWriter>> traces;
-    if (!options.history_folder.empty()) {
-        traces = TraceWriter::create(options.history_folder, options.self);
-    }
-    if (!traces) return tl::unexpected(traces.error());
-    auto loop = std::make_unique<SocketLoop>(options, std::move(*faults), std::move(*traces));
+    auto loop = std::make_unique<SocketLoop>(options, std::move(*faults));
     if (auto started = loop->start(options.addresses); !started) {
         return tl::unexpected(started.error());
     }

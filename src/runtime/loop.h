@@ -23,6 +23,8 @@ struct LoopOptions {
     NodeId self;                          // A tool's index is replaced with a random one.
     std::map<NodeId, Address> addresses;  // The loop listens on its own, if that is here.
     Secret secret{};
+    // A digest of the settings on which nodes must agree. Those that differ refuse each other.
+    std::uint32_t terms = 0;
     std::filesystem::path history_folder;  // If not empty, traces go to a new file there.
     std::filesystem::path fault_file;      // If not empty, the loop obeys it (see faults.h).
     Duration link_delay{};                 // Added to all that is sent to other nodes.

@@ -12,6 +12,8 @@ constexpr Duration dial_period = 25ms;
 constexpr Duration dial_timeout = 1s;
 constexpr Duration handshake_timeout = 3s;
 constexpr std::size_t strangers_max = 1024;  // Connections that have yet to prove themselves.
+// Both sides may dial at once, and a stalled route may recover after its replacement is made.
+constexpr std::size_t spares_max = 3;
 constexpr int accepts_per_turn_max = 32;
 
 std::uint64_t key_of(NodeId node) { return std::bit_cast<std::uint64_t>(node); }
@@ -143,6 +145,11 @@ void Network::on_open(Peer& peer, Connection& connection) {
                (restarted || other.stalled());
     });
     for (Connection* other : useless) other->close();
+    if (const auto open = in_state(peer.connections, State::open); open.size() > spares_max + 1) {
+        (*std::find_if(open.begin(), open.end(), [&](const Connection* other) {
+            return other != peer.route && other != &connection;
+        }))->close();
+    }
     if (peer.route == nullptr) peer.route = &connection;
     peer.route->output().append(peer.waiting.bytes());
     peer.waiting = {};

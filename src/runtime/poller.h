@@ -3,8 +3,8 @@
 
 #include <sys/epoll.h>
 
+#include "base/descriptor.h"
 #include "base/units.h"
-#include "runtime/descriptor.h"
 
 namespace headroom::runtime {
 

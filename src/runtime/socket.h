@@ -3,9 +3,9 @@
 
 #include <netinet/in.h>
 
+#include "base/descriptor.h"
 #include "base/result.h"
 #include "runtime/address.h"
-#include "runtime/descriptor.h"
 
 namespace headroom::runtime {
 

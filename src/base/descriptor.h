@@ -7,7 +7,7 @@
 #include <system_error>
 #include <utility>
 
-namespace headroom::runtime {
+namespace headroom {
 
 // Owns a file descriptor.
 class Descriptor {
@@ -32,4 +32,4 @@ private:
 
 inline std::string last_error() { return std::generic_category().message(errno); }
 
-}  // namespace headroom::runtime
+}  // namespace headroom

@@ -1,0 +1,19 @@
+// Whole files and private folders.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace headroom::config {
+
+enum class Readers : std::uint8_t { owner, everyone };
+
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t bytes_max = SIZE_MAX);
+// A reader, or a restart after a power cut, sees the old contents or the new.
+Result<> replace_file(const std::filesystem::path& path, std::string_view contents,
+                      Readers readers);
+// Refuses a folder that another user made, as anyone can under /dev/shm or /tmp.
+Result<> create_private_folder(const std::filesystem::path& folder);
+
+}  // namespace headroom::config

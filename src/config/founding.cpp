@@ -1,0 +1,165 @@
+#include "config/founding.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/file.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "config/files.h"
+#include "config/secrets.h"
+#include "runtime/socket.h"
+
+namespace headroom::config {
+namespace {
+
+constexpr std::int64_t pins_version = 1;
+
+Path pins_path(const ClusterFile& file) { return file.data_folder / "founding.toml"; }
+
+Result<toml::table> read_pins(const ClusterFile& file) {
+    if (std::error_code ignored; !exists(pins_path(file), ignored)) return toml::table{};
+    try {
+        return toml::parse_file(pins_path(file).string());
+    } catch (const toml::parse_error& error) {
+        return failure("{}: {}", pins_path(file).string(), error.description());
+    }
+}
+
+Result<std::string> reference_digest(const Path& folder) {
+    crypto_generichash_state state;
+    std::array<std::uint8_t, 16> digest{};
+    crypto_generichash_init(&state, nullptr, 0, digest.size());
+    for (const std::string stem : {"instruments", "accounts", "positions"}) {
+        std::error_code ignored;
+        Path path = folder / (stem + ".csv");
+        const Path packed = folder / (stem + ".csv.zst");
+        if (!exists(path, ignored) && exists(packed, ignored)) path = packed;
+        if (stem == "positions" && !exists(path, ignored)) continue;
+        const auto contents = read_file(path);
+        if (!contents) return tl::unexpected(contents.error());
+        crypto_generichash_update(&state, reinterpret_cast<const std::uint8_t*>(contents->data()),
+                                  contents->size() + 1);
+    }
+    crypto_generichash_final(&state, digest.data(), digest.size());
+    return hex_of(digest);
+}
+
+// Checks the pins that `pins` has, and adds those that it lacks.
+Result<> pin(const ClusterFile& file, toml::table& pins) {
+    const Topology& topology = file.settings.topology;
+    const std::string data = file.data_folder.string();
+    if (pins["version"].value_or(pins_version) != pins_version) {
+        return failure("{} is from another version of this program", data);
+    }
+    pins.insert("version", pins_version);
+    for (const auto& [key, value] : {std::pair{"shards", topology.shards},
+                                     {"ledger_keepers", topology.ledger_keepers},
+                                     {"exchanges", topology.exchanges}}) {
+        if (const std::uint32_t pinned = pins[key].value_or(value); pinned != value) {
+            return failure("{}: topology.{} is {}, but {} was founded with {} and can't change",
+                           file.path.string(), key, value, data, pinned);
+        }
+        pins.insert(key, value);
+    }
+    if (const std::uint32_t most = pins["keepers"].value_or(0U); topology.keepers < most) {
+        return failure("{}: topology.keepers is {}, but journals are kept on {}; it can only grow",
+                       file.path.string(), topology.keepers, most);
+    }
+    pins.insert_or_assign("keepers", topology.keepers);
+    const auto digest = reference_digest(file.reference_folder);
+    if (!digest) return tl::unexpected(digest.error());
+    if (pins["reference"].value_or(*digest) != *digest) {
+        return failure(
+            "the files in {} are not those that {} was founded with; put them back and import "
+            "additions into the running cluster, or name a new data_folder",
+            file.reference_folder.string(), data);
+    }
+    pins.insert("reference", *digest);
+    return {};
+}
+
+// The ranges lie below the kernel's ephemeral ports, so no outgoing connection takes one.
+Result<Descriptor> pick_ports(ClusterFile& file) {
+    constexpr std::uint32_t first = 4096, range_size = 1024, ranges = 28;
+    const auto names = file.process_names();
+    const std::uint32_t start = randombytes_uniform(ranges);
+    std::string obstacle;
+    for (std::uint32_t i = 0; i < ranges; ++i) {
+        file.base_port = first + (start + i) % ranges * range_size;
+        auto claim = runtime::listen_on({.port = file.base_port});
+        Result<> free = claim.map([](const Descriptor&) {});
+        for (const std::string& name : names) {
+            if (free) free = check_ports_free(file, name);
+        }
+        if (free) return claim;
+        obstacle = free.error();
+    }
+    return failure("found no free range of ports: {}", obstacle);
+}
+
+Result<> prepare_folders(const ClusterFile& file) {
+    for (const Path& folder : {file.data_folder, file.secrets_folder(), file.run_folder(),
+                               file.data_folder / "logs", file.rings_root()}) {
+        if (auto created = create_private_folder(folder); !created) return created;
+    }
+    return {};
+}
+
+// Several machines must share one secret, so none of them may make its own unasked.
+Result<> prepare_secret(const ClusterFile& file) {
+    if (std::error_code ignored;
+        !file.is_on_one_machine() && !exists(file.secret_path(), ignored)) {
+        return failure("{} is missing: run `headroom init {}` on one host, and copy it to all",
+                       file.secret_path().string(), file.path.string());
+    }
+    return create_secret(file.secret_path()).and_then([&] {
+        return read_secret(file.secret_path()).map([](const runtime::Secret&) {});
+    });
+}
+
+}  // namespace
+
+Result<Descriptor> found(ClusterFile& file) {
+    if (sodium_init() < 0) return failure("libsodium failed to start");
+    if (auto made = prepare_folders(file); !made) return tl::unexpected(made.error());
+    const Descriptor turn(open(file.data_folder.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!turn || flock(turn.get(), LOCK_EX) != 0) {
+        return failure("{}: {}", file.data_folder.string(), last_error());
+    }
+    if (auto made = prepare_secret(file); !made) return tl::unexpected(made.error());
+    const auto before = read_pins(file);
+    if (!before) return tl::unexpected(before.error());
+    toml::table pins = *before;
+    if (auto pinned = pin(file, pins); !pinned) return tl::unexpected(pinned.error());
+
+    Result<Descriptor> claim;
+    if (file.base_port == 0) {
+        claim = pick_ports(file);
+        pins.insert_or_assign("base_port", file.base_port);
+    }
+    if (!claim || pins == *before) return claim;
+    std::ostringstream text;
+    text << "# Written when the cluster was founded. Do not edit.\n" << pins << "\n";
+    if (auto saved = replace_file(pins_path(file), text.str(), Readers::everyone); !saved) {
+        return tl::unexpected(saved.error());
+    }
+    return claim;
+}
+
+std::uint16_t remembered_base_port(const ClusterFile& file) {
+    const auto pins = read_pins(file);
+    return pins ? (*pins)["base_port"].value_or(std::uint16_t{0}) : 0;
+}
+
+Result<> check_ports_free(const ClusterFile& file, const std::string& name) {
+    for (const runtime::Address& address : file.addresses_of(name)) {
+        if (auto listener = runtime::listen_on(address); !listener) {
+            return failure("{} {}", name, listener.error());
+        }
+    }
+    return {};
+}
+
+}  // namespace headroom::config

@@ -1,0 +1,24 @@
+// A cluster's first start, and the values that are fixed from then on.
+//
+// Journals name accounts and instruments by their position in the reference files, and are placed
+// by the counts of shards, keepers and exchanges. With other values they would be read wrongly
+// without any sign of it, so DATA/founding.toml pins them.
+#pragma once
+
+#include "base/descriptor.h"
+#include "config/cluster_file.h"
+
+namespace headroom::config {
+
+// Makes the folders, the secret and the pins that are missing, and checks the pins that are not.
+// If the base port is zero, it picks one and returns a socket that keeps other clusters from
+// picking the same; hold it until the nodes listen. Several processes may call it at once.
+Result<Descriptor> found(ClusterFile& file);
+
+// The base port that found() picked, or zero.
+std::uint16_t remembered_base_port(const ClusterFile& file);
+
+// Fails if something already listens where this process would.
+Result<> check_ports_free(const ClusterFile& file, const std::string& name);
+
+}  // namespace headroom::config

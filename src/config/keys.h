@@ -1,0 +1,69 @@
+// The one list of the file's keys, which both reading and writing follow.
+#pragma once
+
+#include "config/cluster_file.h"
+
+namespace headroom::config {
+
+inline constexpr std::int64_t file_version = 1;
+
+// Calls visit(table, key, field) for each key outside [cpus] and [nodes], table by table.
+template <class File, class Visitor>
+void visit_keys(File& file, Visitor&& visit) {
+    visit("cluster", "data_folder", file.data_folder);
+    visit("cluster", "reference_folder", file.reference_folder);
+    visit("cluster", "history_folder", file.history_folder);
+    visit("cluster", "ring_folder", file.ring_folder);
+    visit("cluster", "secret_file", file.secret_file);
+    visit("cluster", "host", file.host);
+    visit("cluster", "base_port", file.base_port);
+
+    auto& topology = file.settings.topology;
+    visit("topology", "gateways", topology.gateways);
+    visit("topology", "ledgers", topology.ledgers);
+    visit("topology", "keepers", topology.keepers);
+    visit("topology", "risk_workers", topology.risk_workers);
+    visit("topology", "price_relays", topology.price_relays);
+    visit("topology", "exchanges", topology.exchanges);
+    visit("topology", "shards", topology.shards);
+    visit("topology", "ledger_keepers", topology.ledger_keepers);
+    visit("topology", "etcd_members", file.etcd_members);
+    visit("topology", "feeds", file.feeds);
+    visit("topology", "consoles", file.consoles);
+
+    auto& controls = file.settings.controls;
+    visit("controls", "quantity_max", controls.quantity_max);
+    visit("controls", "value_max", controls.value_max);
+    visit("controls", "price_collar", controls.price_collar);
+    visit("controls", "duplicates_max", controls.duplicates_max);
+    visit("controls", "orders_per_s_max", controls.orders_per_s_max);
+
+    visit_settings(file.settings,
+                   [&](const char* key, auto& field) { visit("settings", key, field); });
+
+    visit("gateway", "spin", file.gateway_spin);
+    visit("gateway", "clients_file", file.clients_file);
+    visit("risk", "slots", file.risk_slots);
+    visit("feed", "ticks_per_s", file.ticks_per_s);
+    visit("testing", "fault_hooks", file.fault_hooks);
+    visit("testing", "link_delay", file.link_delay);
+}
+
+// Calls visit(key, field) for each key that a node of this role may have.
+template <class PlacementType, class Visitor>
+void visit_placement(std::string_view role, PlacementType& placement, Visitor&& visit) {
+    visit("host", placement.host);
+    visit("port", placement.port);
+    visit("cpus", placement.cpus);
+    if (role == "gateway") visit("binary_port", placement.binary_port);
+    if (role == "gateway") visit("fix_port", placement.fix_port);
+    if (role == "console") visit("http_port", placement.http_port);
+    if (role == "etcd") visit("peer_port", placement.peer_port);
+}
+
+// The words for an enumerated setting, in the order of its values.
+constexpr std::array<std::string_view, 3> words_of(AnswerWhen /*type*/) {
+    return {"recorded", "copied", "saved"};
+}
+
+}  // namespace headroom::config

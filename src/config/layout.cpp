@@ -1,0 +1,223 @@
+// Where each node listens and keeps its files.
+#include <sodium.h>
+#include <unistd.h>
+
+#include "config/cluster_file.h"
+#include "config/ports.h"
+#include "config/secrets.h"
+
+namespace headroom::config {
+namespace {
+
+using runtime::Address;
+using runtime::node_name;
+
+// Each comes after those that it would dial, so that few first attempts fail.
+constexpr std::array starting_order{Role::keeper, Role::feed, Role::prices,  Role::exchange,
+                                    Role::ledger, Role::risk, Role::gateway, Role::console};
+
+std::string file_name(std::string name) {
+    std::replace(name.begin(), name.end(), ':', '-');
+    return name;
+}
+
+std::string etcd_name(std::uint32_t member) { return fmt::format("etcd:{}", member); }
+
+Address place(const ClusterFile& file, const std::string& name, std::uint16_t Placement::*chosen,
+              std::uint32_t offset) {
+    const auto found = file.placements.find(name);
+    const std::uint16_t port = found == file.placements.end() ? 0 : found->second.*chosen;
+    return {file.host_of(name),
+            port != 0 ? port : static_cast<std::uint16_t>(file.base_port + offset)};
+}
+
+Address place(const ClusterFile& file, NodeId node, std::uint16_t Placement::*chosen,
+              std::uint32_t nth) {
+    return place(file, node_name(node), chosen, ports_of(node.role).offset(node.index) + nth);
+}
+
+template <class Number>
+Number digest(std::string_view text) {
+    std::array<std::uint8_t, crypto_hash_sha256_BYTES> hash{};
+    crypto_hash_sha256(hash.data(), reinterpret_cast<const std::uint8_t*>(text.data()),
+                       text.size());
+    Number number = 0;
+    std::memcpy(&number, hash.data(), sizeof number);
+    return number;
+}
+
+// A gateway that counted a longer lease than its ledger would overspend, so such a pair must not
+// talk at all.
+std::uint32_t terms_of(const Settings& settings) {
+    const Topology& topology = settings.topology;
+    return digest<std::uint32_t>(
+        fmt::format("{} {} {} {} {} {} {}", topology.shards, topology.ledgers,
+                    topology.ledger_keepers, topology.exchanges, settings.lease_term.count(),
+                    settings.lease_margin.count(), settings.price_threshold));
+}
+
+}  // namespace
+
+std::string role_of(const std::string& name) { return name.substr(0, name.find(':')); }
+
+std::uint32_t ClusterFile::count(Role role) const {
+    const Topology& topology = settings.topology;
+    switch (role) {
+        case Role::gateway:
+            return topology.gateways;
+        case Role::ledger:
+            return topology.ledgers;
+        case Role::keeper:
+            return topology.keepers;
+        case Role::risk:
+            return topology.risk_workers;
+        case Role::prices:
+            return topology.price_relays;
+        case Role::exchange:
+            return topology.exchanges;
+        case Role::feed:
+            return feeds;
+        case Role::console:
+            return consoles;
+        case Role::tool:
+            break;
+    }
+    return 0;
+}
+
+std::vector<NodeId> ClusterFile::nodes(Role role) const {
+    std::vector<NodeId> all;
+    for (std::uint32_t index = 0; index < count(role); ++index) all.push_back({role, index});
+    return all;
+}
+
+std::vector<NodeId> ClusterFile::replicas(std::uint32_t shard) const {
+    std::vector<NodeId> all;
+    for (std::uint32_t rank = 0; rank < settings.topology.replicas(); ++rank) {
+        all.push_back({Role::ledger, settings.topology.ledger_of(shard, rank)});
+    }
+    return all;
+}
+
+std::vector<std::string> ClusterFile::process_names() const {
+    std::vector<std::string> names;
+    for (std::uint32_t i = 0; i < etcd_members; ++i) names.push_back(etcd_name(i));
+    for (const Role role : starting_order) {
+        for (const NodeId node : nodes(role)) names.push_back(node_name(node));
+    }
+    return names;
+}
+
+bool ClusterFile::is_on_one_machine() const {
+    const auto names = process_names();
+    return std::all_of(names.begin(), names.end(), [&](const std::string& name) {
+        return Address{host_of(name)}.is_loopback();
+    });
+}
+
+std::vector<Address> ClusterFile::addresses_of(const std::string& name) const {
+    const auto node = runtime::parse_node(name);
+    if (!node) {
+        const auto member = runtime::split_numbered(name).value_or(runtime::NumberedName{}).number;
+        return {etcd_client_address(member), etcd_peer_address(member)};
+    }
+    if (node->role == Role::console) return {address(*node), console_address()};
+    if (node->role != Role::gateway) return {address(*node)};
+    return {address(*node), binary_address(node->index), fix_address(node->index)};
+}
+
+std::string ClusterFile::host_of(const std::string& name) const {
+    const auto found = placements.find(name);
+    return found == placements.end() || found->second.host.empty() ? host : found->second.host;
+}
+
+std::vector<int> ClusterFile::cpus_of(const std::string& name) const {
+    const auto own = placements.find(name);
+    if (own != placements.end() && !own->second.cpus.empty()) return own->second.cpus;
+    const auto shared = cpus.find(role_of(name));
+    return shared == cpus.end() ? std::vector<int>{} : shared->second;
+}
+
+Address ClusterFile::address(NodeId node) const { return place(*this, node, &Placement::port, 0); }
+
+Address ClusterFile::binary_address(std::uint32_t gateway) const {
+    return place(*this, {Role::gateway, gateway}, &Placement::binary_port, 1);
+}
+
+Address ClusterFile::fix_address(std::uint32_t gateway) const {
+    return place(*this, {Role::gateway, gateway}, &Placement::fix_port, 2);
+}
+
+Address ClusterFile::console_address() const {
+    return place(*this, {Role::console, 0}, &Placement::http_port, 1);
+}
+
+Address ClusterFile::etcd_client_address(std::uint32_t member) const {
+    return place(*this, etcd_name(member), &Placement::port, etcd_ports.offset(member));
+}
+
+Address ClusterFile::etcd_peer_address(std::uint32_t member) const {
+    return place(*this, etcd_name(member), &Placement::peer_port, etcd_ports.offset(member) + 1);
+}
+
+Path ClusterFile::disk_folder(const std::string& name) const {
+    return data_folder / file_name(name);
+}
+
+Path ClusterFile::disk_folder(NodeId node) const { return disk_folder(node_name(node)); }
+
+Path ClusterFile::log_file(const std::string& name) const {
+    return data_folder / "logs" / (file_name(name) + ".log");
+}
+
+Path ClusterFile::fault_file(const std::string& name) const {
+    return run_folder() / (file_name(name) + ".faults");
+}
+
+Path ClusterFile::lock_file(const std::string& name) const {
+    return run_folder() / (file_name(name) + ".lock");
+}
+
+Path ClusterFile::secret_path() const {
+    return secret_file.empty() ? secrets_folder() / "cluster.key" : secret_file;
+}
+
+Path ClusterFile::clients_path() const {
+    return clients_file.empty() ? secrets_folder() / "clients.toml" : clients_file;
+}
+
+Path ClusterFile::rings_root() const {
+    if (!ring_folder.empty()) return ring_folder;
+    return fmt::format(
+        "/dev/shm/headroom-{}-{:016x}", geteuid(),
+        digest<std::uint64_t>(std::filesystem::weakly_canonical(data_folder).string()));
+}
+
+Path ClusterFile::gateway_ring_folder(std::uint32_t gateway) const {
+    return rings_root() / fmt::format("gateway-{}", gateway);
+}
+
+Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) {
+    if (file.base_port == 0) {
+        return failure("the cluster of {} has never been started", file.path.string());
+    }
+    if (self.role != Role::tool && self.role != Role::feed && self.index >= file.count(self.role)) {
+        return failure("{} has no {}: raise its count under [topology]", file.path.string(),
+                       node_name(self));
+    }
+    const auto secret = read_secret(file.secret_path());
+    if (!secret) return tl::unexpected(secret.error());
+    runtime::LoopOptions options{.self = self, .secret = *secret, .terms = terms_of(file.settings)};
+    for (const Role role : starting_order) {
+        for (const NodeId node : file.nodes(role)) options.addresses[node] = file.address(node);
+    }
+    // With no simulated feed, the firm's own takes its place.
+    options.addresses[{Role::feed, 0}] = file.address({Role::feed, 0});
+    if (self.role == Role::tool) return options;
+    options.history_folder = file.history_folder;
+    options.link_delay = file.link_delay;
+    if (file.fault_hooks) options.fault_file = file.fault_file(node_name(self));
+    return options;
+}
+
+}  // namespace headroom::config

@@ -1,0 +1,45 @@
+// Each role's ports are at fixed offsets from the base port, so adding a node moves no other.
+#pragma once
+
+#include "config/cluster_file.h"
+
+namespace headroom::config {
+
+struct PortRange {
+    std::uint32_t first = 0;
+    std::uint32_t nodes_max = 0;
+    std::uint32_t per_node = 1;
+
+    [[nodiscard]] constexpr std::uint32_t offset(std::uint32_t index) const {
+        return first + index * per_node;
+    }
+};
+
+// Offset 0 is held by whoever has just picked the base port.
+inline constexpr PortRange etcd_ports{4, 5, 2};  // For clients, and for peers.
+
+constexpr PortRange ports_of(Role role) {
+    switch (role) {
+        case Role::console:
+            return {1, 1, 2};  // For nodes, and HTTP.
+        case Role::feed:
+            return {3, 1};
+        case Role::prices:
+            return {16, 16};
+        case Role::ledger:
+            return {32, 32};
+        case Role::exchange:
+            return {64, exchanges_max};
+        case Role::keeper:
+            return {96, 64};
+        case Role::risk:
+            return {160, 128};
+        case Role::gateway:
+            return {288, gateways_max, 3};  // For tools, binary clients, and FIX.
+        case Role::tool:
+            break;
+    }
+    return {};
+}
+
+}  // namespace headroom::config

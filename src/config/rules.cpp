@@ -1,0 +1,159 @@
+#include "config/rules.h"
+
+#include <arpa/inet.h>
+
+#include <bit>
+
+#include "config/ports.h"
+#include "config/text_values.h"
+
+namespace headroom::config {
+namespace {
+
+// Keeps the first problem.
+struct Rules {
+    std::optional<Problem> problem;
+
+    void require(bool holds, std::vector<std::string> keys, std::string cause) {
+        if (!holds && !problem) problem = {std::move(keys), std::move(cause)};
+    }
+    template <class Value>
+    void within(const std::string& key, Value value, std::type_identity_t<Value> least,
+                std::type_identity_t<Value> most) {
+        require(value >= least && value <= most, {key},
+                fmt::format("{} must be from {} to {}", key, text(least), text(most)));
+    }
+    static std::string text(Duration value) { return duration_text(value); }
+    static std::string text(auto value) { return fmt::format("{}", value); }
+};
+
+void check_topology(Rules& rules, const ClusterFile& file) {
+    const auto count = [&](const char* key, Role role, std::uint32_t least) {
+        rules.within(fmt::format("topology.{}", key), file.count(role), least,
+                     ports_of(role).nodes_max);
+    };
+    count("gateways", Role::gateway, 1);
+    count("ledgers", Role::ledger, 1);
+    count("keepers", Role::keeper, 3);
+    count("risk_workers", Role::risk, 1);
+    count("price_relays", Role::prices, 1);
+    count("exchanges", Role::exchange, 1);
+    count("feeds", Role::feed, 0);
+    count("consoles", Role::console, 0);
+    const Topology& topology = file.settings.topology;
+    rules.within("topology.shards", topology.shards, 1, shards_max);
+    rules.within("topology.ledger_keepers", topology.ledger_keepers, 3, topology.keepers);
+    const std::uint32_t members = file.etcd_members;
+    rules.require(members == 0 || (members % 2 == 1 && members <= etcd_ports.nodes_max),
+                  {"topology.etcd_members"}, "topology.etcd_members must be 0, 1, 3 or 5");
+    rules.within("risk.slots", file.risk_slots, 1, 1024);
+    rules.within("feed.ticks_per_s", file.ticks_per_s, 1, 10'000'000);
+}
+
+void check_times(Rules& rules, const Settings& settings) {
+    rules.within("settings.lease_term", settings.lease_term, 10ms, 60s);
+    rules.within("settings.lease_renewal", settings.lease_renewal, 1ms, 60s);
+    rules.within("settings.leader_heartbeat", settings.leader_heartbeat, 1ms, 10s);
+    rules.within("settings.leader_timeout", settings.leader_timeout, 2ms, 60s);
+    rules.within("settings.tick", settings.tick, 10us, 100ms);
+    rules.within("settings.price_age_max", settings.price_age_max, 50ms, 60s);
+    rules.within("settings.answer_deadline", settings.answer_deadline, 10us, 60s);
+    rules.within("settings.unsaved_age_max", settings.unsaved_age_max, 1ms, 1h);
+    rules.within("settings.run_age_max", settings.run_age_max, 1s, 24h);
+    rules.require(settings.lease_margin >= settings.lease_term / 100,
+                  {"settings.lease_margin", "settings.lease_term"},
+                  "lease_margin must be at least 1% of lease_term, or a slow clock could approve "
+                  "after the ledger has counted the lease out");
+    rules.require(settings.lease_margin + 2 * settings.lease_renewal <= settings.lease_term,
+                  {"settings.lease_term", "settings.lease_renewal", "settings.lease_margin"},
+                  "lease_term must cover lease_margin and two of lease_renewal, or leases would "
+                  "lapse between renewals");
+    rules.require(2 * settings.leader_heartbeat <= settings.leader_timeout,
+                  {"settings.leader_timeout", "settings.leader_heartbeat"},
+                  "leader_timeout must be at least twice leader_heartbeat");
+    rules.require(settings.tick <= settings.lease_renewal,
+                  {"settings.tick", "settings.lease_renewal"},
+                  "tick must not be longer than lease_renewal");
+}
+
+void check_sizes(Rules& rules, const Settings& settings) {
+    const auto power_of_two = [&](const std::string& key, std::uint32_t value,
+                                  std::uint32_t least) {
+        rules.within(key, value, least, 1U << 26);
+        rules.require(std::has_single_bit(value), {key}, key + " must be a power of two");
+    };
+    power_of_two("settings.ring_records", settings.ring_records, 256);
+    power_of_two("settings.answers_remembered", settings.answers_remembered, 1);
+    rules.within("settings.open_orders_max", settings.open_orders_max, 1, 1U << 30);
+    rules.within("settings.connections_max", settings.connections_max, 1, 65535);
+    rules.within("settings.additions_max", settings.additions_max, 0, 1U << 20);
+    rules.within("settings.price_threshold", settings.price_threshold, 0.0001, 0.5);
+    rules.within("settings.market_collar", settings.market_collar, 0, 0.5);
+    const Controls& controls = settings.controls;
+    rules.within("controls.quantity_max", controls.quantity_max, 0, order_quantity_max);
+    rules.within("controls.price_collar", controls.price_collar, 0, 100);
+}
+
+void check_host(Rules& rules, const std::string& key, const std::string& host) {
+    const bool plain = !host.empty() && std::all_of(host.begin(), host.end(), [](unsigned char c) {
+        return std::isalnum(c) || c == '.' || c == '-' || c == '_';
+    });
+    rules.require(plain, {key}, key + " must be a host name or an IPv4 address, with no port");
+    in_addr number{};
+    rules.require(inet_aton(host.c_str(), &number) == 0 || number.s_addr != INADDR_ANY, {key},
+                  key + " must be an address that other nodes can dial");
+}
+
+void check_places(Rules& rules, const ClusterFile& file) {
+    rules.require(!file.data_folder.empty(), {"cluster.data_folder"}, "data_folder is empty");
+    rules.require(!file.reference_folder.empty(), {"cluster.reference_folder"},
+                  "reference_folder is empty");
+    check_host(rules, "cluster.host", file.host);
+    const auto names = file.process_names();
+    for (const auto& [name, placement] : file.placements) {
+        rules.require(name == "feed:0" || std::count(names.begin(), names.end(), name) != 0,
+                      {"nodes." + name}, fmt::format("the topology has no node \"{}\"", name));
+        if (!placement.host.empty()) check_host(rules, "nodes." + name + ".host", placement.host);
+    }
+    const bool local = file.is_on_one_machine();
+    for (const std::string& name : names) {
+        rules.require(local || !runtime::Address{file.host_of(name)}.is_loopback(),
+                      {"nodes." + name, "cluster.host", "nodes"},
+                      name + " is on loopback, where the nodes on other hosts can't reach it");
+    }
+    rules.require(local || file.base_port != 0, {"cluster.base_port", "cluster.host", "nodes"},
+                  "a cluster beyond loopback needs a base_port, so that all hosts agree on it");
+}
+
+void check_ports(Rules& rules, const ClusterFile& file) {
+    const std::uint32_t span = ports_of(Role::gateway).offset(file.count(Role::gateway));
+    if (file.base_port != 0)
+        rules.within<std::uint32_t>("cluster.base_port", file.base_port, 1024, 65536 - span);
+    std::map<std::string, std::string> users;
+    for (const std::string& name : file.process_names()) {
+        for (const runtime::Address& address : file.addresses_of(name)) {
+            if (file.base_port == 0 && address.port < span) continue;  // Not yet picked.
+            const auto [user, is_first] = users.emplace(address.text(), name);
+            rules.require(is_first, {"nodes." + name, "nodes." + user->second},
+                          fmt::format("{} and {} would both listen on {}", user->second, name,
+                                      address.text()));
+        }
+    }
+}
+
+}  // namespace
+
+std::optional<Problem> find_problem(const ClusterFile& file) {
+    Rules rules;
+    check_topology(rules, file);
+    // The rest lists every node, so it needs sane counts.
+    if (rules.problem) return rules.problem;
+    check_times(rules, file.settings);
+    check_sizes(rules, file.settings);
+    rules.within("testing.link_delay", file.link_delay, 0s, 1s);
+    check_places(rules, file);
+    check_ports(rules, file);
+    return rules.problem;
+}
+
+}  // namespace headroom::config
