@@ -19,7 +19,7 @@ constexpr std::int64_t pins_version = 1;
 Path pins_path(const ClusterFile& file) { return file.data_folder / "founding.toml"; }
 
 Result<toml::table> read_pins(const ClusterFile& file) {
-    if (std::error_code ignored; !exists(pins_path(file), ignored)) return toml::table{};
+    if (!is_founded(file)) return toml::table{};
     try {
         return toml::parse_file(pins_path(file).string());
     } catch (const toml::parse_error& error) {
@@ -146,6 +146,11 @@ Result<Descriptor> found(ClusterFile& file) {
         return tl::unexpected(saved.error());
     }
     return claim;
+}
+
+bool is_founded(const ClusterFile& file) {
+    std::error_code ignored;
+    return exists(pins_path(file), ignored);
 }
 
 std::uint16_t remembered_base_port(const ClusterFile& file) {

@@ -15,6 +15,8 @@ namespace headroom::config {
 // picking the same; hold it until the nodes listen. Several processes may call it at once.
 Result<Descriptor> found(ClusterFile& file);
 
+bool is_founded(const ClusterFile& file);
+
 // The base port that found() picked, or zero.
 std::uint16_t remembered_base_port(const ClusterFile& file);
 

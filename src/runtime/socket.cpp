@@ -1,5 +1,6 @@
 #include "runtime/socket.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -36,6 +37,13 @@ Result<sockaddr_in> resolve(const Address& address) {
     freeaddrinfo(found);
     resolved.sin_port = htons(address.port);
     return resolved;
+}
+
+std::string numeric_host(const Address& address) {
+    const auto resolved = resolve(address);
+    if (!resolved) return address.host;
+    std::array<char, INET_ADDRSTRLEN> text{};
+    return inet_ntop(AF_INET, &resolved->sin_addr, text.data(), text.size());
 }
 
 Result<Descriptor> listen_on(const Address& address) {

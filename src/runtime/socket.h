@@ -12,6 +12,9 @@ namespace headroom::runtime {
 // It may block on DNS, so keep it off the loop's thread.
 Result<sockaddr_in> resolve(const Address& address);
 
+// Such as "10.0.0.5", or the host unchanged if it does not resolve.
+std::string numeric_host(const Address& address);
+
 Result<Descriptor> listen_on(const Address& address);
 // Both give an empty descriptor on failure, with the cause in errno.
 Descriptor accept_from(int listener);

@@ -1,0 +1,123 @@
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/command.h"
+#include "cluster/lifecycle.h"
+#include "cluster/sample.h"
+#include "cluster/status.h"
+#include "config/files.h"
+#include "config/secrets.h"
+#include "node/run.h"
+
+namespace headroom::cli {
+namespace {
+
+constexpr const char* default_file = "cluster.toml";
+
+struct Arguments {
+    std::string file;
+    std::string node;
+    cluster::Selection selection;
+    int timeout_s = 120;
+
+    [[nodiscard]] config::Path path() const { return file.empty() ? default_file : file; }
+};
+
+Result<> create_if_missing(const config::Path& path) {
+    if (std::filesystem::exists(path)) return {};
+    return cluster::write_sample_cluster(path).map([&] {
+        fmt::print("wrote {}; the firm's data is in {}\n", path.string(),
+                   (path.parent_path() / config::ClusterFile{}.reference_folder).string());
+    });
+}
+
+Result<int> run_init(const Arguments& arguments) {
+    const auto file = create_if_missing(arguments.path()).and_then([&] {
+        return config::load(arguments.path());
+    });
+    if (!file) return tl::unexpected(file.error());
+    return config::create_private_folder(file->data_folder)
+        .and_then([&] { return config::create_private_folder(file->secrets_folder()); })
+        .and_then([&] { return config::create_secret(file->secret_path()); })
+        .map([&] {
+            fmt::print("the cluster's secret is in {}\n", file->secret_path().string());
+            return 0;
+        });
+}
+
+// A file that was named but is missing is more likely a typing mistake than a wish for a sample.
+Result<int> run_up(const Arguments& arguments) {
+    const Result<> exists = arguments.file.empty() ? create_if_missing(default_file) : Result<>{};
+    auto file = exists.and_then([&] { return config::load(arguments.path()); });
+    if (!file) return tl::unexpected(file.error());
+    return cluster::up(*file, arguments.selection, arguments.timeout_s * 1s)
+        .map([&](std::size_t count) {
+            fmt::print("up: started {} processes; data and logs are in {}\n{}", count,
+                       file->data_folder.string(), cluster::entrances(*file));
+            return 0;
+        });
+}
+
+Result<int> run_down(const Arguments& arguments) {
+    return config::load(arguments.path())
+        .and_then([&](const auto& file) { return cluster::down(file, arguments.selection); })
+        .map([](std::size_t count) {
+            fmt::print("down: stopped {} processes\n", count);
+            return 0;
+        });
+}
+
+Result<int> run_status(const Arguments& arguments) {
+    std::signal(SIGPIPE, SIG_IGN);
+    return config::load(arguments.path()).and_then([](const config::ClusterFile& file) {
+        return cluster::status(file).map([&](const cluster::Status& status) {
+            fmt::print("{}\n{}", status.text, cluster::entrances(file));
+            return status.healthy ? 0 : 3;
+        });
+    });
+}
+
+Result<int> run_node(const Arguments& arguments) {
+    return config::load(arguments.path())
+        .and_then([&](const auto& file) { return node::run(file, arguments.node); })
+        .map([] { return 0; });
+}
+
+}  // namespace
+
+void add_cluster_commands(Commands& commands) {
+    const auto arguments = std::make_shared<Arguments>();
+    const auto add = [&](const char* name, const char* help, auto* run) {
+        return &commands.add(name, help, [=] { return run(*arguments); });
+    };
+    CLI::App* up = add("up", "Start a cluster, or its nodes that are not running", run_up);
+    CLI::App* status =
+        add("status", "Show the nodes and shards; exit with 3 if any is unwell", run_status);
+    CLI::App* down =
+        add("down", "Stop a cluster's nodes on this machine, keeping their data", run_down);
+    CLI::App* init =
+        add("init", "Write a cluster file and a secret, where they are missing", run_init);
+    CLI::App* node = add("node", "Run one node in the foreground", run_node);
+
+    node->add_option("name", arguments->node, "Such as ledger:0")->required();
+    up->add_option("--timeout", arguments->timeout_s, "Seconds to wait until it is ready")
+        ->check(CLI::Range(1, 86'400))
+        ->capture_default_str();
+    for (CLI::App* command : {up, status, down, init, node}) {
+        command->add_option("file", arguments->file, "The cluster file")->default_str(default_file);
+    }
+    cluster::Selection& selection = arguments->selection;
+    for (CLI::App* command : {up, down}) {
+        command->add_option("--host", selection.host, "Only the nodes on this host");
+        command
+            ->add_option("--only", selection.only,
+                         "Only these nodes or roles, such as keeper:3,risk")
+            ->delimiter(',')
+            ->allow_extra_args(false);
+        command->add_option("--except", selection.except, "Not these nodes or roles")
+            ->delimiter(',')
+            ->allow_extra_args(false);
+    }
+}
+
+}  // namespace headroom::cli

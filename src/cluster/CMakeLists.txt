@@ -1,0 +1,1 @@
+headroom_module(cluster hr_directory hr_csv)

@@ -1,0 +1,150 @@
+#include "cluster/lifecycle.h"
+
+#include <csignal>
+
+#include "cluster/children.h"
+#include "cluster/node_lock.h"
+#include "cluster/probes.h"
+#include "cluster/provision.h"
+#include "config/founding.h"
+#include "runtime/clock.h"
+
+namespace headroom::cluster {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr Duration stop_patience = 10s;
+
+Result<Names> select(const config::ClusterFile& file, Names names, const Selection& selection) {
+    for (const Names& choices : {selection.only, selection.except}) {
+        for (const std::string& choice : choices) {
+            const auto chosen = [&](const std::string& name) { return is_chosen({choice}, name); };
+            if (std::any_of(names.begin(), names.end(), chosen)) continue;
+            return failure("{} has no node or role \"{}\"", file.path.string(), choice);
+        }
+    }
+    if (!selection.host.empty()) {
+        std::erase_if(names,
+                      [&](const auto& name) { return file.host_of(name) != selection.host; });
+        if (names.empty())
+            return failure("{} has no node on \"{}\"", file.path.string(), selection.host);
+    }
+    std::erase_if(names, [&](const std::string& name) {
+        return is_chosen(selection.except, name) ||
+               (!selection.only.empty() && !is_chosen(selection.only, name));
+    });
+    return names;
+}
+
+Result<> start_missing(const config::ClusterFile& file, Names names, Children& started) {
+    std::erase_if(names, [&](const auto& name) {
+        return LockHolder::find(file.lock_file(name)).has_value();
+    });
+    for (const std::string& name : names) {
+        if (auto free = config::check_ports_free(file, name); !free) {
+            return failure("{}; check its host and base_port in {}", free.error(),
+                           file.path.string());
+        }
+    }
+    for (const std::string& name : names) {
+        Launch launch = node_launch(file, own_program(), name);
+        launch.dies_with_thread = false;
+        auto child = Child::start(launch);
+        if (!child) return tl::unexpected(child.error());
+        started[name] = std::move(*child);
+    }
+    return {};
+}
+
+// A part of a cluster can't open by itself, so then it is enough that its nodes answer.
+Result<> wait_ready(const config::ClusterFile& file, const Names& names, Children& started,
+                    Duration timeout) {
+    std::vector<NodeId> nodes, gateways;
+    for (const std::string& name : names) {
+        const auto node = runtime::parse_node(name);
+        if (node) nodes.push_back(*node);
+        if (node && node->role == Role::gateway) gateways.push_back(*node);
+    }
+    const auto all = file.process_names();
+    const bool is_whole = std::all_of(all.begin(), all.end(), [&](const std::string& name) {
+        return is_chosen(names, name) || is_chosen({"gateway", "console", "etcd"}, name);
+    });
+    auto client = connect(file);
+    if (!client) return tl::unexpected(client.error());
+    return wait_for(file, started, timeout, [&] {
+        auto answering = check_answering(*client, nodes);
+        if (!answering || !is_whole) return answering;
+        return check_opened(*client, file).and_then([&] { return check_ready(*client, gateways); });
+    });
+}
+
+// By the lock files and not the topology, which may have been edited since the nodes started.
+Names started_here(const config::ClusterFile& file) {
+    Names names = file.process_names();
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::directory_iterator(file.run_folder(), ignored)) {
+        std::string name = entry.path().stem();
+        std::replace(name.begin(), name.end(), '-', ':');
+        if (entry.path() == file.lock_file(name) && !is_chosen(names, name)) names.push_back(name);
+    }
+    return names;
+}
+
+Result<std::size_t> stop_together(const config::ClusterFile& file, const Names& names) {
+    std::vector<LockHolder> holders;
+    for (const std::string& name : names) {
+        auto holder = LockHolder::find(file.lock_file(name));
+        if (!holder) continue;
+        const auto told = holder->signal(SIGTERM).and_then([&] { return holder->signal(SIGCONT); });
+        if (!told) return failure("{}: {}", name, told.error());
+        holders.push_back(std::move(*holder));
+    }
+    const Instant deadline = runtime::now() + stop_patience;
+    for (const LockHolder& holder : holders) {
+        if (holder.wait_ended(deadline - runtime::now())) continue;
+        if (!holder.signal(SIGKILL) || !holder.wait_ended(stop_patience)) {
+            return failure("process {} would not end", holder.pid());
+        }
+    }
+    return holders.size();
+}
+
+}  // namespace
+
+Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Duration timeout) {
+    if (selection.host.empty() && selection.only.empty() && !file.is_on_one_machine()) {
+        const auto all = file.process_names();
+        const auto elsewhere = [&](const auto& name) {
+            return file.host_of(name) != file.host_of(all.front());
+        };
+        if (std::any_of(all.begin(), all.end(), elsewhere)) {
+            return failure("{} spans several hosts: say which this is with --host",
+                           file.path.string());
+        }
+    }
+    const auto names = select(file, file.process_names(), selection);
+    if (!names) return tl::unexpected(names.error());
+    const auto port_claim = provision(file);
+    if (!port_claim) return tl::unexpected(port_claim.error());
+    Children started;
+    const Result<> ready = start_missing(file, *names, started).and_then([&] {
+        return wait_ready(file, *names, started, timeout);
+    });
+    for (auto& [name, child] : started) ready ? child.release() : child.stop(stop_patience);
+    return ready.map([&] { return started.size(); });
+}
+
+Result<std::size_t> down(const config::ClusterFile& file, const Selection& selection) {
+    auto rest = select(file, started_here(file), selection);
+    if (!rest) return tl::unexpected(rest.error());
+    // Gateways go first, while their last records can still be saved.
+    Names gateways;
+    std::copy_if(rest->begin(), rest->end(), std::back_inserter(gateways),
+                 [](const std::string& name) { return config::role_of(name) == "gateway"; });
+    return stop_together(file, gateways).and_then([&](std::size_t first) {
+        return stop_together(file, *rest).map([&](std::size_t then) { return first + then; });
+    });
+}
+
+}  // namespace headroom::cluster

@@ -1,0 +1,21 @@
+// `headroom up` and `headroom down`: nodes that outlive the command that started them.
+#pragma once
+
+#include "config/cluster_file.h"
+
+namespace headroom::cluster {
+
+struct Selection {
+    std::string host;                 // Empty: every host.
+    std::vector<std::string> only;    // Names or roles. Empty: all.
+    std::vector<std::string> except;  // Likewise.
+};
+
+// Starts the chosen nodes that are not running, and waits until they are ready. Returns how many it
+// started. If it fails, it stops them again.
+Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Duration timeout);
+
+// Stops the chosen nodes that run on this machine, and returns how many. Their data stays.
+Result<std::size_t> down(const config::ClusterFile& file, const Selection& selection);
+
+}  // namespace headroom::cluster

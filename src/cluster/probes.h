@@ -1,0 +1,22 @@
+// Questions to a running cluster.
+#pragma once
+
+#include "config/cluster_file.h"
+#include "protocol/operator.h"
+#include "runtime/client.h"
+
+namespace headroom::cluster {
+
+Result<runtime::Client> connect(const config::ClusterFile& file);
+
+// Only the shard's leader answers.
+Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
+                                            const config::ClusterFile& file,
+                                            const ShardQuery& query, Duration timeout);
+
+// Each takes one short look, and says what is still missing.
+Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);
+Result<> check_opened(runtime::Client& client, const config::ClusterFile& file);
+Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways);
+
+}  // namespace headroom::cluster

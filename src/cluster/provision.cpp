@@ -1,0 +1,20 @@
+#include "cluster/provision.h"
+
+#include "config/founding.h"
+#include "csv/reference_files.h"
+#include "directory/certificates.h"
+
+namespace headroom::cluster {
+
+Result<Descriptor> provision(config::ClusterFile& file) {
+    // A file with a mistake must not be pinned, or mending it would be refused.
+    if (auto reference = csv::load_reference(file.reference_folder); !reference) {
+        return tl::unexpected(reference.error());
+    }
+    auto claim = config::found(file);
+    if (!claim) return claim;
+    if (auto tls = directory::prepare_tls(file); !tls) return tl::unexpected(tls.error());
+    return claim;
+}
+
+}  // namespace headroom::cluster

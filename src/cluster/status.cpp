@@ -1,0 +1,131 @@
+#include "cluster/status.h"
+
+#include <future>
+
+#include "cluster/probes.h"
+#include "directory/directory.h"
+#include "runtime/ping.h"
+
+namespace headroom::cluster {
+namespace {
+
+using runtime::node_name;
+
+constexpr Duration patience = 1s;
+
+void add_row(Status& status, const std::string& name, const runtime::Address& address,
+             const std::string& state, const std::string& detail = {}) {
+    std::string row = fmt::format("{:<12} {:<21} {:<10} {}", name, address.text(), state, detail);
+    row.erase(row.find_last_not_of(' ') + 1);
+    status.text += row + "\n";
+    status.healthy = status.healthy && state == "up";
+}
+
+// Returns the directory, if any member has a quorum.
+std::optional<directory::Listing> add_etcd(Status& status, const config::ClusterFile& file) {
+    std::vector<std::future<Result<directory::Listing>>> answers(file.etcd_members);
+    for (std::uint32_t member = 0; member < file.etcd_members; ++member) {
+        answers[member] = std::async(std::launch::async, [&file, member] {
+            return directory::Directory::open(file, member).and_then(&directory::Directory::list);
+        });
+    }
+    std::optional<directory::Listing> listing;
+    for (std::uint32_t member = 0; member < file.etcd_members; ++member) {
+        const auto answer = answers[member].get();
+        if (answer) listing = *answer;
+        add_row(status, fmt::format("etcd:{}", member), file.etcd_client_address(member),
+                answer ? "up" : "down", answer ? "" : "or without a quorum");
+    }
+    return listing;
+}
+
+void add_nodes(Status& status, runtime::Client& client,
+               const std::map<NodeId, runtime::Address>& addresses) {
+    std::vector<NodeId> nodes, gateways;
+    nodes.reserve(addresses.size());
+    for (const auto& [node, address] : addresses) nodes.push_back(node);
+    const auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, patience);
+    for (const auto& [node, pong] : pongs) {
+        if (node.role == Role::gateway) gateways.push_back(node);
+    }
+    auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience);
+    for (const auto& [node, address] : addresses) {
+        const auto pong = pongs.find(node);
+        if (pong == pongs.end()) {
+            add_row(status, node_name(node), address, "down");
+            continue;
+        }
+        std::string detail =
+            fmt::format("pid {}, for {} s", pong->second.pid, pong->second.uptime / 1s);
+        const bool is_gateway = node.role == Role::gateway;
+        if (is_gateway) detail += fmt::format(", {} open orders", views[node].open_orders);
+        add_row(status, node_name(node), address,
+                is_gateway && !views[node].ready ? "not ready" : "up", detail);
+    }
+}
+
+void add_shards(Status& status, runtime::Client& client, const config::ClusterFile& file) {
+    constexpr std::string_view row = "{:<6} {:<10} {:<11} {:>6} {:>10} {:>10} {:>9}\n";
+    status.text +=
+        "\n" + fmt::format(row, "SHARD", "LEADER", "STATE", "EPOCH", "RUNS", "FILLS", "DEFICITS");
+    for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
+        const auto reply = ask_shard(client, file, {shard}, patience / 2);
+        status.healthy = status.healthy && reply && reply->message.opened;
+        if (!reply) {
+            status.text += fmt::format("{:<6} none\n", shard);
+            continue;
+        }
+        const ShardView& view = reply->message;
+        const char* state = !view.opened ? "opening" : view.day_closed ? "day closed" : "open";
+        status.text += fmt::format(row, shard, node_name(reply->from), state, view.epoch, view.runs,
+                                   view.fills, view.accounts_in_deficit);
+    }
+}
+
+std::string describe(const directory::Listing& listing, std::uint32_t shards) {
+    std::string text = fmt::format("{} nodes registered; shard leaders", listing.entries.size());
+    for (std::uint32_t shard = 0; shard < shards; ++shard) {
+        const auto leader = listing.leader(shard);
+        text += " " + (leader ? node_name(*leader) : "?");
+    }
+    return text;
+}
+
+}  // namespace
+
+Result<Status> status(const config::ClusterFile& file) {
+    auto options = config::loop_options(file, {Role::tool});
+    if (!options) return tl::unexpected(options.error());
+    if (file.feeds == 0) options->addresses.erase({Role::feed, 0});
+    Status status{fmt::format("{:<12} {:<21} STATE\n", "NODE", "ADDRESS"), true};
+    const auto listing = add_etcd(status, file);
+    if (listing) {
+        for (const auto& [node, entry] : listing->entries) options->addresses[node] = entry.address;
+    }
+    auto client = runtime::Client::open(*options);
+    if (!client) return tl::unexpected(client.error());
+    add_nodes(status, *client, options->addresses);
+    add_shards(status, *client, file);
+    if (file.etcd_members != 0) {
+        status.text += fmt::format("\ndirectory: {}\n",
+                                   listing ? describe(*listing, file.settings.topology.shards)
+                                           : "unavailable, which does not stop trading");
+    }
+    return status;
+}
+
+std::string entrances(const config::ClusterFile& file) {
+    constexpr std::uint32_t listed_max = 4;
+    const std::uint32_t gateways = file.count(Role::gateway);
+    std::string text;
+    for (std::uint32_t gateway = 0; gateway < std::min(gateways, listed_max); ++gateway) {
+        text += fmt::format("gateway:{}  binary {}  FIX {}\n", gateway,
+                            file.binary_address(gateway).text(), file.fix_address(gateway).text());
+    }
+    if (gateways > listed_max) text += fmt::format("and {} more gateways\n", gateways - listed_max);
+    if (file.consoles != 0)
+        text += fmt::format("console    http://{}/\n", file.console_address().text());
+    return text;
+}
+
+}  // namespace headroom::cluster

@@ -1,0 +1,152 @@
+#include "directory/member.h"
+
+#include <condition_variable>
+#include <csignal>
+#include <thread>
+
+#include "directory/directory.h"
+#include "protocol/operator.h"
+#include "runtime/client.h"
+
+namespace headroom::directory {
+namespace {
+
+constexpr Duration poll_period = 1s;
+constexpr Duration leader_query_timeout = 50ms;
+constexpr int failures_before_warning = 10;
+
+// Runs on the background thread, and reaches the node only through Loop's thread-safe calls.
+class Registrar {
+public:
+    Registrar(const config::ClusterFile& file, runtime::Loop& loop, Topology& live_topology)
+        : file_(file),
+          loop_(loop),
+          live_topology_(live_topology),
+          own_{file.address(loop.self())} {}
+
+    void poll() {
+        if (file_.etcd_members != 0) {
+            note_leadership();
+            report(exchange());
+        }
+        // A replaced machine may come back under its old name at a new address.
+        if (++polls_ % 5 != 0 || file_.is_on_one_machine()) return;
+        for (const std::string& name : file_.process_names()) {
+            const auto node = runtime::parse_node(name);
+            if (node) addresses_.emplace(*node, file_.address(*node));
+        }
+        for (const auto& [node, address] : addresses_) loop_.set_address(node, address);
+    }
+
+private:
+    // It asks as any tool would, so the ledger needs to know nothing of the directory.
+    void note_leadership() {
+        const NodeId self = loop_.self();
+        if (self.role != Role::ledger) return;
+        if (!client_) {
+            auto opened = config::loop_options(file_, {}).and_then(runtime::Client::open);
+            if (!opened) return;
+            client_ = std::move(*opened);
+        }
+        for (std::uint32_t shard = 0; shard < file_.settings.topology.shards; ++shard) {
+            const auto replicas = file_.replicas(shard);
+            if (std::count(replicas.begin(), replicas.end(), self) == 0) continue;
+            const auto reply =
+                client_->ask<ShardView>({self}, ShardQuery{shard}, leader_query_timeout);
+            if (reply) own_.epochs[reply->message.shard] = reply->message.epoch;
+        }
+    }
+
+    // The usual round is one small read. The whole list is fetched only when it has changed.
+    Result<> exchange() {
+        if (!directory_) {
+            auto opened = Directory::open(file_, loop_.self().index);
+            if (!opened) return tl::unexpected(opened.error());
+            directory_ = std::move(*opened);
+        }
+        auto seen = directory_->list_only(loop_.self());
+        if (!seen) return tl::unexpected(seen.error());
+        if (seen->entries[loop_.self()] != own_) {
+            if (auto published = directory_->publish(loop_.self(), own_); !published)
+                return published;
+        } else if (seen->revision == revision_) {
+            return {};
+        }
+        return directory_->list().map([this](const Listing& listing) { learn(listing); });
+    }
+
+    // Posted tasks run in order, so a new node has its address before it is counted.
+    void learn(const Listing& listing) {
+        revision_ = listing.revision;
+        for (const auto& [node, entry] : listing.entries) {
+            if (std::exchange(addresses_[node], entry.address) != entry.address) {
+                loop_.set_address(node, entry.address);
+            }
+        }
+        loop_.post([listing, &topology = live_topology_] { listing.grow(topology); });
+    }
+
+    void report(const Result<>& outcome) {
+        if (outcome) {
+            if (std::exchange(failures_, 0) < failures_before_warning) return;
+            loop_.log(Severity::info, "the directory is back");
+        } else if (++failures_ == failures_before_warning) {
+            loop_.log(Severity::warning, "going on without the directory: " + outcome.error());
+        }
+    }
+
+    config::ClusterFile file_;
+    runtime::Loop& loop_;
+    Topology& live_topology_;
+    Entry own_;
+    std::optional<Directory> directory_;
+    std::optional<runtime::Client> client_;
+    std::map<NodeId, runtime::Address> addresses_;
+    std::int64_t revision_ = 0;
+    std::uint64_t polls_ = 0;
+    int failures_ = 0;
+};
+
+class RegisteredMember final : public Member {
+public:
+    RegisteredMember(const config::ClusterFile& file, std::unique_ptr<runtime::Loop> loop)
+        : settings_(file.settings), loop_(std::move(loop)) {
+        // The thread is born with every signal blocked: it must take none that is meant for the
+        // program around it, and TLS can raise SIGPIPE.
+        sigset_t all, before;
+        sigfillset(&all);
+        pthread_sigmask(SIG_SETMASK, &all, &before);
+        thread_ = std::jthread([this, file](const std::stop_token& stop) { run(file, stop); });
+        pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    }
+
+    runtime::Loop& loop() override { return *loop_; }
+    [[nodiscard]] const Settings& settings() const override { return settings_; }
+
+private:
+    void run(const config::ClusterFile& file, const std::stop_token& stop) {
+        pthread_setname_np(pthread_self(), "hr-directory");
+        Registrar registrar(file, *loop_, settings_.topology);
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        std::condition_variable_any sleeper;
+        while (!stop.stop_requested()) {
+            registrar.poll();
+            sleeper.wait_for(lock, stop, poll_period, [] { return false; });
+        }
+    }
+
+    Settings settings_;
+    std::unique_ptr<runtime::Loop> loop_;
+    std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Member>> Member::join(const config::ClusterFile& file, NodeId self) {
+    auto loop = config::loop_options(file, self).and_then(runtime::Loop::open);
+    if (!loop) return tl::unexpected(loop.error());
+    return std::make_unique<RegisteredMember>(file, std::move(*loop));
+}
+
+}  // namespace headroom::directory

@@ -1,0 +1,115 @@
+#include "node/roles.h"
+
+#include <sys/eventfd.h>
+
+#include "config/files.h"
+#include "csv/reference_files.h"
+#include "directory/member.h"
+#include "disk/file_disk.h"
+#include "journal/keeper.h"
+#include "prices/relay.h"
+#include "risk/worker.h"
+#include "runtime/clock.h"
+#include "runtime/stop_signals.h"
+#include "venue/exchange.h"
+#include "venue/feed.h"
+
+namespace headroom::node {
+namespace {
+
+struct Stage {
+    const config::ClusterFile& file;
+    runtime::Loop& loop;
+    const Settings& settings;
+
+    [[nodiscard]] std::uint32_t index() const { return loop.self().index; }
+    [[nodiscard]] Result<Reference> reference() const {
+        return csv::load_reference(file.reference_folder);
+    }
+
+    [[nodiscard]] Result<std::unique_ptr<disk::FileDisk>> open_disk() const {
+        auto disk = disk::open_file_disk(file.disk_folder(loop.self()));
+        if (!disk) return disk;
+        const int descriptor = (*disk)->wake_descriptor();
+        loop.watch(descriptor, [descriptor] {
+            eventfd_t count = 0;
+            eventfd_read(descriptor, &count);
+        });
+        return disk;
+    }
+};
+
+Result<> run_keeper(const Stage& stage) {
+    return stage.open_disk().map([&](const auto& disk) {
+        stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()));
+    });
+}
+
+Result<> run_risk_worker(const Stage& stage) {
+    auto executor = risk::make_thread_executor(stage.file.risk_slots);
+    stage.loop.run(*risk::make_worker(stage.loop, stage.settings, std::move(executor)));
+    return {};
+}
+
+Result<> run_relay(const Stage& stage) {
+    stage.loop.run(*prices::make_relay(stage.loop, stage.settings));
+    return {};
+}
+
+Result<> run_feed(const Stage& stage) {
+    return stage.reference().map([&](const Reference& reference) {
+        auto ticks =
+            venue::make_random_walk(reference, stage.loop.random(), stage.file.ticks_per_s);
+        stage.loop.run(*venue::make_feed(stage.loop, stage.settings, reference, std::move(ticks)));
+    });
+}
+
+Result<> run_exchange(const Stage& stage) {
+    return stage.reference().and_then([&](const Reference& reference) -> Result<> {
+        const auto exchange = venue::make_exchange(stage.loop, stage.settings, reference);
+        const config::Path path = stage.file.disk_folder(stage.loop.self()) / "books";
+        if (const auto saved = config::read_file(path)) {
+            const auto restored =
+                exchange->restore(runtime::now(), Buffer(saved->begin(), saved->end()));
+            if (!restored) return failure("{}: {}", path.string(), restored.error());
+            std::filesystem::remove(path);
+        }
+        stage.loop.run(*exchange);
+        const Buffer books = exchange->save(runtime::now());
+        return config::replace_file(path, std::string(books.begin(), books.end()),
+                                    config::Readers::owner);
+    });
+}
+
+Result<> run_on_loop(const config::ClusterFile& file, NodeId self, Result<> (*role)(const Stage&)) {
+    const Descriptor signals = runtime::catch_stop_signals();
+    const auto member = directory::Member::join(file, self);
+    if (!member) return tl::unexpected(member.error());
+    runtime::Loop& loop = (*member)->loop();
+    loop.watch(signals.get(), [&] { loop.stop(); });
+    loop.log(Severity::info, "listening on " + file.address(self).text());
+    return role({file, loop, (*member)->settings()}).map([&] {
+        loop.log(Severity::info, "stopped");
+    });
+}
+
+}  // namespace
+
+Result<> run_role(const config::ClusterFile& file, NodeId self) {
+    switch (self.role) {
+        case Role::keeper:
+            return run_on_loop(file, self, run_keeper);
+        case Role::risk:
+            return run_on_loop(file, self, run_risk_worker);
+        case Role::prices:
+            return run_on_loop(file, self, run_relay);
+        case Role::exchange:
+            return run_on_loop(file, self, run_exchange);
+        case Role::feed:
+            return run_on_loop(file, self, run_feed);
+        default:
+            return failure("this program has no such role");
+    }
+}
+
+}  // namespace headroom::node

@@ -1,0 +1,58 @@
+#include "node/run.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "cluster/node_lock.h"
+#include "cluster/provision.h"
+#include "config/founding.h"
+#include "node/etcd_member.h"
+#include "node/roles.h"
+
+namespace headroom::node {
+namespace {
+
+// A ledger has up to two connections for each gateway, and the usual soft limit is 1,024.
+void allow_many_descriptors() {
+    rlimit limit{};
+    if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<> confine(const std::vector<int>& cpus) {
+    cpu_set_t set{};
+    for (const int cpu : cpus) CPU_SET(cpu, &set);
+    if (cpus.empty() || sched_setaffinity(0, sizeof set, &set) == 0) return {};
+    return failure("this machine has none of its CPUs");
+}
+
+// The full check of the reference files is for the first start, before they are pinned.
+Result<Descriptor> prepare(config::ClusterFile& file) {
+    return config::is_founded(file) ? config::found(file) : cluster::provision(file);
+}
+
+}  // namespace
+
+Result<> run(config::ClusterFile file, const std::string& name) {
+    const auto names = file.process_names();
+    if (std::count(names.begin(), names.end(), name) == 0) {
+        return failure(
+            "{} has no node \"{}\"; names look like ledger:0, and [topology] has the counts",
+            file.path.string(), name);
+    }
+    const auto port_claim = prepare(file);
+    if (!port_claim) return tl::unexpected(port_claim.error());
+    const auto lock = cluster::take_node_lock(file.lock_file(name));
+    if (!lock) return failure("{}: {}", name, lock.error());
+    allow_many_descriptors();
+    return confine(file.cpus_of(name))
+        .and_then([&] {
+            if (const auto node = runtime::parse_node(name)) return run_role(file, *node);
+            const auto parts = runtime::split_numbered(name).value_or(runtime::NumberedName{});
+            return run_etcd_member(file, parts.number);
+        })
+        .map_error([&](const std::string& error) { return name + ": " + error; });
+}
+
+}  // namespace headroom::node
