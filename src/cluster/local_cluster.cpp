@@ -2,8 +2,8 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_future.hpp>
 #include <csignal>
-#include <future>
 #include <set>
 
 #include "cluster/children.h"
@@ -184,8 +184,8 @@ private:
             if (auto command = options_.command(name); !command.empty()) launch.command = command;
         }
         paused_.erase(name);
-        return boost::asio::post(parent_thread_, std::packaged_task<Result<Child>()>(
-                                                     [&] { return Child::start(launch); }))
+        return boost::asio::post(parent_thread_,
+                                 boost::asio::use_future([&] { return Child::start(launch); }))
             .get();
     }
 

@@ -28,7 +28,8 @@ struct Stage {
     }
 
     [[nodiscard]] Result<std::unique_ptr<disk::FileDisk>> open_disk() const {
-        auto disk = disk::open_file_disk(file.disk_folder(loop.self()));
+        auto disk = disk::open_file_disk(file.disk_folder(loop.self()),
+                                         [&host = loop] { return host.disk_delay(); });
         if (!disk) return disk;
         const int descriptor = (*disk)->wake_descriptor();
         loop.watch(descriptor, [descriptor] {
