@@ -1,1 +1,1 @@
-headroom_module(audit hr_history hr_model hr_csv)
+headroom_module(audit hr_history hr_model hr_csv hr_journal hr_records)

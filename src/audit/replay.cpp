@@ -18,7 +18,8 @@ Flow count_answer(const OrderRecord& order, Findings& findings) {
     const std::int64_t answer_ns = std::int64_t{order.intended_before_ns} + order.answered_after_ns;
     ++findings.answers[raw(order.reason)];
     // An answer given in a dead gateway's place took no check, and would flatter the timings.
-    if (order.reason != Reason::gateway_down) {
+    if (order.reason != Reason::gateway_down &&
+        (order.reason != Reason::stale_connection || answer_ns > 0)) {
         findings.check_ns.add(std::int64_t{order.called_before_ns} + order.answered_after_ns);
         findings.answer_ns.add(answer_ns);
     }

@@ -1,3 +1,4 @@
 // Every function that adds subcommands, in the order of `headroom --help`. main.cpp includes this
 // twice, to declare them and to call them.
 COMMAND(add_cluster_commands)
+COMMAND(add_audit_command)

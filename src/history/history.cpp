@@ -8,7 +8,7 @@ namespace {
 constexpr std::array<std::string_view, 10> file_prefixes{
     "", "orders", "marks", "events", "fills", "ticks", "traces", "faults", "approvals", "document"};
 
-Result<History> assemble(const std::vector<std::shared_ptr<const Segment>>& segments) {
+Result<History> assemble(const Segments& segments) {
     History history;
     bool has_setup = false;
     for (const auto& segment : segments) {
@@ -42,7 +42,12 @@ bool is_history_file(const std::filesystem::path& file) {
 
 }  // namespace
 
-Result<History> load(const std::filesystem::path& folder) {
+std::string file_name(const Header& header) {
+    return fmt::format("{}-{}-{:016x}.hist", file_prefixes[raw(header.type)], header.node.index,
+                       header.writer);
+}
+
+Result<Segments> read_segments(const std::filesystem::path& folder) {
     std::error_code error;
     std::vector<std::filesystem::path> files;
     for (std::filesystem::recursive_directory_iterator entry(folder, error), end;
@@ -52,13 +57,19 @@ Result<History> load(const std::filesystem::path& folder) {
     if (error) return failure("{}: {}", folder.string(), error.message());
     std::sort(files.begin(), files.end());
 
-    std::vector<std::shared_ptr<const Segment>> segments;
+    Segments segments;
     for (const auto& file : files) {
         auto segment = Segment::read(file);
         if (!segment) return tl::unexpected(segment.error());
         segments.push_back(std::move(*segment));
     }
-    return assemble(segments).map_error(
+    return segments;
+}
+
+Result<History> load(const std::filesystem::path& folder) {
+    const auto segments = read_segments(folder);
+    if (!segments) return tl::unexpected(segments.error());
+    return assemble(*segments).map_error(
         [&](const std::string& why) { return folder.string() + ": " + why; });
 }
 
@@ -97,9 +108,7 @@ std::shared_ptr<Segment> Recorder::create(RecordType type, std::size_t record_by
         segments_.push_back(segment);
         return segment;
     }
-    const auto name =
-        fmt::format("{}-{}-{:016x}.hist", file_prefixes[raw(type)], node.index, header.writer);
-    return std::make_shared<Segment>(header, capacity, folder_ / name);
+    return std::make_shared<Segment>(header, capacity, folder_ / file_name(header));
 }
 
 void Recorder::write_document(Document document, Bytes bytes) {

@@ -49,17 +49,22 @@ private:
     std::shared_ptr<Segment> segment_;
 };
 
+using Segments = std::vector<std::shared_ptr<const Segment>>;
+
 struct History {
     Setup setup;
     std::optional<Books> books;
     std::string facts;  // A JSON object of report keys that only the driver knows, or nothing.
     ClockId clock;      // The driver's, for the times in `setup` and `books`.
-    std::vector<std::shared_ptr<const Segment>> segments;
+    Segments segments;
 };
 
 // Reads every history file under the folder, at any depth, so that the folders of several machines
 // can lie side by side.
 Result<History> load(const std::filesystem::path& folder);
+Result<Segments> read_segments(const std::filesystem::path& folder);
+
+std::string file_name(const Header& header);
 
 // Its calls throw std::system_error if a file can't be made.
 class Recorder {
@@ -93,7 +98,7 @@ private:
     std::filesystem::path folder_;
     ClockId clock_;
     std::uint64_t writers_ = 0;
-    std::vector<std::shared_ptr<const Segment>> segments_;
+    Segments segments_;
 };
 
 }  // namespace headroom::history

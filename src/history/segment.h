@@ -68,6 +68,7 @@ public:
         std::atomic_ref(header_->count).store(position + 1, std::memory_order_release);
     }
     void append_bytes(Bytes records);
+    void note_omitted(std::uint64_t records) { header_->omitted += records; }
 
 private:
     Segment() = default;
