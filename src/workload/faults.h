@@ -1,0 +1,51 @@
+// A workload's faults: the rows of faults.csv.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "workload/recipe.h"
+
+namespace headroom::workload {
+
+enum class Action : std::uint8_t {
+    kill,
+    start,
+    pause,
+    resume,
+    cut,
+    heal,  // Ends every kind of cut, slowness, drift and stall.
+    wipe,
+    rollback,
+    cut_in,       // The node hears nothing, but is heard.
+    cut_out,      // It hears, but is not heard.
+    slow_link,    // amount: milliseconds added to all that it sends.
+    slow_disk,    // amount: milliseconds added to each sync.
+    drift,        // amount: how much faster its clock runs, per million.
+    stall_fills,  // An exchange holds its drop copies back. amount: for how many milliseconds.
+};
+
+std::string_view name_of(Action action);
+
+struct Fault {
+    std::int64_t time_us = 0;
+    Action action = Action::kill;
+    std::string node;  // Such as "keeper:1" or "ledger:leader".
+    double amount = 0;
+
+    [[nodiscard]] std::string_view role() const {
+        return std::string_view(node).substr(0, node.find(':'));
+    }
+    friend bool operator==(const Fault&, const Fault&) = default;
+};
+
+Result<std::vector<Fault>> read_faults(const std::filesystem::path& file);
+Result<> write_faults(const std::vector<Fault>& faults, const std::filesystem::path& file);
+
+// Empty unless the recipe is for chaos. Each role has one faulty node at a time, and only one
+// keeper and one etcd member ever lose their disks, so no saved record loses two copies.
+std::vector<Fault> draw_faults(const Recipe& recipe);
+
+}  // namespace headroom::workload

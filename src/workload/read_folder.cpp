@@ -1,0 +1,106 @@
+#include "venue/script.h"
+#include "workload/folder.h"
+
+namespace headroom::workload {
+namespace {
+
+constexpr std::int64_t time_us_max = 7 * 86'400'000'000;
+
+// The gateway judges quantities, not the reader. One too large to store stays too large to pass.
+std::int32_t read_quantity(csv::Reader& rows, std::size_t column) {
+    const std::string_view text = rows.text(column);
+    if (text.size() > 18 && text.find_first_not_of("0123456789") == std::string_view::npos) {
+        return INT32_MAX;
+    }
+    return static_cast<std::int32_t>(
+        std::clamp<std::int64_t>(rows.integer(column), INT32_MIN, INT32_MAX));
+}
+
+}  // namespace
+
+std::int64_t read_time(csv::Reader& rows, std::size_t column, std::int64_t& last_us) {
+    const std::int64_t time_us = rows.integer(column, 0, time_us_max);
+    if (time_us < last_us) {
+        rows.fail(column, fmt::format("times must ascend, but {} follows {}", time_us, last_us));
+    }
+    return last_us = time_us;
+}
+
+Result<std::string> read_orders(const std::filesystem::path& folder, const Reference& reference,
+                                const OrderSink& sink) {
+    const auto file = csv::find_table(folder, "orders");
+    if (!file) return failure("{} has no orders.csv", folder.string());
+    enum : std::size_t {
+        time,
+        gateway,
+        account,
+        symbol,
+        side,
+        quantity,
+        price,
+        life,
+        fill,
+        retries
+    };
+    csv::Reader rows(*file, {{"time_us"},
+                             {"gateway"},
+                             {"account"},
+                             {"symbol"},
+                             {"side"},
+                             {"quantity"},
+                             {"price"},
+                             {"life_us"},
+                             {"fill_quantity"},
+                             {"retries", false}});
+    std::int64_t last_us = 0;
+    std::uint64_t strangers = 0;
+    std::uint64_t first_stranger_line = 0;
+    while (rows.next()) {
+        ScheduledOrder order{.time_us = read_time(rows, time, last_us)};
+        const auto through = static_cast<std::uint32_t>(rows.integer(gateway, 0, UINT32_MAX));
+        order.account = reference.find_account(rows.text(account)).value_or(unknown_account);
+        order.instrument =
+            reference.find_instrument(rows.text(symbol)).value_or(unknown_instrument);
+        order.side = static_cast<Side>(rows.choice(side, {"buy", "sell"}));
+        order.quantity = read_quantity(rows, quantity);
+        if (!rows.empty(price)) order.price = {rows.micros(price)};
+        const Quantity filled = rows.empty(fill) ? 0 : rows.integer(fill, 0);
+        order.venue_data =
+            venue::fill_after(rows.integer(life, 0), std::min(filled, order_quantity_max));
+        if (!rows.empty(retries)) order.retries = rows.integer(retries, 0, UINT8_MAX);
+        if (!rows.ok()) break;
+        if (order.account == unknown_account || order.instrument == unknown_instrument) {
+            if (strangers++ == 0) first_stranger_line = rows.line();
+        }
+        sink(through, order);
+    }
+    return rows.status().map([&] {
+        if (strangers == 0) return std::string();
+        return fmt::format("{}:{}: unknown account or symbol; {} such orders will be blocked",
+                           file->string(), first_stranger_line, strangers);
+    });
+}
+
+Result<> read_ticks(const std::filesystem::path& folder, const Reference& reference,
+                    const TickSink& sink) {
+    const auto file = csv::find_table(folder, "ticks");
+    if (!file) return {};
+    enum : std::size_t { time, symbol, price };
+    csv::Reader rows(*file, {{"time_us"}, {"symbol"}, {"price"}});
+    std::int64_t last_us = 0;
+    while (rows.next()) {
+        ScheduledTick tick{.time_us = read_time(rows, time, last_us),
+                           .price = {rows.micros(price)}};
+        const auto underlying = reference.find_instrument(rows.text(symbol));
+        if (!underlying || reference.contract(*underlying).is_option()) {
+            rows.fail(symbol, fmt::format("'{}' is not a stock or a future of instruments.csv",
+                                          rows.text(symbol)));
+        } else if (rows.ok()) {
+            tick.underlying = *underlying;
+            sink(tick);
+        }
+    }
+    return rows.status();
+}
+
+}  // namespace headroom::workload

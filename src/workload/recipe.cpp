@@ -1,0 +1,49 @@
+#include "workload/recipe.h"
+
+#include "protocol/settings.h"
+
+namespace headroom::workload {
+
+const std::map<std::string, Kind>& kinds_by_name() {
+    static const std::map<std::string, Kind> kinds{{"peak", Kind::peak},
+                                                   {"fragmentation", Kind::fragmentation},
+                                                   {"shock", Kind::shock},
+                                                   {"chaos", Kind::chaos}};
+    return kinds;
+}
+
+const std::map<std::string, ShockShape>& shock_shapes_by_name() {
+    static const std::map<std::string, ShockShape> shapes{{"market", ShockShape::market},
+                                                          {"sector", ShockShape::sector},
+                                                          {"name", ShockShape::name},
+                                                          {"drift", ShockShape::drift},
+                                                          {"second-leg", ShockShape::second_leg},
+                                                          {"rebound", ShockShape::rebound},
+                                                          {"hover", ShockShape::hover},
+                                                          {"bad-print", ShockShape::bad_print},
+                                                          {"gap", ShockShape::gap}};
+    return shapes;
+}
+
+Result<> validate(const Recipe& recipe) {
+    struct Range {
+        std::string_view flag;
+        double value, min, max;
+    };
+    for (const auto& [flag, value, min, max] : {
+             Range{"--seconds", recipe.seconds, 0.01, 3600},
+             Range{"--rate", recipe.orders_per_s, 1, 100e6},
+             Range{"--tick-rate", recipe.ticks_per_s, 0, 20e6},
+             Range{"--gateways", static_cast<double>(recipe.gateways), 1, gateways_max},
+             Range{"--accounts", static_cast<double>(recipe.accounts), 1, 1e6},
+             Range{"--hot-limit", recipe.hot_limit_orders, 1, 1e7},
+             Range{"--shock-fall", recipe.shock_fall, -0.5, 0.15},
+         }) {
+        if (!(value >= min && value <= max)) {
+            return failure("{} must be from {} to {}, not {}", flag, min, max, value);
+        }
+    }
+    return {};
+}
+
+}  // namespace headroom::workload

@@ -1,0 +1,51 @@
+// Everything that decides a generated workload. Equal recipes give equal rows.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/result.h"
+
+namespace headroom::workload {
+
+enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos };
+
+enum class ShockShape : std::uint8_t {
+    market,      // All prices fall within 100 ms.
+    sector,      // Those of the busiest sector do.
+    name,        // The busiest underlying falls four times as far.
+    drift,       // All prices fall slowly, over a third of the run.
+    second_leg,  // They fall, and half a second later fall as far again.
+    rebound,     // They fall, and half a second later come back.
+    hover,       // They keep crossing 2%, the default threshold.
+    bad_print,   // The busiest underlying prints six times as far down, for a millisecond.
+    gap,         // The busiest sector is halted for a second, and reopens twice as far down.
+};
+
+struct Recipe {
+    Kind kind = Kind::peak;
+    std::uint64_t seed = 1;
+    double seconds = 20;
+    double orders_per_s = 2'000'000;
+    double ticks_per_s = 500'000;
+    std::uint32_t gateways = 60;
+    std::uint32_t accounts = 12'000;
+    double hot_limit_orders = 2000;  // Fragmentation: the busiest account's limit, in mean orders.
+    ShockShape shock_shape = ShockShape::market;
+    double shock_fall = 0.05;  // Negative for a rise.
+
+    [[nodiscard]] bool has_shock() const { return kind == Kind::shock || kind == Kind::chaos; }
+    [[nodiscard]] std::int64_t length_us() const {
+        return static_cast<std::int64_t>(seconds * 1e6);
+    }
+    [[nodiscard]] std::int64_t shock_us() const { return length_us() / 3; }
+};
+
+const std::map<std::string, Kind>& kinds_by_name();
+const std::map<std::string, ShockShape>& shock_shapes_by_name();
+
+// Names the flag that is out of range.
+Result<> validate(const Recipe& recipe);
+
+}  // namespace headroom::workload

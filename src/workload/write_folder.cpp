@@ -1,0 +1,86 @@
+#include <queue>
+
+#include "csv/reference_files.h"
+#include "csv/writer.h"
+#include "venue/script.h"
+#include "workload/faults.h"
+#include "workload/folder.h"
+#include "workload/generator.h"
+#include "workload/parallel.h"
+
+namespace headroom::workload {
+namespace {
+
+// All gateways' orders, merged by time.
+void merge_orders(const Generator& generator, const OrderSink& sink) {
+    std::vector<std::deque<ScheduledOrder>> queues(generator.recipe().gateways);
+    in_parallel(queues.size(), [&](std::size_t index) {
+        generator.orders(index, [&](std::uint32_t gateway, const ScheduledOrder& order) {
+            queues[gateway].push_back(order);
+        });
+    });
+    using Head = std::pair<std::int64_t, std::uint32_t>;
+    std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
+    const auto offer = [&](std::uint32_t gateway) {
+        if (!queues[gateway].empty()) heads.emplace(queues[gateway].front().time_us, gateway);
+    };
+    for (std::uint32_t gateway = 0; gateway < queues.size(); ++gateway) offer(gateway);
+    while (!heads.empty()) {
+        const std::uint32_t gateway = heads.top().second;
+        heads.pop();
+        sink(gateway, queues[gateway].front());
+        queues[gateway].pop_front();
+        offer(gateway);
+    }
+}
+
+Result<> write_orders(const Generator& generator, const std::filesystem::path& file) {
+    const Reference& reference = generator.reference();
+    csv::Writer rows(file, {"time_us", "gateway", "account", "symbol", "side", "quantity", "price",
+                            "life_us", "fill_quantity"});
+    merge_orders(generator, [&](std::uint32_t gateway, const ScheduledOrder& order) {
+        const venue::Script script = venue::unpack(order.venue_data);
+        rows.integer(order.time_us).integer(gateway).text(reference.account(order.account).name);
+        rows.text(reference.instruments()[raw(order.instrument)].symbol);
+        rows.text(order.side == Side::buy ? "buy" : "sell").integer(order.quantity);
+        order.price == market_price ? rows.blank() : rows.micros(order.price.micros);
+        rows.integer(script.life_us).integer(script.fill_quantity).end_row();
+    });
+    return rows.finish();
+}
+
+Result<> write_ticks(const Generator& generator, const std::filesystem::path& file) {
+    const std::vector<Instrument>& instruments = generator.reference().instruments();
+    csv::Writer rows(file, {"time_us", "symbol", "price"});
+    generator.ticks([&](const ScheduledTick& tick) {
+        rows.integer(tick.time_us).text(instruments[raw(tick.underlying)].symbol);
+        rows.micros(tick.price.micros).end_row();
+    });
+    return rows.finish();
+}
+
+}  // namespace
+
+Result<> write_folder(const Recipe& recipe, const std::filesystem::path& folder, bool compress) {
+    for (const char* table :
+         {"instruments", "accounts", "positions", "orders", "ticks", "faults"}) {
+        if (const auto file = csv::find_table(folder, table)) {
+            return failure("{} exists already; name an empty folder", file->string());
+        }
+    }
+    std::error_code error;
+    std::filesystem::create_directories(folder, error);
+    if (error) return failure("{}: {}", folder.string(), error.message());
+
+    const Generator generator(recipe);
+    const std::string ending = compress ? ".csv.zst" : ".csv";
+    const std::vector<Fault> faults = draw_faults(recipe);
+    return csv::write_reference(generator.reference(), folder)
+        .and_then([&] { return write_orders(generator, folder / ("orders" + ending)); })
+        .and_then([&] { return write_ticks(generator, folder / ("ticks" + ending)); })
+        .and_then([&] {
+            return faults.empty() ? Result<>() : write_faults(faults, folder / "faults.csv");
+        });
+}
+
+}  // namespace headroom::workload

@@ -1,0 +1,1 @@
+headroom_test(workload hr_workload)
