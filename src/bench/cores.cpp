@@ -1,0 +1,81 @@
+#include "bench/cores.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace headroom::bench {
+namespace {
+
+constexpr std::uint32_t cores_to_divide_min = 8;
+constexpr std::uint32_t risk_cores_max = 8;
+
+// The busiest gateway first, each to the core with the fewest orders so far.
+std::vector<int> deal(std::span<const int> cpus, std::span<const std::uint64_t> orders) {
+    std::vector<std::size_t> busiest(orders.size());
+    std::iota(busiest.begin(), busiest.end(), 0);
+    std::stable_sort(busiest.begin(), busiest.end(),
+                     [&](std::size_t a, std::size_t b) { return orders[a] > orders[b]; });
+    std::vector<std::uint64_t> load(cpus.size());
+    std::vector<int> cpu_of(orders.size());
+    for (const std::size_t gateway : busiest) {
+        const auto lightest = std::min_element(load.begin(), load.end());
+        *lightest += orders[gateway] + 1;
+        cpu_of[gateway] = cpus[lightest - load.begin()];
+    }
+    return cpu_of;
+}
+
+}  // namespace
+
+const std::map<std::string, Waiting>& waitings_by_name() {
+    static const std::map<std::string, Waiting> waitings{
+        {"spin", Waiting::spin}, {"yield", Waiting::yield}, {"sleep", Waiting::sleep}};
+    return waitings;
+}
+
+CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
+                    CoreWishes wishes) {
+    const auto cores = static_cast<std::uint32_t>(cpus.size());
+    const auto gateways = static_cast<std::uint32_t>(orders_by_gateway.size());
+    CorePlan plan;
+    plan.check_cpu.assign(gateways, any_cpu);
+    plan.risk_cores = wishes.risk_cores != 0 ? std::min(wishes.risk_cores, cores)
+                                             : std::clamp(cores / 4, 1U, risk_cores_max);
+    if (cores < 2 || (cores < cores_to_divide_min && wishes.check_cores == 0)) return plan;
+
+    const std::uint32_t own_cores_max = cores * 7 / 16;
+    const std::uint32_t usual = gateways <= own_cores_max ? gateways : cores * 3 / 8;
+    plan.check_cores =
+        std::min({wishes.check_cores != 0 ? wishes.check_cores : usual, gateways, cores - 1});
+    plan.waiting = plan.check_cores == gateways ? Waiting::spin : Waiting::yield;
+    // Interrupts and other programs tend to land on the first cores.
+    plan.check_cpu = deal(std::span(cpus).last(plan.check_cores), orders_by_gateway);
+    plan.service_cpus.assign(cpus.begin(), cpus.end() - plan.check_cores);
+    plan.risk_cores = std::min(plan.risk_cores, cores - plan.check_cores);
+    plan.risk_cpus.assign(cpus.begin(), cpus.begin() + plan.risk_cores);
+    return plan;
+}
+
+std::vector<int> allowed_cpus() {
+    cpu_set_t set;
+    CPU_ZERO(&set);
+    sched_getaffinity(0, sizeof set, &set);
+    std::vector<int> cpus;
+    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+        if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+    }
+    return cpus;
+}
+
+void run_on(const std::vector<int>& cpus) {
+    if (cpus.empty()) return;
+    cpu_set_t set;
+    CPU_ZERO(&set);
+    for (const int cpu : cpus) CPU_SET(cpu, &set);
+    // Where it is refused, the run is still valid, and its floor shows the cost.
+    sched_setaffinity(0, sizeof set, &set);
+}
+
+}  // namespace headroom::bench

@@ -1,0 +1,42 @@
+// Who runs where. An answer is late if its thread is off the core for 50 us, and one scheduler
+// slice is far longer, so check threads share cores with nothing but each other.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace headroom::bench {
+
+// What a check thread does until its next order is due. journal/sharing-cores.md compares them.
+enum class Waiting : std::uint32_t { spin, yield, sleep };
+const std::map<std::string, Waiting>& waitings_by_name();
+
+inline constexpr int any_cpu = -1;
+
+struct CorePlan {
+    Waiting waiting = Waiting::sleep;
+    std::vector<int> check_cpu;  // By gateway.
+    std::uint32_t check_cores = 0;
+    std::uint32_t risk_cores = 0;
+    // Empty on a machine too small to divide.
+    std::vector<int> risk_cpus;
+    std::vector<int> service_cpus;  // All but the check threads'. Risk runs yield to the services.
+};
+
+// Zero lets the plan choose.
+struct CoreWishes {
+    std::uint32_t check_cores = 0;
+    std::uint32_t risk_cores = 0;
+};
+
+CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
+                    CoreWishes wishes = {});
+
+std::vector<int> allowed_cpus();
+// Confines the calling thread, and those that it starts later. An empty list changes nothing.
+void run_on(const std::vector<int>& cpus);
+
+}  // namespace headroom::bench

@@ -1,0 +1,109 @@
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "bench/players.h"
+#include "bench/stand_in.h"
+#include "headroom/gateway.h"
+#include "runtime/clock.h"
+
+namespace headroom::bench {
+namespace {
+
+class GatewayPlayer final : public Player, private Listener {
+public:
+    GatewayPlayer(Board& board, std::uint32_t index, Orders orders, history::Recorder& recorder,
+                  const config::ClusterFile& file)
+        : Player(board, index, orders, recorder),
+          gateway_({.cluster_file = file.path, .index = index, .deliver_reports = false}),
+          called_ns_(file.settings.answer_when == AnswerWhen::recorded ? 0 : waiting_max) {
+        connect();
+    }
+
+    [[nodiscard]] bool wait_until_ready() { return gateway_.wait_until_ready(100ms); }
+
+    void poll() override { gateway_.poll(*this); }
+
+    // Polls until the last answer that submit() put off has come.
+    void drain(Instant deadline) {
+        while (waiting_ != 0 && runtime::now() < deadline) rest();
+    }
+
+    void rest() {
+        poll();
+        std::this_thread::sleep_for(200us);
+    }
+
+private:
+    static constexpr std::size_t waiting_max = 1 << 20;
+
+    void connect() {
+        const auto connection = gateway_.open_connection();
+        if (!connection) throw std::runtime_error("the gateway has no connection to spare");
+        connection_ = *connection;
+    }
+
+    // Under the stricter settings check() would spin, and hold up the orders behind this one.
+    std::optional<Answer> check(const Order& order, std::int64_t called_ns) override {
+        if (called_ns_.empty()) return gateway_.check(order);
+        called_ns_[order.id.sequence % waiting_max] = called_ns;
+        const auto answer = gateway_.submit(order);
+        if (!answer) ++waiting_;
+        return answer;
+    }
+
+    void on_answer(const Order& order, const Answer& answer) override {
+        --waiting_;
+        answered(order, answer, called_ns_[order.id.sequence % waiting_max]);
+    }
+    void on_acknowledged(std::uint64_t serial) override {
+        log_.acknowledged(nanos(runtime::now()), serial);
+    }
+    void on_restart(Incarnation /*incarnation*/) override { connect(); }
+
+    Gateway gateway_;
+    std::vector<std::int64_t> called_ns_;
+    std::uint64_t waiting_ = 0;
+};
+
+void mask_resume_signal(int how) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGCONT);
+    pthread_sigmask(how, &signals, nullptr);
+}
+
+}  // namespace
+
+Result<> play_gateway(const config::ClusterFile& file, std::uint32_t gateway, const Stage& stage,
+                      Instant leave_at) {
+    Board& board = stage.board();
+    const auto orders = stage.orders(gateway);
+    history::Recorder recorder(file.history_folder);
+    const std::vector<int> service_cpus = allowed_cpus();
+
+    // The gateway's own thread inherits this thread's cores and signal mask. The check thread must
+    // be the one that hears of a resume, before it takes its next order.
+    mask_resume_signal(SIG_BLOCK);
+    GatewayPlayer player(board, gateway, orders.rows, recorder, file);
+    mask_resume_signal(SIG_UNBLOCK);
+    const auto before_start = [&] {
+        return board.start_ns == 0 || nanos(runtime::now() + 200ms) < board.start_ns;
+    };
+    while (before_start() && !player.wait_until_ready()) player.poll();
+
+    player.play();
+    run_on(service_cpus);
+    player.drain(runtime::now() + file.settings.answer_deadline + 5s);
+    // Off this thread, which must go on noting acknowledgements as they come.
+    auto stand_in = std::async(std::launch::async, [&] {
+        return answer_for_outages(board, gateway, orders.rows, file.history_folder);
+    });
+    while (stand_in.wait_for(0s) != std::future_status::ready) player.rest();
+    if (auto answered = stand_in.get(); !answered) return answered;
+    board.seats[gateway].finished.set(1);
+    while (runtime::now() < leave_at) player.rest();
+    return {};
+}
+
+}  // namespace headroom::bench

@@ -1,0 +1,158 @@
+#include "bench/injector.h"
+
+#include <set>
+
+#include "runtime/clock.h"
+#include "venue/control.h"
+
+namespace headroom::bench {
+namespace {
+
+using workload::Action;
+
+constexpr std::string_view leader_name = "ledger:leader";
+
+bool is_repair(Action action) {
+    return action == Action::start || action == Action::resume || action == Action::heal;
+}
+
+Duration from_ms(double amount) { return Duration(static_cast<std::int64_t>(amount * 1e6)); }
+
+history::FaultAction recorded_as(Action action) {
+    using history::FaultAction;
+    static const std::map<Action, FaultAction> actions{
+        {Action::kill, FaultAction::kill},   {Action::start, FaultAction::start},
+        {Action::pause, FaultAction::pause}, {Action::resume, FaultAction::resume},
+        {Action::cut, FaultAction::cut},     {Action::cut_in, FaultAction::cut},
+        {Action::cut_out, FaultAction::cut}, {Action::heal, FaultAction::heal},
+        {Action::wipe, FaultAction::wipe},   {Action::rollback, FaultAction::rollback}};
+    const auto found = actions.find(action);
+    return found == actions.end() ? FaultAction::degrade : found->second;
+}
+
+history::FaultTarget target_of(const std::string& role) {
+    using history::FaultTarget;
+    static const std::map<std::string, FaultTarget> targets{
+        {"gateway", FaultTarget::gateway},  {"ledger", FaultTarget::ledger},
+        {"keeper", FaultTarget::keeper},    {"risk", FaultTarget::risk},
+        {"prices", FaultTarget::prices},    {"etcd", FaultTarget::etcd},
+        {"exchange", FaultTarget::exchange}};
+    return targets.at(role);
+}
+
+}  // namespace
+
+Injector::Injector(cluster::LocalCluster& cluster, history::Recorder& recorder)
+    : cluster_(cluster), log_(recorder.open<history::FaultRecord>(NodeId{Role::tool})) {}
+
+Result<> Injector::take_snapshots(const std::vector<workload::Fault>& faults) {
+    std::set<std::string> nodes;
+    for (const workload::Fault& fault : faults) {
+        if (fault.action != Action::rollback) continue;
+        if (fault.node == leader_name) {
+            for (const NodeId node : cluster_.file().replicas(0)) {
+                nodes.insert(runtime::node_name(node));
+            }
+        } else if (const auto node = cluster_.resolve(fault.node)) {
+            nodes.insert(*node);
+        }
+    }
+    for (const std::string& node : nodes) {
+        if (auto taken = cluster_.snapshot(node); !taken) return taken;
+    }
+    return {};
+}
+
+Result<std::string> Injector::resolve(const workload::Fault& fault) {
+    if (fault.node != leader_name) return cluster_.resolve(fault.node);
+    // While nobody leads, the fault goes to the node that led last.
+    if (!is_repair(fault.action)) {
+        if (const auto leader = cluster_.leader(0, 1s)) last_leader_ = runtime::node_name(*leader);
+    }
+    return last_leader_;
+}
+
+Result<> Injector::apply(const workload::Fault& fault) {
+    const auto node = resolve(fault);
+    if (!node) return tl::unexpected(node.error());
+    const Instant before = runtime::now();
+    if (const auto done = perform(*node, fault.action, fault.amount); !done) {
+        return failure("{} {}: {}", name_of(fault.action), *node, done.error());
+    }
+    // So the recorded outage contains the real one.
+    record(*node, fault.action, is_repair(fault.action) ? runtime::now() : before);
+    return {};
+}
+
+Result<> Injector::perform(const std::string& node, Action action, double amount) {
+    Condition& condition = conditions_[node];
+    switch (action) {
+        case Action::kill:
+        case Action::wipe:
+        case Action::rollback:
+            condition.dead = true;
+            if (action == Action::kill) return cluster_.kill(node);
+            return action == Action::wipe ? cluster_.wipe(node) : cluster_.rollback(node);
+        case Action::start:
+            condition.dead = false;
+            return cluster_.start(node);
+        case Action::pause:
+        case Action::resume:
+            condition.paused = action == Action::pause;
+            return condition.paused ? cluster_.pause(node) : cluster_.resume(node);
+        case Action::heal:
+            condition.impaired = false;
+            condition.hooks = {};
+            return cluster_.heal(node).and_then([&] {
+                const bool can_stall = node.starts_with("exchange:") && !condition.paused;
+                return can_stall ? stall_fills(node, {}) : Result<>();
+            });
+        default:
+            condition.impaired = true;
+            return impair(node, action, amount);
+    }
+}
+
+Result<> Injector::impair(const std::string& node, Action action, double amount) {
+    if (action == Action::stall_fills) return stall_fills(node, from_ms(amount));
+    if (node.starts_with("etcd:")) return cluster_.cut(node);
+    runtime::Faults& hooks = conditions_[node].hooks;
+    if (action == Action::cut || action == Action::cut_in) hooks.cut_in = true;
+    if (action == Action::cut || action == Action::cut_out) hooks.cut_out = true;
+    if (action == Action::slow_link) hooks.link_delay = from_ms(amount);
+    if (action == Action::slow_disk) hooks.disk_delay = from_ms(amount);
+    if (action == Action::drift) hooks.drift_ppm = static_cast<std::int32_t>(amount);
+    return cluster_.inject(node, hooks);
+}
+
+Result<> Injector::stall_fills(const std::string& node, Duration stall) {
+    const venue::ExchangeControl request{.id = cluster_.client().loop().random(),
+                                         .action = venue::ExchangeAction::stall_fills,
+                                         .stall = stall};
+    const auto reply = cluster_.client().ask<venue::ExchangeView>(
+        {runtime::parse_node(node).value_or(NodeId{})}, request, 10s,
+        [&](const venue::ExchangeView& view) { return view.id == request.id; });
+    return reply ? Result<>() : failure("the exchange does not answer");
+}
+
+void Injector::record(const std::string& node, Action action, Instant when) {
+    const std::size_t colon = node.find(':');
+    log_.append({.time_ns = nanos(when),
+                 .index = static_cast<std::uint32_t>(std::stoul(node.substr(colon + 1))),
+                 .target = target_of(node.substr(0, colon)),
+                 .action = recorded_as(action)});
+}
+
+Result<> Injector::heal_all() {
+    for (const auto& [node, condition] : conditions_) {
+        for (const auto& [needed, repair] : {std::pair(condition.paused, Action::resume),
+                                             std::pair(condition.impaired, Action::heal),
+                                             std::pair(condition.dead, Action::start)}) {
+            if (!needed) continue;
+            if (auto done = apply({.action = repair, .node = node}); !done) return done;
+        }
+    }
+    return {};
+}
+
+}  // namespace headroom::bench

@@ -1,0 +1,40 @@
+// Applies a workload's faults to a local cluster, and records when each really happened.
+#pragma once
+
+#include "cluster/local_cluster.h"
+#include "history/history.h"
+#include "workload/faults.h"
+
+namespace headroom::bench {
+
+class Injector {
+public:
+    Injector(cluster::LocalCluster& cluster, history::Recorder& recorder);
+
+    // Copies the disks that `faults` will roll back. Call it before time 0: a copy pauses its node.
+    Result<> take_snapshots(const std::vector<workload::Fault>& faults);
+    Result<> apply(const workload::Fault& fault);
+    // Undoes every fault that is still in force.
+    Result<> heal_all();
+
+private:
+    struct Condition {
+        bool dead = false;
+        bool paused = false;
+        bool impaired = false;  // Something that `heal` ends.
+        runtime::Faults hooks;
+    };
+
+    Result<std::string> resolve(const workload::Fault& fault);
+    Result<> perform(const std::string& node, workload::Action action, double amount);
+    Result<> impair(const std::string& node, workload::Action action, double amount);
+    Result<> stall_fills(const std::string& node, Duration stall);
+    void record(const std::string& node, workload::Action action, Instant when);
+
+    cluster::LocalCluster& cluster_;
+    history::Log<history::FaultRecord> log_;
+    std::map<std::string, Condition> conditions_;
+    std::string last_leader_ = "ledger:0";
+};
+
+}  // namespace headroom::bench

@@ -1,0 +1,60 @@
+#include "bench/layout.h"
+
+namespace headroom::bench {
+namespace {
+
+// A simulated exchange is one thread. It stands for the outside world, so it must not be what
+// limits a run.
+constexpr double exchange_orders_per_s = 500'000;
+
+}  // namespace
+
+Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
+    auto file = options.config.empty() ? config::ClusterFile{} : config::load(options.config);
+    if (!file) return file;
+    Topology& topology = file->settings.topology;
+    if (options.shards != 0) topology.shards = options.shards;
+    if (options.answer_when) file->settings.answer_when = *options.answer_when;
+    if (options.round_trip_ms != 0) {
+        file->link_delay = Duration(static_cast<std::int64_t>(options.round_trip_ms * 1e6 / 2));
+    }
+    topology.ledgers = std::max(topology.ledgers, 3U);
+    topology.keepers = std::max(topology.keepers, 3U);
+    topology.price_relays = std::max(topology.price_relays, 2U);
+    topology.risk_workers = std::max(topology.risk_workers, 2U);
+    file->etcd_members = std::max(file->etcd_members, 3U);
+    file->feeds = 1;
+    if (!options.live) file->consoles = 0;
+    return file;
+}
+
+void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepared& prepared,
+             const CorePlan& plan, const Scratch& scratch) {
+    Topology& topology = file.settings.topology;
+    topology.gateways = prepared.orders_by_gateway.size();
+    const double orders_per_s =
+        static_cast<double>(prepared.orders()) * 1e6 / std::max<double>(1e6, prepared.length_us);
+    const auto needed =
+        static_cast<std::uint32_t>(std::lround(orders_per_s / exchange_orders_per_s));
+    topology.exchanges = options.exchanges != 0
+                             ? options.exchanges
+                             : std::clamp(needed, topology.exchanges, exchanges_max);
+    file.risk_slots = (plan.risk_cores + topology.risk_workers - 1) / topology.risk_workers;
+
+    // The file may describe a real cluster. Nothing of that one's hosts or data is touched.
+    const config::ClusterFile defaults;
+    file.host = defaults.host;
+    file.base_port = defaults.base_port;
+    file.placements.clear();
+    file.secret_file.clear();
+    file.data_folder = scratch.disk() / "data";
+    file.reference_folder = scratch.disk() / "reference";
+    file.history_folder = scratch.bulk() / "history";
+    file.ring_folder = scratch.bulk() / "rings";
+
+    // The other roles inherit the driver's cores.
+    file.cpus.clear();
+    if (!plan.risk_cpus.empty()) file.cpus["risk"] = plan.risk_cpus;
+}
+
+}  // namespace headroom::bench

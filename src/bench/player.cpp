@@ -1,0 +1,130 @@
+#include "bench/player.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/invariant.h"
+#include "runtime/clock.h"
+#include "venue/script.h"
+
+namespace headroom::bench {
+namespace {
+
+constexpr std::uint64_t prefetch_ahead = 16;
+constexpr std::uint64_t backlog_poll_every = 32;
+constexpr std::int64_t sleep_ns_max = 500'000;  // Acknowledgements are noted no later than this.
+constexpr std::int64_t warm_up_ns = 20'000'000;
+
+std::int64_t now_ns() { return nanos(runtime::now()); }
+
+// When this process last woke from SIGSTOP.
+std::atomic<std::int64_t> resumed_ns = 0;
+
+void notice_resumes() {
+    std::signal(SIGCONT, [](int) { resumed_ns = now_ns(); });
+}
+
+std::uint64_t plays_from(Orders orders, std::uint64_t first) {
+    std::uint64_t plays = 0;
+    for (const auto& order : orders.subspan(first)) plays += 1 + order.retries;
+    return plays;
+}
+
+}  // namespace
+
+Order order_at(Orders orders, std::uint64_t position) {
+    const workload::ScheduledOrder& row = orders[position];
+    return {.id = {.sequence = position + 1},
+            .account = row.account,
+            .instrument = row.instrument,
+            .side = row.side,
+            .quantity = row.quantity,
+            .price = row.price,
+            .venue_data = row.venue_data};
+}
+
+history::Script script_of(const Order& order) {
+    const venue::Script script = venue::unpack(order.venue_data);
+    return {script.life_us, static_cast<std::int32_t>(
+                                std::clamp<Quantity>(order.quantity, 0, script.fill_quantity))};
+}
+
+Player::Player(Board& board, std::uint32_t gateway, Orders orders, history::Recorder& recorder)
+    : log_(recorder, gateway, plays_from(orders, board.seats[gateway].begun.get())),
+      board_(board),
+      seat_(board.seats[gateway]),
+      orders_(orders),
+      waiting_(board.waiting) {}
+
+void Player::wait_for_start() {
+    while ((start_ns_ = board_.start_ns) == 0 || now_ns() < start_ns_ - warm_up_ns) {
+        poll();
+        std::this_thread::sleep_for(2ms);
+    }
+}
+
+// Returns the clock reading that found the instant reached.
+std::int64_t Player::wait_until(std::int64_t due_ns) {
+    for (std::int64_t time_ns = now_ns();; time_ns = now_ns()) {
+        if (time_ns >= due_ns) return time_ns;
+        poll();
+        if (waiting_ == Waiting::yield) sched_yield();
+        if (waiting_ == Waiting::sleep) {
+            std::this_thread::sleep_for(Duration(std::min(due_ns - time_ns, sleep_ns_max)));
+        }
+    }
+}
+
+std::uint64_t Player::pass_over(std::uint64_t first, std::int64_t until_ns, bool killed) {
+    const auto end = std::partition_point(orders_.begin(), orders_.end(), [&](const auto& order) {
+        return start_ns_ + order.time_us * 1000 < until_ns;
+    });
+    const std::uint64_t position = std::max<std::uint64_t>(first, end - orders_.begin());
+    INVARIANT(seat_.outage_count.get() < Seat::outages_max);
+    seat_.outages[seat_.outage_count.get()] = {first, position, killed};
+    seat_.outage_count.add();
+    seat_.begun.set(position);
+    return position;
+}
+
+void Player::play() {
+    const bool restarted = seat_.ready.get() != 0 && board_.start_ns != 0;
+    if (seat_.cpu != any_cpu) run_on({seat_.cpu});
+    prctl(PR_SET_TIMERSLACK, 1);
+    notice_resumes();
+    seat_.ready.set(1);
+    wait_for_start();
+
+    std::uint64_t position = seat_.begun.get();
+    if (restarted) position = pass_over(position, now_ns(), true);
+    while (position < orders_.size()) {
+        __builtin_prefetch(&orders_[std::min(position + prefetch_ahead, orders_.size() - 1)]);
+        Order order = order_at(orders_, position);
+        const std::int64_t due_ns = start_ns_ + orders_[position].time_us * 1000;
+        std::int64_t called_ns = wait_until(due_ns);
+        if (due_ns < resumed_ns.load(std::memory_order_relaxed)) [[unlikely]] {
+            position = pass_over(position, resumed_ns, false);
+            continue;
+        }
+        order.id.connection = connection_;
+        seat_.begun.set(position + 1);
+        for (int retries = orders_[position].retries;; --retries, called_ns = now_ns()) {
+            if (const auto answer = check(order, called_ns)) answered(order, *answer, called_ns);
+            if (retries == 0) break;
+        }
+        if (++position % backlog_poll_every == 0) poll();
+    }
+}
+
+void Player::answered(const Order& order, const Answer& answer, std::int64_t called_ns) {
+    const std::int64_t answered_ns = now_ns();
+    const std::int64_t due_ns = start_ns_ + orders_[order.id.sequence - 1].time_us * 1000;
+    log_.answered(order, answer, {due_ns, called_ns, answered_ns}, script_of(order));
+    seat_.tally.answers[raw(answer.verdict)].add();
+    if (answered_ns - due_ns > answer_due.count()) seat_.tally.late.add();
+}
+
+}  // namespace headroom::bench

@@ -1,0 +1,86 @@
+#include "bench/remote.h"
+
+#include <thread>
+
+#include "bench/facts.h"
+#include "bench/players.h"
+#include "bench/settle.h"
+#include "runtime/clock.h"
+
+namespace headroom::bench {
+namespace {
+
+Instant start_of(const RemoteOptions& options) {
+    const auto start_wall_ns = static_cast<std::int64_t>(options.start_unix_s * 1e9);
+    return runtime::now() + Duration(start_wall_ns - runtime::wall_ns());
+}
+
+Result<config::ClusterFile> load_cluster(RemoteOptions& options) {
+    return config::load(options.cluster_file).map([&](config::ClusterFile file) {
+        options.source.gateways = file.settings.topology.gateways;
+        if (options.source.recipe) options.source.recipe->gateways = options.source.gateways;
+        std::filesystem::create_directories(options.history);
+        file.history_folder = std::filesystem::absolute(options.history);
+        return file;
+    });
+}
+
+}  // namespace
+
+Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waiting waiting,
+                     int cpu) {
+    const auto file = load_cluster(options);
+    if (!file) return tl::unexpected(file.error());
+    if (node.index >= file->count(node.role)) {
+        return failure("{} has no {}", file->path.string(), runtime::node_name(node));
+    }
+    const Stage stage(options.history / fmt::format("stage-{}-{}-{:.0f}",
+                                                    runtime::role_name(node.role), node.index,
+                                                    options.start_unix_s));
+    Board& board = stage.board();
+    if (board.start_ns == 0) {
+        const auto prepared = prepare(options.source, &stage, node);
+        if (!prepared) return tl::unexpected(prepared.error());
+        const auto& recipe = options.source.recipe;
+        board.orders = recipe ? static_cast<std::uint64_t>(recipe->orders_per_s * recipe->seconds)
+                              : prepared->orders();
+        board.length_us = prepared->length_us;
+        board.start_ns = nanos(start_of(options));
+    } else {
+        // After a reboot the elapsed clock has started again.
+        if (std::chrono::abs(start_of(options) - Instant{Duration(board.start_ns)}) > 1s) {
+            return failure("{} is from before a reboot; move it away", stage.folder().string());
+        }
+    }
+    board.waiting = waiting;
+    if (node.role == Role::gateway) board.seats[node.index].cpu = cpu;
+    std::vector<int> others = allowed_cpus();
+    std::erase(others, cpu);
+    run_on(others);
+
+    const Instant end{Duration(board.start_ns + board.length_us * 1000)};
+    return play(*file, node, stage, end + linger).map([&] {
+        std::filesystem::remove_all(stage.folder());
+    });
+}
+
+Result<> settle_remote(RemoteOptions options) {
+    const auto file = load_cluster(options);
+    if (!file) return tl::unexpected(file.error());
+    const auto prepared = prepare(options.source, nullptr);
+    if (!prepared) return tl::unexpected(prepared.error());
+    auto client = config::loop_options(*file, NodeId{Role::tool}).and_then(runtime::Client::open);
+    if (!client) return tl::unexpected(client.error());
+
+    const Instant start = start_of(options);
+    history::Recorder recorder(options.history);
+    recorder.write(setup_of(*file, *prepared, start));
+    recorder.write_facts(facts_json(options.source, *file, std::nullopt));
+    std::this_thread::sleep_for(start + Duration(prepared->length_us * 1000) + 1s - runtime::now());
+    if (const auto settled = settle(*file, *client, 30s); !settled) {
+        fmt::print(stderr, "The cluster did not settle: {}\n", settled.error());
+    }
+    return record_books(*file, *client, prepared->reference.accounts().size(), recorder);
+}
+
+}  // namespace headroom::bench

@@ -1,0 +1,23 @@
+// A workload on a cluster of several machines. Each machine plays its own nodes' parts from an
+// agreed wall-clock instant, and their history folders, side by side, are one history.
+#pragma once
+
+#include "bench/prepare.h"
+
+namespace headroom::bench {
+
+struct RemoteOptions {
+    Source source;  // Its gateways are the cluster's.
+    Path cluster_file;
+    Path history;
+    double start_unix_s = 0;
+};
+
+// Plays one gateway's, exchange's or the feed's part, and stays for `linger` after the workload's
+// end. Started again with the same history folder, a gateway picks its schedule up at the present.
+Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waiting waiting, int cpu);
+
+// Waits for the workload's end, settles the cluster, and records the setup and the books.
+Result<> settle_remote(RemoteOptions options);
+
+}  // namespace headroom::bench

@@ -1,0 +1,28 @@
+// `headroom bench`: one workload through a real cluster on this machine, audited.
+#pragma once
+
+#include "bench/prepare.h"
+#include "config/cluster_file.h"
+
+namespace headroom::bench {
+
+// Whatever is zero or empty takes its default.
+struct RunOptions {
+    Source source;
+    Path report;
+    Path history;
+    Path config;
+    Path scratch;
+    CoreWishes cores;
+    std::optional<Waiting> waiting;
+    std::optional<AnswerWhen> answer_when;
+    std::uint32_t shards = 0;
+    std::uint32_t exchanges = 0;
+    double round_trip_ms = 0;
+    bool live = false;  // Starts the console, and prints a line each second.
+};
+
+// Returns whether every promise was kept. The caller must have no other thread.
+Result<bool> run(const RunOptions& options);
+
+}  // namespace headroom::bench

@@ -1,0 +1,129 @@
+#include "bench/settle.h"
+
+#include <set>
+#include <thread>
+
+#include "runtime/clock.h"
+#include "venue/control.h"
+
+namespace headroom::bench {
+namespace {
+
+constexpr Duration answer_patience = 5s;
+constexpr std::size_t accounts_per_query = 1000;
+
+Result<> exchanges_at_rest(const config::ClusterFile& file, runtime::Client& client) {
+    for (const NodeId exchange : file.nodes(Role::exchange)) {
+        const venue::ExchangeControl request{.id = client.loop().random(),
+                                             .action = venue::ExchangeAction::cancel_all};
+        const auto reply = client.ask<venue::ExchangeView>(
+            {exchange}, request, answer_patience,
+            [&](const venue::ExchangeView& view) { return view.id == request.id; });
+        if (!reply) return failure("{} does not answer", runtime::node_name(exchange));
+        const venue::ExchangeView& view = reply->message;
+        if (view.open_orders + view.drop_backlog + view.report_backlog != 0) {
+            return failure(
+                "{} has {} open orders, {} unsaved drop copies and {} unconfirmed reports",
+                runtime::node_name(exchange), view.open_orders, view.drop_backlog,
+                view.report_backlog);
+        }
+    }
+    return {};
+}
+
+Result<> gateways_at_rest(const config::ClusterFile& file, runtime::Client& client) {
+    const std::vector<NodeId> gateways = file.nodes(Role::gateway);
+    const auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, answer_patience);
+    for (const NodeId gateway : gateways) {
+        const auto found = views.find(gateway);
+        if (found == views.end()) return failure("{} does not answer", runtime::node_name(gateway));
+        const GatewayView& view = found->second;
+        if (view.open_orders + view.unsaved_records != 0) {
+            return failure("{} has {} open orders and {} unsaved records",
+                           runtime::node_name(gateway), view.open_orders, view.unsaved_records);
+        }
+    }
+    return {};
+}
+
+// A dead incarnation still looks leased until its term is over, and then there is one too many.
+Result<> shards_at_rest(const config::ClusterFile& file, runtime::Client& client) {
+    for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
+        const auto reply =
+            client.ask<ShardView>(file.replicas(shard), ShardQuery{.shard = shard}, answer_patience,
+                                  [&](const ShardView& view) { return view.shard == shard; });
+        if (!reply) return failure("shard {} has no leader", shard);
+        std::set<std::uint32_t> leased;
+        for (const HolderRow& holder : reply->message.holders) {
+            const std::uint32_t gateway = gateway_of(holder.incarnation);
+            if (holder.state == HolderState::adopted) continue;
+            if (holder.state != HolderState::leased || !leased.insert(gateway).second) {
+                return failure("shard {} is still recovering a life of gateway:{}", shard, gateway);
+            }
+        }
+    }
+    return {};
+}
+
+Result<> take_shard_books(const config::ClusterFile& file, runtime::Client& client,
+                          std::uint32_t shard, std::size_t accounts, history::Books& books) {
+    const std::uint32_t shards = file.settings.topology.shards;
+    for (std::uint32_t next = shard; next < accounts;) {
+        AccountQuery query{.shard = shard};
+        for (; next < accounts && query.accounts.size() < accounts_per_query; next += shards) {
+            query.accounts.push_back(AccountId{next});
+        }
+        auto reply = client.ask<AccountView>(
+            file.replicas(shard), query, 4 * answer_patience, [&](const AccountView& view) {
+                return !view.accounts.empty() &&
+                       view.accounts.front().row.account == query.accounts.front();
+            });
+        if (!reply) return failure("shard {} did not give its books", shard);
+        std::move(reply->message.accounts.begin(), reply->message.accounts.end(),
+                  std::back_inserter(books.accounts));
+    }
+    return {};
+}
+
+}  // namespace
+
+history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepared, Instant start) {
+    return {.settings = file.settings,
+            .instruments = prepared.reference.instruments(),
+            .accounts = prepared.reference.accounts(),
+            .start_ns = nanos(start),
+            .end_ns = nanos(start) + prepared.length_us * 1000,
+            .orders_scheduled = prepared.orders()};
+}
+
+Result<> settle(const config::ClusterFile& file, runtime::Client& client, Duration patience) {
+    // One quiet look proves little: an order or a report may have been between two nodes.
+    constexpr int quiet_looks_needed = 3;
+    const Instant deadline = runtime::now() + patience;
+    for (int quiet_looks = 0; quiet_looks < quiet_looks_needed;) {
+        Result<> rest = exchanges_at_rest(file, client)
+                            .and_then([&] { return gateways_at_rest(file, client); })
+                            .and_then([&] { return shards_at_rest(file, client); });
+        if (!rest && runtime::now() > deadline) return rest;
+        quiet_looks = rest ? quiet_looks + 1 : 0;
+        std::this_thread::sleep_for(file.settings.lease_renewal + 2 * file.link_delay);
+    }
+    return {};
+}
+
+Result<> record_books(const config::ClusterFile& file, runtime::Client& client,
+                      std::size_t accounts, history::Recorder& recorder) {
+    history::Books books{.asked_ns = nanos(runtime::now())};
+    for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
+        if (auto taken = take_shard_books(file, client, shard, accounts, books); !taken)
+            return taken;
+    }
+    for (auto& [gateway, view] : client.ask_each<GatewayView>(
+             file.nodes(Role::gateway), GatewayQuery{.with_accounts = 1}, answer_patience)) {
+        books.gateways.push_back(std::move(view));
+    }
+    recorder.write(books);
+    return {};
+}
+
+}  // namespace headroom::bench

@@ -1,0 +1,21 @@
+// The end of a run: cancels what is open, waits for the cluster to come to rest, and records the
+// books that the audit balances.
+#pragma once
+
+#include "bench/prepare.h"
+#include "config/cluster_file.h"
+#include "history/history.h"
+#include "runtime/client.h"
+
+namespace headroom::bench {
+
+history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepared, Instant start);
+
+// Fails with what is still moving at the deadline. The books can be taken all the same.
+Result<> settle(const config::ClusterFile& file, runtime::Client& client, Duration patience);
+
+// Also reads every approval back from the keepers.
+Result<> record_books(const config::ClusterFile& file, runtime::Client& client,
+                      std::size_t accounts, history::Recorder& recorder);
+
+}  // namespace headroom::bench

@@ -1,0 +1,17 @@
+// What a run leaves behind.
+#pragma once
+
+#include "bench/run.h"
+
+namespace headroom::bench {
+
+// Finds out now, and not after the run, whether the report and the history can be written.
+Result<> check_outputs(const RunOptions& options);
+
+// Replaces the history in `to`, and puts the nodes' logs beside it.
+Result<> keep_history(const config::ClusterFile& file, const Path& to);
+
+// Audits the history, writes the report if one is named, and prints the summary.
+Result<bool> judge(const Path& history_folder, const Path& report);
+
+}  // namespace headroom::bench
