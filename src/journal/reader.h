@@ -41,7 +41,8 @@ public:
     // The next entry, if it has arrived. Empty entries are skipped. It reads only a few megabytes
     // ahead of this call.
     virtual std::optional<Entry> next() = 0;
-    // next() has given every entry that was reported saved before this reader was made.
+    // next() has given every entry that was reported saved before this reader was made. If a
+    // takeover was left half done, that is not known until another has finished.
     [[nodiscard]] virtual bool at_end() const = 0;
 };
 std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,

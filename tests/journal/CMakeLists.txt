@@ -1,0 +1,1 @@
+headroom_test(journal hr_journal hr_sim)

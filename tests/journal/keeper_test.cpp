@@ -1,0 +1,213 @@
+// Writers, sealers and keepers, one trap at a time.
+#include "journal/messages.h"
+#include "journal/record.h"
+#include "journal/site.h"
+
+#include <xxhash.h>
+
+namespace headroom::journal {
+namespace {
+
+class Keepers : public testing::Test {
+protected:
+    Keepers() {
+        EXPECT_TRUE(site.advances(journal, 100ms)) << "a new cluster starts quickly";
+        world.run_for(1s);
+    }
+
+    void wipe(std::uint32_t index) {
+        site.crash(keeper(index));
+        site.disk(keeper(index)).wipe();
+        world.start(keeper(index));
+    }
+
+    bool seals(Duration timeout) {
+        site.ledger_node(0)->seal(journal);
+        return world.run_until([&] { return site.witness.is_sealed(journal); }, timeout);
+    }
+
+    // Lets what is on its way arrive, and then asks whether anything more gets saved.
+    bool still_saves() {
+        world.run_for(10ms);
+        return site.advances(journal, 1s);
+    }
+
+    Site site{1, {.gateways = 1, .ledgers = 1, .shards = 0}};
+    sim::World& world = site.world;
+    JournalId journal = site.incarnations.front();
+};
+
+TEST_F(Keepers, SaveWithOneDeadButNotWithTwo) {
+    site.crash(keeper(0));
+    EXPECT_TRUE(still_saves());
+    EXPECT_TRUE(site.reads_back(journal));
+    EXPECT_EQ(site.list().size(), 1U);
+    world.pause(keeper(1));
+    EXPECT_FALSE(still_saves());
+    EXPECT_FALSE(seals(1s));
+}
+
+TEST_F(Keepers, ARestartedOneWaitsForBothPeers) {
+    site.crash(keeper(0));
+    site.restart(keeper(1));
+    EXPECT_FALSE(still_saves());
+    world.start(keeper(0));
+    EXPECT_TRUE(site.advances(journal, 100ms));
+}
+
+TEST_F(Keepers, AWipedOneCountsBeforeItsHistoryIsBack) {
+    world.on_send = [](NodeId from, NodeId, Frame frame) {
+        return from != keeper(0) || frame.type != Fetch::type;
+    };
+    wipe(0);
+    world.run_for(50ms);
+    world.pause(keeper(1));
+    EXPECT_TRUE(still_saves());
+    world.on_send = nullptr;
+    world.resume(keeper(1));
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(Keepers, AForgottenFenceStillHolds) {
+    world.pause(gateway(0));
+    world.cut(ledger(0), keeper(2));
+    world.cut(keeper(0), keeper(2));
+    world.cut(keeper(1), keeper(2));
+    ASSERT_TRUE(seals(1s));
+    world.cut(keeper(1), gateway(0));
+    world.heal(keeper(0), keeper(2));
+    world.cut(keeper(1), keeper(0));
+    wipe(0);
+    world.resume(gateway(0));
+    EXPECT_FALSE(still_saves());
+    world.heal_all();
+    EXPECT_FALSE(still_saves());
+    EXPECT_TRUE(site.writing(0)->writer().sealed());
+}
+
+TEST_F(Keepers, AForgottenEntryIsUnknownNotAbsent) {
+    world.isolate(keeper(2));
+    world.run_for(100ms);
+    world.kill(gateway(0));
+    world.on_send = [](NodeId, NodeId to, Frame frame) {
+        return to.role != Role::keeper || frame.type != Fetched::type;
+    };
+    wipe(0);
+    world.heal_all();
+    world.cut(ledger(0), keeper(1));
+    EXPECT_FALSE(seals(1s));
+    world.on_send = nullptr;
+    EXPECT_TRUE(seals(1s));
+    EXPECT_TRUE(site.reads_back(journal));
+}
+
+TEST_F(Keepers, AnAcknowledgementFromALostDiskDoesNotCount) {
+    world.cut(gateway(0), keeper(1));
+    world.cut(gateway(0), keeper(2));
+    world.run_for(10ms);
+    world.cut(gateway(0), keeper(0));
+    wipe(0);
+    world.run_for(50ms);
+    world.cut(keeper(1), keeper(0));
+    world.cut(keeper(1), keeper(2));
+    world.heal(gateway(0), keeper(1));
+    EXPECT_FALSE(site.advances(journal, 1s));
+}
+
+TEST_F(Keepers, FullDisksNeverAcknowledge) {
+    site.disk(keeper(0)).set_full(true);
+    EXPECT_TRUE(still_saves());
+    site.disk(keeper(1)).set_full(true);
+    EXPECT_FALSE(still_saves());
+    EXPECT_TRUE(site.logged("No space left on device"));
+    site.disk(keeper(0)).set_full(false);
+    site.disk(keeper(1)).set_full(false);
+    EXPECT_TRUE(still_saves());
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(Keepers, DamageOnEveryDiskIsRepairedFromTheOthers) {
+    world.run_for(3s);
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        site.crash(keeper(index));
+        for (int count = 0; count < 10; ++count) site.disk(keeper(index)).corrupt_byte();
+        world.start(keeper(index));
+    }
+    EXPECT_TRUE(site.has_three_copies(journal));
+    EXPECT_TRUE(site.logged("must come from another copy"));
+}
+
+TEST_F(Keepers, AnIdleWriterLearnsOfTheSeal) {
+    site.load.running = false;
+    ASSERT_TRUE(seals(100ms));
+    EXPECT_TRUE(world.run_until([&] { return site.writing(0)->writer().sealed(); }, 150ms));
+    EXPECT_TRUE(site.list().at(0).sealed);
+}
+
+TEST_F(Keepers, AJournalNeverWrittenCanBeSealed) {
+    world.isolate(gateway(0));
+    site.restart(gateway(0));
+    journal = site.incarnations.back();
+    ASSERT_TRUE(seals(100ms));
+    world.heal_all();
+    EXPECT_FALSE(still_saves());
+    EXPECT_TRUE(site.reads_back(journal));
+}
+
+TEST_F(Keepers, CopiedRunsAheadOfSlowDisks) {
+    site.settings.answer_when = AnswerWhen::copied;
+    for (std::uint32_t index = 0; index < 3; ++index) site.disk(keeper(index)).set_latency(1s);
+    site.restart(gateway(0));
+    world.run_for(20ms);
+    EXPECT_GT(site.writing(0)->writer().copied(), 5U);
+    EXPECT_EQ(site.writing(0)->writer().saved(), 0U);
+}
+
+TEST_F(Keepers, OneIsAddedWithoutAStop) {
+    site.settings.topology.keepers = 4;
+    site.add_keeper(3);
+    site.add_gateway(2);
+    EXPECT_TRUE(site.advances(site.incarnations.back(), 100ms));
+    EXPECT_TRUE(site.has_three_copies(site.incarnations.back()));
+    EXPECT_TRUE(still_saves());
+}
+
+TEST_F(Keepers, TheLargestEntriesAreSavedAndReadBack) {
+    site.load = {.interval = 50ms, .entry_bytes_max = entry_bytes_max - 16};
+    world.run_for(200ms);
+    site.load.running = false;
+    world.run_for(200ms);
+    EXPECT_EQ(site.witness.last_saved(journal), site.writing(0)->appended());
+    wipe(1);
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(Keepers, FilesOfAnotherVersionAreRefusedAndLeftAlone) {
+    site.crash(keeper(0));
+    Buffer file = wire::encode(RecordHeader{.version = format_version + 1});
+    const std::uint64_t checksum = XXH3_64bits(&file[8], file.size() - 8);
+    std::memcpy(file.data(), &checksum, sizeof checksum);
+    site.disk(keeper(0)).rollback({{"bulk-0000000000.log", {file, file.size()}}});
+    world.start(keeper(0));
+    world.run_for(1s);
+    EXPECT_TRUE(site.logged("bulk-0000000000.log has format version 2"));
+    EXPECT_EQ(site.disk(keeper(0)).snapshot().size(), 1U);
+}
+
+TEST_F(Keepers, MalformedAppendsAreRejected) {
+    const std::vector<AppendHeader> headers{
+        {.journal = JournalId{99}, .epoch = 1, .first = 1},
+        {.journal = journal, .epoch = 0, .first = 1},
+        {.journal = journal, .epoch = 1, .first = 0},
+        {.journal = journal, .epoch = 1, .saved = 5, .first = 5},
+        {.journal = journal, .epoch = 2, .first = 1, .terms = {{2, 7}}},
+        {.journal = journal, .epoch = 2, .first = 1, .terms = {{3, 1}}},
+    };
+    for (const auto& header : headers) world.host({}).send(keeper(0), Append{header});
+    EXPECT_TRUE(still_saves());
+    world.run_for(10ms);
+    EXPECT_EQ(world.frames_rejected(), headers.size());
+}
+
+}  // namespace
+}  // namespace headroom::journal

@@ -1,0 +1,104 @@
+// Leaders and standbys. The times here are simulated, so they are exact.
+#include "journal/site.h"
+
+namespace headroom::journal {
+namespace {
+
+class Replicas : public testing::Test {
+protected:
+    Replicas() { world.run_for(2s); }
+
+    bool leader_becomes(std::uint32_t node, Duration timeout) {
+        return world.run_until([&] { return site.ledger_node(node)->shard(0).leading(); }, timeout);
+    }
+
+    void expect_all_agree() {
+        site.load.running = false;
+        world.run_for(300ms);
+        EXPECT_EQ(site.ledger_node(0)->shard(0).digest(), site.ledger_node(1)->shard(0).digest());
+        EXPECT_EQ(site.ledger_node(0)->shard(0).digest(), site.ledger_node(2)->shard(0).digest());
+    }
+
+    Site site{1, {.gateways = 0}};
+    sim::World& world = site.world;
+    JournalId journal = journal_of_shard(0);
+};
+
+TEST_F(Replicas, RankZeroLeadsAtFirstAndStaysWhenIdle) {
+    site.load.running = false;
+    world.run_for(10s);
+    for (std::uint32_t shard = 0; shard < 3; ++shard) EXPECT_EQ(site.leader(shard), shard);
+    EXPECT_EQ(site.witness.elections(), 3U);
+}
+
+TEST_F(Replicas, TheNextRankTakesOverEvenIfAKeeperDiesToo) {
+    site.crash(ledger(0));
+    site.crash(keeper(1));
+    EXPECT_TRUE(leader_becomes(1, 260ms));
+    EXPECT_TRUE(site.advances(journal, 10ms));
+    EXPECT_TRUE(site.reads_back(journal));
+}
+
+TEST_F(Replicas, AStandbyThatComesBackLeavesTheLeaderAlone) {
+    const auto elections_of_its_own_shard = 1U;
+    world.cut(ledger(1), keeper(0));
+    world.cut(keeper(1), ledger(1));
+    world.run_for(2s);
+    world.heal_all();
+    world.pause(ledger(1));
+    world.run_for(2s);
+    world.resume(ledger(1));
+    world.run_for(1s);
+    site.restart(ledger(1));
+    world.run_for(1s);
+    EXPECT_EQ(site.witness.elections(), 3 + elections_of_its_own_shard);
+    expect_all_agree();
+}
+
+TEST_F(Replicas, ALeaderThatHearsNoKeeperStepsDown) {
+    for (std::uint32_t index = 0; index < 3; ++index) world.cut(keeper(index), ledger(0));
+    EXPECT_TRUE(leader_becomes(1, 700ms));
+    EXPECT_FALSE(site.ledger_node(0)->shard(0).leading());
+    world.heal_all();
+    expect_all_agree();
+}
+
+TEST_F(Replicas, SlowDisksUnseatNobody) {
+    for (std::uint32_t index = 0; index < 3; ++index) site.disk(keeper(index)).set_latency(500ms);
+    world.run_for(5s);
+    EXPECT_TRUE(site.advances(journal, 3s));
+    EXPECT_EQ(site.witness.elections(), 3U);
+}
+
+TEST_F(Replicas, ADeposedLeadersUnsavedTailIsDropped) {
+    world.isolate(ledger(0));
+    world.isolate(keeper(0));
+    world.heal(ledger(0), keeper(0));
+    ASSERT_TRUE(leader_becomes(1, 300ms));
+    world.run_for(50ms);
+    world.heal_all();
+    expect_all_agree();
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(Replicas, AWipedNodeStartsFromAPeersCheckpoint) {
+    world.run_for(8s);
+    site.crash(ledger(2));
+    site.disk(ledger(2)).wipe();
+    world.start(ledger(2));
+    expect_all_agree();
+    EXPECT_LT(site.ledger_node(2)->shard(0).entries_applied(),
+              site.witness.last_saved(journal) / 10);
+}
+
+TEST_F(Replicas, NobodyLeadsFromACheckpointThatTheKeepersKnowNothingOf) {
+    for (const NodeId node : world.nodes()) site.crash(node);
+    for (std::uint32_t index = 0; index < 3; ++index) site.disk(keeper(index)).wipe();
+    for (const NodeId node : world.nodes()) world.start(node);
+    world.run_for(5s);
+    EXPECT_EQ(site.leader(0), std::nullopt);
+    EXPECT_TRUE(site.logged("Refusing to lead shard 0"));
+}
+
+}  // namespace
+}  // namespace headroom::journal

@@ -1,0 +1,139 @@
+#include "journal/site.h"
+
+#include <cstdlib>
+
+namespace headroom::journal {
+
+namespace {
+
+// Moves a node's disk along with its clock.
+class WithDisk final : public Node {
+public:
+    WithDisk(MemoryDisk& disk, std::unique_ptr<Node> inner)
+        : disk_(disk), inner_(std::move(inner)) {}
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        disk_.advance(now);
+        inner_->on_message(now, from, frame);
+    }
+    Instant on_tick(Instant now) override {
+        disk_.advance(now);
+        const Instant wanted = inner_->on_tick(now);
+        return std::min(wanted, disk_.next_due());
+    }
+    [[nodiscard]] Node& inner() { return *inner_; }
+
+private:
+    MemoryDisk& disk_;
+    std::unique_ptr<Node> inner_;
+};
+
+}  // namespace
+
+Site::Site(std::uint64_t seed, const Topology& topology, KeeperSizes sizes)
+    : settings{.topology = topology}, seed_(seed), sizes_(sizes), world(seed) {
+    if (std::getenv("HEADROOM_NARRATE") != nullptr) world.narrate_to(stdout);
+    world.on_log = [this](NodeId, Severity, std::string_view text) { log_.emplace_back(text); };
+    for (std::uint32_t index = 0; index < topology.keepers; ++index) add_keeper(index);
+    for (std::uint32_t index = 0; index < topology.gateways; ++index) add_gateway(index);
+    for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
+        world.add(ledger(index), [this, index](Host& host) {
+            MemoryDisk& own = disk(ledger(index));
+            return std::make_unique<WithDisk>(
+                own, std::make_unique<LedgerNode>(host, own, settings, index, load, witness));
+        });
+    }
+}
+
+void Site::add_keeper(std::uint32_t index) {
+    world.add(keeper(index), [this, index](Host& host) {
+        MemoryDisk& own = disk(keeper(index));
+        return std::make_unique<WithDisk>(own, make_keeper(host, own, settings, index, sizes_));
+    });
+}
+
+void Site::add_gateway(std::uint32_t index) {
+    world.add(gateway(index), [this, index](Host& host) {
+        const auto incarnation = make_incarnation(index, settings.topology.keepers, host.random());
+        incarnations.push_back(journal_of(incarnation));
+        return std::make_unique<WritingNode>(host, settings, incarnation, load, witness);
+    });
+}
+
+void Site::crash(NodeId node) {
+    world.kill(node);
+    disk(node).power_loss();
+}
+
+void Site::restart(NodeId node) {
+    crash(node);
+    world.start(node);
+}
+
+MemoryDisk& Site::disk(NodeId node) {
+    return disks_.try_emplace(node, seed_ + disks_.size()).first->second;
+}
+
+WritingNode* Site::writing(std::uint32_t index) {
+    return static_cast<WritingNode*>(world.node(gateway(index)));
+}
+
+LedgerNode* Site::ledger_node(std::uint32_t index) {
+    auto* node = static_cast<WithDisk*>(world.node(ledger(index)));
+    return node == nullptr ? nullptr : static_cast<LedgerNode*>(&node->inner());
+}
+
+std::optional<std::uint32_t> Site::leader(std::uint32_t shard) {
+    for (std::uint32_t index = 0; index < settings.topology.ledgers; ++index) {
+        if (world.running(ledger(index)) && ledger_node(index)->shard(shard).leading()) {
+            return index;
+        }
+    }
+    return std::nullopt;
+}
+
+bool Site::advances(JournalId journal, Duration timeout) {
+    const Index before = witness.last_saved(journal);
+    return world.run_until([&] { return witness.last_saved(journal) > before; }, timeout);
+}
+
+bool Site::reads_back(JournalId journal) { return read_from(journal, std::nullopt); }
+
+bool Site::has_three_copies(JournalId journal) {
+    const Placement placement(settings.topology, journal);
+    return read_from(journal, placement.keeper(0)) && read_from(journal, placement.keeper(1)) &&
+           read_from(journal, placement.keeper(2));
+}
+
+bool Site::read_from(JournalId journal, std::optional<NodeId> only) {
+    Witness::Entries owed = witness.entries()[journal];
+    Reader& reader = run_tool([&](Host& host) { return make_reader(host, settings, journal); });
+    for (std::uint32_t index = 0; only && index < settings.topology.keepers; ++index) {
+        if (keeper(index) != *only) world.cut(last_tool(), keeper(index));
+    }
+    const auto finished = [&] {
+        while (const auto entry = reader.next()) {
+            witness.saved(journal, entry->index, entry->bytes);
+            owed.erase(entry->index);
+        }
+        return only ? owed.empty() : reader.at_end();
+    };
+    const bool ended = world.run_until(finished, 20s);
+    world.kill(last_tool());
+    return ended && owed.empty();
+}
+
+std::vector<JournalInfo> Site::list() {
+    const Lister& lister = run_tool([&](Host& host) { return make_lister(host, settings); });
+    EXPECT_TRUE(world.run_until([&] { return lister.done(); }, 1s));
+    auto journals = lister.journals();
+    world.kill(last_tool());
+    return journals;
+}
+
+bool Site::logged(std::string_view part) const {
+    return std::any_of(log_.begin(), log_.end(),
+                       [&](const std::string& line) { return line.find(part) != line.npos; });
+}
+
+}  // namespace headroom::journal
