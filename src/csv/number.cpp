@@ -38,9 +38,22 @@ bool append_exponent(std::string_view text, std::string& plain) {
     return !text.empty() && text.size() <= 3 && all_digits(text);
 }
 
+// Spreadsheets also show a negative number in brackets, or with a typographic minus sign.
+bool take_negative(std::string_view& text) {
+    constexpr std::string_view minus_sign = "\u2212";
+    if (text.starts_with(minus_sign)) {
+        text.remove_prefix(minus_sign.size());
+    } else if (text.starts_with('(') && text.ends_with(')')) {
+        text = text.substr(1, text.size() - 2);
+    } else {
+        return take_minus(text);
+    }
+    return true;
+}
+
 // The plain form, if the text is a number when `decimal` is the decimal mark.
 std::optional<std::string> read_with(std::string_view text, char decimal) {
-    std::string plain = take_minus(text) ? "-" : "";
+    std::string plain = take_negative(text) ? "-" : "";
     const std::size_t exponent = text.find_first_of("eE");
     const std::string_view digits = text.substr(0, exponent);
     const std::size_t mark = digits.find(decimal);

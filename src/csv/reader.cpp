@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <strings.h>
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <charconv>
 
@@ -22,6 +23,13 @@ bool is_utf8(std::string_view text) {
         if (code == utf::illegal || code == utf::incomplete) return false;
     }
     return true;
+}
+
+// An error quotes the file, and must not pass its line breaks and escape codes on to a terminal.
+std::string printable(std::string_view cause) {
+    std::string text(cause);
+    std::replace_if(text.begin(), text.end(), [](unsigned char c) { return c < ' ' || c == 127; }, '?');
+    return text;
 }
 
 template <class Number>
@@ -92,8 +100,8 @@ DecimalMark Reader::State::mark_of_first_rows() const {
         }
     }
     if (point != comma) return point ? DecimalMark::point : DecimalMark::comma;
-    // Semicolons are what spreadsheets write where the comma is the decimal mark.
-    return point || header.separator == ';' ? DecimalMark::unknown : DecimalMark::likely_point;
+    // Where the comma is the decimal mark, spreadsheets separate fields with something else.
+    return !point && header.separator == ',' ? DecimalMark::likely_point : DecimalMark::unknown;
 }
 
 bool Reader::State::advance() {
@@ -129,12 +137,12 @@ void Reader::State::check_row() {
 }
 
 void Reader::State::fail(std::uint64_t line, std::string_view cause) {
-    if (error.empty()) error = fmt::format("{}, line {}: {}", name, line, cause);
+    if (error.empty()) error = fmt::format("{}, line {}: {}", name, line, printable(cause));
 }
 
 void Reader::State::fail_field(std::size_t column, std::string_view cause) {
     if (!error.empty()) return;
-    error = fmt::format("{}, line {}, column {}: {}", name, row.line, columns[column].name, cause);
+    error = fmt::format("{}, line {}, column {}: {}", name, row.line, columns[column].name, printable(cause));
 }
 
 Scaled Reader::State::scaled(std::size_t column, int decimals) {

@@ -44,6 +44,10 @@ TEST_F(Table, DecimalsAreExact) {
               "A=9007199254740993 B=-1 C=1 D=123456 ");
 }
 
+TEST_F(Table, NegativesMayBeWrittenAsSpreadsheetsShowThem) {
+    EXPECT_EQ(read("name,unit_price\nA,(1.5)\nB,\u22122\n"), "A=-1500000 B=-2000000 ");
+}
+
 TEST_F(Table, OtherNumbersInTheFileDecideWhatAMarkMeans) {
     EXPECT_EQ(read("name;unit_price\nA;1.234\nB;0,5\n"), "A=1234000000 B=500000 ");
     EXPECT_EQ(read("name;unit_price\nA;1.234\nB;0.5\n"), "A=1234000 B=500000 ");
@@ -63,6 +67,8 @@ TEST_F(Table, ErrorsNameTheFileLineColumnAndCause) {
          "t.csv, line 6, column unit_price: 'x' is not a number"},
         {"name,unit_price\nA,\n", "line 2, column unit_price: it is empty"},
         {"name,unit_price\nA,nan\n", "'nan' is not a number"},
+        {"name,unit_price\nA,\x1b[1m\n", "'?[1m' is not a number"},
+        {"name\tunit_price\nA\t1.000\n", "'1.000' is ambiguous"},
         {"name,unit_price\nA,1e13\n", "too large"},
         {"name,unit_price\nA,1,000\n", "line 2: the row has 3 fields, not 2"},
         {"name,unit_price,note\nA,1,\nB,1,000,\n", "line 3: the row has 4 fields, not 3"},

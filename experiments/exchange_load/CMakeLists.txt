@@ -1,0 +1,2 @@
+add_executable(experiment_exchange_load main.cpp)
+target_link_libraries(experiment_exchange_load PRIVATE hr_venue)
