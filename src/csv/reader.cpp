@@ -28,7 +28,8 @@ bool is_utf8(std::string_view text) {
 // An error quotes the file, and must not pass its line breaks and escape codes on to a terminal.
 std::string printable(std::string_view cause) {
     std::string text(cause);
-    std::replace_if(text.begin(), text.end(), [](unsigned char c) { return c < ' ' || c == 127; }, '?');
+    std::replace_if(
+        text.begin(), text.end(), [](unsigned char c) { return c < ' ' || c == 127; }, '?');
     return text;
 }
 
@@ -142,7 +143,8 @@ void Reader::State::fail(std::uint64_t line, std::string_view cause) {
 
 void Reader::State::fail_field(std::size_t column, std::string_view cause) {
     if (!error.empty()) return;
-    error = fmt::format("{}, line {}, column {}: {}", name, row.line, columns[column].name, printable(cause));
+    error = fmt::format("{}, line {}, column {}: {}", name, row.line, columns[column].name,
+                        printable(cause));
 }
 
 Scaled Reader::State::scaled(std::size_t column, int decimals) {

@@ -32,7 +32,7 @@ void Market::on_request(Instant now, Login& login, const OrderRequest& request) 
     if (request.kind == RequestKind::cancel) {
         // An order that has ended needs no answer: the report of its end is on its way.
         const Slot slot = login.find(request.serial);
-        if (slot != no_slot) release(now, slot, EventKind::cancelled);
+        if (slot != no_slot) cancel(now, slot);
         return;
     }
     login.recent->add(now, remember_for_, request);
@@ -116,14 +116,20 @@ void Market::advance(Instant now) {
         const OpenOrder& order = book_[due_[index].slot];
         if (order.steps_left > 0 && order.due == due_[index].due) play_step(now, due_[index].slot);
     }
+    // In a loop of their own, the cache misses of these removals overlap.
+    for (const Slot slot : ended_) remove(slot);
+    ended_.clear();
 }
 
 void Market::play_step(Instant now, Slot slot) {
     OpenOrder& order = book_[slot];
     const std::int32_t to_fill = std::min(order.fill_target, order.quantity) - order.filled;
     if (const std::int32_t part = to_fill / order.steps_left; part > 0) fill(now, order, part);
-    if (order.open_quantity() == 0) return remove(slot);
-    if (--order.steps_left == 0) return release(now, slot, EventKind::expired);
+    order.steps_left = order.open_quantity() == 0 ? 0 : order.steps_left - 1;
+    if (order.steps_left == 0) {
+        if (order.open_quantity() > 0) release(now, order, EventKind::expired);
+        return ended_.push_back(slot);
+    }
     order.due += order.step;
     timers_.set({order.due, slot});
 }
@@ -141,8 +147,12 @@ void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity) {
     report(logins_[order.login], {event.token, event.price, quantity, ReportKind::fill});
 }
 
-void Market::release(Instant now, Slot slot, EventKind kind) {
-    const OpenOrder& order = book_[slot];
+void Market::cancel(Instant now, Slot slot) {
+    release(now, book_[slot], EventKind::cancelled);
+    remove(slot);
+}
+
+void Market::release(Instant now, const OpenOrder& order, EventKind kind) {
     const DropEvent event = drop_event(order, DropKind::released);
     observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
                              event.quantity, kind, order.side});
@@ -153,7 +163,6 @@ void Market::release(Instant now, Slot slot, EventKind kind) {
         const std::uint32_t shard = topology_.shard_of(order.account);
         if (login.answered(shard)) clearing_.drop_copy(shard).push(event);
     }
-    remove(slot);
 }
 
 Slot Market::add(const OpenOrder& order) {
@@ -186,12 +195,12 @@ void Market::cancel_account(Instant now, const AccountCancel& request) {
         const OpenOrder& order = book_[slot];
         if (!all && order.unit_charge <= Money{}) continue;
         if (!all) wanted -= times(order.unit_charge, order.open_quantity()).value_or(money_max);
-        release(now, slot, EventKind::cancelled);
+        cancel(now, slot);
     }
 }
 
 void Market::cancel_login(Instant now, const Login& login) {
-    for (const Slot slot : slots_of(login)) release(now, slot, EventKind::cancelled);
+    for (const Slot slot : slots_of(login)) cancel(now, slot);
 }
 
 void Market::list_orders(const Login& login, const CloseLogin& request) {

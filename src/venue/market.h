@@ -55,7 +55,8 @@ private:
     void start_script(Instant now, Slot slot, Script script);
     void play_step(Instant now, Slot slot);
     void fill(Instant now, OpenOrder& order, std::int32_t quantity);
-    void release(Instant now, Slot slot, EventKind kind);
+    void cancel(Instant now, Slot slot);
+    void release(Instant now, const OpenOrder& order, EventKind kind);
     Slot add(const OpenOrder& order);
     void remove(Slot slot);
     [[nodiscard]] std::vector<Slot> slots_of(const Login& login) const;
@@ -70,6 +71,7 @@ private:
     Book book_;
     TimerWheel<Timer> timers_;
     std::vector<Timer> due_;
+    std::vector<Slot> ended_;
     std::uint64_t orders_received_ = 0;
 };
 
