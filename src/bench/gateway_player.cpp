@@ -40,7 +40,7 @@ private:
     void connect() {
         const auto connection = gateway_.open_connection();
         if (!connection) throw std::runtime_error("the gateway has no connection to spare");
-        connection_ = *connection;
+        use(*connection);
     }
 
     // Under the stricter settings check() would spin, and hold up the orders behind this one.

@@ -57,7 +57,16 @@ Player::Player(Board& board, std::uint32_t gateway, Orders orders, history::Reco
       board_(board),
       seat_(board.seats[gateway]),
       orders_(orders),
-      waiting_(board.waiting) {}
+      waiting_(board.waiting) {
+    std::size_t handles = 0;
+    for (const auto& order : orders) handles = std::max<std::size_t>(handles, order.handle);
+    approved_by_handle_.resize(handles + 1);
+}
+
+void Player::use(Connection connection) {
+    connection_ = connection;
+    std::ranges::fill(approved_by_handle_, Replaced{});
+}
 
 void Player::wait_for_start() {
     while ((start_ns_ = board_.start_ns) == 0 || now_ns() < start_ns_ - warm_up_ns) {
@@ -110,6 +119,8 @@ void Player::play() {
             continue;
         }
         order.id.connection = connection_;
+        if (orders_[position].amends)
+            order.replaces = approved_by_handle_[orders_[position].handle];
         seat_.begun.set(position + 1);
         for (int retries = orders_[position].retries;; --retries, called_ns = now_ns()) {
             if (const auto answer = check(order, called_ns)) answered(order, *answer, called_ns);
@@ -121,7 +132,13 @@ void Player::play() {
 
 void Player::answered(const Order& order, const Answer& answer, std::int64_t called_ns) {
     const std::int64_t answered_ns = now_ns();
-    const std::int64_t due_ns = start_ns_ + orders_[order.id.sequence - 1].time_us * 1000;
+    const workload::ScheduledOrder& row = orders_[order.id.sequence - 1];
+    const std::int64_t due_ns = start_ns_ + row.time_us * 1000;
+    if (row.handle != 0 && (answer.verdict == Verdict::approve || !row.amends)) {
+        approved_by_handle_[row.handle] = answer.verdict == Verdict::approve
+                                              ? Replaced{answer.token, order.quantity}
+                                              : Replaced{};
+    }
     log_.answered(order, answer, {due_ns, called_ns, answered_ns}, script_of(order));
     seat_.tally.answers[raw(answer.verdict)].add();
     if (answered_ns - due_ns > answer_due.count()) seat_.tally.late.add();

@@ -31,8 +31,10 @@ protected:
 
     void answered(const Order& order, const Answer& answer, std::int64_t called_ns);
 
+    // Approvals of an earlier connection can no longer be amended.
+    void use(Connection connection);
+
     history::ClientLog log_;
-    Connection connection_;
 
 private:
     void wait_for_start();
@@ -44,6 +46,8 @@ private:
     Orders orders_;
     Waiting waiting_;
     std::int64_t start_ns_ = 0;
+    Connection connection_;
+    std::vector<Replaced> approved_by_handle_;
 };
 
 Order order_at(Orders orders, std::uint64_t position);

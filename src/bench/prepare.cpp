@@ -2,10 +2,10 @@
 
 #include <fstream>
 
+#include "base/parallel.h"
 #include "csv/reference_files.h"
 #include "workload/folder.h"
 #include "workload/generator.h"
-#include "workload/parallel.h"
 
 namespace headroom::bench {
 namespace {
@@ -104,7 +104,7 @@ private:
 Result<Prepared> generate(const workload::Recipe& recipe, Schedules& schedules) {
     if (auto valid = validate(recipe); !valid) return tl::unexpected(valid.error());
     const workload::Generator generator(recipe);
-    workload::in_parallel(recipe.gateways + 1, [&](std::uint32_t task) {
+    on_all_cores(recipe.gateways + 1, [&](std::uint32_t task) {
         if (task == 0 && schedules.writes(feed)) {
             generator.ticks([&](const ScheduledTick& tick) { schedules.add(tick); });
         } else if (task != 0 && schedules.wants({Role::gateway, task - 1})) {

@@ -5,6 +5,7 @@
 #include "bench/facts.h"
 #include "bench/players.h"
 #include "bench/settle.h"
+#include "cluster/probes.h"
 #include "runtime/clock.h"
 
 namespace headroom::bench {
@@ -69,7 +70,7 @@ Result<> settle_remote(RemoteOptions options) {
     if (!file) return tl::unexpected(file.error());
     const auto prepared = prepare(options.source, nullptr);
     if (!prepared) return tl::unexpected(prepared.error());
-    auto client = config::loop_options(*file, NodeId{Role::tool}).and_then(runtime::Client::open);
+    auto client = cluster::connect(*file);
     if (!client) return tl::unexpected(client.error());
 
     const Instant start = start_of(options);

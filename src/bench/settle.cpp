@@ -3,6 +3,9 @@
 #include <set>
 #include <thread>
 
+#include "audit/collect.h"
+#include "base/parallel.h"
+#include "cluster/probes.h"
 #include "runtime/clock.h"
 #include "venue/control.h"
 
@@ -10,6 +13,7 @@ namespace headroom::bench {
 namespace {
 
 constexpr Duration answer_patience = 5s;
+constexpr Duration collect_patience = 300s;
 constexpr std::size_t accounts_per_query = 1000;
 
 Result<> exchanges_at_rest(const config::ClusterFile& file, runtime::Client& client) {
@@ -49,10 +53,8 @@ Result<> gateways_at_rest(const config::ClusterFile& file, runtime::Client& clie
 // A dead incarnation still looks leased until its term is over, and then there is one too many.
 Result<> shards_at_rest(const config::ClusterFile& file, runtime::Client& client) {
     for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
-        const auto reply =
-            client.ask<ShardView>(file.replicas(shard), ShardQuery{.shard = shard}, answer_patience,
-                                  [&](const ShardView& view) { return view.shard == shard; });
-        if (!reply) return failure("shard {} has no leader", shard);
+        const auto reply = cluster::ask_shard(client, file, {.shard = shard}, answer_patience);
+        if (!reply) return tl::unexpected(reply.error());
         std::set<std::uint32_t> leased;
         for (const HolderRow& holder : reply->message.holders) {
             const std::uint32_t gateway = gateway_of(holder.incarnation);
@@ -83,6 +85,30 @@ Result<> take_shard_books(const config::ClusterFile& file, runtime::Client& clie
                   std::back_inserter(books.accounts));
     }
     return {};
+}
+
+Result<> collect_part(const config::ClusterFile& file, std::uint32_t part,
+                      std::uint32_t parts) try {
+    auto client = cluster::connect(file);
+    if (!client) return tl::unexpected(client.error());
+    history::Recorder recorder(file.history_folder);
+    audit::Collector collector(client->loop(), file.settings, recorder, part, parts);
+    const Instant deadline = runtime::now() + collect_patience;
+    while (!collector.done()) {
+        if (runtime::now() > deadline) return failure("the keepers did not give up their journals");
+        client->loop().turn(collector, runtime::now() + 10ms);
+    }
+    return collector.outcome();
+} catch (const std::system_error& error) {
+    return failure("{}", error.what());
+}
+
+Result<> collect_approvals(const config::ClusterFile& file) {
+    std::vector<Result<>> parts(std::min<std::size_t>(allowed_cpus().size(), 8));
+    on_all_cores(parts.size(),
+                 [&](std::size_t part) { parts[part] = collect_part(file, part, parts.size()); });
+    const auto failed = std::find_if(parts.begin(), parts.end(), std::logical_not());
+    return failed == parts.end() ? Result<>() : *failed;
 }
 
 }  // namespace
@@ -123,7 +149,7 @@ Result<> record_books(const config::ClusterFile& file, runtime::Client& client,
         books.gateways.push_back(std::move(view));
     }
     recorder.write(books);
-    return {};
+    return collect_approvals(file);
 }
 
 }  // namespace headroom::bench

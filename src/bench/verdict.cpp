@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "audit/audit.h"
-#include "workload/parallel.h"
+#include "base/parallel.h"
 
 namespace headroom::bench {
 namespace {
@@ -60,8 +60,8 @@ Result<> keep_history(const config::ClusterFile& file, const Path& to) {
     }
     const std::vector<Path> files = history_files(file.history_folder);
     std::vector<Result<>> copies(files.size());
-    workload::in_parallel(
-        files.size(), [&](std::size_t index) { copies[index] = copy_records(files[index], to); });
+    on_all_cores(files.size(),
+                 [&](std::size_t index) { copies[index] = copy_records(files[index], to); });
     const auto failed = std::find_if(copies.begin(), copies.end(), std::logical_not());
     return failed == copies.end() ? Result<>() : *failed;
 }

@@ -1,8 +1,8 @@
 #include "workload/firm.h"
 
 #include "base/invariant.h"
+#include "base/parallel.h"
 #include "workload/funding.h"
-#include "workload/parallel.h"
 
 namespace headroom::workload {
 namespace {
@@ -110,7 +110,7 @@ Firm found_firm(const Recipe& recipe, const Market& market, Reference& reference
 
     const Funding funding(recipe, market, reference);
     std::vector<Account> accounts(recipe.accounts);
-    in_parallel(recipe.accounts, [&](std::size_t rank) {
+    on_all_cores(recipe.accounts, [&](std::size_t rank) {
         const std::uint32_t id = id_of_rank[rank];
         Dice own(recipe.seed, Stream::account, id);
         const bool hot = rank < hot_accounts(recipe);

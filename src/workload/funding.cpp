@@ -1,7 +1,7 @@
 #include "workload/funding.h"
 
+#include "base/parallel.h"
 #include "model/run.h"
-#include "workload/parallel.h"
 
 namespace headroom::workload {
 namespace {
@@ -51,7 +51,7 @@ Funding::Funding(const Recipe& recipe, const Market& market, const Reference& re
       market_(market),
       reference_(reference),
       quotes_(reference.instruments().size()) {
-    in_parallel(quotes_.size(), [&](std::size_t index) {
+    on_all_cores(quotes_.size(), [&](std::size_t index) {
         const Contract& contract = reference.instruments()[index].contract;
         quotes_[index] = model::quote_for(contract, contract.opening_price);
     });

@@ -16,6 +16,43 @@ std::int32_t read_quantity(csv::Reader& rows, std::size_t column) {
         std::clamp<std::int64_t>(rows.integer(column), INT32_MIN, INT32_MAX));
 }
 
+namespace column {
+enum : std::size_t {
+    time,
+    gateway,
+    account,
+    symbol,
+    side,
+    quantity,
+    price,
+    life,
+    fill,
+    retries,
+    handle,
+    amend
+};
+}
+
+ScheduledOrder read_order(csv::Reader& rows, const Reference& reference, std::int64_t& last_us) {
+    const auto optional = [&](std::size_t which, std::int64_t max) {
+        return rows.empty(which) ? 0 : rows.integer(which, 0, max);
+    };
+    ScheduledOrder order{.time_us = read_time(rows, column::time, last_us)};
+    order.account = reference.find_account(rows.text(column::account)).value_or(unknown_account);
+    order.instrument =
+        reference.find_instrument(rows.text(column::symbol)).value_or(unknown_instrument);
+    order.side = static_cast<Side>(rows.choice(column::side, {"buy", "sell"}));
+    order.quantity = read_quantity(rows, column::quantity);
+    if (!rows.empty(column::price)) order.price = {rows.micros(column::price)};
+    const Quantity filled = std::min(optional(column::fill, INT64_MAX), order_quantity_max);
+    order.venue_data = venue::fill_after(rows.integer(column::life, 0), filled);
+    order.retries = optional(column::retries, 100);
+    order.handle = optional(column::handle, UINT16_MAX);
+    order.amends = optional(column::amend, 1) != 0;
+    if (order.amends && order.handle == 0) rows.fail(column::amend, "an amend needs a handle");
+    return order;
+}
+
 }  // namespace
 
 std::int64_t read_time(csv::Reader& rows, std::size_t column, std::int64_t& last_us) {
@@ -30,18 +67,6 @@ Result<std::string> read_orders(const std::filesystem::path& folder, const Refer
                                 const OrderSink& sink) {
     const auto file = csv::find_table(folder, "orders");
     if (!file) return failure("{} has no orders.csv", folder.string());
-    enum : std::size_t {
-        time,
-        gateway,
-        account,
-        symbol,
-        side,
-        quantity,
-        price,
-        life,
-        fill,
-        retries
-    };
     csv::Reader rows(*file, {{"time_us"},
                              {"gateway"},
                              {"account"},
@@ -51,32 +76,25 @@ Result<std::string> read_orders(const std::filesystem::path& folder, const Refer
                              {"price"},
                              {"life_us"},
                              {"fill_quantity"},
-                             {"retries", false}});
+                             {"retries", false},
+                             {"handle", false},
+                             {"amend", false}});
     std::int64_t last_us = 0;
     std::uint64_t strangers = 0;
     std::uint64_t first_stranger_line = 0;
     while (rows.next()) {
-        ScheduledOrder order{.time_us = read_time(rows, time, last_us)};
-        const auto through = static_cast<std::uint32_t>(rows.integer(gateway, 0, UINT32_MAX));
-        order.account = reference.find_account(rows.text(account)).value_or(unknown_account);
-        order.instrument =
-            reference.find_instrument(rows.text(symbol)).value_or(unknown_instrument);
-        order.side = static_cast<Side>(rows.choice(side, {"buy", "sell"}));
-        order.quantity = read_quantity(rows, quantity);
-        if (!rows.empty(price)) order.price = {rows.micros(price)};
-        const Quantity filled = rows.empty(fill) ? 0 : rows.integer(fill, 0);
-        order.venue_data =
-            venue::fill_after(rows.integer(life, 0), std::min(filled, order_quantity_max));
-        if (!rows.empty(retries)) order.retries = rows.integer(retries, 0, UINT8_MAX);
+        const ScheduledOrder order = read_order(rows, reference, last_us);
+        const auto gateway =
+            static_cast<std::uint32_t>(rows.integer(column::gateway, 0, UINT32_MAX));
         if (!rows.ok()) break;
         if (order.account == unknown_account || order.instrument == unknown_instrument) {
             if (strangers++ == 0) first_stranger_line = rows.line();
         }
-        sink(through, order);
+        sink(gateway, order);
     }
     return rows.status().map([&] {
         if (strangers == 0) return std::string();
-        return fmt::format("{}:{}: unknown account or symbol; {} such orders will be blocked",
+        return fmt::format("{}, line {}: unknown account or symbol; {} such orders will be blocked",
                            file->string(), first_stranger_line, strangers);
     });
 }

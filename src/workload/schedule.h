@@ -19,8 +19,9 @@ struct ScheduledOrder {
     InstrumentId instrument{};
     std::int32_t quantity = 0;
     Side side = Side::buy;
-    std::uint8_t retries = 0;  // How often the client sends it again, under the same id.
-    std::uint8_t padding[2]{};
+    std::uint8_t retries : 7 = 0;  // How often the client sends it again, under the same id.
+    bool amends : 1 = false;       // It replaces the gateway's last approval with this handle.
+    std::uint16_t handle = 0;      // Zero is none.
 
     friend bool operator==(const ScheduledOrder&, const ScheduledOrder&) = default;
 };

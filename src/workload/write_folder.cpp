@@ -1,12 +1,12 @@
 #include <queue>
 
+#include "base/parallel.h"
 #include "csv/reference_files.h"
 #include "csv/writer.h"
 #include "venue/script.h"
 #include "workload/faults.h"
 #include "workload/folder.h"
 #include "workload/generator.h"
-#include "workload/parallel.h"
 
 namespace headroom::workload {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 // All gateways' orders, merged by time.
 void merge_orders(const Generator& generator, const OrderSink& sink) {
     std::vector<std::deque<ScheduledOrder>> queues(generator.recipe().gateways);
-    in_parallel(queues.size(), [&](std::size_t index) {
+    on_all_cores(queues.size(), [&](std::size_t index) {
         generator.orders(index, [&](std::uint32_t gateway, const ScheduledOrder& order) {
             queues[gateway].push_back(order);
         });

@@ -76,7 +76,7 @@ TEST_F(Folder, ReadsBackWhatWasGenerated) {
 TEST_F(Folder, AMalformedOrderNamesItsFileLineAndCause) {
     const std::string good = "10,0,A00001,S0000,buy,5,10.5,100,0\n";
     EXPECT_THAT(read_rows(good + "9,0,A00001,S0000,buy,5,,100,0\n").error(),
-                AllOf(HasSubstr("orders.csv"), HasSubstr("3"), HasSubstr("times must ascend")));
+                AllOf(HasSubstr("orders.csv, line 3"), HasSubstr("times must ascend")));
     EXPECT_THAT(read_rows(good + "11,0,A00001,S0000,hold,5,,100,0\n").error(), HasSubstr("side"));
     EXPECT_THAT(read_rows(good + "11,0,A00001,S0000,buy,five,,100,0\n").error(),
                 HasSubstr("quantity"));
@@ -90,7 +90,7 @@ TEST_F(Folder, OrdersThatAGatewayMustBlockArePlayed) {
         "2,0,A00001,NOTHING,sell,-5,,100,0\n"
         "3,0,A00001,S0000,buy,99999999999999999999999,,100,0\n");
     ASSERT_TRUE(remark) << remark.error();
-    EXPECT_THAT(*remark, AllOf(HasSubstr("orders.csv:2"), HasSubstr("2 such orders")));
+    EXPECT_THAT(*remark, AllOf(HasSubstr("orders.csv, line 2"), HasSubstr("2 such orders")));
     ASSERT_EQ(read_.size(), 3);
     EXPECT_EQ(read_[0].account, unknown_account);
     EXPECT_EQ(read_[1].instrument, unknown_instrument);

@@ -1,0 +1,42 @@
+# Sixty check threads on 32 cores
+
+## The problem
+
+An answer is late after 50 us. The full firm has 60 gateways, each with a check thread, and the
+machine has 32 cores that must also run 60 agent threads, the ledgers, keepers, exchanges and the
+risk runs. A scheduler slice is milliseconds, so however the check threads wait for their next order
+decides `late_ppm`, whatever the check costs.
+
+## Options, measured
+
+`experiments/sharing_cores` plays 3 s of `peak` (2M orders/s) through the bench's own loop with an
+empty check, one process for each gateway. Threads are dealt to cores by their number of orders.
+The machine was a 32-core AMD EPYC virtual machine, Linux 7.3, with compilers running on it at the
+same time. Late answers per million, one figure for each run:
+
+| Between orders | 60 on 12 cores | 60 on 8 | 60 on 6 | 12 on 12 |
+| --- | --- | --- | --- | --- |
+| spin | 795,882; 797,095; 796,128 | 866,579 | 902,247 | 1,149; 1,581; 400 |
+| `sched_yield` | 695; 579; 480 | 1,044 | 3,434 | 280; 124; 865 |
+| sleep, 1 ns timer slack | 334,851; 369,514; 379,801 | 547,580 | 663,158 | 3,325; 4,178; 3,171 |
+| the same under `SCHED_FIFO` | 282,791; 338,091; 326,982 | 525,098 | 641,062 | 3,985; 2,902; 3,157 |
+| the same, unpinned on all 32 | 296,534; 366,059; 330,762 | 344,727 | 329,871 | 3,977; 3,953; 3,110 |
+
+## Decision
+
+Threads that share a core yield in a loop. Five on a core then do about as well as a core each.
+A thread with its own core spins: there the two can't be told apart through the noise, and spinning
+makes no system call. Sixty gateways get 12 cores, and nothing else is allowed on those, since a
+yield to a thread that doesn't yield back costs a whole slice.
+
+Below 8 cores there are none to set aside, so check threads sleep, and the floor says what that costs.
+
+## Wrong guesses
+
+- Short sleeps looked like the natural answer, and a real-time class like the cure for their
+  wake-up delay. A third of the answers were late either way, and also with all 32 cores to choose
+  from, so waiting for a core is not the cause. The likely one is the cost of arming and taking
+  about a million timers a second in a virtual machine; that was not confirmed.
+- A mix of sleeping through long gaps and yielding through short ones was planned, and dropped on
+  these figures: even 12 sleepers on their own cores are later than 60 yielders.
+- Yielding under `SCHED_FIFO` was not tried. It would starve the kernel's own threads on those cores.
