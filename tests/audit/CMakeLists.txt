@@ -1,0 +1,1 @@
+headroom_test(audit hr_audit)

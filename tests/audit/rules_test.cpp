@@ -1,0 +1,166 @@
+// Each test plays one history twice: as a correct system would, and with one bug planted.
+#include <gtest/gtest.h>
+
+#include "audit/scene.h"
+
+namespace headroom::audit {
+namespace {
+
+using history::FaultAction;
+using history::FaultTarget;
+
+class Rule : public testing::TestWithParam<bool> {
+protected:
+    template <class Value>
+    static Value pick(Value correct, Value planted) {
+        return GetParam() ? planted : correct;
+    }
+    Findings expect_if_planted(std::string_view violation) {
+        Findings findings = scene.audit();
+        EXPECT_EQ(violations_in(findings), pick(Counts{}, Counts{{violation, 1}}));
+        EXPECT_EQ(findings.examples.size(), pick(0U, 1U));
+        return findings;
+    }
+
+    Scene scene;
+};
+INSTANTIATE_TEST_SUITE_P(Planted, Rule, testing::Bool());
+
+TEST_P(Rule, ALeaseRunsFromTheRequestNotTheRenewal) {
+    scene.renewed_until_ms[0] = 100;
+    scene.order(pick(1099.9, 1100.1), 1);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, ALeaseCannotBeUsedBeforeItIsGranted) {
+    scene.order(pick(-499.0, -499.9), 1);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, ABudgetIsCutWithinALeaseOfAShock) {
+    scene.tick(1000, 95);
+    scene.order(pick(1990, 2010), 1000);
+    EXPECT_EQ(expect_if_planted("stale_approval").count(Count::over_true_limit), 1U);
+}
+
+TEST_P(Rule, ABudgetThatWasCutIsNotStale) {
+    scene.tick(1000, 95);
+    scene.order(3000, pick(954, 956));  // The true limit is 9,550.
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, AnAcknowledgedApprovalIsRecorded) {
+    scene.order(10, 1, {.sent = false, .recorded = false, .acknowledged = pick(false, true)});
+    scene.fault(20, FaultAction::wipe, FaultTarget::gateway, 0);
+    EXPECT_EQ(expect_if_planted("lost_approval").count(Count::unacknowledged_lost), pick(1U, 0U));
+}
+
+TEST_P(Rule, AnApprovalThatReachedAnExchangeIsRecorded) {
+    scene.order(10, 1, {.sent = pick(false, true), .recorded = false, .acknowledged = false});
+    scene.fault(20, FaultAction::power_loss, FaultTarget::gateway, 0);
+    expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, AnApprovalOnAMachineThatSurvivedIsRecorded) {
+    scene.order(10, 1, {.sent = false, .recorded = pick(true, false), .acknowledged = false});
+    scene.fault(20, FaultAction::kill, FaultTarget::gateway, 0);
+    expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, AnExchangeGetsNoOrderThatNobodyApproved) {
+    Placed placed = scene.order(10, 1, {.sent = false});
+    placed.answer.token.serial += pick(0, 7);
+    scene.exchange(11, history::OrderEventKind::accepted, placed);
+    expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, ASurvivingGatewayAcknowledgesEverything) {
+    scene.order(10, 1, {.acknowledged = false});
+    scene.fault(20, FaultAction::kill, FaultTarget::gateway, pick(0, 1));
+    expect_if_planted("unacknowledged");
+}
+
+TEST_P(Rule, ARepeatedIdGetsItsFirstToken) {
+    const Placed first = scene.order(10, 500);
+    scene.repeat(20, first);
+    scene.order(30, 500, {.sequence = first.order.id.sequence + pick(1, 0)});
+    expect_if_planted("double_charge");
+}
+
+TEST_P(Rule, AnOrderReachesAnExchangeOnce) {
+    const Placed placed = scene.order(10, 1, {.sent = pick(false, true)});
+    scene.exchange(30, history::OrderEventKind::accepted, placed);
+    expect_if_planted("double_charge");
+}
+
+TEST_P(Rule, TheBooksHoldNoMoreThanLiveBudgetsAndExposure) {
+    const Placed placed = scene.order(10, 100);
+    scene.fill(20, placed, 30);
+    scene.cancel(30, placed);
+    scene.held = dollars(500 + 300) + Money{pick(0, 1)};
+    expect_if_planted("leaked_budget");
+}
+
+TEST_P(Rule, TheBooksHoldAtLeastTheExposure) {
+    scene.fill(20, scene.order(10, 30), 30);
+    scene.held = dollars(pick(300, 299));
+    expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, AFillIsBookedAtLeastOnce) {
+    scene.fill(20, scene.order(10, 5), 5, pick(1, 0));
+    expect_if_planted("fill_count");
+}
+
+TEST_P(Rule, AFillIsBookedAtMostOnce) {
+    scene.fill(20, scene.order(10, 5), 5, pick(1, 2));
+    expect_if_planted("fill_count");
+}
+
+TEST_P(Rule, FinalPositionsMatchToTheUnit) {
+    scene.fill(20, scene.order(10, 5), 5);
+    scene.held = dollars(50);
+    scene.position_error = pick(0, 1);
+    expect_if_planted("fill_count");
+}
+
+TEST_P(Rule, AFillIsBookedWithinTwoSeconds) {
+    scene.fill(20, scene.order(10, 5), 5, 1, pick(1999, 2001));
+    expect_if_planted("fill_late");
+}
+
+TEST_P(Rule, OnlyTwoFaultsAtOnceExcuseALateFill) {
+    scene.fault(100, FaultAction::kill, FaultTarget::keeper, 0);
+    scene.fault(pick(900, 400), FaultAction::start, FaultTarget::keeper, 0);
+    scene.fault(500, FaultAction::pause, FaultTarget::keeper, 1);
+    scene.fill(20, scene.order(10, 5), 5, 1, 3000);
+    expect_if_planted("fill_late");
+}
+
+TEST_P(Rule, EveryOrderIsAnswered) {
+    scene.order(10, 1);
+    scene.orders_dropped = pick(0, 1);
+    expect_if_planted("unanswered");
+}
+
+TEST_P(Rule, ALimitIsNoHigherThanTheModels) {
+    scene.fill(20, scene.order(10, 300), 300);
+    scene.saved(100, scene.start_run(50, dollars(pick(0, 1))));
+    expect_if_planted("wrong_limit");
+}
+
+TEST_P(Rule, AnOlderRunNeverReplacesANewerOne) {
+    const auto older = scene.start_run(10);
+    const auto newer = scene.start_run(20);
+    scene.saved(pick(100, 300), older);
+    scene.saved(200, newer);
+    expect_if_planted("wrong_limit");
+}
+
+TEST_P(Rule, AChargeCoversTheWorstLoss) {
+    scene.order(10, 1, {.unit_charge = {pick(10'000'000, 9'990'000)}});
+    expect_if_planted("undercharge");
+}
+
+}  // namespace
+}  // namespace headroom::audit

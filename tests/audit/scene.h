@@ -1,0 +1,109 @@
+// Writes a small history by hand, as a correct system would unless a test plants a bug.
+//
+// Each account opens with 100 shares at 100, a scan range of 10% and equity of 11,000, so its limit
+// is 10,000. An order at the market is charged 10 a lot. Times are milliseconds from the start.
+#pragma once
+
+#include <map>
+
+#include "audit/audit.h"
+#include "history/client_log.h"
+
+namespace headroom::audit {
+
+constexpr Money dollars(std::int64_t amount) { return {amount * 1'000'000}; }
+
+struct Placed {
+    std::uint32_t gateway = 0;
+    Order order;
+    Answer answer;
+};
+
+// How one order departs from the usual.
+struct Twist {
+    std::uint32_t gateway = 0;
+    AccountId account{};
+    Side side = Side::buy;
+    Money unit_charge = dollars(10);
+    Reason reason = Reason::none;
+    bool sent = true;
+    bool recorded = true;
+    bool acknowledged = true;
+    double late_ms = 0;
+    double call_ms = 0;  // How long the check took to read its clock.
+    std::uint64_t sequence = 0;
+    const Placed* replaces = nullptr;
+    history::Script script{100'000, 0};
+};
+
+class Scene {
+public:
+    static constexpr std::uint32_t gateways = 2;
+    static constexpr std::uint32_t accounts = 2;
+    static constexpr double length_ms = 6000;
+    static constexpr InstrumentId stock{0};
+
+    // With a skew, each role has a machine and a clock of its own.
+    explicit Scene(history::Recorder recorder = {}, double skew_ms = 0);
+
+    Placed order(double ms, Quantity quantity, const Twist& twist = {});
+    void repeat(double ms, const Placed& placed);
+    void exchange(double ms, history::OrderEventKind kind, const Placed& placed);
+    void cancel(double ms, const Placed& placed);
+    // The exchange fills it, and the ledger books it so many times, `lag_ms` later.
+    void fill(double ms, const Placed& placed, Quantity quantity, int bookings = 1,
+              double lag_ms = 2);
+    void tick(double ms, double price);
+    void fault(double ms, history::FaultAction action, history::FaultTarget target,
+               std::uint32_t index);
+    // Every replica traces it, in an entry of its own.
+    void saved(double ms, const std::vector<Trace>& events);
+    void leader(double ms, const Trace& event);
+    void reclaim(double ms, std::uint32_t gateway);
+
+    // For the first account. Returns the run's events, to pass to saved() when it completes.
+    std::vector<Trace> start_run(double ms, Money error = {}, AccountId account = {});
+
+    Findings audit(const Options& options = {});
+    history::History finish();
+
+    // Tests may change these before the audit.
+    std::array<double, gateways> renewed_until_ms{length_ms, length_ms};
+    std::optional<Money> held;  // By the first account in the final books, which need it.
+    Quantity position_error = 0;
+    std::uint64_t orders_dropped = 0;
+
+private:
+    enum Machine { driver, ledger, venue, first_gateway };
+    [[nodiscard]] std::int64_t ns(double ms, std::uint32_t machine) const;
+    history::Recorder& on(std::uint32_t machine);
+    void renew_leases();
+
+    history::Recorder recorder_;
+    double skew_ms_;
+    history::Setup setup_;
+    std::vector<history::ClientLog> clients_;
+    std::vector<history::Log<history::TraceRecord>> gateway_traces_;
+    std::vector<history::Log<history::TraceRecord>> replicas_;
+    history::Log<history::OrderEvent> events_;
+    history::Log<history::FillRecord> fills_;
+    history::Log<history::TickRecord> ticks_;
+    history::Log<history::FaultRecord> faults_;
+    history::Log<history::ApprovalRecord> approvals_;
+    struct Book {
+        Quantity position = 100;
+        Money cash = dollars(1000);
+        std::int64_t run = 0;
+    };
+    std::array<Book, accounts> books_;
+    Price price_ = price_near(100);
+    std::uint64_t serial_ = 0;
+    std::uint64_t fill_id_ = 0;
+    std::int64_t entry_ = 0;
+};
+
+// The violations that were found, by name, for comparing with what a test expects.
+using Counts = std::map<std::string_view, std::uint64_t>;
+Counts violations_in(const Findings& findings);
+
+}  // namespace headroom::audit

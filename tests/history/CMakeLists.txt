@@ -1,0 +1,1 @@
+headroom_test(history hr_history)
