@@ -29,6 +29,13 @@ struct Total {
     }
 };
 
+constexpr Money free_of(Total granted, Total returned, Total used) {
+    return granted - Total{returned.micros + used.micros};
+}
+
+// A gateway reports once its use of a budget has changed by this much of the ledger's target.
+inline constexpr double report_band = 0.25;
+
 // A budget's cover is the price move, from the shard's reference prices, that it is good for.
 inline constexpr double cover_step = 0.0025;
 inline constexpr std::uint32_t cover_steps_max = 63;
@@ -93,6 +100,13 @@ struct ClosingUsage {
     Quantity returned = 0;  // A total.
     Quantity wanted = 0;
 };
+
+// A charge that is behind by less than this part is left alone. The ledger allows for it.
+inline constexpr double rise_ignored = 0.03;
+constexpr double rise_of(Money charged, Money needed) {
+    const double rise = to_double(needed - charged);
+    return rise > rise_ignored * to_double(charged) ? rise : 0;
+}
 
 // How much more an account's open orders would be charged at today's prices.
 struct Rise {

@@ -95,10 +95,11 @@ std::optional<AccountId> Reference::find_account(std::string_view name) const {
     return AccountId{found->second};
 }
 
-std::vector<Price> Reference::opening_prices() const {
+std::vector<Price> Reference::opening_prices(std::size_t spare) const {
     std::vector<Price> prices;
     prices.reserve(instruments_.size());
     for (const Instrument& each : instruments_) prices.push_back(each.contract.opening_price);
+    prices.resize(prices.size() + spare);
     return prices;
 }
 

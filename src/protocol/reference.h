@@ -68,8 +68,8 @@ public:
     [[nodiscard]] const Account& account(AccountId id) const { return accounts_[raw(id)]; }
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol) const;
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name) const;
-    // By instrument id. An option's entry is its underlying's.
-    [[nodiscard]] std::vector<Price> opening_prices() const;
+    // By instrument id. An option's entry is its underlying's. `spare` zeros follow.
+    [[nodiscard]] std::vector<Price> opening_prices(std::size_t spare = 0) const;
 
 private:
     struct NameHash : std::hash<std::string_view> {

@@ -1,0 +1,99 @@
+// Everything that the check reads. The agent thread writes it, and nobody locks it.
+//
+// A check touches one cache line for the account and half of one for the instrument. The agent
+// keeps its own books elsewhere and writes here only when something has changed.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <limits>
+#include <vector>
+
+#include "model/charge.h"
+#include "protocol/budget.h"
+
+namespace headroom::gateway {
+
+// The closable quantity that the gateway holds for an account, in one instrument at a time.
+struct ClosingSlot {
+    std::uint64_t quantity : 36 = 0;
+    std::uint64_t instrument : 25 = 0;
+    std::uint64_t side : 1 = 0;
+    std::uint64_t exhausted : 1 = 0;  // The ledger has no more.
+    std::uint64_t in_use : 1 = 0;
+
+    [[nodiscard]] bool is_for(InstrumentId id, Side order_side) const {
+        return in_use && instrument == raw(id) && side == raw(order_side);
+    }
+};
+
+struct alignas(64) AccountLine {
+    // Both threads add to and take from these two. Whoever takes it, owns it.
+    std::atomic<std::int64_t> free_micros{0};
+    std::atomic<ClosingSlot> closing{};
+
+    std::atomic<Terms> terms{};
+    std::atomic<float> room{std::numeric_limits<float>::max()};
+    std::uint32_t shard = 0;
+
+    // The check thread's own, for the duplicate and rate rules.
+    std::uint64_t last_fingerprint = 0;
+    Instant last_order_at;
+    Instant rate_paid_until;
+    std::uint32_t repeats = 0;
+};
+static_assert(sizeof(AccountLine) == 64);
+
+struct alignas(32) InstrumentLine {
+    std::array<std::atomic<model::SideQuote>, 2> quotes{};  // By Side.
+    double multiplier = 0;                                  // Set before the line is counted.
+    std::atomic<std::uint32_t> restricted{~0U};             // One bit for each shard.
+};
+
+struct alignas(64) ShardLine {
+    std::atomic<Instant> lease_until{};
+    std::atomic<Quantity> quantity_max{0};
+    std::atomic<double> value_max{0};
+    std::atomic<double> price_collar{0};
+    std::atomic<std::uint32_t> duplicates_max{0};
+    std::atomic<std::uint32_t> orders_per_s_max{0};
+    std::atomic<bool> killed{false};
+    // For each cover, the price groups that have moved further than it.
+    alignas(64) std::array<std::atomic<std::uint64_t>, cover_steps_max + 1> breached{};
+};
+
+struct Board {
+    Board(const Topology& topology, std::size_t accounts_max, std::size_t instruments_max)
+        : accounts(accounts_max), instruments(instruments_max), shards(topology.shards) {
+        for (std::uint32_t id = 0; id < accounts_max; ++id) {
+            accounts[id].shard = topology.shard_of(AccountId{id});
+        }
+    }
+
+    std::vector<AccountLine> accounts;
+    std::vector<InstrumentLine> instruments;
+    std::vector<ShardLine> shards;
+    std::atomic<std::uint32_t> account_count{0};
+    std::atomic<std::uint32_t> instrument_count{0};
+    std::atomic<Incarnation> incarnation{};
+    // If the agent is stuck, this runs out by itself.
+    std::atomic<Instant> prices_until{};
+    std::atomic<Reason> overload{Reason::none};
+    std::atomic<std::uint32_t> retry_after_us{0};
+
+    alignas(64) std::atomic<std::uint64_t> copied_serial{0};
+
+    [[nodiscard]] bool ready(Instant now) const {
+        return now < prices_until.load() &&
+               std::all_of(shards.begin(), shards.end(),
+                           [&](const ShardLine& shard) { return now < shard.lease_until.load(); });
+    }
+};
+
+// A store takes the cache line from the check thread even if it changes nothing.
+template <class Value>
+void publish(std::atomic<Value>& cell, Value value) {
+    if (cell.load(std::memory_order_relaxed) != value) cell.store(value, std::memory_order_release);
+}
+
+}  // namespace headroom::gateway

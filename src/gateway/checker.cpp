@@ -1,0 +1,267 @@
+#include "gateway/checker.h"
+
+#include "base/invariant.h"
+
+namespace headroom::gateway {
+namespace {
+
+constexpr std::size_t poll_batch = 64;
+constexpr Duration wish_again_after = 5ms;
+constexpr std::uint32_t timed_one_in = 256;
+
+bool may_pass_soon(Reason reason) {
+    return reason == Reason::budget_elsewhere || reason == Reason::recalled ||
+           reason == Reason::price_move;
+}
+
+Answer refusal(Reason reason, Instant now) {
+    return {.verdict = verdict_of(reason), .reason = reason, .decided_ns = nanos(now)};
+}
+
+}  // namespace
+
+Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& settings,
+                 Clock clock)
+    : board_(board),
+      ring_(ring),
+      reports_(reports),
+      clock_(std::move(clock)),
+      judge_(board, settings, clock_),
+      answer_when_(settings.answer_when),
+      answer_deadline_(settings.answer_deadline),
+      answers_remembered_(settings.answers_remembered),
+      reserve_(ring.capacity() / 8),
+      connections_(std::bit_ceil(settings.connections_max)),
+      waiting_(std::min<std::size_t>(reserve_ / 2, 16384), Waiting{}),
+      acknowledged_(ring.head()),
+      announced_(board.incarnation.load()) {
+    waiting_.clear();  // It was filled so that its pages are mapped before the first order.
+}
+
+// A number is never used twice, or an order id in the records would be ambiguous.
+std::optional<Connection> Checker::open_connection() {
+    const Incarnation incarnation = board_.incarnation.load();
+    for (std::size_t tries = 0; tries < connections_.size(); ++tries) {
+        const Connection connection{incarnation, connections_opened_++};
+        AnswerMemory& memory = connections_[connection.number & (connections_.size() - 1)];
+        if (memory.connection().incarnation == incarnation) continue;
+        memory.open(connection, answers_remembered_);
+        return connection;
+    }
+    return std::nullopt;
+}
+
+void Checker::close_connection(Connection connection) {
+    if (AnswerMemory* memory = memory_of(connection)) memory->close();
+}
+
+AnswerMemory* Checker::memory_of(Connection connection) {
+    AnswerMemory& memory = connections_[connection.number & (connections_.size() - 1)];
+    const bool open = memory.connection() == connection && connection.incarnation != Incarnation{};
+    return open ? &memory : nullptr;
+}
+
+Answer Checker::check(const Order& order) {
+    const std::size_t others = waiting_.size();
+    if (const auto answer = submit(order, {})) return *answer;
+    // A repeat of an id that is still waiting: its outcome can't be told yet.
+    if (waiting_.size() == others) return refusal(Reason::id_too_old, clock_());
+    Waiting waiting = waiting_.back();
+    waiting_.pop_back();
+    while (!advance(waiting, clock_())) continue;
+    remember(waiting);
+    return waiting.answer;
+}
+
+std::optional<Answer> Checker::submit(const Order& order, Duration patience) {
+    AnswerMemory* memory = memory_of(order.id.connection);
+    if (memory == nullptr) return refusal(Reason::stale_connection, clock_());
+    if (!memory->is_new(order.id.sequence)) {
+        const AnswerMemory::Entry* first = memory->find(order.id.sequence);
+        if (first == nullptr) {
+            return refusal(order.id.sequence == 0 ? Reason::invalid_order : Reason::id_too_old,
+                           clock_());
+        }
+        if (first->waiting) return std::nullopt;
+        Answer again = first->answer;
+        again.repeated = true;
+        return again;
+    }
+    if (++checks_ % timed_one_in == 0) timed_from_ = clock_();
+
+    Answer answer;
+    Reason reason = judge_.price(order, answer, /*counts=*/true);
+    if (reason == Reason::none) {
+        reason = try_to_spend(order, answer);
+    } else {
+        // Until a shard has sent its rules, every instrument looks restricted.
+        const Instant now = clock_();
+        answer.decided_ns = nanos(now);
+        if (reason == Reason::restricted && !board_.ready(now)) reason = Reason::lease_expired;
+    }
+    const bool patient = patience > Duration{} && may_pass_soon(reason) && !waiting_.full();
+    if (patient) {
+        record(Entry::wish, order, answer);
+    } else {
+        conclude(order, reason, answer);
+    }
+    const bool waits = patient || (reason == Reason::none && answer_when_ != AnswerWhen::recorded);
+    memory->add(order.id.sequence, answer, waits);
+    if (!waits) return answer;
+    const Instant now{Duration{answer.decided_ns}};
+    waiting_.push_back({order, answer, now + (patient ? patience : answer_deadline_), now});
+    return std::nullopt;
+}
+
+Reason Checker::try_to_spend(const Order& order, Answer& answer) {
+    const bool can_hold = answer_when_ == AnswerWhen::recorded || !waiting_.full();
+    if (ring_.has_room(reserve_ + 1) && can_hold) return judge_.spend(order, answer);
+    answer.decided_ns = nanos(clock_());
+    return Reason::journal_behind;
+}
+
+void Checker::conclude(const Order& order, Reason reason, Answer& answer) {
+    answer.reason = reason;
+    answer.verdict = verdict_of(reason);
+    if (may_pass_soon(reason)) {
+        answer.retry_after_us = board_.retry_after_us.load(std::memory_order_relaxed);
+    }
+    const bool held = reason == Reason::none && answer_when_ != AnswerWhen::recorded;
+    record(held ? Entry::held_approval : Entry::answer, order, answer);
+}
+
+// An approval always finds room, as try_to_spend() saw it. A denial that doesn't is not recorded.
+void Checker::record(Entry entry, const Order& order, Answer& answer) {
+    if (!ring_.has_room(reserve_ + 1)) return;
+    Duration took{};
+    if (timed_from_ != Instant{}) took = clock_() - std::exchange(timed_from_, Instant{});
+    const std::uint64_t serial = ring_.push({
+        .incarnation = order.id.connection.incarnation,
+        .decided = Instant{Duration{answer.decided_ns}},
+        .price = answer.worst_price,
+        .unit_charge = answer.token.unit_charge,
+        .charge = answer.charge,
+        .sequence = order.id.sequence,
+        .venue_data = order.venue_data,
+        .related = order.replaces.token.serial,
+        .account = order.account,
+        .instrument = order.instrument,
+        .quantity =
+            static_cast<std::int32_t>(std::clamp<Quantity>(order.quantity, INT32_MIN, INT32_MAX)),
+        .connection = order.id.connection.number,
+        .check_ns = static_cast<std::uint16_t>(std::min<std::int64_t>(took.count(), UINT16_MAX)),
+        .entry = entry,
+        .reason = answer.reason,
+        .side = order.side,
+        .is_market = order.price == market_price,
+        .closes = order.closes,
+    });
+    if (answer.reason != Reason::none) return;
+    answer.token.incarnation = order.id.connection.incarnation;
+    answer.token.serial = serial;
+}
+
+bool Checker::cancel(const Token& token) {
+    if (!ring_.has_room(waiting_.capacity() + 1)) return false;
+    ring_.push({.incarnation = token.incarnation, .related = token.serial, .entry = Entry::cancel});
+    return true;
+}
+
+bool Checker::report(const Report& report) {
+    if (!ring_.has_room(waiting_.capacity() + 1)) return false;
+    ring_.push({.incarnation = report.token.incarnation,
+                .price = report.price,
+                .related = report.token.serial,
+                .quantity = report.quantity,
+                .entry = Entry::report,
+                .report = report.kind});
+    return true;
+}
+
+// True once the waiting order has its final answer.
+bool Checker::advance(Waiting& waiting, Instant now) {
+    Answer& answer = waiting.answer;
+    if (answer.token.serial != 0) return settle_held(waiting, now);
+    Reason reason = judge_.price(waiting.order, answer, /*counts=*/false);
+    if (reason == Reason::none) reason = try_to_spend(waiting.order, answer);
+    if (may_pass_soon(reason) && now < waiting.deadline) {
+        if (now - waiting.wished_at < wish_again_after) return false;
+        waiting.wished_at = now;
+        record(Entry::wish, waiting.order, answer);
+        return false;
+    }
+    conclude(waiting.order, reason, answer);
+    waiting.deadline = now + answer_deadline_;
+    return reason != Reason::none || answer_when_ == AnswerWhen::recorded;
+}
+
+bool Checker::settle_held(Waiting& waiting, Instant now) {
+    Answer& answer = waiting.answer;
+    const std::uint64_t safe = answer_when_ == AnswerWhen::saved
+                                   ? ring_.tail()
+                                   : board_.copied_serial.load(std::memory_order_acquire);
+    const bool alive = board_.incarnation.load() == answer.token.incarnation;
+    const bool passes = alive && answer.token.serial <= safe;
+    if (!passes && alive && now < waiting.deadline) return false;
+    INVARIANT(ring_.has_room(1));
+    ring_.push({.incarnation = answer.token.incarnation,
+                .related = answer.token.serial,
+                .entry = passes ? Entry::release : Entry::withdrawal});
+    if (passes) return true;
+    answer.reason = Reason::deadline_passed;
+    answer.verdict = verdict_of(answer.reason);
+    answer.token = {.unit_charge = answer.token.unit_charge};
+    return true;
+}
+
+void Checker::remember(const Waiting& waiting) {
+    AnswerMemory* memory = memory_of(waiting.order.id.connection);
+    AnswerMemory::Entry* entry = memory ? memory->find(waiting.order.id.sequence) : nullptr;
+    if (entry != nullptr) *entry = {entry->sequence, waiting.answer, false};
+}
+
+std::size_t Checker::poll_waiting(Listener& listener) {
+    std::size_t answered = 0;
+    const Instant now = clock_();
+    for (std::size_t turns = std::min(waiting_.size(), poll_batch); turns > 0; --turns) {
+        Waiting waiting = waiting_.front();
+        waiting_.pop_front();
+        if (!advance(waiting, now)) {
+            waiting_.push_back(waiting);
+            continue;
+        }
+        remember(waiting);
+        listener.on_answer(waiting.order, waiting.answer);
+        ++answered;
+    }
+    return answered;
+}
+
+std::size_t Checker::poll(Listener& listener) {
+    // An approval's answer must come before its acknowledgement, so this is read first.
+    std::uint64_t saved = ring_.tail();
+    std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
+    if (saved > acknowledged_ && answer_when_ != AnswerWhen::recorded) {
+        for (const Waiting& waiting : waiting_) {
+            const std::uint64_t serial = waiting.answer.token.serial;
+            if (serial != 0) saved = std::min(saved, serial - 1);
+        }
+    }
+    if (saved > acknowledged_) {
+        acknowledged_ = saved;
+        listener.on_acknowledged(saved);
+        ++events;
+    }
+    for (Report report; events < poll_batch && reports_.pop(report); ++events) {
+        listener.on_report(report);
+    }
+    const Incarnation incarnation = board_.incarnation.load(std::memory_order_acquire);
+    if (incarnation != announced_ && reports_.read_available() == 0) {
+        announced_ = incarnation;
+        listener.on_restart(incarnation);
+        ++events;
+    }
+    return events;
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,69 @@
+// The check thread's half of a gateway. Its calls are those of headroom::Gateway.
+//
+// Only open_connection() allocates. Nothing here locks, calls the system or waits for the agent.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <boost/lockfree/spsc_queue.hpp>
+
+#include "gateway/answer_memory.h"
+#include "gateway/judge.h"
+#include "gateway/ring.h"
+#include "headroom/gateway.h"
+
+namespace headroom::gateway {
+
+using ReportQueue = boost::lockfree::spsc_queue<Report>;
+
+class Checker {
+public:
+    Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& settings, Clock clock);
+
+    [[nodiscard]] std::optional<Connection> open_connection();
+    void close_connection(Connection connection);
+
+    [[nodiscard]] Answer check(const Order& order);
+    [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience);
+    [[nodiscard]] bool cancel(const Token& token);
+    [[nodiscard]] bool report(const Report& report);
+    std::size_t poll(Listener& listener);
+
+private:
+    // An order that waits for budget or, once it has a serial, for its record to be safe.
+    struct Waiting {
+        Order order;
+        Answer answer;
+        Instant deadline;
+        Instant wished_at;
+    };
+
+    AnswerMemory* memory_of(Connection connection);
+    Reason try_to_spend(const Order& order, Answer& answer);
+    void conclude(const Order& order, Reason reason, Answer& answer);
+    void record(Entry entry, const Order& order, Answer& answer);
+    bool advance(Waiting& waiting, Instant now);
+    bool settle_held(Waiting& waiting, Instant now);
+    void remember(const Waiting& waiting);
+    std::size_t poll_waiting(Listener& listener);
+
+    Board& board_;
+    Ring ring_;
+    ReportQueue& reports_;
+    const Clock clock_;
+    Judge judge_;
+    const AnswerWhen answer_when_;
+    const Duration answer_deadline_;
+    const std::uint32_t answers_remembered_;
+    // Answers stop short of a full ring by this much, which leaves room to cancel and withdraw.
+    const std::uint64_t reserve_;
+
+    std::vector<AnswerMemory> connections_;
+    std::uint32_t connections_opened_ = 0;
+    boost::circular_buffer<Waiting> waiting_;
+    std::uint32_t checks_ = 0;
+    Instant timed_from_;
+    std::uint64_t acknowledged_;
+    Incarnation announced_;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,58 @@
+#include "gateway/core.h"
+
+namespace headroom::gateway {
+
+Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring, Clock clock,
+           CoreOptions options)
+    : index_(options.index),
+      board_(settings.topology, reference.accounts().size() + settings.additions_max,
+             reference.instruments().size() + settings.additions_max),
+      market_(host, settings, std::move(reference), board_),
+      around_{.host = host,
+              .settings = settings,
+              .board = board_,
+              .ring = ring,
+              .market = market_,
+              .own_exchange_connection = options.own_exchange_connection,
+              .deliver_reports = options.deliver_reports,
+              .first_unseen = ring.head()},
+      life_(begin_life()),
+      reports_(std::min<std::size_t>(ring.capacity(), 16384)),
+      checker_(board_, ring, reports_, settings, std::move(clock)) {}
+
+std::unique_ptr<Life> Core::begin_life() {
+    const std::uint32_t keepers = around_.settings.topology.keepers;
+    return std::make_unique<Life>(around_,
+                                  make_incarnation(index_, keepers, around_.host.random()));
+}
+
+void Core::on_message(Instant now, NodeId from, Frame frame) {
+    const auto on_query = [&](const GatewayQuery& query) {
+        around_.host.send(from, life_->view(now, query.with_accounts != 0));
+    };
+    if (market_.on_message(now, from, frame)) return;
+    if (around_.host.dispatch<GatewayQuery>(frame, on_query)) return;
+    life_->on_message(now, from, frame);
+}
+
+Instant Core::on_tick(Instant now) {
+    market_.on_tick(now);
+    if (life_->ended()) {
+        around_.host.log(
+            Severity::warning,
+            fmt::format("incarnation {:016x} was given up for dead; starting a new one",
+                        raw(board_.incarnation.load())));
+        life_.reset();
+        life_ = begin_life();
+    }
+    const bool behind = life_->read_ring(now);
+    if (behind || now >= flush_due_) {
+        life_->flush(now);
+        flush_due_ = now + around_.settings.tick;
+    }
+    auto& undelivered = around_.undelivered;
+    while (!undelivered.empty() && reports_.push(undelivered.front())) undelivered.pop_front();
+    return behind ? now : flush_due_;
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,45 @@
+// A whole gateway without its threads, sockets and clock.
+//
+// The caller runs checker() on the check thread, and runs the Core itself, as a Node, on the agent
+// thread. The simulator runs both on one.
+#pragma once
+
+#include "gateway/checker.h"
+#include "gateway/life.h"
+
+namespace headroom::gateway {
+
+struct CoreOptions {
+    std::uint32_t index = 0;
+    bool own_exchange_connection = false;
+    bool deliver_reports = true;
+};
+
+class Core final : public Node {
+public:
+    // `settings` must outlive it. `clock` is for the check thread, and tells the Node's time.
+    Core(Host& host, const Settings& settings, Reference reference, Ring ring, Clock clock,
+         CoreOptions options);
+
+    void on_message(Instant now, NodeId from, Frame frame) override;
+    Instant on_tick(Instant now) override;
+
+    [[nodiscard]] Checker& checker() { return checker_; }
+    // From any thread.
+    [[nodiscard]] const Board& board() const { return board_; }
+    [[nodiscard]] std::shared_ptr<const Reference> reference() const { return market_.reference(); }
+
+private:
+    std::unique_ptr<Life> begin_life();
+
+    const std::uint32_t index_;
+    Board board_;
+    Market market_;
+    Surroundings around_;
+    std::unique_ptr<Life> life_;
+    Instant flush_due_;
+    ReportQueue reports_;
+    alignas(64) Checker checker_;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,183 @@
+#include "gateway/judge.h"
+
+#include <boost/container_hash/hash.hpp>
+
+namespace headroom::gateway {
+namespace {
+
+constexpr auto relaxed = std::memory_order_relaxed;
+constexpr auto acquire = std::memory_order_acquire;
+constexpr double price_max = 1e9;
+
+// How far a price is on the wrong side of the mark. Negative for a passive order.
+double through_market(Side side, Price price, double mark) {
+    return side == Side::buy ? to_double(price) - mark : mark - to_double(price);
+}
+
+Reason check_size(const ShardLine& shard, const Order& order, double lot_value) {
+    const Quantity quantity_max = shard.quantity_max.load(relaxed);
+    if (quantity_max != 0 && order.quantity > quantity_max) return Reason::order_too_large;
+    const double value_max = shard.value_max.load(relaxed);
+    if (value_max != 0 && lot_value * static_cast<double>(order.quantity) > value_max) {
+        return Reason::order_too_large;
+    }
+    return Reason::none;
+}
+
+// A pending amend holds the larger quantity at the larger unit charge, as either may fill.
+std::optional<Money> charge_of(const Order& order, Money unit_charge) {
+    const Replaced& old = order.replaces;
+    if (old.token.serial == 0) return times(unit_charge, order.quantity);
+    const auto before = times(old.token.unit_charge, old.quantity);
+    const auto after =
+        times(std::max(unit_charge, old.token.unit_charge), std::max(order.quantity, old.quantity));
+    if (!before || !after) return std::nullopt;
+    return *after - *before;
+}
+
+bool is_well_formed(const Order& order) {
+    const Replaced& old = order.replaces;
+    if (old.token.serial != 0 && (old.token.incarnation != order.id.connection.incarnation ||
+                                  old.token.unit_charge < Money{} || old.quantity <= 0)) {
+        return false;
+    }
+    return order.quantity > 0 && order.quantity <= order_quantity_max && order.side <= Side::sell &&
+           (order.price == market_price || std::abs(to_double(order.price)) <= price_max);
+}
+
+}  // namespace
+
+Reason Judge::price(const Order& order, Answer& answer, bool counts) {
+    if (raw(order.account) >= board_.account_count.load(acquire)) return Reason::unknown_account;
+    if (raw(order.instrument) >= board_.instrument_count.load(acquire)) {
+        return Reason::unknown_instrument;
+    }
+    if (!is_well_formed(order)) return Reason::invalid_order;
+    AccountLine& line = board_.accounts[raw(order.account)];
+    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    const ShardLine& shard = board_.shards[line.shard];
+    const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
+    const double mark_size = std::abs(quote.mark);
+
+    answer.worst_price = order.price;
+    if (order.price == market_price) {
+        if (!(mark_size > 0 && mark_size <= price_max)) return Reason::no_price;
+        const double collar = market_collar_ * (order.side == Side::buy ? mark_size : -mark_size);
+        answer.worst_price = price_near(quote.mark + collar);
+    }
+    answer.token.unit_charge =
+        model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
+    const auto charge = charge_of(order, answer.token.unit_charge);
+    if (!charge) return Reason::invalid_order;
+    answer.charge = *charge;
+
+    if (instrument.restricted.load(relaxed) >> line.shard & 1) return Reason::restricted;
+    const double collar = shard.price_collar.load(relaxed);
+    if (collar != 0 && order.price != market_price &&
+        through_market(order.side, order.price, quote.mark) > collar * mark_size) {
+        return Reason::price_collar;
+    }
+    const double lot_value =
+        std::max(mark_size, std::abs(to_double(answer.worst_price))) * instrument.multiplier;
+    const Reason size = check_size(shard, order, lot_value);
+    return size != Reason::none || !counts ? size : count_order(line, shard, order);
+}
+
+Reason Judge::count_order(AccountLine& line, const ShardLine& shard, const Order& order) {
+    const std::uint32_t duplicates_max = shard.duplicates_max.load(relaxed);
+    const std::uint32_t orders_per_s_max = shard.orders_per_s_max.load(relaxed);
+    if (duplicates_max == 0 && orders_per_s_max == 0) return Reason::none;
+    const Instant now = clock_();
+
+    std::size_t fingerprint = 0;
+    boost::hash_combine(fingerprint, std::uint64_t{raw(order.instrument)} * 2 + raw(order.side));
+    boost::hash_combine(fingerprint, order.quantity);
+    boost::hash_combine(fingerprint, order.price.micros);
+    const bool same = fingerprint == line.last_fingerprint && now - line.last_order_at < 1s;
+    line.repeats = same ? line.repeats + 1 : 1;
+    line.last_fingerprint = fingerprint;
+    line.last_order_at = now;
+    if (duplicates_max != 0 && line.repeats > duplicates_max) return Reason::duplicate_order;
+
+    if (orders_per_s_max == 0) return Reason::none;
+    // Each order books its share of time, and at most a second may be booked ahead.
+    const Instant paid_until =
+        std::max(line.rate_paid_until, now) + Duration{1s} / orders_per_s_max;
+    if (paid_until > now + 1s) return Reason::message_rate;
+    line.rate_paid_until = paid_until;
+    return Reason::none;
+}
+
+Reason Judge::spend(const Order& order, Answer& answer) {
+    AccountLine& line = board_.accounts[raw(order.account)];
+    const Reason reason = spend_money(line, order, answer);
+    const bool short_of_money = reason == Reason::no_headroom || reason == Reason::deficit ||
+                                reason == Reason::budget_elsewhere || reason == Reason::price_move;
+    if (!order.closes || !short_of_money || order.replaces.token.serial != 0) return reason;
+    const double mark =
+        board_.instruments[raw(order.instrument)].quotes[raw(order.side)].load(relaxed).mark;
+    if (order.price != market_price &&
+        through_market(order.side, order.price, mark) > market_collar_ * std::abs(mark)) {
+        return reason;
+    }
+    return spend_closable(line, order, answer);
+}
+
+// The debit comes first. However long the thread is paused afterwards, the money is either counted
+// as spent or put back, and the guards are read at a time when it was ours.
+Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer) {
+    const std::int64_t charge = answer.charge.micros;
+    const bool tried = line.free_micros.load(relaxed) >= charge;
+    const bool paid = tried && line.free_micros.fetch_sub(charge) >= charge;
+    Reason reason = check_guards(line, order, answer);
+    if (reason == Reason::none) {
+        const Terms terms = line.terms.load(acquire);
+        const auto& breached = board_.shards[line.shard].breached[terms.cover];
+        if (terms.stop != Reason::none) {
+            reason = terms.stop;
+        } else if (!paid) {
+            const bool fits = to_double(answer.charge) <= line.room.load(relaxed);
+            reason = fits ? Reason::budget_elsewhere : Reason::no_headroom;
+        } else if ((breached.load(acquire) & terms.groups) != 0) {
+            reason = Reason::price_move;
+        }
+    }
+    if (tried && reason != Reason::none) line.free_micros.fetch_add(charge);
+    return reason;
+}
+
+// The slot is read after the guards, unlike money: the agent empties it before it confirms a
+// recall or gives up an incarnation, so taking from it proves that neither has happened.
+Reason Judge::spend_closable(AccountLine& line, const Order& order, Answer& answer) {
+    ClosingSlot slot = line.closing.load();
+    if (!slot.is_for(order.instrument, order.side)) return Reason::budget_elsewhere;
+    if (static_cast<Quantity>(slot.quantity) < order.quantity) {
+        return slot.exhausted ? Reason::no_headroom : Reason::budget_elsewhere;
+    }
+    if (board_.incarnation.load() != order.id.connection.incarnation)
+        return Reason::stale_connection;
+    ClosingSlot rest = slot;
+    rest.quantity -= static_cast<std::uint64_t>(order.quantity);
+    if (!line.closing.compare_exchange_strong(slot, rest)) return Reason::budget_elsewhere;
+    answer.charge = answer.token.unit_charge = Money{};
+    return Reason::none;
+}
+
+// Deadlines are read before the clock, and everything that a recall can change after it. So at the
+// instant that the clock gave, the lease was running and no recall had been confirmed.
+Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& answer) {
+    const ShardLine& shard = board_.shards[line.shard];
+    const Instant lease_until = shard.lease_until.load(acquire);
+    const Instant prices_until = board_.prices_until.load(acquire);
+    const Instant now = clock_();
+    answer.decided_ns = nanos(now);
+    if (board_.incarnation.load(acquire) != order.id.connection.incarnation) {
+        return Reason::stale_connection;
+    }
+    if (shard.killed.load(acquire)) return Reason::kill_switch;
+    if (now >= lease_until) return Reason::lease_expired;
+    if (now >= prices_until) return Reason::prices_stale;
+    return board_.overload.load(relaxed);
+}
+
+}  // namespace headroom::gateway

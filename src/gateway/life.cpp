@@ -1,0 +1,245 @@
+#include "gateway/life.h"
+
+namespace headroom::gateway {
+namespace {
+
+constexpr std::uint64_t ring_batch = 8192;
+constexpr std::uint64_t prefetch_ahead = 8;
+// Rises shrink as their orders end, so they are counted again even if prices stand still.
+constexpr Duration sweep_again_after = 100ms;
+
+}  // namespace
+
+// Reading starts at the tail, so whatever the last incarnation left unsaved goes into this journal.
+Life::Life(Surroundings& around, Incarnation incarnation)
+    : around_(around),
+      incarnation_(incarnation),
+      purses_(around.board),
+      closings_(around.board),
+      orders_(purses_, closings_),
+      remarker_(around.board.accounts.size()),
+      recorder_(around.host, around.settings, incarnation, around.ring, around.board,
+                around.counts),
+      router_(around.host, around.settings.topology, incarnation),
+      next_position_(around.ring.tail()) {
+    const Incarnation predecessor = around.ring.hand_to(incarnation);
+    for (std::uint32_t shard = 0; shard < around.settings.topology.shards; ++shard) {
+        links_.emplace_back(around.host, around.settings, shard, incarnation, predecessor, purses_,
+                            closings_);
+    }
+    around.board.incarnation.store(incarnation);
+}
+
+Life::~Life() {
+    for (ShardLine& shard : around_.board.shards) shard.lease_until.store({});
+}
+
+void Life::on_message(Instant now, NodeId from, Frame frame) {
+    Host& host = around_.host;
+    const auto is_ours = [&](const auto& message) {
+        return message.incarnation == incarnation_ && message.shard < links_.size();
+    };
+    recorder_.on_message(now, from, frame) ||
+        host.dispatch<ReportBatch>(
+            frame,
+            [&](const ReportBatch& batch) {
+                for (const Report& report : router_.on_reports(now, from, batch))
+                    on_report(report, true);
+            }) ||
+        host.dispatch<BudgetUpdate>(
+            frame,
+            [&](const BudgetUpdate& update) {
+                if (is_ours(update) && links_[update.shard].accept(now, update))
+                    on_update(now, update);
+            }) ||
+        host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
+            if (!is_ours(invitation)) return;
+            told_dead_ = told_dead_ || invitation.dead != 0;
+            links_[invitation.shard].on_invitation(from, invitation);
+        });
+}
+
+// The lease comes last, so it never runs on terms that the same update replaces.
+void Life::on_update(Instant now, const BudgetUpdate& update) {
+    Board& board = around_.board;
+    Market& market = around_.market;
+    const auto is_known = [&](AccountId account) { return raw(account) < board.accounts.size(); };
+    if (!update.budgets.empty() || !update.terms.empty()) {
+        around_.host.trace({TraceKind::update_applied,
+                            update.shard,
+                            {static_cast<std::int64_t>(incarnation_),
+                             static_cast<std::int64_t>(update.journal_index)}});
+    }
+    for (const Rules& rules : update.rules) market.apply(update.shard, rules);
+    market.guard().begin_rebase(update.shard, update.prices, market.prices());
+    for (const ClosingGrant& grant : update.closings) {
+        if (is_known(grant.key.account)) closings_.on_grant(now, grant);
+    }
+    for (const auto& [account, padding, terms] : update.terms) {
+        if (!is_known(account) || terms.cover > cover_steps_max) continue;
+        board.accounts[raw(account)].terms.store(terms);
+        if (terms.stop == Reason::none) continue;
+        purses_.refresh(account);
+        if (terms.stop == Reason::recalled || terms.stop == Reason::kill_switch)
+            closings_.withdraw(account);
+    }
+    market.guard().end_rebase(update.shard);
+    for (const Budget& budget : update.budgets) {
+        if (is_known(budget.account)) purses_.on_budget(budget);
+    }
+    const ShardLink& link = links_[update.shard];
+    publish(board.shards[update.shard].lease_until, link.lease_until());
+    if (update.lease_renewed == Instant{}) return;
+    // A refill may need a recall first: two round trips, and a tick at each of four hops.
+    const Duration retry_after =
+        std::min<Duration>(2 * link.round_trip() + 4 * around_.settings.tick, 1s);
+    board.retry_after_us.store(static_cast<std::uint32_t>(retry_after / 1us));
+}
+
+bool Life::read_ring(Instant now) {
+    const Ring& ring = around_.ring;
+    const std::uint64_t head = ring.head();
+    const std::uint64_t end = std::min(head, next_position_ + ring_batch);
+    if (next_position_ != end) recorder_.set_clocks(now, around_.host.wall_ns());
+    while (next_position_ < end) {
+        if (next_position_ + prefetch_ahead < end) {
+            purses_.prefetch(ring.at(next_position_ + prefetch_ahead).account);
+        }
+        const RingRecord& record = ring.at(next_position_);
+        const bool unseen = next_position_ >= around_.first_unseen;
+        const std::uint64_t serial = ++next_position_;
+        recorder_.add(serial, record);
+        if (record.incarnation == incarnation_) {
+            on_record(serial, record);
+        } else if (unseen && record.approves()) {
+            // Its incarnation ended without seeing this debit, and so took too much off the Board.
+            around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
+        }
+    }
+    around_.first_unseen = std::max(around_.first_unseen, end);
+    return end < head;
+}
+
+void Life::on_record(std::uint64_t serial, const RingRecord& record) {
+    if (record.check_ns != 0) count_duration(around_.counts.check_ns, Duration{record.check_ns});
+    switch (record.entry) {
+        case Entry::answer:
+        case Entry::held_approval:
+            ++around_.counts.answers[raw(record.reason) % around_.counts.answers.size()];
+            return record.approves() ? on_approval(serial, record) : on_shortage(record);
+        case Entry::wish:
+            return on_shortage(record);
+        case Entry::release:
+        case Entry::withdrawal:
+            return on_held_settled(record);
+        case Entry::cancel:
+            return on_cancel(record.related);
+        case Entry::report:
+            return on_report(
+                {{incarnation_, record.related}, record.price, record.quantity, record.report},
+                false);
+    }
+}
+
+void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
+    purses_.on_order(record);
+    if (record.related == 0) {
+        orders_.add(serial, record);
+    } else if (!orders_.amend(serial, record)) {
+        // An amend that the caller has sent itself may trade, so it holds its whole charge.
+        if (around_.own_exchange_connection) return orders_.add(serial, record);
+        purses_.release(record.account, record.charge);
+        return on_report({.token = {incarnation_, serial, record.unit_charge},
+                          .kind = ReportKind::amend_rejected},
+                         true);
+    }
+    if (record.entry == Entry::held_approval) {
+        held_.emplace(serial, Router::request_for(serial, record));
+    } else if (!around_.own_exchange_connection) {
+        router_.route(Router::request_for(serial, record));
+    }
+}
+
+void Life::on_shortage(const RingRecord& record) {
+    const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere;
+    if (!asks && record.reason != Reason::no_headroom) return;
+    purses_.on_order(record);
+    if (asks && record.closes)
+        closings_.want({record.account, record.instrument, record.side}, record.quantity);
+}
+
+void Life::on_held_settled(const RingRecord& record) {
+    const auto held = held_.find(record.related);
+    if (held == held_.end()) return;
+    if (record.entry == Entry::withdrawal) {
+        orders_.on_report({.token = {incarnation_, record.related}, .kind = ReportKind::rejected});
+    } else if (!around_.own_exchange_connection) {
+        router_.route(held->second);
+    }
+    held_.erase(held);
+}
+
+// With an amend on its way, either token may be the one in force when the cancel arrives.
+void Life::on_cancel(std::uint64_t serial) {
+    const OpenOrder* order = orders_.find(serial);
+    if (order == nullptr || around_.own_exchange_connection) return;
+    for (const std::uint64_t token : {order->serial, order->amend_serial}) {
+        if (token == 0) continue;
+        router_.route({.serial = token,
+                       .account = order->account,
+                       .instrument = order->instrument,
+                       .kind = RequestKind::cancel});
+    }
+}
+
+void Life::on_report(const Report& report, bool for_caller) {
+    orders_.on_report(report);
+    recorder_.add(report);
+    if (for_caller && around_.deliver_reports) around_.undelivered.push_back(report);
+}
+
+void Life::remark(Instant now) {
+    if (!remarker_.sweeping()) {
+        const bool moved =
+            std::any_of(links_.begin(), links_.end(), std::mem_fn(&ShardLink::needs_sweep));
+        if (!moved && (remarker_.rises().empty() || now - swept_at_ < sweep_again_after)) return;
+        for (ShardLink& link : links_) link.begin_sweep();
+        remarker_.start();
+    }
+    if (!remarker_.step(orders_, around_.market.guard().quotes())) return;
+    for (ShardLink& link : links_) link.end_sweep(remarker_.rises());
+    swept_at_ = now;
+}
+
+void Life::flush(Instant now) {
+    purses_.settle();
+    closings_.expire(now);
+    remark(now);
+    for (ShardLink& link : links_) around_.counts.refill_messages += link.flush(now) ? 1 : 0;
+    if (!around_.own_exchange_connection) router_.flush(now);
+    recorder_.flush(now, next_position_);
+
+    Reason overload = Reason::none;
+    if (orders_.size() >= around_.settings.open_orders_max) overload = Reason::too_many_orders;
+    if (recorder_.backlog(now) > around_.settings.unsaved_age_max)
+        overload = Reason::journal_behind;
+    publish(around_.board.overload, overload);
+}
+
+GatewayView Life::view(Instant now, bool with_accounts) const {
+    GatewayView view = around_.counts;
+    view.incarnation = incarnation_;
+    view.ready = around_.board.ready(now);
+    view.open_orders = orders_.size();
+    view.unsaved_records = around_.ring.head() - around_.ring.tail();
+    if (!with_accounts) return view;
+    for (std::uint32_t id = 0; id < around_.board.account_count.load(); ++id) {
+        view.accounts.push_back({.account = AccountId{id}, .free = purses_.free(AccountId{id})});
+    }
+    for (const OpenOrder& order : orders_.places()) {
+        if (order.serial != 0) view.accounts[raw(order.account)].open += order.held;
+    }
+    return view;
+}
+
+}  // namespace headroom::gateway

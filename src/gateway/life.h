@@ -1,0 +1,70 @@
+// The agent's work for one incarnation: its journal, logins, leases, budgets and open orders.
+#pragma once
+
+#include <deque>
+
+#include "gateway/market.h"
+#include "gateway/recorder.h"
+#include "gateway/remarker.h"
+#include "gateway/router.h"
+#include "gateway/shard_link.h"
+
+namespace headroom::gateway {
+
+// What the process lends to each of its incarnations.
+struct Surroundings {
+    Host& host;
+    const Settings& settings;
+    Board& board;
+    Ring ring;
+    Market& market;
+    bool own_exchange_connection = false;
+    bool deliver_reports = false;
+    std::deque<Report> undelivered;
+    GatewayView counts;
+    std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
+};
+
+class Life {
+public:
+    Life(Surroundings& around, Incarnation incarnation);
+    // Takes the leases off the Board, and then the budgets.
+    ~Life();
+
+    void on_message(Instant now, NodeId from, Frame frame);
+    // True if the ring holds more than one call could take.
+    bool read_ring(Instant now);
+    void flush(Instant now);
+
+    // The cluster has given this incarnation up.
+    [[nodiscard]] bool ended() const {
+        return told_dead_ || recorder_.sealed() || router_.closed();
+    }
+    [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
+
+private:
+    void on_record(std::uint64_t serial, const RingRecord& record);
+    void on_approval(std::uint64_t serial, const RingRecord& record);
+    void on_shortage(const RingRecord& record);
+    void on_cancel(std::uint64_t serial);
+    void on_held_settled(const RingRecord& record);
+    void on_report(const Report& report, bool for_caller);
+    void on_update(Instant now, const BudgetUpdate& update);
+    void remark(Instant now);
+
+    Surroundings& around_;
+    const Incarnation incarnation_;
+    Purses purses_;
+    Closings closings_;
+    OpenOrders orders_;
+    Remarker remarker_;
+    Recorder recorder_;
+    Router router_;
+    std::deque<ShardLink> links_;
+    boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;
+    std::uint64_t next_position_;
+    Instant swept_at_;
+    bool told_dead_ = false;
+};
+
+}  // namespace headroom::gateway

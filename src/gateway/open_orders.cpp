@@ -1,0 +1,107 @@
+#include "gateway/open_orders.h"
+
+namespace headroom::gateway {
+namespace {
+
+// The check has already refused any order for which this would overflow.
+Money cost(Money unit_charge, Quantity quantity) { return {unit_charge.micros * quantity}; }
+
+}  // namespace
+
+void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
+    if (free_places_.empty()) {
+        free_places_.push_back(static_cast<std::uint32_t>(places_.size()));
+        places_.emplace_back();
+    }
+    const std::uint32_t place = free_places_.back();
+    free_places_.pop_back();
+    const Money held = cost(approval.unit_charge, approval.quantity);
+    if (held != approval.charge) purses_.release(approval.account, approval.charge - held);
+    places_[place] = {.serial = serial,
+                      .unit_charge = approval.unit_charge,
+                      .price = approval.price,
+                      .held = held,
+                      .account = approval.account,
+                      .instrument = approval.instrument,
+                      .quantity = approval.quantity,
+                      .side = approval.side};
+    by_serial_.emplace(serial, place);
+}
+
+bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
+    const auto found = by_serial_.find(approval.related);
+    if (found == by_serial_.end()) return false;
+    const std::uint32_t place = found->second;
+    OpenOrder& order = places_[place];
+    const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
+                              std::max(order.quantity, approval.quantity) - order.filled);
+    if (order.amend_serial != 0 || order.account != approval.account ||
+        order.instrument != approval.instrument || order.side != approval.side || !needed ||
+        order.held + approval.charge < *needed) {
+        return false;
+    }
+    order.amend_serial = serial;
+    order.held += approval.charge;
+    by_serial_.emplace(serial, place);
+    amends_.emplace(serial, Amend{approval.unit_charge, approval.price, approval.quantity});
+    return true;
+}
+
+void OpenOrders::on_report(const Report& report) {
+    const auto found = by_serial_.find(report.token.serial);
+    if (found == by_serial_.end()) return;
+    const std::uint32_t place = found->second;
+    OpenOrder& order = places_[place];
+    const bool about_amend = report.token.serial == order.amend_serial;
+    const bool refused =
+        report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
+    if (about_amend) settle_amend(order, !refused);
+
+    if (report.kind == ReportKind::fill && report.quantity > 0) {
+        // The ledger will absorb all that the fill says, even if that is more than was open.
+        const Quantity within =
+            std::min<Quantity>(report.quantity, std::max<Quantity>(order.open(), 0));
+        order.filled += static_cast<std::int32_t>(within);
+        order.held -= times(order.unit_charge, report.quantity).value_or(money_max);
+    }
+    if (report.kind == ReportKind::cancelled || (refused && !about_amend) || order.open() <= 0) {
+        end(place);
+    }
+}
+
+void OpenOrders::settle_amend(OpenOrder& order, bool accepted) {
+    const std::uint64_t serial = std::exchange(order.amend_serial, 0);
+    const Amend amend = amends_.at(serial);
+    amends_.erase(serial);
+    by_serial_.erase(accepted ? order.serial : serial);
+    if (accepted) {
+        give_back_closable(order);
+        order.serial = serial;
+        order.unit_charge = amend.unit_charge;
+        order.price = amend.price;
+        order.quantity = amend.quantity;
+    }
+    const Money needed = cost(order.unit_charge, std::max<Quantity>(order.open(), 0));
+    purses_.release(order.account, std::exchange(order.held, needed) - needed);
+}
+
+void OpenOrders::end(std::uint32_t place) {
+    OpenOrder& order = places_[place];
+    if (order.amend_serial != 0) settle_amend(order, false);
+    purses_.release(order.account, order.held);
+    give_back_closable(order);
+    by_serial_.erase(std::exchange(order.serial, 0));
+    free_places_.push_back(place);
+}
+
+void OpenOrders::give_back_closable(const OpenOrder& order) {
+    if (order.unit_charge != Money{} || order.open() <= 0) return;
+    closings_.give_back({order.account, order.instrument, order.side}, order.open());
+}
+
+const OpenOrder* OpenOrders::find(std::uint64_t serial) const {
+    const auto found = by_serial_.find(serial);
+    return found == by_serial_.end() ? nullptr : &places_[found->second];
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,125 @@
+#include "gateway/purses.h"
+
+namespace headroom::gateway {
+namespace {
+
+// Posting a release takes the account's cache line from the check thread, so small ones wait until
+// they make up this part of the free budget.
+constexpr std::int64_t unposted_one_in = 32;
+
+}  // namespace
+
+Purses::Purses(Board& board)
+    : board_(board), purses_(board.accounts.size()), due_(board.shards.size()) {}
+
+// It subtracts rather than clears, since a check may be about to put back a debit that it took.
+Purses::~Purses() {
+    for (std::size_t account = 0; account < purses_.size(); ++account) {
+        const Money on_board = purses_[account].free() - purses_[account].unposted;
+        if (on_board != Money{}) board_.accounts[account].free_micros.fetch_sub(on_board.micros);
+    }
+}
+
+Purses::Purse& Purses::touch(AccountId account) {
+    Purse& purse = purses_[raw(account)];
+    if (!std::exchange(purse.touched, true)) touched_.push_back(account);
+    return purse;
+}
+
+void Purses::make_due(AccountId account) {
+    if (std::exchange(purses_[raw(account)].due, true)) return;
+    due_[raw(account) % due_.size()].push_back(account);
+}
+
+void Purses::on_order(const RingRecord& record) {
+    Purse& purse = touch(record.account);
+    const auto charge = static_cast<float>(to_double(record.charge));
+    if (record.approves()) purse.used += record.charge;
+    if (record.entry == Entry::wish || record.reason == Reason::budget_elsewhere) {
+        purse.wanted = std::max(purse.wanted, charge);
+    }
+    ++purse.orders;
+    purse.demand += charge;
+    purse.largest = std::max(purse.largest, charge);
+}
+
+void Purses::release(AccountId account, Money amount) {
+    Purse& purse = touch(account);
+    purse.used += Money{} - amount;
+    purse.unposted += amount;
+}
+
+void Purses::post(AccountId account) {
+    const Money amount = std::exchange(purses_[raw(account)].unposted, Money{});
+    if (amount != Money{}) board_.accounts[raw(account)].free_micros.fetch_add(amount.micros);
+}
+
+Money Purses::take_from_board(AccountId account, Money keep) {
+    auto& cell = board_.accounts[raw(account)].free_micros;
+    std::int64_t seen = cell.load();
+    while (seen > keep.micros && !cell.compare_exchange_weak(seen, keep.micros)) continue;
+    return std::max(Money{seen} - keep, Money{});
+}
+
+void Purses::on_budget(const Budget& budget) {
+    Purse& purse = purses_[raw(budget.account)];
+    purse.unposted += budget.granted - purse.granted;
+    purse.granted = budget.granted;
+    purse.target = budget.target;
+    post(budget.account);
+    publish(board_.accounts[raw(budget.account)].room, budget.room);
+    if (budget.recall == 0) return;
+    purse.returned += take_from_board(budget.account, money_below(budget.target));
+    make_due(budget.account);
+}
+
+void Purses::settle() {
+    for (const AccountId account : touched_) {
+        Purse& purse = purses_[raw(account)];
+        purse.touched = false;
+        if (purse.unposted < Money{} || purse.wanted > 0 ||
+            purse.unposted.micros > purse.free().micros / unposted_one_in) {
+            post(account);
+        }
+        const double strayed = std::abs(to_double(purse.used - purse.used_reported));
+        // Orders that were blocked change nothing, but the ledger hears of them now and then, so
+        // that it knows where the demand is and which runs would help.
+        const bool unheard_demand = purse.orders >= 64 && purse.demand > 64 * purse.target;
+        if (!purse.known || purse.wanted > 0 || strayed > report_band * purse.target ||
+            unheard_demand) {
+            purse.known = true;
+            make_due(account);
+        }
+    }
+    touched_.clear();
+}
+
+void Purses::refresh(AccountId account) {
+    const Purse& purse = purses_[raw(account)];
+    if (purse.used != purse.used_reported) make_due(account);
+}
+
+void Purses::report_all(std::uint32_t shard) {
+    for (std::uint32_t account = shard; account < purses_.size(); account += due_.size()) {
+        const Purse& purse = purses_[account];
+        if (purse.known || purse.returned != Total{}) make_due(AccountId{account});
+    }
+}
+
+void Purses::take_usage(std::uint32_t shard, std::vector<Usage>& usage) {
+    for (const AccountId account : due_[shard]) {
+        Purse& purse = purses_[raw(account)];
+        usage.push_back({.account = account,
+                         .orders = std::exchange(purse.orders, 0),
+                         .returned = purse.returned,
+                         .used = purse.used,
+                         .demand = std::exchange(purse.demand, 0.0F),
+                         .largest = std::exchange(purse.largest, 0.0F),
+                         .wanted = std::exchange(purse.wanted, 0.0F)});
+        purse.used_reported = purse.used;
+        purse.due = false;
+    }
+    due_[shard].clear();
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,57 @@
+// Moves records from the ring into the incarnation's journal, and frees the ring as they are saved.
+#pragma once
+
+#include <deque>
+
+#include "gateway/board.h"
+#include "gateway/ring.h"
+#include "journal/journal.h"
+#include "protocol/operator.h"
+#include "records/codec.h"
+
+namespace headroom::gateway {
+
+class Recorder {
+public:
+    Recorder(Host& host, const Settings& settings, Incarnation incarnation, Ring& ring,
+             Board& board, GatewayView& counts);
+
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void set_clocks(Instant now, std::int64_t wall_ns) { wall_offset_ns_ = wall_ns - nanos(now); }
+    void add(std::uint64_t serial, const RingRecord& record);
+    void add(const Report& report);
+    // Appends what was added. `serial` is the last that has been read from the ring.
+    void flush(Instant now, std::uint64_t serial);
+
+    // How long the oldest unsaved record has waited.
+    [[nodiscard]] Duration backlog(Instant now) const;
+    [[nodiscard]] bool sealed() const { return writer_->sealed(); }
+
+private:
+    struct Unsaved {
+        journal::Index index = 0;
+        std::uint64_t serial = 0;
+        Instant appended;
+    };
+
+    void note_progress(Instant now);
+
+    Incarnation incarnation_;
+    Ring& ring_;
+    Board& board_;
+    GatewayView& counts_;
+    std::unique_ptr<journal::Writer> writer_;
+    records::EntryWriter entry_;
+    std::deque<Unsaved> unsaved_;
+    std::uint64_t appended_serial_;
+    std::int64_t wall_offset_ns_ = 0;
+};
+
+// Counts a duration in one of GatewayView's histograms.
+template <std::size_t Size>
+void count_duration(std::array<std::uint64_t, Size>& histogram, Duration duration) {
+    const auto bits = std::bit_width(static_cast<std::uint64_t>(duration.count()));
+    ++histogram[std::min<std::size_t>(bits, Size - 1)];
+}
+
+}  // namespace headroom::gateway

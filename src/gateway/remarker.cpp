@@ -1,0 +1,36 @@
+#include "gateway/remarker.h"
+
+namespace headroom::gateway {
+namespace {
+constexpr std::size_t slice_orders = 16384;
+}
+
+void Remarker::start() {
+    sweeping_ = true;
+    next_place_ = 0;
+}
+
+bool Remarker::step(const OpenOrders& orders, const model::QuoteBook& quotes) {
+    const auto& places = orders.places();
+    const std::size_t end = std::min(places.size(), next_place_ + slice_orders);
+    auto order = places.begin() + static_cast<std::ptrdiff_t>(next_place_);
+    for (; next_place_ < end; ++next_place_, ++order) {
+        if (order->serial == 0 || order->unit_charge == Money{}) continue;
+        const double rise = rise_of(
+            order->unit_charge, quotes.unit_charge(order->instrument, order->side, order->price));
+        if (rise == 0) continue;
+        float& sum = sums_[raw(order->account)];
+        if (sum == 0) risen_.push_back(order->account);
+        sum += static_cast<float>(rise * static_cast<double>(order->open()));
+    }
+    if (next_place_ < places.size()) return false;
+    rises_.clear();
+    for (const AccountId account : risen_) {
+        rises_.push_back({account, std::exchange(sums_[raw(account)], 0.0F)});
+    }
+    risen_.clear();
+    sweeping_ = false;
+    return true;
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,113 @@
+// The queue from the check thread to the agent thread, which is also the record of an answer until
+// it is saved. It lives in shared memory, so the next process finds what a crashed one left.
+//
+//   | header: format, incarnation | head | tail | record 0 | record 1 | ... | record capacity-1 |
+//
+// A record's serial is its position plus one. The check thread writes at the head. The agent moves
+// the tail only past records that are saved, so the tail is also the last acknowledged serial.
+#pragma once
+
+#include <atomic>
+#include <span>
+#include <utility>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace headroom::gateway {
+
+enum class Entry : std::uint8_t {
+    answer,         // An approval or a denial.
+    held_approval,  // The order may not leave until a `release` names it.
+    release,
+    withdrawal,  // The held approval was turned into a refusal.
+    wish,        // An order is waiting for budget.
+    cancel,
+    report,  // From the caller's own exchange connection.
+};
+
+struct RingRecord {
+    Incarnation incarnation{};
+    Instant decided;
+    Price price;
+    Money unit_charge;
+    Money charge;
+    std::uint64_t sequence = 0;
+    std::uint64_t venue_data = 0;
+    std::uint64_t related = 0;  // The serial that this amends, releases, cancels or reports on.
+    AccountId account{};
+    InstrumentId instrument{};
+    std::int32_t quantity = 0;
+    std::uint32_t connection = 0;
+    std::uint16_t check_ns = 0;  // Zero unless this check was timed.
+    Entry entry = Entry::answer;
+    Reason reason = Reason::none;
+    ReportKind report = ReportKind::fill;
+    Side side = Side::buy;
+    bool is_market = false;
+    bool closes = false;
+
+    [[nodiscard]] bool approves() const {
+        return entry == Entry::held_approval || (entry == Entry::answer && reason == Reason::none);
+    }
+};
+static_assert(sizeof(RingRecord) == 88);
+
+class Ring {
+public:
+    static std::size_t bytes_for(std::uint32_t capacity);
+    // Takes over the ring in `memory`, or makes one if the memory is zeroed. It must be aligned to
+    // 64 bytes, and no other process may still be using it.
+    static Result<Ring> attach(std::span<std::byte> memory);
+
+    // For the check thread.
+    [[nodiscard]] bool has_room(std::uint64_t records) {
+        if (head_ + records <= tail_seen_ + capacity_) return true;
+        tail_seen_ = tail();
+        return head_ + records <= tail_seen_ + capacity_;
+    }
+    // Returns the record's serial. The caller has made sure that there is room.
+    std::uint64_t push(const RingRecord& record) {
+        records_[head_ & (capacity_ - 1)] = record;
+        header_->head.store(++head_, std::memory_order_release);
+        const auto* ahead = reinterpret_cast<const char*>(&at(head_ + 4));
+        __builtin_prefetch(ahead, 1);
+        __builtin_prefetch(ahead + 64, 1);
+        return head_;
+    }
+
+    // For both threads, each through its own copy of the Ring.
+    [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
+    [[nodiscard]] std::uint64_t head() const {
+        return header_->head.load(std::memory_order_acquire);
+    }
+    [[nodiscard]] std::uint64_t tail() const {
+        return header_->tail.load(std::memory_order_acquire);
+    }
+    [[nodiscard]] const RingRecord& at(std::uint64_t position) const {
+        return records_[position & (capacity_ - 1)];
+    }
+
+    // For the agent.
+    void set_tail(std::uint64_t position) {
+        header_->tail.store(position, std::memory_order_release);
+    }
+    // Returns the incarnation that had the ring before.
+    Incarnation hand_to(Incarnation next) { return std::exchange(header_->incarnation, next); }
+
+private:
+    struct Header {
+        alignas(64) std::uint64_t format;
+        Incarnation incarnation;
+        alignas(64) std::atomic<std::uint64_t> head;
+        alignas(64) std::atomic<std::uint64_t> tail;
+    };
+
+    Header* header_ = nullptr;
+    RingRecord* records_ = nullptr;
+    std::uint64_t capacity_ = 0;
+    std::uint64_t head_ = 0;
+    std::uint64_t tail_seen_ = 0;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,54 @@
+#include "gateway/router.h"
+
+namespace headroom::gateway {
+namespace {
+
+constexpr Duration heartbeat = 50ms;
+constexpr Duration confirm_within = 10ms;
+
+}  // namespace
+
+OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approval) {
+    return {.serial = serial,
+            .replaces = approval.related,
+            .unit_charge = approval.unit_charge,
+            .price = approval.price,
+            .venue_data = approval.venue_data,
+            .client_sequence = approval.sequence,
+            .connection = approval.connection,
+            .account = approval.account,
+            .instrument = approval.instrument,
+            .quantity = approval.quantity,
+            .kind = approval.related == 0 ? RequestKind::order : RequestKind::amend,
+            .side = approval.side,
+            .is_market = approval.is_market};
+}
+
+std::span<const Report> Router::on_reports(Instant now, NodeId from, const ReportBatch& batch) {
+    if (batch.login != incarnation_ || from.index >= logins_.size()) return {};
+    Login& login = logins_[from.index];
+    closed_ = closed_ || batch.closed != 0;
+    login.requests.confirm(now, batch.requests_wanted);
+    const auto fresh = fresh_part(login.reports_wanted, batch.first, batch.reports);
+    login.reports_wanted += fresh.size();
+    login.owes_confirmation = login.owes_confirmation || !batch.reports.empty();
+    return fresh;
+}
+
+void Router::flush(Instant now) {
+    batch_.login = incarnation_;
+    for (std::uint32_t exchange = 0; exchange < logins_.size(); ++exchange) {
+        Login& login = logins_[exchange];
+        do {
+            batch_.first = login.requests.take_batch(now, batch_.requests);
+            const Duration silence_max = login.owes_confirmation ? confirm_within : heartbeat;
+            if (batch_.requests.empty() && now - login.sent_at < silence_max) break;
+            batch_.reports_wanted = login.reports_wanted;
+            host_.send({Role::exchange, exchange}, batch_);
+            login.sent_at = now;
+            login.owes_confirmation = false;
+        } while (!batch_.requests.empty());
+    }
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,90 @@
+#include "gateway/shard_link.h"
+
+namespace headroom::gateway {
+
+ShardLink::ShardLink(Host& host, const Settings& settings, std::uint32_t shard,
+                     Incarnation incarnation, Incarnation predecessor, Purses& purses,
+                     Closings& closings)
+    : host_(host),
+      settings_(settings),
+      purses_(purses),
+      closings_(closings),
+      report_{.shard = shard, .incarnation = incarnation, .predecessor = predecessor} {}
+
+void ShardLink::on_invitation(NodeId from, const Invitation& invitation) {
+    const bool broken = invitation.epoch == epoch_ && invitation.broken_session == report_.session;
+    if (invitation.epoch <= epoch_ && !broken && report_.session != 0) return;
+    epoch_ = invitation.epoch;
+    leader_ = from;
+    start_session();
+}
+
+void ShardLink::start_session() {
+    ++report_.session;
+    report_.sequence = 0;
+    report_.applied = 0;
+    renewal_due_ = {};
+    sweep_odometer_ = swept_odometer_ = report_.remarked_at = -1;
+    purses_.report_all(report_.shard);
+    closings_.report_all();
+}
+
+bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
+    if (update.session != report_.session || update.sequence < report_.applied) return false;
+    if (update.sequence > report_.applied) {
+        start_session();
+        return false;
+    }
+    ++report_.applied;
+    heard_at_ = now;
+    odometer_ = update.odometer;
+    owes_confirmation_ = owes_confirmation_ || update.needs_confirming();
+    if (update.lease_renewed != Instant{}) {
+        // The term counts from the request, so time spent in queues or paused shortens the lease.
+        lease_until_ = update.lease_renewed + settings_.lease_term - settings_.lease_margin;
+        round_trip_ += (now - update.lease_renewed - round_trip_) / 4;
+    }
+    return true;
+}
+
+void ShardLink::end_sweep(std::span<const Rise> rises) {
+    report_.remarked_at = swept_odometer_ = sweep_odometer_;
+    report_.rises.clear();
+    std::copy_if(rises.begin(), rises.end(), std::back_inserter(report_.rises),
+                 [&](const Rise& rise) {
+                     return settings_.topology.shard_of(rise.account) == report_.shard;
+                 });
+}
+
+void ShardLink::probe(Instant now) {
+    if (now - heard_at_ < settings_.lease_renewal * 3 / 2) return;
+    if (now - probed_at_ < settings_.leader_heartbeat) return;
+    probed_at_ = now;
+    const Topology& topology = settings_.topology;
+    for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
+        host_.send({Role::ledger, topology.ledger_of(report_.shard, rank)},
+                   LeaderProbe{.shard = report_.shard, .incarnation = report_.incarnation});
+    }
+}
+
+bool ShardLink::flush(Instant now) {
+    probe(now);
+    if (report_.session == 0) return false;
+    purses_.take_usage(report_.shard, report_.usage);
+    closings_.take_usage(report_.shard, report_.closings);
+    const bool refill = !report_.usage.empty() || !report_.closings.empty();
+    const bool renew = now >= renewal_due_;
+    if (!refill && !renew && !owes_confirmation_ && report_.remarked_at < 0) return false;
+    if (renew) renewal_due_ = now + settings_.lease_renewal;
+    report_.lease_request = renew ? now : Instant{};
+    host_.send(leader_, report_);
+    ++report_.sequence;
+    report_.usage.clear();
+    report_.closings.clear();
+    report_.rises.clear();
+    report_.remarked_at = -1;
+    owes_confirmation_ = false;
+    return refill;
+}
+
+}  // namespace headroom::gateway

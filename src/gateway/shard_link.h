@@ -1,0 +1,50 @@
+// The gateway's end of its sessions with one shard: finding the leader, numbering, and the lease.
+#pragma once
+
+#include "gateway/closings.h"
+#include "gateway/purses.h"
+
+namespace headroom::gateway {
+
+class ShardLink {
+public:
+    ShardLink(Host& host, const Settings& settings, std::uint32_t shard, Incarnation incarnation,
+              Incarnation predecessor, Purses& purses, Closings& closings);
+
+    void on_invitation(NodeId from, const Invitation& invitation);
+    // True if the update is the next of this session. The caller then applies it, and only after
+    // that puts lease_until() on the Board.
+    [[nodiscard]] bool accept(Instant now, const BudgetUpdate& update);
+    // Sends a report if there is anything to say. True if it asked for or returned budget.
+    bool flush(Instant now);
+
+    void begin_sweep() { sweep_odometer_ = odometer_; }
+    void end_sweep(std::span<const Rise> rises);
+    [[nodiscard]] bool needs_sweep() const { return odometer_ != swept_odometer_; }
+
+    [[nodiscard]] Instant lease_until() const { return lease_until_; }
+    [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
+private:
+    void start_session();
+    void probe(Instant now);
+
+    Host& host_;
+    const Settings& settings_;
+    Purses& purses_;
+    Closings& closings_;
+    BudgetReport report_;  // The next one.
+    NodeId leader_;
+    std::uint64_t epoch_ = 0;
+    bool owes_confirmation_ = false;
+    Instant heard_at_;
+    Instant probed_at_;
+    Instant renewal_due_;
+    Instant lease_until_;
+    Duration round_trip_{};
+    double odometer_ = 0;
+    double sweep_odometer_ = -1;
+    double swept_odometer_ = -1;
+};
+
+}  // namespace headroom::gateway
