@@ -14,7 +14,7 @@ namespace {
 
 // A member that has had no quorum for so many checks gives up its store. Otherwise the last one
 // standing would keep the others from founding a new one.
-constexpr int failed_checks_max = 8;
+constexpr int failed_checks_max = 5;
 constexpr Duration check_period = 1s;
 
 std::string url_of(const runtime::Address& address) { return "https://" + address.text(); }

@@ -2,16 +2,15 @@
 
 #include <sys/eventfd.h>
 
-#include "config/files.h"
 #include "csv/reference_files.h"
 #include "directory/member.h"
 #include "disk/file_disk.h"
 #include "journal/keeper.h"
+#include "node/durable_exchange.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "runtime/clock.h"
 #include "runtime/stop_signals.h"
-#include "venue/exchange.h"
 #include "venue/feed.h"
 
 namespace headroom::node {
@@ -66,20 +65,14 @@ Result<> run_feed(const Stage& stage) {
 }
 
 Result<> run_exchange(const Stage& stage) {
-    return stage.reference().and_then([&](const Reference& reference) -> Result<> {
-        const auto exchange = venue::make_exchange(stage.loop, stage.settings, reference);
-        const config::Path path = stage.file.disk_folder(stage.loop.self()) / "books";
-        if (const auto saved = config::read_file(path)) {
-            const auto restored =
-                exchange->restore(runtime::now(), Buffer(saved->begin(), saved->end()));
-            if (!restored) return failure("{}: {}", path.string(), restored.error());
-            std::filesystem::remove(path);
-        }
-        stage.loop.run(*exchange);
-        const Buffer books = exchange->save(runtime::now());
-        return config::replace_file(path, std::string(books.begin(), books.end()),
-                                    config::Readers::owner);
-    });
+    const auto reference = stage.reference();
+    if (!reference) return tl::unexpected(reference.error());
+    const auto exchange = DurableExchange::open(
+        stage.loop, runtime::now(), stage.file.disk_folder(stage.loop.self()) / "books",
+        [&](Host& host) { return venue::make_exchange(host, stage.settings, *reference); });
+    if (!exchange) return tl::unexpected(exchange.error());
+    stage.loop.run(**exchange);
+    return (*exchange)->checkpoint(runtime::now());
 }
 
 Result<> run_on_loop(const config::ClusterFile& file, NodeId self, Result<> (*role)(const Stage&)) {

@@ -1,0 +1,3 @@
+add_executable(experiment_transport main.cpp)
+target_include_directories(experiment_transport PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(experiment_transport PRIVATE hr_runtime)

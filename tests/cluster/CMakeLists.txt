@@ -1,0 +1,2 @@
+headroom_test(cluster hr_node)
+add_dependencies(test_cluster headroom)

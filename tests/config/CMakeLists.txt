@@ -1,0 +1,1 @@
+headroom_test(config hr_config)

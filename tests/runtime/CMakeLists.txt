@@ -1,0 +1,1 @@
+headroom_test(runtime hr_runtime)

@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "runtime/connection.h"
+#include "runtime/rig.h"
+
+namespace headroom::runtime {
+namespace {
+
+using support::error_of;
+using support::must;
+using testing::HasSubstr;
+
+struct Pair {
+    Identity dialler{left_id, 1, Secret{7}};
+    Identity acceptor{right_id, 2, Secret{7}};
+    ByteQueue forth, back;
+
+    Result<> shake(NodeId wanted = right_id) {
+        Handshake first(dialler, wanted, forth), second(acceptor, std::nullopt, back);
+        return second.advance(forth, back)
+            .and_then([&] { return first.advance(back, forth); })
+            .and_then([&] { return second.advance(forth, back); })
+            .and_then(
+                [&] { return first.done() && second.done() ? Result<>{} : failure("stuck"); });
+    }
+};
+
+TEST(Handshake, SucceedsWithTheSameSecret) { must(Pair{}.shake()); }
+
+TEST(Handshake, RefusesAnotherSecret) {
+    Pair pair;
+    pair.acceptor.secret[31] = 1;
+    EXPECT_THAT(error_of(pair.shake()), HasSubstr("does not hold this cluster's secret"));
+}
+
+TEST(Handshake, RefusesOtherTermsButNotFromATool) {
+    Pair node, tool;
+    node.dialler.terms = tool.dialler.terms = 9;
+    tool.dialler.node = {Role::tool, 5};
+    EXPECT_THAT(error_of(node.shake()), HasSubstr("other lease"));
+    must(tool.shake());
+}
+
+TEST(Handshake, RefusesTheWrongNode) {
+    EXPECT_THAT(error_of(Pair{}.shake({Role::keeper, 1})), HasSubstr("looking for keeper:1"));
+}
+
+TEST(Handshake, RefusesAnotherVersion) {
+    Pair pair;
+    pair.forth.append(bytes_of(Hello{.version = 99, .from = left_id, .to = right_id}));
+    EXPECT_THAT(error_of(Handshake(pair.acceptor, {}, pair.back).advance(pair.forth, pair.back)),
+                HasSubstr("version 99"));
+}
+
+TEST(Handshake, AProofHoldsForOneConnectionAndOneSide) {
+    Pair pair;
+    Handshake first(pair.dialler, right_id, pair.forth), second(pair.acceptor, {}, pair.back);
+    ByteQueue repeated;
+    repeated.append(pair.forth.bytes());
+    must(second.advance(pair.forth, pair.back));
+    ByteQueue reflected, ignored;
+    reflected.append(pair.back.bytes().last(32));
+    EXPECT_FALSE(second.advance(reflected, ignored));
+
+    must(first.advance(pair.back, pair.forth));
+    repeated.append(pair.forth.bytes());
+    EXPECT_FALSE(Handshake(pair.acceptor, {}, ignored).advance(repeated, ignored));
+}
+
+// A connection to the right-hand node that the test drives byte by byte.
+class Wire {
+public:
+    explicit Wire(const Port& port) : socket_(begin_dial(must(resolve(port.address())))) {}
+
+    void put(Bytes bytes) {
+        ASSERT_TRUE(wait(POLLOUT));
+        ASSERT_EQ(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+    }
+    void put(const Note& note, std::uint64_t sequence) {
+        ByteQueue frame;
+        append_frame(frame, {Note::type, wire::encode(note)}, sequence);
+        put(frame.bytes());
+    }
+    void greet() {
+        const Identity self{{Role::gateway, 3}, 1, Secret{7}};
+        ByteQueue input, output;
+        Handshake handshake(self, right_id, output);
+        put(output.bytes());
+        output = {};
+        while (!handshake.done()) {
+            ASSERT_TRUE(wait(POLLIN));
+            const ssize_t count = recv(socket_.get(), input.space(128).data(), 128, 0);
+            ASSERT_GT(count, 0);
+            input.commit(count);
+            must(handshake.advance(input, output));
+        }
+        put(output.bytes());
+    }
+    bool gets_closed() {
+        char byte = 0;
+        return wait(POLLIN) && recv(socket_.get(), &byte, 1, 0) <= 0;
+    }
+
+private:
+    bool wait(short events) {
+        pollfd ready{socket_.get(), events, 0};
+        return poll(&ready, 1, 30'000) > 0;
+    }
+
+    Descriptor socket_;
+};
+
+// Whatever happens to the wire, the left-hand node's connection must lose nothing.
+struct BadInput : testing::Test, Rig {
+    void SetUp() override {
+        left.send(right_id, {100});
+        ASSERT_TRUE(right.wait_for(1));
+    }
+    void TearDown() override {
+        left.send(right_id, {101});
+        EXPECT_TRUE(support::eventually([&] { return right.numbers().back() == 101; }));
+    }
+
+    Peer left{options(left_id)};
+    Peer right{options(right_id)};
+    Wire wire{right_port};
+};
+
+TEST_F(BadInput, AnotherProtocol) {
+    wire.put(Buffer{'G', 'E', 'T', ' '});
+    EXPECT_TRUE(wire.gets_closed());
+}
+
+TEST_F(BadInput, AHandshakeThatNeverEnds) {
+    wire.put(Buffer{'H', 'E'});
+    EXPECT_TRUE(wire.gets_closed());
+}
+
+TEST_F(BadInput, AnOversizedFrame) {
+    wire.greet();
+    wire.put(bytes_of(FrameHeader{frame_bytes_max + 1, Note::type, 0, 1}));
+    EXPECT_TRUE(wire.gets_closed());
+}
+
+TEST_F(BadInput, AMalformedMessage) {
+    wire.greet();
+    wire.put(bytes_of(FrameHeader{0, Note::type, 0, 1}));
+    EXPECT_TRUE(wire.gets_closed());
+}
+
+TEST_F(BadInput, AFrameThatWasOvertakenIsDropped) {
+    Wire newer(right_port);
+    wire.greet();
+    newer.greet();
+    newer.put({2}, 2);
+    ASSERT_TRUE(right.wait_for(2));
+    wire.put({1}, 1);
+    wire.put({3}, 3);
+    ASSERT_TRUE(right.wait_for(3));
+    EXPECT_THAT(right.numbers(), testing::ElementsAre(100, 2, 3));
+}
+
+}  // namespace
+}  // namespace headroom::runtime

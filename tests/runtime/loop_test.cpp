@@ -1,0 +1,238 @@
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <future>
+#include <numeric>
+
+#include "history/history.h"
+#include "runtime/client.h"
+#include "runtime/faults.h"
+#include "runtime/ping.h"
+#include "runtime/rig.h"
+#include "support/temporary_folder.h"
+
+namespace headroom::runtime {
+namespace {
+
+using support::must;
+using testing::ElementsAre;
+
+struct LoopTest : testing::Test, Rig {};
+
+// Returns once the loop has had a whole turn, and so has seen any change of its faults.
+void settle(Peer& peer) {
+    for (int turn = 0; turn < 2; ++turn) {
+        std::promise<void> done;
+        peer.loop().post([&] { done.set_value(); });
+        done.get_future().wait();
+    }
+}
+
+TEST_F(LoopTest, KeepsOrderWhenBothSidesDialAtOnce) {
+    Peer left(options(left_id)), right(options(right_id));
+    std::vector<std::uint64_t> expected(20'000);
+    std::iota(expected.begin(), expected.end(), 0);
+    for (const std::uint64_t number : expected) {
+        left.send(right_id, {number, 0, Buffer(number % 700)});
+        right.send(left_id, {number});
+    }
+    ASSERT_TRUE(left.wait_for(expected.size()) && right.wait_for(expected.size()));
+    EXPECT_EQ(left.numbers(), expected);
+    EXPECT_EQ(right.numbers(), expected);
+}
+
+TEST_F(LoopTest, CarriesTheLargestFrameAndDropsALargerOne) {
+    Peer left(options(left_id)), right(options(right_id));
+    Buffer filler(frame_bytes_max - wire::encode(Note{}).size());
+    std::iota(filler.begin(), filler.end(), 0);
+    left.send(right_id, {1, 0, filler});
+    left.send(right_id, {2, 0, Buffer(filler.size() + 1)});
+    left.send(right_id, {3});
+    ASSERT_TRUE(right.wait_for(2));
+    EXPECT_THAT(right.numbers(), ElementsAre(1, 3));
+    EXPECT_TRUE(right.arrivals().front().note.filler == filler);
+}
+
+TEST_F(LoopTest, DeliversToItself) {
+    Peer left(options(left_id));
+    left.send(left_id, {5, 1});
+    ASSERT_TRUE(left.wait_for(2));
+    EXPECT_THAT(left.numbers(), ElementsAre(5, 5));
+}
+
+TEST_F(LoopTest, FindsAPeerThatStartsLateAndThenRestarts) {
+    Peer left(options(left_id));
+    left.send(right_id, {1});
+    settle(left);
+    for (int life = 0; life < 3; ++life) {
+        Peer right(options(right_id));
+        EXPECT_TRUE(left.reach(right));
+        right.send(left_id, {9});
+        EXPECT_TRUE(left.wait_for(life + 1));
+    }
+}
+
+TEST_F(LoopTest, ReplacesAConnectionThatHangs) {
+    Peer left(options(left_id)), right(options(right_id));
+    ASSERT_TRUE(left.reach(right));
+    lose_packets(right_port, [](int socket) {
+        int listens = 0;
+        socklen_t size = sizeof listens;
+        return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) == 0 && listens == 0;
+    });
+    left.send(right_id, {1});
+    EXPECT_TRUE(left.reach(right));
+    EXPECT_THAT(right.numbers(), testing::Not(testing::Contains(1)));
+}
+
+TEST_F(LoopTest, LearnsAnAddressWhileRunning) {
+    LoopOptions alone = options(left_id);
+    alone.addresses.erase(right_id);
+    Peer left(alone), right(options(right_id));
+    left.send(right_id, {1});
+    left.loop().set_address(right_id, right_port.address());
+    left.send(right_id, {2});
+    ASSERT_TRUE(right.wait_for(1));
+    EXPECT_THAT(right.numbers(), ElementsAre(2));
+}
+
+TEST_F(LoopTest, DropsAPeerThatFallsTooFarBehind) {
+    LoopOptions bounded = options(left_id);
+    bounded.queue_bytes_max = 1 << 20;
+    Peer left(bounded), right(options(right_id));
+    ASSERT_TRUE(left.reach(right));
+    std::promise<void> release;
+    right.loop().post([&] { release.get_future().wait(); });
+    const std::size_t before = right.numbers().size();
+    constexpr std::size_t count = 1000;
+    for (std::size_t i = 0; i < count; ++i) left.send(right_id, {i, 0, Buffer(64 << 10)});
+    settle(left);
+    release.set_value();
+    ASSERT_TRUE(left.reach(right));
+    auto numbers = right.numbers();
+    numbers.erase(numbers.begin(), numbers.begin() + before);
+    std::erase_if(numbers, [](std::uint64_t number) { return number >= count; });
+    EXPECT_LT(numbers.size(), count / 2);
+    EXPECT_TRUE(std::is_sorted(numbers.begin(), numbers.end()));
+}
+
+TEST_F(LoopTest, AToolIsAnsweredOverItsOwnConnection) {
+    Peer right(options(right_id));
+    Client client = must(Client::open(options({Role::tool})));
+    const auto reply = client.ask<Note>({left_id, right_id}, Note{42, 1}, 30s);
+    ASSERT_TRUE(reply);
+    EXPECT_EQ(reply->from, right_id);
+    EXPECT_EQ(reply->message.number, 42U);
+    EXPECT_EQ(client.ask_each<Pong>({right_id}, Ping{}, 30s).at(right_id).pid, getpid());
+    EXPECT_FALSE(client.ask<Pong>({left_id}, Ping{}, 50ms));
+}
+
+TEST_F(LoopTest, TicksWhenAskedAndAfterAWatchedDescriptor) {
+    struct Ticker final : Node {
+        void on_message(Instant, NodeId, Frame) override {}
+        Instant on_tick(Instant now) override {
+            ticks.push_back(now);
+            return ticks.size() < 5 ? now + 300us : Instant::max();
+        }
+        std::vector<Instant> ticks;
+    } ticker;
+    const auto loop = must(Loop::open(options(left_id)));
+    while (ticker.ticks.size() < 5) loop->turn(ticker, Instant::max());
+    EXPECT_GE(ticker.ticks.back() - ticker.ticks.front(), 4 * 300us);
+    loop->turn(ticker, now() + 1ms);
+    EXPECT_EQ(ticker.ticks.size(), 5U);
+
+    const Descriptor event(eventfd(1, EFD_NONBLOCK));
+    eventfd_t count = 0;
+    loop->watch(event.get(), [&] { eventfd_read(event.get(), &count); });
+    loop->turn(ticker, Instant::max());
+    EXPECT_EQ(count, 1U);
+    EXPECT_EQ(ticker.ticks.size(), 6U);
+}
+
+TEST_F(LoopTest, SaysWhenItsPortIsTaken) {
+    const Peer left(options(left_id));
+    EXPECT_THAT(support::error_of(Loop::open(options(left_id))),
+                testing::HasSubstr("can't listen on " + left_port.address().text()));
+}
+
+TEST_F(LoopTest, TracesSurviveAKilledProcess) {
+    const support::TemporaryFolder folder;
+    LoopOptions recording = options(left_id);
+    recording.history_folder = folder.path();
+    constexpr std::uint32_t count = 5000;
+    const auto trace_and_die = [&] {
+        const auto loop = must(Loop::open(recording));
+        for (std::uint32_t i = 0; i < count; ++i) loop->trace({TraceKind::leading, i});
+        raise(SIGKILL);
+    };
+    EXPECT_EXIT(trace_and_die(), testing::KilledBySignal(SIGKILL), "");
+    history::Recorder(folder.path()).write(history::Setup{});
+    std::uint64_t found = 0;
+    for (const auto& segment : must(history::load(folder.path())).segments) {
+        if (segment->header().type == history::RecordType::trace) found += segment->header().count;
+    }
+    EXPECT_EQ(found, count);
+}
+
+struct FaultTest : LoopTest {
+    [[nodiscard]] LoopOptions hooked() const {
+        LoopOptions with_hooks = options(left_id);
+        with_hooks.fault_file = folder / "faults";
+        return with_hooks;
+    }
+    void inject(const Faults& faults) {
+        must(FaultFile::open(folder / "faults"))->write(faults);
+        settle(left);
+    }
+
+    support::TemporaryFolder folder;
+    Peer left{hooked()};
+    Peer right{options(right_id)};
+};
+
+TEST_F(FaultTest, CutsOneWay) {
+    inject({.cut_out = true});
+    right.send(left_id, {1, 1});
+    ASSERT_TRUE(left.wait_for(1));
+    inject({.cut_in = true, .peer_count = 1, .peers = {NodeId{Role::risk, Faults::every_index}}});
+    right.send(left_id, {2, 1});
+    ASSERT_TRUE(right.wait_for(1));
+    EXPECT_THAT(right.numbers(), ElementsAre(2));
+}
+
+TEST_F(FaultTest, AToolSeesThroughACut) {
+    ASSERT_TRUE(right.reach(left));
+    inject({.cut_in = true, .cut_out = true});
+    right.send(left_id, {1});
+    settle(right);
+    EXPECT_TRUE(must(Client::open(options({Role::tool}))).ask<Pong>({left_id}, Ping{}, 30s));
+    inject({});
+    ASSERT_TRUE(right.reach(left));
+    EXPECT_THAT(left.numbers(), testing::Not(testing::Contains(1)));
+}
+
+TEST_F(FaultTest, DelayedFramesAreNotOvertaken) {
+    inject({.link_delay = 80ms, .disk_delay = 3ms});
+    EXPECT_EQ(left.loop().disk_delay(), 3ms);
+    const Instant sent = now();
+    left.send(right_id, {1});
+    settle(left);
+    inject({});
+    left.send(right_id, {2});
+    ASSERT_TRUE(right.wait_for(2));
+    EXPECT_THAT(right.numbers(), ElementsAre(1, 2));
+    EXPECT_GE(right.arrivals().front().at - sent, 80ms);
+}
+
+TEST_F(FaultTest, AClockKeepsTheTimeThatItLost) {
+    inject({.drift_ppm = -500'000});
+    std::this_thread::sleep_for(100ms);
+    inject({});
+    left.send(left_id, {1});
+    ASSERT_TRUE(left.wait_for(1));
+    EXPECT_GE(now() - left.arrivals().front().at, 50ms);
+}
+
+}  // namespace
+}  // namespace headroom::runtime
