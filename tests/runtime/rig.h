@@ -52,8 +52,8 @@ inline void lose_packets(const Port& port, bool (*chosen)(int socket)) {
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
         const int descriptor = std::stoi(entry.path().filename());
         if (local_port(descriptor) != port.address().port) continue;
-        setsockopt(descriptor, SOL_SOCKET, chosen(descriptor) ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &program,
-                   sizeof program);
+        setsockopt(descriptor, SOL_SOCKET, chosen(descriptor) ? SO_ATTACH_FILTER : SO_DETACH_FILTER,
+                   &program, sizeof program);
     }
 }
 
