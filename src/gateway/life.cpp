@@ -65,10 +65,8 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     Market& market = around_.market;
     const auto is_known = [&](AccountId account) { return raw(account) < board.accounts.size(); };
     if (!update.budgets.empty() || !update.terms.empty()) {
-        around_.host.trace({TraceKind::update_applied,
-                            update.shard,
-                            {static_cast<std::int64_t>(incarnation_),
-                             static_cast<std::int64_t>(update.journal_index)}});
+        around_.host.trace(make_trace(TraceKind::update_applied, update.shard, incarnation_,
+                                      update.journal_index));
     }
     for (const Rules& rules : update.rules) market.apply(update.shard, rules);
     market.guard().begin_rebase(update.shard, update.prices, market.prices());

@@ -44,6 +44,12 @@ struct Command {
     std::int64_t wall_ns = 0;
 };
 
+inline bool names_one_account(const Command& command) {
+    const bool halts = command.kind == CommandKind::kill || command.kind == CommandKind::revive;
+    return command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit ||
+           (halts && command.scope == Scope::account);
+}
+
 struct CommandRequest {
     static constexpr MessageType type = 600;
     std::uint32_t shard = 0;

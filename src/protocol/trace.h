@@ -45,4 +45,10 @@ struct Trace {
     std::array<std::int64_t, 4> values{};
 };
 
+// Takes ids and integers of any type.
+template <class Subject, class... Values>
+Trace make_trace(TraceKind kind, Subject subject, Values... values) {
+    return {kind, static_cast<std::uint32_t>(subject), {static_cast<std::int64_t>(values)...}};
+}
+
 }  // namespace headroom

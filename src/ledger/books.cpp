@@ -1,0 +1,152 @@
+#include "ledger/books.h"
+
+#include "base/invariant.h"
+
+namespace headroom::ledger {
+namespace {
+constexpr std::uint8_t checkpoint_format = 1;
+}
+
+Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
+    : shard_(shard), shards_(settings.topology.shards), reference_(std::move(founding)) {
+    state_.cursors.resize(settings.topology.exchanges);
+    standing_.rules.controls = settings.controls;
+    make_room_for_accounts();
+}
+
+void Books::make_room_for_accounts() {
+    state_.accounts.resize((reference_.accounts().size() + shards_ - 1 - shard_) / shards_);
+}
+
+Buffer Books::checkpoint() const {
+    Buffer bytes{checkpoint_format};
+    wire::put(bytes, state_);
+    return bytes;
+}
+
+Result<> Books::restore(Bytes checkpoint) {
+    if (checkpoint.empty()) return {};
+    if (checkpoint[0] != checkpoint_format) {
+        return failure("a checkpoint has format {}, which this release can't read", checkpoint[0]);
+    }
+    auto state = wire::decode<State>(checkpoint.subspan(1));
+    if (!state) return failure("a checkpoint of shard {} is damaged", shard_);
+    for (const Command& command : state->commands) apply_standing(command);
+    state_ = std::move(*state);
+    for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
+        if (state_.holders[seat].stage != Stage::vacant)
+            seats_[state_.holders[seat].incarnation] = seat;
+    }
+    return {};
+}
+
+AccountBook& Books::edit(AccountId id) {
+    INVARIANT(owns(id));
+    return state_.accounts[place_of(id)];
+}
+
+std::optional<Seat> Books::seat_of(Incarnation incarnation) const {
+    const auto found = seats_.find(incarnation);
+    if (found == seats_.end()) return std::nullopt;
+    return found->second;
+}
+
+bool Books::was_reclaimed(Incarnation incarnation) const {
+    return std::binary_search(state_.reclaimed.begin(), state_.reclaimed.end(), incarnation);
+}
+
+void Books::apply(const records::AccountOpened& record) {
+    AccountBook& book = edit(record.account);
+    INVARIANT(!book.opened);
+    book.opened = 1;
+    book.cash += record.cash;
+    for (const Position& position : record.positions)
+        book.add_position(position.instrument, position.quantity);
+}
+
+void Books::apply(const records::Joined& record) {
+    auto& holders = state_.holders;
+    auto place = std::find_if(holders.begin(), holders.end(),
+                              [](const Holder& holder) { return holder.stage == Stage::vacant; });
+    if (place == holders.end()) place = holders.emplace(place);
+    *place = {.incarnation = record.incarnation, .stage = Stage::live};
+    INVARIANT(
+        seats_.emplace(record.incarnation, static_cast<Seat>(place - holders.begin())).second);
+}
+
+void Books::apply(const records::Granted& record) {
+    AccountBook& book = edit(record.account);
+    Stake& stake = book.stake(record.seat);
+    stake.granted += record.amount;
+    stake.held += record.amount;
+    book.leased += record.amount;
+    INVARIANT(record.amount > Money{});
+    INVARIANT(book.held() <= book.limit);
+}
+
+void Books::apply(const records::Returned& record) {
+    AccountBook& book = edit(record.account);
+    Stake& stake = book.stake(record.seat);
+    stake.returned += record.amount;
+    stake.held -= record.amount;
+    book.leased -= record.amount;
+}
+
+void Books::apply(const records::ClosingMoved& record) {
+    ClosingStake& stake = edit(record.key.account).closing_stake(record.key, record.incarnation);
+    stake.granted += record.granted;
+    stake.returned += record.returned;
+}
+
+void Books::apply(const records::RunStarted& record) {
+    AccountBook& book = edit(record.account);
+    book.start_run();
+    traces_.push_back(make_trace(TraceKind::run_started, record.account, book.run_started));
+}
+
+void Books::apply(const records::RunCompleted& record) {
+    AccountBook& book = edit(record.account);
+    INVARIANT(record.run == book.run_started);
+    book.absorb();
+    book.run_completed = record.run;
+    book.run_wall_ns = record.snapshot_wall_ns;
+    book.run_cpu = record.cpu;
+    book.limit = record.limit;
+    book.outcome = record.outcome;
+    if (record.cpu != Duration{}) ++state_.runs;
+    for (const model::Sensitivity& each : book.outcome.sensitivities) {
+        traces_.push_back(make_trace(TraceKind::run_price, record.account, record.run,
+                                     each.underlying, each.price.micros));
+    }
+    for (const Position& each : book.outcome.closable) {
+        traces_.push_back(make_trace(TraceKind::run_closable, record.account, record.run,
+                                     each.instrument, each.quantity));
+    }
+    book.run_cash = book.snapshot_cash;
+    trace_limit(record.account, record.cpu);
+}
+
+void Books::apply(const records::LimitChanged& record) {
+    edit(record.account).limit = record.limit;
+    trace_limit(record.account, {});
+}
+
+void Books::trace_limit(AccountId id, Duration cpu) {
+    const AccountBook& book = account(id);
+    traces_.push_back(make_trace(TraceKind::run_completed, id, book.run_completed,
+                                 book.limit.micros, cpu.count(),
+                                 (book.run_cash + book.transfers_since_run).micros));
+}
+
+void Books::apply(const records::GivenUp& record) {
+    state_.holders[seats_.at(record.incarnation)].stage = Stage::given_up;
+}
+
+void Books::apply(const records::Sealed& record) {
+    Holder& holder = state_.holders[seats_.at(record.incarnation)];
+    INVARIANT(holder.stage == Stage::given_up);
+    holder.stage = Stage::sealed;
+    holder.saved_serial = record.saved_serial;
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,105 @@
+// How the books take in what exchanges report: fills, and the orders of closed logins.
+#include "ledger/books.h"
+
+namespace headroom::ledger {
+namespace {
+
+template <class Amount>
+void move_spent(Spent<Amount>& spent, DropKind kind, bool adopted, Amount amount) {
+    if (kind == DropKind::resting) {
+        spent.resting += amount;
+        return;
+    }
+    if (adopted) spent.end_resting(amount);
+    if (kind == DropKind::fill) spent.fresh += amount;
+}
+
+}  // namespace
+
+bool DropCursor::note_fill(std::uint64_t id) {
+    const auto place = std::lower_bound(fills_ahead.begin(), fills_ahead.end(), id);
+    if (id <= fills_through || (place != fills_ahead.end() && *place == id)) return false;
+    fills_ahead.insert(place, id);
+    auto next = fills_ahead.begin();
+    for (; next != fills_ahead.end() && *next == fills_through + 1; ++next) ++fills_through;
+    fills_ahead.erase(fills_ahead.begin(), next);
+    return true;
+}
+
+bool Books::can_book(const DropEvent& event) const {
+    return owns(event.account) && raw(event.instrument) < reference_.instruments().size() &&
+           event.quantity > 0 && event.token.unit_charge >= Money{};
+}
+
+void Books::apply(const records::Dropped& record) {
+    DropCursor& cursor = state_.cursors.at(record.exchange);
+    cursor.position += record.events.size();
+    for (const DropEvent& event : record.events) {
+        if (event.kind == DropKind::login_closed) {
+            close_login(record.exchange, event.token.incarnation);
+            continue;
+        }
+        if (event.kind == DropKind::fill && !cursor.note_fill(event.id)) continue;
+        if (event.kind != DropKind::unsaved && can_book(event)) book(record.exchange, event);
+    }
+}
+
+void Books::book(std::uint32_t exchange, const DropEvent& event) {
+    AccountBook& book = edit(event.account);
+    const Incarnation incarnation = event.token.incarnation;
+    const std::optional<Seat> seat = seat_of(incarnation);
+    const bool adopted = seat ? (state_.holders[*seat].logins_closed >> exchange & 1) != 0
+                              : incarnation != Incarnation{};
+    const Money charge = times(event.token.unit_charge, event.quantity).value_or(money_max);
+    if (charge == Money{}) {
+        const ClosingKey key{event.account, event.instrument, event.side};
+        move_spent<Quantity>(book.closing_stake(key, seat ? incarnation : Incarnation{}).spent,
+                             event.kind, adopted, event.quantity);
+    } else {
+        move_spent(seat ? book.stake(*seat).spent : book.own, event.kind, adopted, charge);
+        const Lot lot{.instrument = event.instrument,
+                      .side = event.side,
+                      .quantity = event.quantity,
+                      .cost = to_double(event.price) * event.quantity,
+                      .charged = to_double(charge)};
+        if (event.kind == DropKind::resting) {
+            add_to_lots(book.resting_lots, lot);
+        } else if (adopted) {
+            take_from_lots(book.resting_lots, lot);
+        }
+        if (event.kind == DropKind::fill) add_to_lots(book.fresh_lots, lot);
+    }
+    if (event.kind == DropKind::fill) book_trade(exchange, event, charge);
+}
+
+void Books::book_trade(std::uint32_t exchange, const DropEvent& event, Money charge) {
+    AccountBook& book = edit(event.account);
+    const Quantity quantity = signed_quantity(event.side, event.quantity);
+    book.add_position(event.instrument, quantity);
+    book.cash -= money_above(static_cast<double>(quantity) * to_double(event.price) *
+                             reference_.contract(event.instrument).multiplier);
+    book.unabsorbed += charge;
+    ++state_.fills;
+    const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};
+    traces_.push_back(make_trace(TraceKind::fill_saved, event.account, exchange, event.id,
+                                 book.run_started, own_charge.micros));
+}
+
+// Once every exchange has listed the incarnation's orders, all that it spent is known.
+void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
+    const std::optional<Seat> seat = seat_of(incarnation);
+    if (!seat) return;
+    Holder& holder = state_.holders[*seat];
+    holder.logins_closed |= 1U << exchange;
+    if (static_cast<std::size_t>(std::popcount(holder.logins_closed)) < state_.cursors.size())
+        return;
+    for (AccountBook& book : state_.accounts) book.adopt(*seat, incarnation);
+    holder = {};
+    seats_.erase(incarnation);
+    auto& reclaimed = state_.reclaimed;
+    reclaimed.insert(std::lower_bound(reclaimed.begin(), reclaimed.end(), incarnation),
+                     incarnation);
+    traces_.push_back(make_trace(TraceKind::reclaimed, shard_, incarnation));
+}
+
+}  // namespace headroom::ledger

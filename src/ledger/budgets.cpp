@@ -1,0 +1,242 @@
+#include "ledger/budgets.h"
+
+namespace headroom::ledger {
+namespace {
+
+// The work of one call is bounded, so that renewals and fills never wait long behind it.
+constexpr std::size_t asked_per_call = 512;
+constexpr std::size_t others_per_call = 128;
+constexpr Duration turn_interval = 500ms;
+
+}  // namespace
+
+Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
+                 prices::Client& market, Instant now)
+    : office_(office),
+      sessions_(sessions),
+      market_(market),
+      limits_(office, sessions, prices_, policies),
+      leveller_(office, sessions, policies),
+      turn_due_(now) {
+    on_standing_changed(now);
+}
+
+void Budgets::on_standing_changed(Instant now) {
+    const Books& books = office_.books;
+    const auto& instruments = books.reference().instruments();
+    for (std::size_t id = prices_.all().size(); id < instruments.size(); ++id) {
+        market_.set_opening(static_cast<InstrumentId>(id), instruments[id].contract.opening_price);
+    }
+    prices_.extend(books.reference(), market_.prices(), moved_prices_);
+    while (states_.size() < books.size()) {
+        const AccountId id = books.account_at(states_.size());
+        AccountState& added = states_.emplace_back();
+        added.groups = price_groups_of(books.account(id).outcome);
+        for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+            if (sessions_.all()[seat].number != 0) leveller_.on_session(seat, id, added);
+        }
+    }
+    for (std::size_t place = 0; place < books.size(); ++place) review(now, books.account_at(place));
+    rules_changed_ = true;
+}
+
+void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
+    const Books& books = office_.books;
+    Session& session = sessions_.all()[seat];
+    if (report.sequence == 0) {
+        for (std::size_t place = 0; place < books.size(); ++place) {
+            leveller_.on_session(seat, books.account_at(place), states_[place]);
+        }
+        if (std::exchange(session.joined_now, false)) {
+            session.remarked_at = prices_.odometer();
+            session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
+        }
+    }
+    for (const Usage& usage : report.usage) {
+        if (!books.owns(usage.account)) continue;
+        AccountState& account = state(usage.account);
+        leveller_.on_usage(now, seat, usage, account);
+        if (report.sequence != 0 || usage.wanted > 0) touch(usage.account);
+    }
+    for (const ClosingUsage& usage : report.closings) {
+        if (books.owns(usage.key.account))
+            leveller_.on_closing_usage(seat, usage, state(usage.key.account));
+    }
+    if (report.remarked_at < 0) return;
+    session.remarked_at =
+        std::max(session.remarked_at, std::min(report.remarked_at, prices_.odometer()));
+    replace_rises(session, report.rises);
+}
+
+void Budgets::replace_rises(Session& session, std::vector<Rise> rises) {
+    std::erase_if(rises, [&](const Rise& rise) { return !office_.books.owns(rise.account); });
+    for (const Rise& rise : session.rises) {
+        double& sum = state(rise.account).order_rises;
+        sum = std::max(0.0, sum - rise.amount);
+    }
+    for (const Rise& rise : rises) state(rise.account).order_rises += rise.amount;
+    session.rises = std::move(rises);
+}
+
+void Budgets::on_run(Instant now, records::RunCompleted run) {
+    const AccountId id = run.account;
+    state(id).pending_run = std::move(run);
+    review(now, id);
+    touch(id);
+}
+
+void Budgets::touch(AccountId id) {
+    if (!std::exchange(state(id).queued, true)) asked_.push_back(id);
+}
+
+void Budgets::on_reclaimed(Seat seat) {
+    replace_rises(sessions_.all()[seat], {});
+    sessions_.all()[seat] = {};
+    for (std::size_t place = 0; place < states_.size(); ++place) {
+        AccountState& account = states_[place];
+        if (seat < account.seats.size()) account.seats[seat] = {};
+        account.free = {};
+        account.cache.lots_rise = {};
+        for (Seat other = 0; other < account.seats.size(); ++other) {
+            account.free += Leveller::free_of(
+                office_.books.account(office_.books.account_at(place)), account, other);
+        }
+    }
+    hurry_until_review_ = reviews_ + states_.size();
+}
+
+void Budgets::review(Instant now, AccountId id) {
+    AccountState& account = state(id);
+    limits_.review(now, id, account);
+    if (Limits::is_waiting(account) && !std::exchange(account.waiting, true))
+        waiting_.push_back(id);
+}
+
+void Budgets::level(Instant now, AccountId id) {
+    review(now, id);
+    AccountState& account = state(id);
+    if (office_.books.account(id).run_completed != 0)
+        leveller_.level(now, id, account, Limits::ceiling(account));
+    if (office_.entry_is_large()) office_.append(now);
+}
+
+bool Budgets::work(Instant now) {
+    const Books& books = office_.books;
+    leveller_.begin_round(now);
+    // New reference prices go out in one version with all the terms that they change.
+    if (prices_.rebase(now, market_.prices(), moved_prices_)) {
+        for (std::size_t place = 0; place < states_.size(); ++place) {
+            AccountState& account = states_[place];
+            if (account.review_at_odometer >= prices_.odometer()) continue;
+            const AccountId id = books.account_at(place);
+            review(now, id);
+            if (account.terms.stop == Reason::price_move) {
+                touch(id);
+            } else if (books.account(id).held() > Limits::ceiling(account) &&
+                       !std::exchange(account.shrunk, true)) {
+                shrunk_.push_back(id);
+            }
+        }
+    }
+    std::erase_if(waiting_, [&](AccountId id) {
+        AccountState& account = state(id);
+        if (account.pending_ceiling || account.awaited_version <= sessions_.confirmed_version()) {
+            account.waiting = false;
+            if (account.pending_ceiling || account.choice.capacity > account.capacity_in_force)
+                touch(id);
+        }
+        return !account.waiting;
+    });
+    for (std::size_t left = asked_per_call; left > 0 && !asked_.empty();
+         --left, asked_.pop_front()) {
+        state(asked_.front()).queued = false;
+        level(now, asked_.front());
+    }
+    for (std::size_t left = others_per_call; left > 0 && !shrunk_.empty();
+         --left, shrunk_.pop_front()) {
+        state(shrunk_.front()).shrunk = false;
+        level(now, shrunk_.front());
+    }
+    return review_in_turn(now) || !asked_.empty() || !shrunk_.empty();
+}
+
+bool Budgets::review_in_turn(Instant now) {
+    if (states_.empty()) return false;
+    turn_due_ = std::max(turn_due_, now - turn_interval);
+    for (std::size_t left = others_per_call; left > 0; --left) {
+        if (reviews_ >= hurry_until_review_) {
+            if (now < turn_due_) break;
+            turn_due_ += Duration{turn_interval} / states_.size();
+        }
+        const std::size_t place = reviews_++ % states_.size();
+        states_[place].cache.lots_rise = {};
+        level(now, office_.books.account_at(place));
+    }
+    return reviews_ < hurry_until_review_;
+}
+
+Rules Budgets::rules_for(const Session& session) const {
+    const Standing& standing = office_.books.standing();
+    Rules rules = standing.rules;
+    const auto halt = standing.gateways.find(gateway_of(session.incarnation));
+    rules.gateway_killed = halt != standing.gateways.end() && halt->second != Halt::none;
+    return rules;
+}
+
+void Budgets::fill_first_update(Seat seat, BudgetUpdate& update) {
+    const Session& session = sessions_.all()[seat];
+    update.rules = {rules_for(session)};
+    prices_.list(update.prices);
+    for (std::size_t place = 0; place < states_.size(); ++place) {
+        const AccountId id = office_.books.account_at(place);
+        const AccountBook& book = office_.books.account(id);
+        SeatState& seated = states_[place].seats[seat];
+        if (seated.target == 0) {
+            seated.target = static_cast<float>(
+                std::max(0.0, to_double(Leveller::free_of(book, states_[place], seat))));
+        }
+        update.terms.push_back({.account = id, .terms = states_[place].terms});
+        update.budgets.push_back(leveller_.take_budget(seat, id, states_[place]));
+        for (const ClosingStake& stake : book.closings) {
+            if (stake.incarnation == session.incarnation)
+                update.closings.push_back({stake.key, stake.granted});
+        }
+    }
+}
+
+void Budgets::send_updates(Instant now) {
+    update_.terms.swap(limits_.changed_terms);
+    update_.prices.swap(moved_prices_);
+    update_.odometer = prices_.odometer();
+    const bool for_all = rules_changed_ || !update_.terms.empty() || !update_.prices.empty();
+    if (for_all) sessions_.publish_version();
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        Session& session = sessions_.all()[seat];
+        if (!session.open || reviews_ < session.seeded_at_review) continue;
+        if (session.owes_everything) {
+            BudgetUpdate first{.odometer = prices_.odometer()};
+            fill_first_update(seat, first);
+            sessions_.send(now, session, first);
+        } else if (for_all || session.owes_answer || !session.changed_budgets.empty() ||
+                   !session.closings.empty()) {
+            update_.rules.assign(rules_changed_ ? 1 : 0,
+                                 rules_changed_ ? rules_for(session) : Rules{});
+            update_.budgets.clear();
+            for (const AccountId id : session.changed_budgets) {
+                update_.budgets.push_back(leveller_.take_budget(seat, id, state(id)));
+            }
+            update_.closings = session.closings;
+            sessions_.send(now, session, update_);
+        }
+        session.changed_budgets.clear();
+        session.closings.clear();
+    }
+    update_.terms.clear();
+    update_.prices.clear();
+    rules_changed_ = false;
+
+    if (limits_.cancels.empty()) return;
+    office_.send_to_exchanges(MassCancel{.accounts = std::exchange(limits_.cancels, {})});
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,41 @@
+// One term of office of a shard's leader. It hands messages to its parts and runs them in order.
+#pragma once
+
+#include "ledger/commands.h"
+#include "ledger/drop_copies.h"
+#include "ledger/runs.h"
+#include "ledger/views.h"
+#include "prices/client.h"
+
+namespace headroom::ledger {
+
+class Leader {
+public:
+    Leader(Office office, const Policies& policies, prices::Client& prices, std::uint32_t node,
+           Instant now);
+
+    // False if the frame is not for this shard alone.
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void on_prices(std::span<const InstrumentId> changed) { budgets_.on_prices(changed); }
+    Instant on_tick(Instant now);
+
+private:
+    template <class Message, class Handler>
+    bool take(Frame frame, Handler&& handler);
+    void on_report(Instant now, NodeId from, const BudgetReport& report);
+
+    Office office_;
+    prices::Client& prices_;
+    Sessions sessions_;
+    Recovery recovery_;
+    Budgets budgets_;
+    Runs runs_;
+    DropCopies drop_copies_;
+    Commands commands_;
+    Views views_;
+    std::optional<std::uint32_t> unannounced_node_;
+    std::uint64_t reports_ = 0;
+    Instant work_due_;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,43 @@
+// Moves an account's budget between the ledger's pool and the gateways, toward the split policy's
+// targets. Budget always goes through the pool: the giver has returned it before the taker gets it.
+#pragma once
+
+#include "ledger/account_state.h"
+#include "ledger/sessions.h"
+
+namespace headroom::ledger {
+
+class Leveller {
+public:
+    Leveller(Office& office, Sessions& sessions, const Policies& policies)
+        : office_(office), sessions_(sessions), policies_(policies) {}
+
+    // Notes which seats can take part. Call it before each batch of level().
+    void begin_round(Instant now);
+    void on_usage(Instant now, Seat seat, const Usage& usage, AccountState& state);
+    void on_closing_usage(Seat seat, const ClosingUsage& usage, const AccountState& state);
+    // A new session starts from what the gateway has reported, with no recall under way.
+    void on_session(Seat seat, AccountId id, AccountState& state);
+    void level(Instant now, AccountId id, AccountState& state, Money ceiling);
+
+    [[nodiscard]] Budget take_budget(Seat seat, AccountId id, AccountState& state) const;
+    [[nodiscard]] static Money free_of(const AccountBook& book, const AccountState& state,
+                                       Seat seat);
+
+private:
+    void learn_flow(Instant now, AccountState& state);
+    void recall(AccountId id, AccountState& state, double amount);
+    void grant(AccountId id, AccountState& state, Money pool, double needed);
+    void advise(AccountId id, AccountState& state);
+    void mark_changed(Seat seat, AccountId id, SeatState& state);
+
+    Office& office_;
+    Sessions& sessions_;
+    const Policies& policies_;
+    std::vector<Seat> seats_;    // The responsive ones.
+    std::size_t expected_ = 0;   // Gateways that have no seat yet, for which room is kept.
+    std::vector<Share> shares_;  // As seats_, and then the expected.
+    std::vector<std::pair<double, std::size_t>> surpluses_;
+};
+
+}  // namespace headroom::ledger

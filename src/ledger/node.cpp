@@ -1,0 +1,134 @@
+#include "ledger/node.h"
+
+#include "base/invariant.h"
+#include "ledger/leader.h"
+
+namespace headroom::ledger {
+namespace {
+
+// What the shards of one node share.
+struct Premises {
+    Host& host;
+    const Settings& settings;
+    const Reference founding;
+    const Policies policies;
+    const std::uint32_t node;
+    prices::Client prices;
+};
+
+class Shard final : public journal::StateMachine {
+public:
+    Shard(Premises& premises, journal::Disk& disk, std::uint32_t shard)
+        : premises_(premises),
+          shard_(shard),
+          books_(std::make_unique<Books>(premises.settings, shard, premises.founding)),
+          replica_(journal::make_replica(premises.host, disk, premises.settings, premises.node,
+                                         shard, *this)) {}
+
+    void apply(Instant /*now*/, journal::Index index, Bytes entry) override {
+        require(
+            records::for_each_record(entry, [&](const auto& record) { books_->apply(record); }));
+        const std::vector<Trace> traces = books_->take_traces();
+        if (traces.empty()) return;
+        premises_.host.trace(make_trace(TraceKind::entry_applied, shard_, index));
+        for (const Trace& event : traces) premises_.host.trace(event);
+    }
+
+    [[nodiscard]] Buffer checkpoint() const override { return books_->checkpoint(); }
+
+    void restore(Instant /*now*/, Bytes checkpoint) override {
+        books_ = std::make_unique<Books>(premises_.settings, shard_, premises_.founding);
+        require(books_->restore(checkpoint));
+    }
+
+    void on_elected(Instant now, std::uint64_t epoch) override {
+        premises_.host.log(Severity::info,
+                           fmt::format("leading shard {} in epoch {}", shard_, epoch));
+        leader_ = std::make_unique<Leader>(
+            Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
+            premises_.policies, premises_.prices, premises_.node, now);
+    }
+
+    void on_deposed() override {
+        premises_.host.log(Severity::warning, fmt::format("no longer leading shard {}", shard_));
+        leader_.reset();
+    }
+
+    bool on_message(Instant now, NodeId from, Frame frame) {
+        return replica_->on_message(now, from, frame) ||
+               (leader_ && leader_->on_message(now, from, frame));
+    }
+
+    Instant on_tick(Instant now, std::span<const InstrumentId> changed_prices) {
+        Instant next = now + premises_.settings.tick;
+        if (leader_) {
+            leader_->on_prices(changed_prices);
+            next = leader_->on_tick(now);
+        }
+        replica_->on_tick(now);
+        return next;
+    }
+
+private:
+    // Going on with books that can't be read would give wrong answers.
+    void require(const Result<>& result) {
+        if (!result) premises_.host.log(Severity::alert, result.error());
+        INVARIANT(result.has_value());
+    }
+
+    Premises& premises_;
+    const std::uint32_t shard_;
+    std::unique_ptr<Books> books_;
+    std::unique_ptr<journal::Replica> replica_;
+    std::unique_ptr<Leader> leader_;
+};
+
+class LedgerNode final : public Node {
+public:
+    LedgerNode(Host& host, journal::Disk& disk, const Settings& settings, Reference reference,
+               std::uint32_t index, Policies policies)
+        : premises_{host,
+                    settings,
+                    std::move(reference),
+                    policies,
+                    index,
+                    prices::Client(host, settings,
+                                   premises_.founding.opening_prices(settings.additions_max))} {
+        const Topology& topology = settings.topology;
+        for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
+            for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
+                if (topology.ledger_of(shard, rank) == index)
+                    shards_.emplace_back(premises_, disk, shard);
+            }
+        }
+    }
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        if (premises_.prices.on_message(now, from, frame)) return;
+        for (Shard& shard : shards_) {
+            if (shard.on_message(now, from, frame)) return;
+        }
+    }
+
+    Instant on_tick(Instant now) override {
+        Instant next = premises_.prices.on_tick(now);
+        premises_.prices.take_changed(changed_prices_);
+        for (Shard& shard : shards_) next = std::min(next, shard.on_tick(now, changed_prices_));
+        return next;
+    }
+
+private:
+    Premises premises_;
+    std::deque<Shard> shards_;
+    std::vector<InstrumentId> changed_prices_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
+                                Reference reference, std::uint32_t index, Policies policies) {
+    return std::make_unique<LedgerNode>(host, disk, settings, std::move(reference), index,
+                                        policies);
+}
+
+}  // namespace headroom::ledger

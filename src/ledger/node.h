@@ -1,0 +1,15 @@
+// A ledger node: a replica of each of its shards, and the leader of those that it has won.
+#pragma once
+
+#include "journal/journal.h"
+#include "ledger/plain_policies.h"
+#include "protocol/reference.h"
+
+namespace headroom::ledger {
+
+// `settings` must outlive the node.
+std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
+                                Reference reference, std::uint32_t index,
+                                Policies policies = plain_policies);
+
+}  // namespace headroom::ledger

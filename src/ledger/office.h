@@ -1,0 +1,92 @@
+// A leader's way to act: it records changes, and speaks only once they are saved.
+#pragma once
+
+#include <deque>
+
+#include "journal/journal.h"
+#include "ledger/books.h"
+
+namespace headroom::ledger {
+
+class Office {
+public:
+    Office(Host& host, const Settings& settings, std::uint32_t shard, std::uint64_t epoch,
+           Books& books, journal::Replica& replica)
+        : host(host),
+          settings(settings),
+          shard(shard),
+          epoch(epoch),
+          books(books),
+          books_(books),
+          replica_(replica) {}
+
+    // The books change at once, and the record is saved with the next entry.
+    template <class Record>
+    void commit(const Record& record) {
+        require_entry();
+        records::put_record(entry_, record);
+        books_.apply(record);
+    }
+    // Makes the next entry exist even with no record in it. A deposed leader can't save it, so it
+    // can't send what comes after.
+    void require_entry() {
+        if (entry_.empty()) entry_.push_back(records::shard_format);
+    }
+    [[nodiscard]] bool entry_is_large() const {
+        return entry_.size() > journal::entry_bytes_max / 8;
+    }
+    void append(Instant now);
+
+    // Sends once everything committed so far is saved.
+    template <class Message>
+    void send(NodeId to, const Message& message) {
+        Batch& batch = open_batch();
+        const std::size_t start = batch.bytes.size();
+        wire::put(batch.bytes, message);
+        batch.messages.push_back({to, Message::type, start, batch.bytes.size() - start});
+    }
+    template <class Message>
+    void send_to_exchanges(const Message& message) {
+        for (std::uint32_t index = 0; index < settings.topology.exchanges; ++index) {
+            send({Role::exchange, index}, message);
+        }
+    }
+    void trace(const Trace& event) { open_batch().traces.push_back(event); }
+    // Sends what has been waiting for entries that are now saved.
+    void release();
+
+    [[nodiscard]] journal::Index appended() const { return appended_; }
+    [[nodiscard]] bool is_saved(journal::Index index) const { return index <= replica_.saved(); }
+
+    Host& host;
+    const Settings& settings;
+    const std::uint32_t shard;
+    const std::uint64_t epoch;
+    const Books& books;
+
+private:
+    struct Queued {
+        NodeId to;
+        MessageType type = 0;
+        std::size_t start = 0;
+        std::size_t size = 0;
+    };
+    struct Batch {
+        journal::Index index = 0;
+        std::vector<Trace> traces;
+        std::vector<Queued> messages;
+        Buffer bytes;
+    };
+
+    static constexpr journal::Index unappended = UINT64_MAX;
+
+    Batch& open_batch();
+
+    Books& books_;
+    journal::Replica& replica_;
+    Buffer entry_;
+    journal::Index appended_ = replica_.saved();
+    std::deque<Batch> batches_;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,74 @@
+// The leader's three judgement calls, as pure functions. Whatever they answer, the leader grants
+// no more than the limit, so a poor policy misses orders but can't overspend a run's limit.
+#pragma once
+
+#include <span>
+
+#include "ledger/bounds.h"
+
+namespace headroom::ledger {
+
+// What is known of an account's orders. Sizes are charges, and zero until an order is seen.
+struct Flow {
+    double orders_per_s = 0;
+    double orders_seen = 0;  // The sum of the shares' weights.
+    double mean = 0;
+    double large = 0;  // About the largest of the last few thousand.
+};
+
+// One gateway's part in the split of one account.
+struct Share {
+    double free = 0;
+    double spent = 0;
+    double weight = 0;  // Its recent orders.
+    double wanted = 0;  // An order that it had to refuse, and that may come again.
+    double target = 0;  // The answer: the free budget that it should hold.
+};
+
+struct Pot {
+    double spare = 0;  // The shares' free budget and the ledger's pool. The targets must fit in it.
+    double round_trip_s = 0;
+    Flow flow;
+};
+
+struct Situation {
+    Bounds& bounds;
+    Money exposure;
+    Money held;
+    Flow flow;
+    std::uint32_t gateways = 0;
+    bool storm = false;  // Prices are moving fast.
+};
+
+struct CoverChoice {
+    std::uint32_t cover = 0;  // In steps.
+    Money capacity;           // All that may be held under that cover.
+    Money aim;                // How much of that is worth leasing.
+    Money most;               // All that could be held under the narrowest cover.
+    double good_for = 0;      // How much further the reference prices may move.
+};
+
+struct RunCandidate {
+    Flow flow;
+    double spare = 0;
+    double locked = 0;  // What a run could free: unabsorbed fills, and what the bounds withhold.
+    bool shocked = false;
+    bool stopped = false;
+    double age_s = 0;
+    double cost_s = 0;
+};
+
+struct Policies {
+    void (*split)(const Pot& pot, std::span<Share> shares);
+    CoverChoice (*choose_cover)(const Situation& situation);
+    double (*run_priority)(const RunCandidate& candidate);
+};
+
+void level_by_demand(const Pot& pot, std::span<Share> shares);
+CoverChoice cover_from_bounds(const Situation& situation);
+double orders_unblocked_per_cpu_second(const RunCandidate& candidate);
+
+inline constexpr Policies best_policies{level_by_demand, cover_from_bounds,
+                                        orders_unblocked_per_cpu_second};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,49 @@
+// Gives accounts their opening runs, and keeps the risk workers busy with the most useful ones.
+#pragma once
+
+#include "ledger/budgets.h"
+#include "protocol/risk.h"
+
+namespace headroom::ledger {
+
+class Runs {
+public:
+    Runs(Office& office, Budgets& budgets, const Policies& policies)
+        : office_(office), budgets_(budgets), policies_(policies) {}
+
+    // `market` is empty if the node's prices are stale.
+    void on_status(Instant now, NodeId worker, const WorkerStatus& status,
+                   std::span<const Price> market);
+    void on_reply(Instant now, const RunReply& reply);
+    // True while accounts are still waiting for their opening run.
+    bool on_tick(Instant now);
+
+    [[nodiscard]] bool opened() const { return next_to_open_ == office_.books.size(); }
+    [[nodiscard]] std::size_t workers() const { return heard_at_.size(); }
+
+private:
+    struct Job {
+        AccountId account{};
+        std::uint64_t run = 0;
+        std::int64_t wall_ns = 0;
+        RunRequest request;
+        NodeId worker;
+        Instant sent_at;
+        bool lost = false;
+    };
+
+    void open(Instant now, AccountId id, std::span<const Price> prices);
+    model::Portfolio take_snapshot(AccountId id, std::span<const Price> prices);
+    std::optional<AccountId> choose();
+    Job* start(std::span<const Price> market);
+
+    Office& office_;
+    Budgets& budgets_;
+    const Policies& policies_;
+    std::size_t next_to_open_ = 0;
+    std::uint64_t started_ = 0;
+    std::map<std::uint64_t, Job> jobs_;
+    std::map<NodeId, Instant> heard_at_;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,90 @@
+#include "ledger/views.h"
+
+namespace headroom::ledger {
+namespace {
+
+void drop_vacant(std::vector<HolderRow>& rows) {
+    std::erase_if(rows, [](const HolderRow& row) {
+        return row.incarnation == Incarnation{} && row.held == Money{};
+    });
+}
+
+}  // namespace
+
+AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
+    const AccountBook& book = office_.books.account(id);
+    const AccountState& state = budgets_.state(id);
+    return {.account = id,
+            .deficit = state.deficit_since != Instant{},
+            .killed = office_.books.halt_of(id) != Halt::none,
+            .shocked = state.shocked,
+            .limit_pending = state.pending_ceiling.has_value(),
+            .limit = book.limit,
+            .capacity = state.choice.most,
+            .held = book.held(),
+            .exposure = state.exposure(book),
+            .unabsorbed = book.unabsorbed,
+            .cash = book.cash,
+            .cover = static_cast<double>(state.terms.cover) * cover_step,
+            .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns}};
+}
+
+std::vector<HolderRow> Views::empty_holders(Instant now) const {
+    std::vector<HolderRow> rows;
+    for (Seat seat = 0; seat < office_.books.holders().size(); ++seat) {
+        rows.push_back({.incarnation = office_.books.holders()[seat].incarnation,
+                        .state = recovery_.state_of(now, seat)});
+    }
+    rows.push_back({.state = HolderState::adopted});
+    return rows;
+}
+
+// Sums over many accounts saturate.
+void Views::add_to_holders(AccountId id, std::vector<HolderRow>& rows) const {
+    const auto add = [](Money& sum, Money amount) { sum = std::min(sum + amount, money_max); };
+    const AccountBook& book = office_.books.account(id);
+    for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
+        add(rows[seat].held, book.stakes[seat].held);
+        add(rows[seat].free, Leveller::free_of(book, budgets_.state(id), seat));
+    }
+    add(rows.back().held, book.own.total());
+}
+
+ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
+    const Books& books = office_.books;
+    ShardView view{.shard = office_.shard,
+                   .epoch = office_.epoch,
+                   .day_closed = books.standing().day_closed,
+                   .day = books.standing().day,
+                   .fills = books.fills(),
+                   .runs = books.runs(),
+                   .controls = books.standing().rules.controls,
+                   .holders = empty_holders(now)};
+    const std::int64_t wall_ns = office_.host.wall_ns();
+    for (std::size_t place = 0; place < books.size(); ++place) {
+        const AccountRow row = row_of(books.account_at(place), wall_ns);
+        view.accounts_shocked += row.shocked;
+        view.accounts_in_deficit += row.deficit;
+        if (query.with_accounts != 0) view.accounts.push_back(row);
+        add_to_holders(row.account, view.holders);
+    }
+    drop_vacant(view.holders);
+    if (query.with_commands != 0) view.commands = books.commands();
+    return view;
+}
+
+AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
+    AccountView view{.shard = office_.shard};
+    const std::int64_t wall_ns = office_.host.wall_ns();
+    for (const AccountId id : query.accounts) {
+        if (!office_.books.owns(id)) continue;
+        AccountDetail detail{row_of(id, wall_ns), empty_holders(now),
+                             office_.books.account(id).positions};
+        add_to_holders(id, detail.holders);
+        drop_vacant(detail.holders);
+        view.accounts.push_back(std::move(detail));
+    }
+    return view;
+}
+
+}  // namespace headroom::ledger

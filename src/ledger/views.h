@@ -1,0 +1,28 @@
+// Answers operators' questions about a shard.
+#pragma once
+
+#include "ledger/budgets.h"
+#include "ledger/recovery.h"
+
+namespace headroom::ledger {
+
+class Views {
+public:
+    Views(const Office& office, const Budgets& budgets, const Recovery& recovery)
+        : office_(office), budgets_(budgets), recovery_(recovery) {}
+
+    [[nodiscard]] ShardView of_shard(Instant now, const ShardQuery& query) const;
+    [[nodiscard]] AccountView of_accounts(Instant now, const AccountQuery& query) const;
+
+private:
+    AccountRow row_of(AccountId id, std::int64_t wall_ns) const;
+    // One row for each seat, and then one for what the ledger holds itself.
+    std::vector<HolderRow> empty_holders(Instant now) const;
+    void add_to_holders(AccountId id, std::vector<HolderRow>& rows) const;
+
+    const Office& office_;
+    const Budgets& budgets_;
+    const Recovery& recovery_;
+};
+
+}  // namespace headroom::ledger

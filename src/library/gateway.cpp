@@ -1,0 +1,121 @@
+// headroom::Gateway: the gateway's core on a real clock, ring and event loop.
+#include "headroom/gateway.h"
+
+#include <pthread.h>
+
+#include <stdexcept>
+#include <thread>
+
+#include "csv/reference_files.h"
+#include "directory/member.h"
+#include "gateway/core.h"
+#include "library/ring_file.h"
+#include "runtime/clock.h"
+
+namespace headroom {
+namespace {
+
+constexpr Duration last_save_wait = 1s;
+
+template <class T>
+T or_throw(Result<T> result) {
+    if (!result) throw std::runtime_error(result.error());
+    return std::move(*result);
+}
+
+template <class Condition>
+bool wait_until(Duration timeout, Condition&& holds) {
+    const Instant deadline = runtime::now() + timeout;
+    while (!holds() && runtime::now() < deadline) std::this_thread::sleep_for(1ms);
+    return holds();
+}
+
+config::ClusterFile load_for(const GatewayOptions& options) {
+    config::ClusterFile file = or_throw(config::load(options.cluster_file));
+    if (options.index >= file.settings.topology.gateways) {
+        throw std::runtime_error(
+            fmt::format("{} has no gateway {}", options.cluster_file, options.index));
+    }
+    return file;
+}
+
+}  // namespace
+
+struct Gateway::Parts {
+    Parts(const GatewayOptions& options, const config::ClusterFile& file)
+        : ring_file(or_throw(library::RingFile::open(file.gateway_ring_folder(options.index),
+                                                     file.settings.ring_records))),
+          ring(or_throw(gateway::Ring::attach(ring_file->memory()))),
+          member(or_throw(directory::Member::join(file, {Role::gateway, options.index}))),
+          core(member->loop(), member->settings(),
+               or_throw(csv::load_reference(file.reference_folder)), ring, runtime::now,
+               {options.index, options.own_exchange_connection, options.deliver_reports}),
+          reference(core.reference()),
+          agent([this] {
+              pthread_setname_np(pthread_self(), "headroom-agent");
+              member->loop().run(core);
+          }) {}
+
+    ~Parts() {
+        wait_until(last_save_wait, [&] { return ring.tail() == ring.head(); });
+        member->loop().stop();
+        agent.join();
+    }
+
+    // Only a name that is missing can have been added since the last look.
+    template <class Find>
+    auto look_up(Find&& find) {
+        if (auto found = find(*reference)) return found;
+        reference = core.reference();
+        return find(*reference);
+    }
+
+    std::unique_ptr<library::RingFile> ring_file;
+    gateway::Ring ring;
+    std::unique_ptr<directory::Member> member;
+    gateway::Core core;
+    std::shared_ptr<const Reference> reference;
+    std::thread agent;
+};
+
+Gateway::Gateway(const GatewayOptions& options)
+    : parts_(std::make_unique<Parts>(options, load_for(options))) {}
+Gateway::~Gateway() = default;
+
+bool Gateway::ready() const { return parts_->core.board().ready(runtime::now()); }
+bool Gateway::wait_until_ready(Duration timeout) const {
+    return wait_until(timeout, [this] { return ready(); });
+}
+Incarnation Gateway::incarnation() const { return parts_->core.board().incarnation.load(); }
+
+std::optional<AccountId> Gateway::find_account(std::string_view name) {
+    return parts_->look_up(
+        [&](const Reference& reference) { return reference.find_account(name); });
+}
+std::optional<InstrumentId> Gateway::find_instrument(std::string_view symbol) {
+    return parts_->look_up(
+        [&](const Reference& reference) { return reference.find_instrument(symbol); });
+}
+std::string_view Gateway::desk_of(AccountId account) {
+    const auto desk = parts_->look_up([&](const Reference& reference) {
+        return raw(account) < reference.accounts().size() ? &reference.account(account).desk
+                                                          : nullptr;
+    });
+    return desk != nullptr ? std::string_view(*desk) : std::string_view();
+}
+
+std::optional<Connection> Gateway::open_connection() {
+    return parts_->core.checker().open_connection();
+}
+void Gateway::close_connection(Connection connection) {
+    parts_->core.checker().close_connection(connection);
+}
+Answer Gateway::check(const Order& order) { return parts_->core.checker().check(order); }
+std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
+    return parts_->core.checker().submit(order, patience);
+}
+bool Gateway::cancel(const Token& token) { return parts_->core.checker().cancel(token); }
+bool Gateway::report(const Report& report) { return parts_->core.checker().report(report); }
+std::size_t Gateway::poll(Listener& listener) { return parts_->core.checker().poll(listener); }
+
+}  // namespace headroom

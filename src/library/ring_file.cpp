@@ -1,0 +1,67 @@
+#include "library/ring_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
+namespace headroom::library {
+
+Result<std::unique_ptr<RingFile>> RingFile::open(const std::filesystem::path& folder,
+                                                 std::uint32_t capacity) {
+    std::error_code error;
+    std::filesystem::create_directories(folder, error);
+    const std::string path = folder / "ring";
+    std::unique_ptr<RingFile> file(new RingFile);
+    file->descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
+    struct stat status {};
+    if (file->descriptor_ < 0 || fstat(file->descriptor_, &status) != 0) {
+        return failure("can't open {}: {}", path, std::strerror(errno));
+    }
+    if (status.st_uid != geteuid()) return failure("{} belongs to another user", path);
+    if (flock(file->descriptor_, LOCK_EX | LOCK_NB) != 0) {
+        return failure("{} is in use: this gateway is running already", path);
+    }
+    const auto named = [&](const std::string& cause) { return fmt::format("{}: {}", path, cause); };
+    const std::size_t wanted = gateway::Ring::bytes_for(capacity);
+    const auto found = static_cast<std::size_t>(status.st_size);
+    if (found != 0) {
+        const auto ring =
+            file->map(found).and_then([&] { return gateway::Ring::attach(file->memory_); });
+        if (!ring) return tl::unexpected(named(ring.error()));
+        if (found == wanted || ring->head() != ring->tail()) return file;
+        munmap(std::exchange(file->memory_, {}).data(), found);
+        if (ftruncate(file->descriptor_, 0) != 0)
+            return tl::unexpected(named(std::strerror(errno)));
+    }
+    if (const auto mapped = file->map(wanted); !mapped)
+        return tl::unexpected(named(mapped.error()));
+    return file;
+}
+
+// Every page is allocated and mapped for writing now, so that no check ever faults.
+Result<> RingFile::map(std::size_t size) {
+    if (const int error = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
+        return failure("can't reserve {} bytes: {}", size, std::strerror(error));
+    }
+    void* start =
+        mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, descriptor_, 0);
+    if (start == MAP_FAILED) return failure("can't map it: {}", std::strerror(errno));
+    memory_ = {static_cast<std::byte*>(start), size};
+    const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+    for (std::size_t offset = 0; offset < size; offset += page) {
+        volatile std::byte& byte = memory_[offset];
+        byte = std::byte{byte};
+    }
+    return {};
+}
+
+RingFile::~RingFile() {
+    if (!memory_.empty()) munmap(memory_.data(), memory_.size());
+    if (descriptor_ >= 0) close(descriptor_);
+}
+
+}  // namespace headroom::library
