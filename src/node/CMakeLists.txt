@@ -2,6 +2,7 @@ headroom_module(node
     hr_cluster
     hr_disk
     hr_journal
+    hr_ledger
     hr_prices
     hr_risk
     hr_venue

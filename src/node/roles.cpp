@@ -6,6 +6,7 @@
 #include "directory/member.h"
 #include "disk/file_disk.h"
 #include "journal/keeper.h"
+#include "ledger/node.h"
 #include "node/durable_exchange.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
@@ -42,6 +43,15 @@ struct Stage {
 Result<> run_keeper(const Stage& stage) {
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()));
+    });
+}
+
+Result<> run_ledger(const Stage& stage) {
+    auto reference = stage.reference();
+    if (!reference) return tl::unexpected(reference.error());
+    return stage.open_disk().map([&](const auto& disk) {
+        stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, std::move(*reference),
+                                          stage.index()));
     });
 }
 
@@ -93,6 +103,8 @@ Result<> run_role(const config::ClusterFile& file, NodeId self) {
     switch (self.role) {
         case Role::keeper:
             return run_on_loop(file, self, run_keeper);
+        case Role::ledger:
+            return run_on_loop(file, self, run_ledger);
         case Role::risk:
             return run_on_loop(file, self, run_risk_worker);
         case Role::prices:
