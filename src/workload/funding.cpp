@@ -101,7 +101,7 @@ double Funding::margin_of(const Account& account) const {
 }
 
 Account Funding::open_account(Dice& dice, Trader& trader, const Appetite& appetite) const {
-    const auto wanted = static_cast<std::size_t>(holdings_mean * dice.heavy_tailed(0.8) + 0.5);
+    const auto wanted = std::lround(holdings_mean * dice.heavy_tailed(0.8));
     const std::size_t holdings = std::clamp<std::size_t>(wanted, 1, holdings_max);
     trader.names = draw_names(dice, market_,
                               std::max(holdings + holdings / 2, appetite.hot ? hot_names_min : 3));
