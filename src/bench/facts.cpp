@@ -70,13 +70,17 @@ Json workload_of(const Source& source) {
 
 }  // namespace
 
-std::string facts_json(const Source& source, const config::ClusterFile& file,
-                       const std::optional<LocalFacts>& local) {
+std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
+                       std::uint64_t journal_bytes, const std::optional<LocalFacts>& local) {
     Json facts{{"workload", workload_of(source)},
                {"hardware", hardware()},
                {"settings", settings(file)},
                {"floor_late_ppm", nullptr},
                {"risk_cores", file.settings.topology.risk_workers * file.risk_slots}};
+    if (orders != 0) {
+        facts["journal_bytes_per_order"] =
+            static_cast<double>(journal_bytes) / static_cast<double>(orders);
+    }
     if (local) {
         if (local->floor_late_ppm) facts["floor_late_ppm"] = *local->floor_late_ppm;
         if (!local->plan.risk_cpus.empty()) facts["risk_cores"] = local->plan.risk_cores;

@@ -14,7 +14,7 @@ struct LocalFacts {
 };
 
 // A JSON object for Recorder::write_facts.
-std::string facts_json(const Source& source, const config::ClusterFile& file,
-                       const std::optional<LocalFacts>& local);
+std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
+                       std::uint64_t journal_bytes, const std::optional<LocalFacts>& local);
 
 }  // namespace headroom::bench

@@ -76,12 +76,15 @@ Result<> settle_remote(RemoteOptions options) {
     const Instant start = start_of(options);
     history::Recorder recorder(options.history);
     recorder.write(setup_of(*file, *prepared, start));
-    recorder.write_facts(facts_json(options.source, *file, std::nullopt));
     std::this_thread::sleep_for(start + Duration(prepared->length_us * 1000) + 1s - runtime::now());
     if (const auto settled = settle(*file, *client, 30s); !settled) {
         fmt::print(stderr, "The cluster did not settle: {}\n", settled.error());
     }
-    return record_books(*file, *client, prepared->reference.accounts().size(), recorder);
+    return record_books(*file, *client, prepared->reference.accounts().size(), recorder)
+        .map([&](std::uint64_t journal_bytes) {
+            recorder.write_facts(
+                facts_json(options.source, *file, prepared->orders(), journal_bytes, std::nullopt));
+        });
 }
 
 }  // namespace headroom::bench

@@ -55,13 +55,16 @@ public:
                 start_ = runtime::now() + 500ms;
                 facts.set_up = start_ - began;
                 recorder_.write(setup_of(cluster_.file(), prepared_, start_));
-                recorder_.write_facts(facts_json(options_.source, cluster_.file(), facts));
                 stage_.board().start_ns = nanos(start_);
                 say("Playing {} orders and {} faults over {:.1f} s", prepared_.orders(),
                     prepared_.faults.size(), static_cast<double>(prepared_.length_us) / 1e6);
                 return play();
             })
-            .and_then([&] { return close(); });
+            .and_then([&] { return close(); })
+            .map([&](std::uint64_t journal_bytes) {
+                recorder_.write_facts(facts_json(options_.source, cluster_.file(),
+                                                 prepared_.orders(), journal_bytes, facts));
+            });
     }
 
 private:
@@ -101,7 +104,7 @@ private:
         }
     }
 
-    Result<> close() {
+    Result<std::uint64_t> close() {
         return injector_.heal_all()
             .and_then([&] { return wait_for_seats(&Seat::finished, "finished"); })
             .and_then([&] {

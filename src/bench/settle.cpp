@@ -87,8 +87,8 @@ Result<> take_shard_books(const config::ClusterFile& file, runtime::Client& clie
     return {};
 }
 
-Result<> collect_part(const config::ClusterFile& file, std::uint32_t part,
-                      std::uint32_t parts) try {
+Result<std::uint64_t> collect_part(const config::ClusterFile& file, std::uint32_t part,
+                                   std::uint32_t parts) try {
     auto client = cluster::connect(file);
     if (!client) return tl::unexpected(client.error());
     history::Recorder recorder(file.history_folder);
@@ -98,17 +98,21 @@ Result<> collect_part(const config::ClusterFile& file, std::uint32_t part,
         if (runtime::now() > deadline) return failure("the keepers did not give up their journals");
         client->loop().turn(collector, runtime::now() + 10ms);
     }
-    return collector.outcome();
+    return collector.outcome().map([&] { return collector.gateway_journal_bytes(); });
 } catch (const std::system_error& error) {
     return failure("{}", error.what());
 }
 
-Result<> collect_approvals(const config::ClusterFile& file) {
-    std::vector<Result<>> parts(std::min<std::size_t>(allowed_cpus().size(), 8));
+Result<std::uint64_t> collect_approvals(const config::ClusterFile& file) {
+    std::vector<Result<std::uint64_t>> parts(std::min<std::size_t>(allowed_cpus().size(), 8));
     on_all_cores(parts.size(),
                  [&](std::size_t part) { parts[part] = collect_part(file, part, parts.size()); });
-    const auto failed = std::find_if(parts.begin(), parts.end(), std::logical_not());
-    return failed == parts.end() ? Result<>() : *failed;
+    std::uint64_t bytes = 0;
+    for (const auto& part : parts) {
+        if (!part) return part;
+        bytes += *part;
+    }
+    return bytes;
 }
 
 }  // namespace
@@ -137,12 +141,13 @@ Result<> settle(const config::ClusterFile& file, runtime::Client& client, Durati
     return {};
 }
 
-Result<> record_books(const config::ClusterFile& file, runtime::Client& client,
-                      std::size_t accounts, history::Recorder& recorder) {
+Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
+                                   std::size_t accounts, history::Recorder& recorder) {
     history::Books books{.asked_ns = nanos(runtime::now())};
     for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
-        if (auto taken = take_shard_books(file, client, shard, accounts, books); !taken)
-            return taken;
+        if (auto taken = take_shard_books(file, client, shard, accounts, books); !taken) {
+            return tl::unexpected(taken.error());
+        }
     }
     for (auto& [gateway, view] : client.ask_each<GatewayView>(
              file.nodes(Role::gateway), GatewayQuery{.with_accounts = 1}, answer_patience)) {

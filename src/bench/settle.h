@@ -14,8 +14,8 @@ history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepare
 // Fails with what is still moving at the deadline. The books can be taken all the same.
 Result<> settle(const config::ClusterFile& file, runtime::Client& client, Duration patience);
 
-// Also reads every approval back from the keepers.
-Result<> record_books(const config::ClusterFile& file, runtime::Client& client,
-                      std::size_t accounts, history::Recorder& recorder);
+// Also reads every approval back from the keepers. Returns the size of the gateways' journals.
+Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
+                                   std::size_t accounts, history::Recorder& recorder);
 
 }  // namespace headroom::bench

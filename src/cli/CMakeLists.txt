@@ -4,5 +4,6 @@ set_source_files_properties(main.cpp PROPERTIES
                             COMPILE_DEFINITIONS HEADROOM_VERSION="${PROJECT_VERSION}")
 target_link_libraries(headroom PRIVATE
     hr_audit
+    hr_bench
     hr_node
 )

@@ -1,4 +1,5 @@
 // Every function that adds subcommands, in the order of `headroom --help`. main.cpp includes this
 // twice, to declare them and to call them.
 COMMAND(add_cluster_commands)
+COMMAND(add_bench_commands)
 COMMAND(add_audit_command)

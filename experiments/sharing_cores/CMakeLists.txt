@@ -1,0 +1,2 @@
+add_executable(sharing_cores main.cpp)
+target_link_libraries(sharing_cores PRIVATE hr_bench)

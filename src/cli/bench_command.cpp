@@ -1,0 +1,243 @@
+// bench, demo and generate, and play and settle for several machines.
+#include <CLI/CLI.hpp>
+
+#include "bench/players.h"
+#include "bench/remote.h"
+#include "bench/run.h"
+#include "cli/command.h"
+#include "workload/folder.h"
+
+namespace headroom::cli {
+namespace {
+
+// An option whose value is one of the map's names.
+template <class Target, class Value>
+CLI::Option* add_choice(CLI::App& command, const std::string& flag, Target& target,
+                        const std::map<std::string, Value>& names, const std::string& help) {
+    const auto choose = [&target, names](const std::string& name) { target = names.at(name); };
+    return command.add_option_function<std::string>(flag, choose, help)
+        ->check(CLI::IsMember(names));
+}
+
+// The flags that say which workload.
+class SourceFlags {
+public:
+    void add_to(CLI::App& command) {
+        command
+            .add_option("workload", source_.name, "peak, fragmentation, shock, chaos or a folder")
+            ->required();
+        const auto add = [&](const std::string& flag, auto& value, const std::string& help) {
+            shaping_.push_back(command.add_option(flag, value, help)->capture_default_str());
+        };
+        add("--rate", recipe_.orders_per_s, "Mean orders a second");
+        add("--seconds", recipe_.seconds, "Length");
+        add("--seed", recipe_.seed, "Decides every random choice");
+        add("--accounts", recipe_.accounts, "Number of accounts");
+        add("--tick-rate", recipe_.ticks_per_s, "Ticks a second");
+        add("--hot-limit", recipe_.hot_limit_orders, "The hot account's limit, in mean orders");
+        add("--shock-fall", recipe_.shock_fall, "How far prices fall; negative for a rise");
+        shaping_.push_back(add_choice(command, "--shock-shape", recipe_.shock_shape,
+                                      workload::shock_shapes_by_name(), "How prices move"));
+    }
+
+    void add_gateways_to(CLI::App& command) {
+        command
+            .add_option("--gateways", source_.gateways, "Default: 60, or all that a folder names")
+            ->check(CLI::Range(1U, gateways_max));
+    }
+
+    [[nodiscard]] Result<bench::Source> source() const {
+        bench::Source source = source_;
+        const auto kind = workload::kinds_by_name().find(source.name);
+        if (kind != workload::kinds_by_name().end()) {
+            workload::Recipe& recipe = source.recipe.emplace(recipe_);
+            recipe.kind = kind->second;
+            if (source.gateways != 0) recipe.gateways = source.gateways;
+            source.gateways = recipe.gateways;
+            return validate(recipe).map([&] { return source; });
+        }
+        if (!std::filesystem::is_directory(source.name)) {
+            return failure("'{}' is neither peak, fragmentation, shock, chaos nor a folder",
+                           source.name);
+        }
+        for (const CLI::Option* flag : shaping_) {
+            if (*flag) fmt::print(stderr, "{} has no effect on a folder\n", flag->get_name());
+        }
+        return source;
+    }
+
+private:
+    bench::Source source_;
+    workload::Recipe recipe_;
+    std::vector<const CLI::Option*> shaping_;
+};
+
+template <class Options>
+struct Flags {
+    SourceFlags source;
+    Options options;
+
+    [[nodiscard]] Result<Options> parsed() const {
+        return source.source().map([&](bench::Source chosen) {
+            Options all = options;
+            chosen.faults_file = options.source.faults_file;
+            all.source = std::move(chosen);
+            return all;
+        });
+    }
+};
+
+int exit_code(bool clean) { return clean ? 0 : 3; }
+int success() { return 0; }
+
+void add_bench(Commands& commands) {
+    auto flags = std::make_shared<Flags<bench::RunOptions>>();
+    CLI::App& command =
+        commands.add("bench", "Play a workload on a local cluster, and audit it",
+                     [=] { return flags->parsed().and_then(bench::run).map(exit_code); });
+    flags->source.add_to(command);
+    flags->source.add_gateways_to(command);
+    bench::RunOptions& options = flags->options;
+    command.add_option("--report", options.report, "Write the report, as JSON, to this file");
+    command.add_option("--history", options.history, "Keep the history in this folder");
+    command.add_option("--config", options.config, "Take the settings from this cluster.toml");
+    command.add_option("--faults", options.source.faults_file, "Use this faults.csv");
+    command.add_option("--scratch", options.scratch, "Where the nodes keep their disks");
+    command.add_option("--shards", options.shards, "Ledger shards")
+        ->check(CLI::Range(1U, shards_max));
+    command.add_option("--exchanges", options.exchanges, "Simulated exchanges")
+        ->check(CLI::Range(1U, exchanges_max));
+    command.add_option("--risk-cores", options.cores.risk_cores, "Cores for risk runs");
+    command.add_option("--check-cores", options.cores.check_cores, "Cores for check threads");
+    command.add_option("--round-trip-ms", options.round_trip_ms, "Added between any two nodes")
+        ->check(CLI::Range(0.0, 1000.0));
+    add_choice(command, "--waiting", options.waiting, bench::waitings_by_name(),
+               "What a check thread does between orders");
+    add_choice(command, "--answer-when", options.answer_when,
+               std::map<std::string, AnswerWhen>{{"recorded", AnswerWhen::recorded},
+                                                 {"copied", AnswerWhen::copied},
+                                                 {"saved", AnswerWhen::saved}},
+               "How safe an approval is when it is answered");
+    command.add_flag("--live", options.live, "Start the console, and print a line each second");
+}
+
+Result<int> run_demo(double seconds) {
+    const auto cores =
+        static_cast<std::uint32_t>(std::min<std::size_t>(bench::allowed_cpus().size(), 32));
+    const workload::Recipe recipe{.kind = workload::Kind::shock,
+                                  .seconds = seconds,
+                                  .orders_per_s = 10'000.0 * cores,
+                                  .ticks_per_s = 5'000.0 * cores,
+                                  .gateways = std::max(2U, cores / 4),
+                                  .accounts = 375 * cores};
+    if (auto valid = validate(recipe); !valid) return tl::unexpected(valid.error());
+    fmt::print("A made-up firm sends {} orders a second. After {:.0f} s, all prices fall 5%.\n",
+               recipe.orders_per_s, seconds / 3);
+    return bench::run({.source = {"shock", recipe, recipe.gateways}, .live = true}).map(exit_code);
+}
+
+void add_generate(Commands& commands) {
+    struct Arguments {
+        SourceFlags source;
+        std::filesystem::path folder;
+        bool compress = false;
+    };
+    auto flags = std::make_shared<Arguments>();
+    CLI::App& command = commands.add("generate", "Write a named workload as a folder", [=] {
+        return flags->source.source().and_then([&](const bench::Source& source) -> Result<int> {
+            if (!source.recipe) return failure("'{}' is a folder already", source.name);
+            return workload::write_folder(*source.recipe, flags->folder, flags->compress)
+                .map(success);
+        });
+    });
+    flags->source.add_to(command);
+    flags->source.add_gateways_to(command);
+    command.add_option("folder", flags->folder, "Where to write it")->required();
+    command.add_flag("--compress", flags->compress, "Write orders and ticks as .csv.zst");
+}
+
+Result<NodeId> node_named(const std::string& name) {
+    const auto node = runtime::parse_node(name);
+    if (!node) return failure("'{}' is not a node, such as gateway:0 or feed:0", name);
+    return *node;
+}
+
+void add_remote_flags(CLI::App& command, Flags<bench::RemoteOptions>& flags) {
+    flags.source.add_to(command);
+    command.add_option("--cluster", flags.options.cluster_file, "The cluster.toml")->required();
+    command.add_option("--history", flags.options.history, "This machine's history folder")
+        ->required();
+    command.add_option("--start-at", flags.options.start_unix_s, "Time 0, in seconds since 1970")
+        ->required()
+        ->check(CLI::Range(1e9, 9e9));
+}
+
+void add_play(Commands& commands) {
+    struct Arguments : Flags<bench::RemoteOptions> {
+        std::string node;
+        unsigned linger_s = 60;
+        bench::Waiting waiting = bench::Waiting::sleep;
+        int cpu = bench::any_cpu;
+    };
+    auto flags = std::make_shared<Arguments>();
+    CLI::App& command =
+        commands.add("play", "Play one node's part of a workload in a cluster", [=] {
+            return node_named(flags->node).and_then([&](NodeId node) {
+                return flags->parsed().and_then([&](const bench::RemoteOptions& options) {
+                    const std::chrono::seconds linger(flags->linger_s);
+                    return play_remote(options, node, linger, flags->waiting, flags->cpu)
+                        .map(success);
+                });
+            });
+        });
+    command.add_option("node", flags->node, "gateway:N, exchange:N or feed:0")->required();
+    add_remote_flags(command, *flags);
+    command.add_option("--linger", flags->linger_s, "Seconds to stay after the end, for settle")
+        ->capture_default_str();
+    command.add_option("--cpu", flags->cpu, "A core for the check thread alone")
+        ->check(CLI::Range(0, CPU_SETSIZE - 1));
+    add_choice(command, "--waiting", flags->waiting, bench::waitings_by_name(),
+               "What the check thread does between orders");
+}
+
+void add_settle(Commands& commands) {
+    auto flags = std::make_shared<Flags<bench::RemoteOptions>>();
+    add_remote_flags(
+        commands.add("settle", "After a played workload, cancel all orders and record the books",
+                     [=] { return flags->parsed().and_then(bench::settle_remote).map(success); }),
+        *flags);
+}
+
+// What `bench` starts for each gateway, each exchange and the feed.
+void add_bench_node(Commands& commands) {
+    auto words = std::make_shared<std::array<std::string, 3>>();
+    CLI::App& command = commands.add("bench-node", "", [=] {
+        return node_named((*words)[0]).and_then([&](NodeId node) {
+            return config::load((*words)[1]).and_then([&](const config::ClusterFile& file) {
+                return bench::play(file, node, bench::Stage((*words)[2])).map(success);
+            });
+        });
+    });
+    command.group("");
+    command.add_option("node", (*words)[0])->required();
+    command.add_option("cluster", (*words)[1])->required();
+    command.add_option("stage", (*words)[2])->required();
+}
+
+}  // namespace
+
+void add_bench_commands(Commands& commands) {
+    auto seconds = std::make_shared<double>(24);
+    commands
+        .add("demo", "Trade through a price shock on this machine",
+             [=] { return run_demo(*seconds); })
+        .add_option("--seconds", *seconds, "Length")
+        ->capture_default_str();
+    add_bench(commands);
+    add_generate(commands);
+    add_play(commands);
+    add_settle(commands);
+    add_bench_node(commands);
+}
+
+}  // namespace headroom::cli
