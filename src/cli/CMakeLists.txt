@@ -6,4 +6,5 @@ target_link_libraries(headroom PRIVATE
     hr_audit
     hr_bench
     hr_node
+    hr_simulation
 )

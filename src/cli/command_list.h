@@ -3,3 +3,4 @@
 COMMAND(add_cluster_commands)
 COMMAND(add_bench_commands)
 COMMAND(add_audit_command)
+COMMAND(add_simulate_command)

@@ -1,0 +1,237 @@
+#include "simulation/cluster.h"
+
+#include "history/venue_logs.h"
+#include "ledger/node.h"
+#include "prices/relay.h"
+#include "risk/worker.h"
+#include "simulation/disk_node.h"
+#include "simulation/narration.h"
+#include "simulation/true_time.h"
+#include "venue/exchange.h"
+
+namespace headroom::sim {
+namespace {
+
+history::FaultTarget target_of(Role role) {
+    using Target = history::FaultTarget;
+    constexpr std::array targets{Target::gateway, Target::ledger,   Target::keeper, Target::risk,
+                                 Target::prices,  Target::exchange, Target::feed};
+    return targets.at(raw(role));
+}
+
+class TimedExchangeLog final : public venue::ExchangeObserver {
+public:
+    TimedExchangeLog(Cluster& cluster, history::Recorder& recorder, std::uint32_t index)
+        : cluster_(cluster), log_(recorder, index) {}
+
+    void on_event(Instant /*now*/, const venue::Event& event) override {
+        constexpr std::array kinds{"accepted", "rejected",  "amended", "amend_rejected", "fill",
+                                   "bust",     "cancelled", "expired", "login_closed"};
+        cluster_.world().narrate("exchange: {} {} of account {}, token {:x}/{} at {}",
+                                 kinds.at(raw(event.kind)), event.quantity, raw(event.account),
+                                 raw(event.token.incarnation), event.token.serial,
+                                 to_double(event.token.unit_charge));
+        log_.on_event(history_time(cluster_.world().now()), event);
+    }
+
+private:
+    Cluster& cluster_;
+    history::ExchangeLog log_;
+};
+
+}  // namespace
+
+// Records the outside world on true time.
+class Cluster::Venues final : public venue::FeedObserver {
+public:
+    Venues(Cluster& cluster, history::Recorder& recorder)
+        : world_(cluster.world()), feed_(recorder) {
+        for (std::uint32_t index = 0; index < cluster.settings().topology.exchanges; ++index) {
+            exchanges.emplace_back(cluster, recorder, index);
+        }
+    }
+
+    void on_played(Instant /*now*/, std::span<const prices::Tick> ticks) override {
+        for (const prices::Tick& tick : ticks) {
+            world_.narrate("feed: underlying {} at {}", raw(tick.underlying),
+                           to_double(tick.price));
+        }
+        feed_.on_played(history_time(world_.now()), ticks);
+    }
+
+    std::deque<TimedExchangeLog> exchanges;
+
+private:
+    World& world_;
+    history::FeedLog feed_;
+};
+
+Settings small_settings() {
+    Settings settings;
+    settings.topology = {.gateways = 3, .risk_workers = 2, .exchanges = 2, .shards = 2};
+    settings.tick = 5ms;
+    settings.ring_records = 1024;
+    settings.open_orders_max = 4096;
+    settings.connections_max = 4;
+    settings.answers_remembered = 64;
+    settings.additions_max = 4;
+    return settings;
+}
+
+Cluster::Cluster(std::uint64_t seed, Blueprint blueprint)
+    : blueprint_(std::move(blueprint)),
+      faults_(recorder_.open<history::FaultRecord>(Operator::id)),
+      leaders_(settings().topology.shards, NodeId{Role::ledger, 0}),
+      world_(std::make_unique<World>(seed, blueprint_.network)),
+      market_(*world_, firm()),
+      venues_(std::make_unique<Venues>(*this, recorder_)) {
+    world_->narrate_to(blueprint_.log);
+    world_->on_trace = [this](NodeId node, const Trace& trace) { on_trace(node, trace); };
+    world_->on_log = [this](NodeId /*node*/, Severity severity, std::string_view text) {
+        if (severity == Severity::alert) alerts_.emplace_back(text);
+    };
+    if (blueprint_.log != nullptr) {
+        world_->on_send = [this](NodeId from, NodeId to, Frame frame) {
+            narrate_budgets(*world_, from, to, frame);
+            return true;
+        };
+    }
+    add_nodes();
+}
+
+Cluster::~Cluster() {
+    for (const NodeId node : world_->nodes()) world_->kill(node);
+}
+
+void Cluster::add_nodes() {
+    const Topology& topology = settings().topology;
+    world_->add(Operator::id, [this](Host&) {
+        auto tool = std::make_unique<Operator>(*world_, settings().topology);
+        tool_ = tool.get();
+        return tool;
+    });
+    world_->add(Market::feed, [this](Host& host) {
+        return venue::make_feed(host, settings(), firm(), market_.source(), venues_.get());
+    });
+    for (std::uint32_t index = 0; index < topology.price_relays; ++index) {
+        world_->add({Role::prices, index},
+                    [this](Host& host) { return prices::make_relay(host, settings()); });
+    }
+    for (std::uint32_t index = 0; index < topology.exchanges; ++index) {
+        world_->add({Role::exchange, index}, [this, index](Host& host) {
+            return venue::make_exchange(host, settings(), firm(), &venues_->exchanges[index]);
+        });
+    }
+    for (std::uint32_t index = 0; index < topology.keepers; ++index) {
+        add_with_disk({Role::keeper, index}, [this, index](Host& host, journal::Disk& disk) {
+            return journal::make_keeper(host, disk, settings(), index, blueprint_.keeper_sizes);
+        });
+    }
+    for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
+        add_with_disk({Role::ledger, index}, [this, index](Host& host, journal::Disk& disk) {
+            return ledger::make_node(host, disk, settings(), firm(), index);
+        });
+    }
+    for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);
+    for (std::uint32_t index = 0; index < topology.gateways; ++index) {
+        Terminal& terminal = terminals_.emplace_back(*world_, recorder_, settings(), firm(), index);
+        world_->add({Role::gateway, index},
+                    [&terminal](Host& host) { return terminal.boot(host); });
+    }
+}
+
+void Cluster::add_with_disk(NodeId node, const DiskFactory& make) {
+    journal::MemoryDisk& disk = disks_.try_emplace(node, world_->random().next()).first->second;
+    world_->add(node, [this, node, &disk, make](Host& host) {
+        disk.advance(world_->clock(node));
+        return std::make_unique<DiskNode>(disk, make(host, disk));
+    });
+}
+
+void Cluster::add_risk_worker(std::uint32_t index) {
+    world_->add({Role::risk, index}, [this](Host& host) {
+        return risk::make_worker(
+            host, settings(),
+            risk::make_simulated_executor(1, blueprint_.run_time, blueprint_.run_time_per_holding));
+    });
+}
+
+Result<> Cluster::wait_until_ready(Duration timeout) {
+    const Duration deadline = world_->now() + timeout;
+    for (std::uint32_t index = 0; index < terminals_.size(); ++index) {
+        while (!terminals_[index].ready()) {
+            if (world_->now() > deadline) return failure("gateway:{} did not become ready", index);
+            world_->run_for(10ms);
+        }
+    }
+    for (std::uint32_t shard = 0; shard < leaders_.size(); ++shard) {
+        while (!tool_->shard(shard).value_or(ShardView{}).opened) {
+            if (world_->now() > deadline) return failure("shard {} did not open", shard);
+            world_->run_for(10ms);
+        }
+    }
+    if (ready_at_ == Duration{}) ready_at_ = world_->now();
+    return {};
+}
+
+void Cluster::on_trace(NodeId node, Trace trace) {
+    if (trace.kind == TraceKind::leading) leaders_.at(trace.subject) = node;
+    if (trace.kind == TraceKind::lease_renewed) {
+        const auto incarnation = static_cast<Incarnation>(trace.values[0]);
+        const Instant asked{Duration(trace.values[1])};
+        trace.values[1] =
+            history_ns(world_->true_time({Role::gateway, gateway_of(incarnation)}, asked));
+    }
+    if (!trace_logs_.contains(node)) {
+        trace_logs_.emplace(node, recorder_.open<history::TraceRecord>(node));
+    }
+    trace_logs_.at(node).append({history_ns(world_->now()), trace});
+    traces_.push_back({world_->now(), node, trace});
+}
+
+void Cluster::record(Fault fault, NodeId node, std::string_view detail) {
+    constexpr std::array names{"kill", "start", "pause",    "resume",     "cut",
+                               "heal", "wipe",  "rollback", "power_loss", "degrade"};
+    world_->narrate("FAULT {} {} {}", names.at(raw(fault)), label_of(node), detail);
+    faults_.append({history_ns(world_->now()), node.index, target_of(node.role), fault});
+}
+
+void Cluster::copy_disk(NodeId node) { disk_copies_[node] = disk(node).snapshot(); }
+
+void Cluster::stop(Fault fault, NodeId node) {
+    world_->kill(node);
+    trace_logs_.erase(node);
+    if (fault != Fault::kill) {
+        world_->reset_clock(node);
+        if (node.role == Role::gateway) gateway(node.index).lose_machine();
+    }
+    if (!disks_.contains(node)) return;
+    disk(node).power_loss();
+    if (fault == Fault::wipe) disk(node).wipe();
+    if (fault == Fault::rollback) disk(node).rollback(disk_copies_[node]);
+}
+
+void Cluster::apply(Fault fault, NodeId node) {
+    record(fault, node);
+    switch (fault) {
+        case Fault::start:
+            return world_->start(node);
+        case Fault::pause:
+            return world_->pause(node);
+        case Fault::resume:
+            return world_->resume(node);
+        case Fault::cut:
+            return world_->isolate(node);
+        case Fault::heal:
+            return world_->heal(node);
+        case Fault::degrade:
+            return;
+        case Fault::kill:
+        case Fault::wipe:
+        case Fault::rollback:
+        case Fault::power_loss:
+            return stop(fault, node);
+    }
+}
+
+}  // namespace headroom::sim

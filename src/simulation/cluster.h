@@ -1,0 +1,97 @@
+// A whole cluster of the shipped state machines in a simulated world, recording its own history.
+#pragma once
+
+#include <cstdio>
+
+#include "audit/findings.h"
+#include "journal/keeper.h"
+#include "journal/memory_disk.h"
+#include "simulation/market.h"
+#include "simulation/operator.h"
+#include "simulation/terminal.h"
+
+namespace headroom::sim {
+
+// The product's timing of leases and failover, with a coarser tick and small tables.
+Settings small_settings();
+
+struct Blueprint {
+    Reference firm;
+    Settings settings = small_settings();
+    Network network;
+    journal::KeeperSizes keeper_sizes{256 << 10, 32 << 10};
+    Duration run_time = 200ms;  // Of a risk run with no holdings.
+    Duration run_time_per_holding = 20ms;
+    std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
+};
+
+struct Traced {
+    Duration time{};
+    NodeId node;
+    Trace trace;
+};
+
+class Cluster {
+public:
+    using Fault = history::FaultAction;
+
+    Cluster(std::uint64_t seed, Blueprint blueprint);
+    ~Cluster();
+
+    [[nodiscard]] World& world() { return *world_; }
+    [[nodiscard]] const Settings& settings() const { return blueprint_.settings; }
+    [[nodiscard]] const Reference& firm() const { return blueprint_.firm; }
+    [[nodiscard]] Market& market() { return market_; }
+    [[nodiscard]] Operator& tool() { return *tool_; }
+    [[nodiscard]] Terminal& gateway(std::uint32_t index) { return terminals_.at(index); }
+    [[nodiscard]] journal::MemoryDisk& disk(NodeId node) { return disks_.at(node); }
+    // The last node to have led the shard.
+    [[nodiscard]] NodeId leader(std::uint32_t shard) const { return leaders_.at(shard); }
+    [[nodiscard]] const std::vector<Traced>& traces() const { return traces_; }
+    [[nodiscard]] const std::vector<std::string>& alerts() const { return alerts_; }
+
+    // Until every shard has done its opening runs and every gateway is ready.
+    [[nodiscard]] Result<> wait_until_ready(Duration timeout = 5s);
+    void add_risk_worker(std::uint32_t index);
+
+    // Records the fault or repair, and applies it to the whole node. A rollback goes to the last
+    // copy_disk(), and `degrade` is only recorded.
+    void apply(Fault fault, NodeId node);
+    void copy_disk(NodeId node);
+    // Records a fault that the caller applies by itself, such as a cut of one link.
+    void record(Fault fault, NodeId node, std::string_view detail = {});
+
+    // With all faults repaired: cancels what is open, waits for the books to settle and for every
+    // dead gateway's budget to come back, and audits the history. Call it once, last.
+    [[nodiscard]] Result<audit::Findings> finish();
+
+private:
+    class Venues;
+    using DiskFactory = std::function<std::unique_ptr<Node>(Host&, journal::Disk&)>;
+
+    void add_nodes();
+    void add_with_disk(NodeId node, const DiskFactory& make);
+    void stop(Fault fault, NodeId node);
+    void on_trace(NodeId node, Trace trace);
+    [[nodiscard]] Result<> settled();
+    [[nodiscard]] Result<> record_books();
+    [[nodiscard]] Result<> record_journals();
+
+    Blueprint blueprint_;
+    history::Recorder recorder_;
+    history::Log<history::FaultRecord> faults_;
+    std::map<NodeId, history::Log<history::TraceRecord>> trace_logs_;
+    std::vector<Traced> traces_;
+    std::vector<std::string> alerts_;
+    std::vector<NodeId> leaders_;
+    std::map<NodeId, journal::MemoryDisk> disks_;
+    std::map<NodeId, journal::MemoryDisk::Snapshot> disk_copies_;
+    std::unique_ptr<World> world_;
+    Market market_;
+    std::unique_ptr<Venues> venues_;
+    std::deque<Terminal> terminals_;
+    Operator* tool_ = nullptr;
+    Duration ready_at_{};
+};
+
+}  // namespace headroom::sim

@@ -1,0 +1,103 @@
+// The end of a run: what must come true once the faults have stopped, and then the audit.
+#include "audit/audit.h"
+#include "audit/collect.h"
+#include "simulation/cluster.h"
+#include "simulation/true_time.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr Duration settle_time_max = 10s;
+constexpr Duration poll_interval = 100ms;
+constexpr NodeId collector_id{Role::tool, 1};
+
+}  // namespace
+
+Result<> Cluster::settled() {
+    const Topology& topology = settings().topology;
+    for (std::uint32_t index = 0; index < topology.exchanges; ++index) {
+        const auto view = tool_->exchange(index, venue::ExchangeAction::cancel_all);
+        if (!view) return failure("exchange:{} does not answer", index);
+        if (view->drop_backlog + view->report_backlog + view->open_orders != 0) {
+            return failure("exchange:{} has {} drop copy events and {} reports unconfirmed", index,
+                           view->drop_backlog, view->report_backlog);
+        }
+    }
+    for (std::uint32_t index = 0; index < topology.gateways; ++index) {
+        const auto view = tool_->gateway(index);
+        if (!view || view->ready == 0) return failure("gateway:{} is not ready", index);
+        if (view->open_orders + view->unsaved_records != 0) {
+            return failure("gateway:{} has {} open orders and {} unsaved records", index,
+                           view->open_orders, view->unsaved_records);
+        }
+    }
+    for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
+        const auto view = tool_->shard(shard);
+        if (!view) return failure("shard {} has no leader", shard);
+        for (const HolderRow& holder : view->holders) {
+            const bool alive =
+                gateway(gateway_of(holder.incarnation)).incarnation() == holder.incarnation;
+            if (holder.state == (alive ? HolderState::leased : HolderState::adopted)) continue;
+            return failure("shard {} holds the {} incarnation {:x} in state {}", shard,
+                           alive ? "live" : "dead", raw(holder.incarnation), raw(holder.state));
+        }
+        for (const AccountRow& row : view->accounts) {
+            if (row.limit_pending == 0) continue;
+            return failure("the lower limit of account {} stays pending", raw(row.account));
+        }
+    }
+    if (!tool_->idle()) return failure("a command never came into force");
+    return {};
+}
+
+Result<> Cluster::record_books() {
+    history::Books books{.asked_ns = history_ns(world_->now())};
+    auto accounts = tool_->accounts(firm().accounts().size());
+    if (!accounts) return failure("a shard does not show its accounts");
+    books.accounts = std::move(*accounts);
+    for (std::uint32_t index = 0; index < terminals_.size(); ++index) {
+        auto view = tool_->gateway(index);
+        if (!view) return failure("gateway:{} does not show its accounts", index);
+        books.gateways.push_back(std::move(*view));
+    }
+    recorder_.write(books);
+    return {};
+}
+
+Result<> Cluster::record_journals() {
+    audit::Collector* collector = nullptr;
+    world_->add(collector_id, [&](Host& host) {
+        auto made = std::make_unique<audit::Collector>(host, settings(), recorder_);
+        collector = made.get();
+        return made;
+    });
+    if (!world_->run_until([&] { return collector->done(); }, settle_time_max)) {
+        return failure("the journals can't be read back");
+    }
+    return collector->outcome();
+}
+
+Result<audit::Findings> Cluster::finish() {
+    const Duration end = world_->now();
+    world_->narrate("settling");
+    // Twice in a row, as the first round's cancels still have to reach the ledger's books.
+    for (int calm_rounds = 0; calm_rounds < 2;) {
+        const Result<> state = settled();
+        if (!state && world_->now() > end + settle_time_max) {
+            return failure("no progress: {}", state.error());
+        }
+        calm_rounds = state ? calm_rounds + 1 : 0;
+        world_->run_for(poll_interval);
+    }
+    const auto read = record_books().and_then([this] { return record_journals(); });
+    if (!read) return failure("no progress: {}", read.error());
+    if (world_->frames_rejected() != 0) return failure("a node rejected a frame as malformed");
+
+    history::Setup setup{settings(), firm().instruments(), firm().accounts(), history_ns(ready_at_),
+                         history_ns(end)};
+    for (const Terminal& terminal : terminals_) setup.orders_scheduled += terminal.tickets().size();
+    recorder_.write(setup);
+    return recorder_.history().and_then([](const auto& history) { return audit::audit(history); });
+}
+
+}  // namespace headroom::sim

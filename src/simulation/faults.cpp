@@ -1,0 +1,227 @@
+#include "simulation/faults.h"
+
+namespace headroom::sim {
+namespace {
+
+bool has_disk(NodeId node) { return node.role == Role::keeper || node.role == Role::ledger; }
+bool is_ours(NodeId node) { return node.role <= Role::prices; }
+
+}  // namespace
+
+Faults::Faults(Cluster& cluster)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      random_(world_.random().split()),
+      unreliable_keeper_{Role::keeper, random_.below(cluster.settings().topology.keepers)} {
+    // Each run draws on only some kinds, and so goes deeper into their combinations.
+    constexpr std::array all{&Faults::crash,         &Faults::crash,
+                             &Faults::lose_disk,     &Faults::corrupt_disk,
+                             &Faults::pause,         &Faults::isolate,
+                             &Faults::cut_partly,    &Faults::cut_partly,
+                             &Faults::stall_links,   &Faults::cut_power_everywhere,
+                             &Faults::lose_centre,   &Faults::degrade_disk,
+                             &Faults::disturb_fills, &Faults::change_drift};
+    for (std::uint32_t left = 2 + random_.below(8); left > 0; --left) {
+        kinds_.push_back(random_.pick(all));
+    }
+    if (random_.chance(0.6)) change_drift({});
+}
+
+void Faults::inject(Duration length, std::uint32_t count) {
+    end_ = world_.now() + length;
+    for (const NodeId node : world_.nodes()) {
+        if (!has_disk(node)) continue;
+        cluster_.copy_disk(node);
+        world_.after(random_.between(0s, length), [this, node] { cluster_.copy_disk(node); });
+    }
+    Duration at{};
+    for (; count > 0; --count) {
+        // A fault often comes while the cluster is still reacting to the last.
+        at = random_.chance(0.4) ? at + random_.spread(1ms, 1500ms) : random_.between(0s, length);
+        if (at < length) world_.after(at, [this] { strike(); });
+    }
+}
+
+void Faults::strike() {
+    const Duration length =
+        random_.chance(0.5) ? random_.spread(1ms, 1s) : random_.between(800ms, 2500ms);
+    (this->*random_.pick(kinds_))(std::min(length, end_ - world_.now()));
+}
+
+// A node of one of the roles that has no fault yet. Of ledgers, most often a leader.
+std::optional<NodeId> Faults::claim(std::initializer_list<Role> roles) {
+    const Role role = roles.begin()[random_.below(roles.size())];
+    std::vector<NodeId> nodes = world_.nodes();
+    std::erase_if(nodes, [&](NodeId node) { return node.role != role; });
+    NodeId node = random_.pick(nodes);
+    if (role == Role::ledger && random_.chance(0.6)) {
+        node = cluster_.leader(random_.below(cluster_.settings().topology.shards));
+    }
+    if (faulty_.contains(node)) return std::nullopt;
+    return node;
+}
+
+void Faults::repair_later(NodeId node, Duration length, std::function<void()> repair) {
+    ++injected_;
+    faulty_.insert(node);
+    world_.after(length, [this, node, repair = std::move(repair)] {
+        repair();
+        faulty_.erase(node);
+    });
+}
+
+void Faults::take_down(Fault fault, NodeId node, Duration length) {
+    cluster_.apply(fault, node);
+    repair_later(node, length, [this, node] { cluster_.apply(Fault::start, node); });
+}
+
+void Faults::heal_later(NodeId node, Duration length, const std::function<void()>& undo) {
+    repair_later(node, length, [this, node, undo] {
+        undo();
+        cluster_.record(Fault::heal, node);
+    });
+}
+
+void Faults::crash(Duration length) {
+    const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::ledger, Role::keeper,
+                             Role::risk, Role::prices});
+    if (node) take_down(random_.chance(0.6) ? Fault::kill : Fault::power_loss, *node, length);
+}
+
+void Faults::lose_disk(Duration length) {
+    auto node = claim({Role::gateway, Role::ledger});
+    if (random_.chance(0.6)) node = unreliable_keeper_;
+    if (!node || faulty_.contains(*node)) return;
+    take_down(random_.chance(0.5) ? Fault::wipe : Fault::rollback, *node, length);
+}
+
+void Faults::corrupt_disk(Duration length) {
+    const auto node = random_.chance(0.7) ? unreliable_keeper_ : claim({Role::ledger});
+    if (!node || faulty_.contains(*node)) return;
+    cluster_.record(Fault::degrade, *node, "(corrupt bytes)");
+    for (std::uint32_t left = 1 + random_.below(30); left > 0; --left) {
+        cluster_.disk(*node).corrupt_byte();
+    }
+    cluster_.record(Fault::heal, *node);
+    if (random_.chance(0.7)) take_down(Fault::kill, *node, length);
+}
+
+void Faults::pause(Duration length) {
+    const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::ledger, Role::keeper,
+                             Role::risk, Role::prices, Role::feed, Role::exchange});
+    if (!node) return;
+    if (node->role == Role::gateway) {
+        cluster_.gateway(node->index).set_agent_only_pause(random_.chance(0.3));
+    }
+    cluster_.apply(Fault::pause, *node);
+    repair_later(*node, length, [this, node] { cluster_.apply(Fault::resume, *node); });
+}
+
+void Faults::isolate(Duration length) {
+    const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::ledger, Role::keeper,
+                             Role::risk, Role::prices, Role::exchange});
+    if (!node) return;
+    cluster_.apply(Fault::cut, *node);
+    heal_later(*node, length, [this, node] { world_.heal(*node); });
+}
+
+// From one role or from nodes at random; inbound, outbound or both.
+void Faults::cut_partly(Duration length) {
+    const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::keeper});
+    if (!node) return;
+    constexpr std::array roles{Role::ledger,  Role::ledger,   Role::ledger, Role::keeper,
+                               Role::gateway, Role::exchange, Role::prices};
+    const Role role = random_.pick(roles);
+    const bool by_role = random_.chance(0.6);
+    const std::uint32_t ways = 1 + random_.below(3);
+    std::string detail = std::array{"", "inbound from", "outbound to", "both ways with"}.at(ways);
+    for (const NodeId peer : world_.nodes()) {
+        if (by_role ? peer.role != role : random_.chance(0.5)) continue;
+        if ((ways & 1) != 0) world_.cut(peer, *node);
+        if ((ways & 2) != 0) world_.cut(*node, peer);
+        detail += " " + label_of(peer);
+    }
+    cluster_.record(Fault::cut, *node, detail);
+    heal_later(*node, length, [this, node] { world_.heal(*node); });
+}
+
+void Faults::stall_links(Duration length) {
+    const auto node = claim({Role::gateway, Role::ledger, Role::keeper, Role::risk});
+    if (!node) return;
+    cluster_.record(Fault::cut, *node, "(stalled links)");
+    for (const NodeId peer : world_.nodes()) {
+        if (random_.chance(0.5)) world_.stall(peer, *node, random_.between(length / 2, length));
+        if (random_.chance(0.5)) world_.stall(*node, peer, random_.between(length / 2, length));
+    }
+    heal_later(*node, length, [] {});
+}
+
+void Faults::cut_power_everywhere(Duration length) {
+    for (const NodeId node : world_.nodes()) {
+        if (!is_ours(node)) continue;
+        if (faulty_.contains(node)) continue;
+        take_down(Fault::power_loss, node, random_.between(length / 2, length));
+    }
+}
+
+// All ledgers, all keepers or both, while the gateways run on.
+void Faults::lose_centre(Duration length) {
+    const std::uint32_t roles = 1 + random_.below(3);
+    for (const NodeId node : world_.nodes()) {
+        const std::uint32_t role = node.role == Role::ledger ? 1 : 2;
+        if (!has_disk(node) || (roles & role) == 0 || faulty_.contains(node)) continue;
+        if (random_.chance(0.5)) {
+            take_down(Fault::kill, node, length);
+        } else {
+            cluster_.apply(Fault::pause, node);
+            repair_later(node, length, [this, node] { cluster_.apply(Fault::resume, node); });
+        }
+    }
+}
+
+void Faults::degrade_disk(Duration length) {
+    const auto node = claim({Role::keeper, Role::keeper, Role::ledger});
+    if (!node) return;
+    journal::MemoryDisk& disk = cluster_.disk(*node);
+    const bool full = random_.chance(0.5);
+    cluster_.record(Fault::degrade, *node, full ? "(full disk)" : "(slow disk)");
+    disk.set_full(full);
+    if (!full) disk.set_latency(random_.spread(5ms, 300ms));
+    heal_later(*node, length, [&disk] {
+        disk.set_full(false);
+        disk.set_latency(200us);
+    });
+}
+
+void Faults::disturb_fills(Duration length) {
+    const auto node = claim({Role::exchange});
+    if (!node) return;
+    using venue::ExchangeAction;
+    if (random_.chance(0.3)) {
+        cluster_.record(Fault::degrade, *node, "(stalled fills)");
+        cluster_.tool().control(node->index,
+                                {.action = ExchangeAction::stall_fills, .stall = length});
+        return heal_later(*node, length, [] {});
+    }
+    ++injected_;
+    world_.narrate("FAULT misbehaving fills on {}", label_of(*node));
+    const venue::Mischief mischief{0.3, 0.3, 0.2, 0.1, random_.spread(1ms, 300ms)};
+    cluster_.tool().control(node->index,
+                            {.action = ExchangeAction::set_mischief, .mischief = mischief});
+}
+
+// Most often the worst that the lease margin allows: slow gateways and fast ledgers.
+void Faults::change_drift(Duration /*length*/) {
+    const Settings& settings = cluster_.settings();
+    const double most = 0.99 * seconds_in(settings.lease_margin) / seconds_in(settings.lease_term);
+    const bool worst = random_.chance(0.6);
+    ++injected_;
+    world_.narrate("FAULT {} clock drift", worst ? "worst" : "random");
+    for (const NodeId node : world_.nodes()) {
+        if (!is_ours(node)) continue;
+        const double against_us = node.role == Role::gateway ? -most : most;
+        world_.set_drift(node, worst ? against_us : random_.between(-most, most));
+    }
+}
+
+}  // namespace headroom::sim

@@ -1,0 +1,53 @@
+// Seeded faults of every kind, each with its repair.
+//
+// Any number may overlap, with one limit: only one keeper of a run ever loses data that it had
+// synced. Journals are saved on two of three, so losing two copies is beyond any promise.
+#pragma once
+
+#include <set>
+
+#include "simulation/cluster.h"
+
+namespace headroom::sim {
+
+class Faults {
+public:
+    explicit Faults(Cluster& cluster);
+
+    // Starts about `count` faults within `length`. All are repaired by its end.
+    void inject(Duration length, std::uint32_t count);
+    [[nodiscard]] std::uint32_t injected() const { return injected_; }
+
+private:
+    using Fault = Cluster::Fault;
+
+    void strike();
+    [[nodiscard]] std::optional<NodeId> claim(std::initializer_list<Role> roles);
+    void repair_later(NodeId node, Duration length, std::function<void()> repair);
+    void take_down(Fault fault, NodeId node, Duration length);
+    void heal_later(NodeId node, Duration length, const std::function<void()>& undo);
+
+    void crash(Duration length);
+    void lose_disk(Duration length);
+    void corrupt_disk(Duration length);
+    void pause(Duration length);
+    void isolate(Duration length);
+    void cut_partly(Duration length);
+    void stall_links(Duration length);
+    void cut_power_everywhere(Duration length);
+    void lose_centre(Duration length);
+    void degrade_disk(Duration length);
+    void disturb_fills(Duration length);
+    void change_drift(Duration length);
+
+    Cluster& cluster_;
+    World& world_;
+    Random random_;
+    NodeId unreliable_keeper_;
+    std::vector<void (Faults::*)(Duration)> kinds_;
+    std::set<NodeId> faulty_;
+    Duration end_{};
+    std::uint32_t injected_ = 0;
+};
+
+}  // namespace headroom::sim

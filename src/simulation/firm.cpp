@@ -1,0 +1,82 @@
+#include "simulation/firm.h"
+
+#include "base/invariant.h"
+#include "model/run.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr double roomy_limit = 1e9;
+
+void add_instrument(Reference& firm, std::string symbol, std::string sector, Contract contract) {
+    INVARIANT(firm.add(Instrument{std::move(symbol), std::move(sector), contract}).has_value());
+}
+
+Contract linear(InstrumentKind kind, double price, double multiplier, double scan_range) {
+    return {.kind = kind,
+            .multiplier = multiplier,
+            .scan_range = scan_range,
+            .opening_price = price_near(price)};
+}
+
+Contract option(InstrumentKind kind, double strike) {
+    return {.kind = kind,
+            .multiplier = 10,
+            .scan_range = 0.12,
+            .strike = strike,
+            .expiry_days = 30,
+            .volatility = 0.3};
+}
+
+}  // namespace
+
+Reference make_instruments() {
+    Reference firm;
+    add_instrument(firm, "ALFA", "metals", linear(InstrumentKind::stock, 100, 1, 0.12));
+    add_instrument(firm, "BRAVO", "metals", linear(InstrumentKind::stock, 40, 1, 0.15));
+    add_instrument(firm, "CORN", "grain", linear(InstrumentKind::future, 20, 5, 0.08));
+    add_instrument(firm, "DELTA", "grain", linear(InstrumentKind::stock, 75, 1, 0.10));
+    add_instrument(firm, "ALFA-C105", "metals", option(InstrumentKind::call, 105));
+    add_instrument(firm, "ALFA-P95", "metals", option(InstrumentKind::put, 95));
+    return firm;
+}
+
+AccountId add_account(Reference& firm, double limit, std::vector<Position> positions,
+                      bool cancel_on_deficit) {
+    model::Portfolio portfolio;
+    for (const Position& position : positions) {
+        const Contract& contract = firm.contract(position.instrument);
+        portfolio.holdings.push_back(
+            {position.instrument, 0, position.quantity, contract.opening_price, contract});
+    }
+    const model::Outcome outcome = model::run_from_tables(portfolio);
+    const std::size_t number = firm.accounts().size();
+    return firm
+        .add(Account{.name = fmt::format("A{}", number),
+                     .desk = fmt::format("D{}", number % 2),
+                     .cancel_on_deficit = cancel_on_deficit,
+                     .equity = outcome.equity - outcome.limit + money_below(limit),
+                     .positions = std::move(positions)})
+        .value();
+}
+
+Reference make_firm(Random& random, std::uint32_t roomy) {
+    Reference firm = make_instruments();
+    for (std::uint32_t i = 0; i < roomy; ++i) add_account(firm, roomy_limit);
+
+    // A mean order is charged about 100, so these range from a deficit to a thousand orders.
+    constexpr std::array limits{-200.0, 0.0, 300.0, 1e3, 1e3, 3e3, 3e3, 1e4, 1e5};
+    for (std::uint32_t left = 2 + random.below(4); left > 0; --left) {
+        std::vector<Position> positions;
+        for (std::uint32_t id = 0; id < firm.instruments().size(); ++id) {
+            if (!random.chance(0.3)) continue;
+            const Quantity size = 1 + random.below(random.chance(0.5) ? 30 : 400);
+            positions.push_back({InstrumentId{id}, 0, random.chance(0.6) ? size : -size});
+        }
+        const double limit = random.pick(limits);
+        add_account(firm, limit, std::move(positions), random.chance(0.8));
+    }
+    return firm;
+}
+
+}  // namespace headroom::sim

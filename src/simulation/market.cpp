@@ -1,0 +1,107 @@
+#include "simulation/market.h"
+
+namespace headroom::sim {
+
+namespace {
+constexpr Duration step_time = 25ms;
+constexpr Duration feed_interval = 5ms;
+}  // namespace
+
+class Market::Source final : public venue::TickSource {
+public:
+    explicit Source(Market& market) : market_(market) {}
+
+    Instant take_due(Instant now, std::vector<prices::Tick>& ticks) override {
+        ticks.insert(ticks.end(), market_.unplayed_.begin(), market_.unplayed_.end());
+        market_.unplayed_.clear();
+        return now + feed_interval;
+    }
+
+private:
+    Market& market_;
+};
+
+Market::Market(World& world, const Reference& firm)
+    : world_(world),
+      firm_(firm),
+      random_(world.random().split()),
+      prices_(firm.opening_prices()),
+      halted_until_(prices_.size()) {
+    for (std::uint32_t id = 0; id < prices_.size(); ++id) {
+        if (!firm.contract(InstrumentId{id}).is_option()) underlyings_.push_back(InstrumentId{id});
+    }
+}
+
+std::unique_ptr<venue::TickSource> Market::source() { return std::make_unique<Source>(*this); }
+
+void Market::set(InstrumentId underlying, Price price) {
+    prices_[raw(underlying)] = price;
+    if (world_.now() < halted_until_[raw(underlying)]) return;
+    unplayed_.push_back({underlying, 0, price});
+}
+
+void Market::move(const Underlyings& moved, double factor, Duration length, Duration delay) {
+    const auto steps = length / step_time + 1;
+    const double each = std::pow(factor, 1.0 / static_cast<double>(steps));
+    for (auto step = steps; step-- > 0;) {
+        world_.after(delay + step * step_time, [this, moved, each] {
+            for (const InstrumentId id : moved) set(id, price_near(to_double(price(id)) * each));
+        });
+    }
+}
+
+void Market::wander(Duration length) {
+    const Duration gap = random_.between(1ms, 2 * step_time);
+    if (gap > length) return;
+    world_.after(gap, [this, left = length - gap] {
+        const InstrumentId id = random_.pick(underlyings_);
+        set(id, price_near(to_double(price(id)) * random_.between(0.999, 1.001)));
+        wander(left);
+    });
+}
+
+void Market::shock(Shape shape, double threshold) {
+    const InstrumentId name = random_.pick(underlyings_);
+    const double size = random_.between(threshold, random_.chance(0.8) ? 0.07 : 0.3);
+    const double factor = random_.chance(0.7) ? 1 - size : 1 + size;
+    const Duration length = random_.between(0ms, 100ms);
+    const Duration later = random_.between(150ms, 1s);
+    Underlyings sector = underlyings_;
+    std::erase_if(sector, [&](InstrumentId id) {
+        return firm_.contract(id).sector != firm_.contract(name).sector;
+    });
+
+    switch (shape) {
+        case Shape::whole_market:
+            return move(underlyings_, factor, length);
+        case Shape::one_sector:
+            return move(sector, factor, length);
+        case Shape::one_name:
+            return move({name}, factor, length);
+        case Shape::slow_drift:
+            return move(underlyings_, factor, shock_length_max);
+        case Shape::second_leg:
+            move(underlyings_, factor, length);
+            return move(underlyings_, factor, length, later);
+        case Shape::rebound:
+            move(underlyings_, factor, length);
+            return move(underlyings_, 1 / factor, length, later);
+        case Shape::hover:
+            move(underlyings_, 1 - 0.9 * threshold);
+            for (int swing = 0; swing < 20; ++swing) {
+                const double step = 1 - 0.2 * threshold;
+                move(underlyings_, swing % 2 == 0 ? step : 1 / step, {}, (swing + 1) * 70ms);
+            }
+            return;
+        case Shape::bad_print: {
+            const double error = random_.chance(0.5) ? 0.1 : 10;
+            move({name}, error);
+            return move({name}, 1 / error, {}, length + 1ms);
+        }
+        case Shape::halt_and_gap:
+            halted_until_[raw(name)] = world_.now() + later;
+            return move({name}, factor, {}, later);
+    }
+}
+
+}  // namespace headroom::sim

@@ -1,0 +1,56 @@
+// The true prices, and the shapes in which they move. The simulated feed plays them.
+#pragma once
+
+#include "sim/world.h"
+#include "venue/feed.h"
+
+namespace headroom::sim {
+
+enum class Shape : std::uint8_t {
+    whole_market,
+    one_sector,
+    one_name,
+    slow_drift,
+    second_leg,  // Another fall while the first is being recomputed.
+    rebound,
+    hover,  // Back and forth across the threshold.
+    bad_print,
+    halt_and_gap,
+};
+inline constexpr std::array shape_names{"whole market", "one sector", "one name",
+                                        "slow drift",   "second leg", "rebound",
+                                        "hover",        "bad print",  "halt and gap"};
+
+class Market {
+public:
+    static constexpr NodeId feed{Role::feed, 0};
+    using Underlyings = std::vector<InstrumentId>;
+
+    Market(World& world, const Reference& firm);
+
+    [[nodiscard]] std::unique_ptr<venue::TickSource> source();
+    [[nodiscard]] Price price(InstrumentId underlying) const { return prices_[raw(underlying)]; }
+    [[nodiscard]] const Underlyings& underlyings() const { return underlyings_; }
+
+    void set(InstrumentId underlying, Price price);
+    // Multiplies the prices by `factor`, in even steps from `delay` until `length` after that.
+    void move(const Underlyings& moved, double factor, Duration length = {}, Duration delay = {});
+    // Small ticks at random, for so long.
+    void wander(Duration length);
+    // A move of that shape, with a seeded size and direction. It is over within shock_length_max.
+    void shock(Shape shape, double threshold);
+    static constexpr Duration shock_length_max = 2s;
+
+private:
+    class Source;
+
+    World& world_;
+    const Reference& firm_;
+    Random random_;
+    Underlyings underlyings_;
+    std::vector<Price> prices_;
+    std::vector<Duration> halted_until_;
+    std::vector<prices::Tick> unplayed_;
+};
+
+}  // namespace headroom::sim

@@ -1,0 +1,10 @@
+// Tells a world's narration what gateways and ledgers say to each other about budgets.
+#pragma once
+
+#include "sim/world.h"
+
+namespace headroom::sim {
+
+void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame);
+
+}  // namespace headroom::sim

@@ -1,0 +1,129 @@
+#include "simulation/operator.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr Duration repeat_interval = 20ms;
+constexpr Duration patience = 2s;
+
+bool goes_to_one_shard(const Command& command) {
+    if (command.kind == CommandKind::kill || command.kind == CommandKind::revive) {
+        return command.scope == Scope::account;
+    }
+    return command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit;
+}
+
+}  // namespace
+
+std::vector<NodeId> Operator::replicas_of(std::uint32_t shard) const {
+    std::vector<NodeId> replicas;
+    for (std::uint32_t rank = 0; rank < topology_.replicas(); ++rank) {
+        replicas.push_back({Role::ledger, topology_.ledger_of(shard, rank)});
+    }
+    return replicas;
+}
+
+template <class Message>
+void Operator::post(Key key, std::vector<NodeId> receivers, const Message& message) {
+    requests_[key] = {std::move(receivers), Message::type, wire::encode(message)};
+    repeat_at_ = {};
+    world_.wake(id);
+}
+
+template <class Reply>
+std::optional<Reply> Operator::await(Key key) {
+    awaited_ = key;
+    const bool answered = world_.run_until([&] { return !awaited_; }, patience);
+    requests_.erase(key);
+    return answered ? wire::decode<Reply>(view_) : std::nullopt;
+}
+
+std::uint64_t Operator::command(Command command) {
+    command.id = next_id_++;
+    command.who = "simulator";
+    command.why = "test";
+    world_.narrate("command {}: kind {}, scope {}, target {}, flag {}, amount {}", command.id,
+                   raw(command.kind), raw(command.scope), command.target, command.flag,
+                   to_double(command.amount));
+    for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+        if (goes_to_one_shard(command) && shard != topology_.shard_of(AccountId{command.target})) {
+            continue;
+        }
+        post({CommandReply::type, shard, command.id}, replicas_of(shard),
+             CommandRequest{shard, command});
+    }
+    return command.id;
+}
+
+void Operator::control(std::uint32_t exchange, venue::ExchangeControl control) {
+    control.id = next_id_++;
+    post({venue::ExchangeView::type, exchange, control.id}, {{Role::exchange, exchange}}, control);
+}
+
+bool Operator::finished(std::uint64_t command) const {
+    return std::none_of(requests_.begin(), requests_.end(),
+                        [&](const auto& request) { return std::get<2>(request.first) == command; });
+}
+
+std::optional<ShardView> Operator::shard(std::uint32_t shard) {
+    const Key key{ShardView::type, shard, 0};
+    post(key, replicas_of(shard), ShardQuery{.shard = shard, .with_accounts = 1});
+    return await<ShardView>(key);
+}
+
+std::optional<std::vector<AccountDetail>> Operator::accounts(std::size_t count) {
+    AccountQuery query;
+    for (std::uint32_t each = 0; each < count; ++each) query.accounts.push_back(AccountId{each});
+    std::vector<AccountDetail> details(count);
+    for (; query.shard < topology_.shards; ++query.shard) {
+        const Key key{AccountView::type, query.shard, 0};
+        post(key, replicas_of(query.shard), query);
+        const auto view = await<AccountView>(key);
+        if (!view) return std::nullopt;
+        for (const AccountDetail& each : view->accounts) details.at(raw(each.row.account)) = each;
+    }
+    return details;
+}
+
+std::optional<GatewayView> Operator::gateway(std::uint32_t gateway) {
+    const Key key{GatewayView::type, gateway, 0};
+    post(key, {{Role::gateway, gateway}}, GatewayQuery{.with_accounts = 1});
+    return await<GatewayView>(key);
+}
+
+std::optional<venue::ExchangeView> Operator::exchange(std::uint32_t exchange,
+                                                      venue::ExchangeAction action) {
+    control(exchange, {.action = action});
+    return await<venue::ExchangeView>({venue::ExchangeView::type, exchange, next_id_ - 1});
+}
+
+void Operator::on_message(Instant /*now*/, NodeId from, Frame frame) {
+    Host& host = world_.host(id);
+    Key key{frame.type, from.index, 0};
+    const auto by_shard = [&](const auto& view) { key = {frame.type, view.shard, 0}; };
+    host.dispatch<ShardView>(frame, by_shard);
+    host.dispatch<AccountView>(frame, by_shard);
+    host.dispatch<venue::ExchangeView>(frame, [&](const auto& view) {
+        key = {frame.type, from.index, view.id};
+    });
+    host.dispatch<CommandReply>(frame, [&](const CommandReply& reply) {
+        if (reply.state != CommandState::saved) key = {frame.type, reply.shard, reply.id};
+    });
+    requests_.erase(key);
+    if (key != awaited_) return;
+    view_.assign(frame.body.begin(), frame.body.end());
+    awaited_.reset();
+}
+
+Instant Operator::on_tick(Instant now) {
+    if (requests_.empty()) return Instant::max();
+    if (now < repeat_at_) return repeat_at_;
+    for (const auto& [key, request] : requests_) {
+        for (const NodeId to : request.receivers) {
+            world_.host(id).send_frame(to, {request.type, request.body});
+        }
+    }
+    return repeat_at_ = now + repeat_interval;
+}
+
+}  // namespace headroom::sim

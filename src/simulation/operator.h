@@ -1,0 +1,59 @@
+// An operator's tool inside the simulated cluster. It repeats each request until it is answered.
+#pragma once
+
+#include <map>
+
+#include "history/history.h"
+#include "sim/world.h"
+#include "venue/control.h"
+
+namespace headroom::sim {
+
+class Operator final : public Node {
+public:
+    static constexpr NodeId id{Role::tool, 0};
+
+    Operator(World& world, const Topology& topology) : world_(world), topology_(topology) {}
+
+    // These return at once.
+    std::uint64_t command(Command command);
+    void control(std::uint32_t exchange, venue::ExchangeControl control);
+    // Every shard concerned has said that the command is in force, or has rejected it.
+    [[nodiscard]] bool finished(std::uint64_t command) const;
+    [[nodiscard]] bool idle() const { return requests_.empty(); }
+
+    // These run the world until the answer comes, so don't call them from one of its events.
+    std::optional<ShardView> shard(std::uint32_t shard);
+    std::optional<std::vector<AccountDetail>> accounts(std::size_t count);
+    std::optional<GatewayView> gateway(std::uint32_t gateway);
+    std::optional<venue::ExchangeView> exchange(std::uint32_t exchange,
+                                                venue::ExchangeAction action = {});
+
+    void on_message(Instant now, NodeId from, Frame frame) override;
+    Instant on_tick(Instant now) override;
+
+private:
+    // The answer that ends a request: its type, its shard or sender, and the request's id.
+    using Key = std::tuple<MessageType, std::uint32_t, std::uint64_t>;
+    struct Request {
+        std::vector<NodeId> receivers;
+        MessageType type = 0;
+        Buffer body;
+    };
+
+    [[nodiscard]] std::vector<NodeId> replicas_of(std::uint32_t shard) const;
+    template <class Message>
+    void post(Key key, std::vector<NodeId> receivers, const Message& message);
+    template <class Reply>
+    std::optional<Reply> await(Key key);
+
+    World& world_;
+    Topology topology_;
+    std::map<Key, Request> requests_;
+    Buffer view_;  // The last one that was waited for.
+    std::optional<Key> awaited_;
+    std::uint64_t next_id_ = 1;
+    Instant repeat_at_;
+};
+
+}  // namespace headroom::sim

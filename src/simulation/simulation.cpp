@@ -1,0 +1,144 @@
+#include "simulation/simulation.h"
+
+#include <fmt/format.h>
+
+#include "simulation/faults.h"
+#include "simulation/firm.h"
+#include "simulation/traders.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr Duration stormy_time = 4s;
+constexpr Duration recovery_time_max = 10s;
+
+Blueprint draw_blueprint(Random& random) {
+    Blueprint blueprint;
+    Settings& settings = blueprint.settings;
+    Topology& topology = settings.topology;
+    topology.gateways = 2 + random.below(3);
+    topology.shards = 1 + random.below(2);
+    topology.exchanges = 1 + random.below(2);
+    topology.keepers = random.chance(0.85) ? 3 : 4;
+    constexpr std::array answers{AnswerWhen::recorded, AnswerWhen::recorded, AnswerWhen::copied,
+                                 AnswerWhen::saved};
+    settings.answer_when = random.pick(answers);
+    settings.tick = random.between(4ms, 10ms);
+    settings.ring_records = random.chance(0.2) ? 64 : 1024;
+
+    blueprint.firm = make_firm(random, topology.shards);
+    blueprint.network.delay_max = random.spread(100us, 5ms);
+    if (random.chance(0.3)) blueprint.network.loss_chance = random.between(0.0, 0.005);
+    if (random.chance(0.5)) blueprint.keeper_sizes = {64 << 10, 4 << 10};
+    blueprint.run_time_per_holding = random.spread(1ms, 300ms);
+    return blueprint;
+}
+
+void schedule_shocks(Cluster& cluster, Random& random) {
+    cluster.market().wander(stormy_time);
+    for (std::uint32_t left = random.below(3); left > 0; --left) {
+        const auto shape = static_cast<Shape>(random.below(shape_names.size()));
+        cluster.world().after(random.between(0s, stormy_time - 1s), [&cluster, shape] {
+            cluster.world().narrate("SHOCK {}", shape_names.at(raw(shape)));
+            cluster.market().shock(shape, cluster.settings().price_threshold);
+        });
+    }
+}
+
+// Refusing everything would pass the audit, so each gateway must approve for each shard again.
+Result<> require_approvals(Cluster& cluster, Traders& traders) {
+    const Topology& topology = cluster.settings().topology;
+    const Duration deadline = cluster.world().now() + recovery_time_max;
+    while (!traders.commands_lifted() && cluster.world().now() < deadline) {
+        cluster.world().run_for(50ms);
+    }
+    for (std::uint32_t gateway = 0; gateway < topology.gateways; ++gateway) {
+        for (std::uint32_t roomy = 0; roomy < topology.shards;) {
+            const Ticket& ticket = cluster.gateway(gateway).send(
+                traders.plain_order(AccountId{roomy}, InstrumentId{0}, Side::buy, 1));
+            if (!ticket.approved()) cluster.world().run_for(50ms);
+            if (ticket.approved()) {
+                ++roomy;
+            } else if (cluster.world().now() > deadline) {
+                return failure("no progress: gateway:{} still answers '{}' for account {}", gateway,
+                               name_of(ticket.answer.value_or(Answer{}).reason), roomy);
+            }
+        }
+    }
+    return {};
+}
+
+Result<> judge(const audit::Findings& findings) {
+    if (findings.clean()) return {};
+    std::vector<std::string> counts;
+    for (std::size_t kind = 0; kind < audit::violation_kinds; ++kind) {
+        if (findings.violations[kind] == 0) continue;
+        counts.push_back(fmt::format("{} {}", name_of(static_cast<audit::Violation>(kind)),
+                                     findings.violations[kind]));
+    }
+    return failure("{}\n  {}", fmt::join(counts, ", "), fmt::join(findings.examples, "\n  "));
+}
+
+Result<> play(Cluster& cluster, Random& random, Outcome& outcome) {
+    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
+    Traders traders(cluster, cluster.settings().topology.shards);
+    Faults faults(cluster);
+    traders.trade(stormy_time, random.spread(3ms, 15ms));
+    for (std::uint32_t left = random.below(4); left > 0; --left) {
+        const Duration lasting = random.spread(10ms, 500ms);
+        cluster.world().after(random.between(0s, stormy_time),
+                              [&traders, lasting] { traders.command(lasting); });
+    }
+    schedule_shocks(cluster, random);
+    faults.inject(stormy_time, 1 + random.below(12));
+    cluster.world().run_for(stormy_time);
+    outcome.faults = faults.injected();
+
+    cluster.world().narrate("all faults are repaired");
+    return require_approvals(cluster, traders)
+        .and_then([&] { return cluster.finish(); })
+        .and_then(judge);
+}
+
+void count_events(Cluster& cluster, Outcome& outcome) {
+    const Topology& topology = cluster.settings().topology;
+    for (std::uint32_t gateway = 0; gateway < topology.gateways; ++gateway) {
+        for (const Ticket& ticket : cluster.gateway(gateway).tickets()) {
+            ++outcome.orders;
+            outcome.approved += ticket.approved() && !ticket.answer->repeated ? 1 : 0;
+        }
+    }
+    std::set<std::int64_t> reclaimed;
+    std::uint64_t terms = 0;
+    for (const Traced& each : cluster.traces()) {
+        if (each.trace.kind == TraceKind::reclaimed) reclaimed.insert(each.trace.values[0]);
+        if (each.trace.kind == TraceKind::leading) ++terms;
+    }
+    outcome.reclaims = reclaimed.size();
+    outcome.takeovers = terms - std::min<std::uint64_t>(terms, topology.shards);
+    outcome.length = cluster.world().now();
+    outcome.fingerprint = cluster.world().fingerprint();
+}
+
+}  // namespace
+
+Outcome simulate(std::uint64_t seed, std::FILE* log) {
+    Random random(seed);
+    Blueprint blueprint = draw_blueprint(random);
+    blueprint.log = log;
+    Cluster cluster(random.next(), std::move(blueprint));
+    const Settings& settings = cluster.settings();
+    cluster.world().narrate(
+        "seed {}: {} gateways, {} shards, {} keepers, {} accounts, answers when {}", seed,
+        settings.topology.gateways, settings.topology.shards, settings.topology.keepers,
+        cluster.firm().accounts().size(),
+        std::array{"recorded", "copied", "saved"}.at(raw(settings.answer_when)));
+
+    Outcome outcome;
+    if (const auto played = play(cluster, random, outcome); !played)
+        outcome.problem = played.error();
+    count_events(cluster, outcome);
+    return outcome;
+}
+
+}  // namespace headroom::sim

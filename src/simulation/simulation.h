@@ -1,0 +1,26 @@
+// One seed: a firm, a cluster, a few seconds of trading with faults and price shocks, and a
+// verdict.
+#pragma once
+
+#include <cstdio>
+#include <string>
+
+#include "base/units.h"
+
+namespace headroom::sim {
+
+struct Outcome {
+    std::string problem;  // Empty if every promise held and the cluster recovered.
+    std::uint64_t orders = 0;
+    std::uint64_t approved = 0;
+    std::uint64_t faults = 0;
+    std::uint64_t reclaims = 0;
+    std::uint64_t takeovers = 0;
+    Duration length{};
+    std::uint64_t fingerprint = 0;  // The same for every run of a seed.
+};
+
+// `log`, if given, gets every fault, order, exchange event, log line and trace.
+Outcome simulate(std::uint64_t seed, std::FILE* log = nullptr);
+
+}  // namespace headroom::sim

@@ -1,0 +1,176 @@
+#include "simulation/terminal.h"
+
+#include "base/invariant.h"
+#include "gateway/core.h"
+#include "simulation/true_time.h"
+#include "venue/script.h"
+
+namespace headroom::sim {
+
+// The shared memory of the ring.
+struct Terminal::Memory {
+    struct alignas(64) Line {
+        std::array<std::byte, 64> bytes{};
+    };
+
+    explicit Memory(std::uint32_t records)
+        : size(gateway::Ring::bytes_for(records)), lines(size / sizeof(Line) + 1) {}
+    gateway::Ring ring() {
+        return gateway::Ring::attach(std::as_writable_bytes(std::span(lines)).first(size)).value();
+    }
+
+    std::size_t size;
+    std::vector<Line> lines;
+};
+
+// One life of the gateway's process. The check thread polls after each turn of the agent.
+class Terminal::Process final : public Node, private Listener {
+public:
+    Process(Terminal& terminal, Host& host)
+        : terminal_(terminal),
+          world_(terminal.world_),
+          core_(host, terminal.settings_, terminal.firm_, terminal.memory_->ring(),
+                [this] { return world_.clock(terminal_.id_); }, {.index = terminal.id_.index}),
+          log_(terminal.recorder_, terminal.id_.index) {
+        terminal_.process_ = this;
+        connect();
+    }
+
+    ~Process() override {
+        terminal_.process_ = nullptr;
+        for (const auto& [id, ticket] : waiting_)
+            terminal_.record(terminal_.stand_in_, *ticket, {});
+    }
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        core_.on_message(now, from, frame);
+    }
+
+    Instant on_tick(Instant now) override {
+        const Instant wanted = core_.on_tick(now);
+        while (core_.checker().poll(*this) != 0) continue;
+        return wanted;
+    }
+
+    void submit(Ticket& ticket, Duration patience) {
+        if (const auto answer = core_.checker().submit(ticket.order, patience)) {
+            return answered(ticket, *answer);
+        }
+        INVARIANT(waiting_.emplace(ticket.order.id, &ticket).second);
+    }
+
+    OrderId next_id() { return {connection_, ++sequence_}; }
+    gateway::Core& core() { return core_; }
+
+private:
+    void connect() {
+        connection_ = core_.checker().open_connection().value_or(Connection{});
+        sequence_ = 0;
+    }
+
+    void answered(Ticket& ticket, const Answer& answer) {
+        terminal_.record(log_, ticket, answer);
+        if (ticket.approved() && !answer.repeated) approved_[answer.token.serial] = &ticket;
+    }
+
+    void on_answer(const Order& order, const Answer& answer) override {
+        const auto waiting = waiting_.extract(order.id);
+        INVARIANT(!waiting.empty());
+        answered(*waiting.mapped(), answer);
+    }
+
+    void on_acknowledged(std::uint64_t serial) override {
+        world_.narrate("{}: acknowledged {}", label_of(terminal_.id_), serial);
+        log_.acknowledged(history_ns(world_.now()), serial);
+    }
+
+    void on_report(const Report& report) override {
+        const auto found = approved_.find(report.token.serial);
+        if (found != approved_.end()) found->second->last_report = report.kind;
+    }
+
+    void on_restart(Incarnation /*incarnation*/) override { connect(); }
+
+    Terminal& terminal_;
+    World& world_;
+    gateway::Core core_;
+    history::ClientLog log_;
+    Connection connection_;
+    std::uint64_t sequence_ = 0;
+    std::map<OrderId, Ticket*> waiting_;
+    std::map<std::uint64_t, Ticket*> approved_;  // By serial.
+};
+
+Terminal::Terminal(World& world, history::Recorder& recorder, const Settings& settings,
+                   const Reference& firm, std::uint32_t index)
+    : world_(world),
+      recorder_(recorder),
+      settings_(settings),
+      firm_(firm),
+      id_{Role::gateway, index},
+      stand_in_(recorder, index) {}
+
+Terminal::~Terminal() = default;
+
+std::unique_ptr<Node> Terminal::boot(Host& host) {
+    if (!memory_) memory_ = std::make_unique<Memory>(settings_.ring_records);
+    return std::make_unique<Process>(*this, host);
+}
+
+void Terminal::lose_machine() { memory_.reset(); }
+
+bool Terminal::ready() const {
+    return world_.running(id_) && process_->core().board().ready(world_.clock(id_));
+}
+
+Incarnation Terminal::incarnation() const {
+    return process_ != nullptr ? process_->core().board().incarnation.load() : Incarnation{};
+}
+
+bool Terminal::checking() const {
+    return process_ != nullptr && (agent_only_pause_ || world_.running(id_));
+}
+
+const Ticket& Terminal::send(Order order, Duration patience) {
+    order.id = checking() ? process_->next_id() : OrderId{};
+    return submit(order, patience);
+}
+
+const Ticket& Terminal::retry(const Ticket& first) { return submit(first.order, {}); }
+
+Ticket& Terminal::submit(const Order& order, Duration patience) {
+    Ticket& ticket = tickets_.emplace_back(Ticket{.order = order, .sent_at = world_.now()});
+    if (checking()) {
+        process_->submit(ticket, patience);
+    } else {
+        record(stand_in_, ticket, {});
+    }
+    return ticket;
+}
+
+void Terminal::cancel(const Token& token) {
+    // With a full ring the order just rests on, as if the client had not tried again.
+    if (checking()) std::ignore = process_->core().checker().cancel(token);
+}
+
+void Terminal::record(history::ClientLog& log, Ticket& ticket, Answer answer) {
+    const Order& order = ticket.order;
+    if (answer.decided_ns != 0) {
+        ticket.decided_at = world_.true_time(id_, Instant{Duration(answer.decided_ns)});
+        answer.decided_ns = history_ns(ticket.decided_at);
+    }
+    ticket.answer = answer;
+    world_.narrate(
+        "{}: order {}.{} account {} {:+} of {}{} replacing {}: {}{}, charge {:.2f}, token {:x}/{}",
+        label_of(id_), order.id.connection.number, order.id.sequence, raw(order.account),
+        signed_quantity(order.side, order.quantity), raw(order.instrument),
+        order.closes ? " to close" : "", order.replaces.token.serial,
+        ticket.approved() ? "approved" : name_of(answer.reason), answer.repeated ? " again" : "",
+        to_double(answer.charge), raw(answer.token.incarnation), answer.token.serial);
+    const venue::Script script = venue::unpack(order.venue_data);
+    const std::int64_t sent_ns = history_ns(ticket.sent_at);
+    log.answered(order, answer, {sent_ns, sent_ns, history_ns(world_.now())},
+                 {script.life_us, static_cast<std::int32_t>(script.fill_quantity)});
+}
+
+}  // namespace headroom::sim

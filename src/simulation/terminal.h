@@ -1,0 +1,66 @@
+// One gateway's machine and its clients: the shipped check and agent, called as the library calls
+// them, with every order and answer recorded for the audit.
+#pragma once
+
+#include <deque>
+
+#include "history/client_log.h"
+#include "sim/world.h"
+
+namespace headroom::sim {
+
+// What a client knows about an order, an amend or a retry.
+struct Ticket {
+    Order order;
+    Duration sent_at{};
+    std::optional<Answer> answer;
+    Duration decided_at{};
+    std::optional<ReportKind> last_report;
+
+    [[nodiscard]] bool approved() const { return answer && answer->reason == Reason::none; }
+};
+
+class Terminal {
+public:
+    Terminal(World& world, history::Recorder& recorder, const Settings& settings,
+             const Reference& firm, std::uint32_t index);
+    ~Terminal();
+
+    // A new process. It finds the last one's ring, unless the machine was lost in between.
+    [[nodiscard]] std::unique_ptr<Node> boot(Host& host);
+    void lose_machine();
+    // While set, pausing the node stops only the agent, and checks go on.
+    void set_agent_only_pause(bool set) { agent_only_pause_ = set; }
+
+    [[nodiscard]] bool ready() const;
+    [[nodiscard]] Incarnation incarnation() const;  // Zero while it is down.
+
+    // Gives the order the next id. A dead or paused gateway is refused on the client's side.
+    const Ticket& send(Order order, Duration patience = {});
+    // Sends the order again under the same id.
+    const Ticket& retry(const Ticket& first);
+    void cancel(const Token& token);
+
+    [[nodiscard]] const std::deque<Ticket>& tickets() const { return tickets_; }
+
+private:
+    class Process;
+
+    [[nodiscard]] bool checking() const;
+    Ticket& submit(const Order& order, Duration patience);
+    void record(history::ClientLog& log, Ticket& ticket, Answer answer);
+
+    World& world_;
+    history::Recorder& recorder_;
+    const Settings& settings_;
+    const Reference& firm_;
+    NodeId id_;
+    history::ClientLog stand_in_;
+    std::deque<Ticket> tickets_;
+    struct Memory;
+    std::unique_ptr<Memory> memory_;
+    Process* process_ = nullptr;
+    bool agent_only_pause_ = false;
+};
+
+}  // namespace headroom::sim
