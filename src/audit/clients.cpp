@@ -1,5 +1,7 @@
 #include "audit/clients.h"
 
+#include "audit/search.h"
+
 namespace headroom::audit {
 
 using namespace history;
@@ -39,11 +41,10 @@ Money Client::charge_of(const OrderRecord& order) const {
     return times(order.unit_charge, std::max(order.quantity, 0)).value_or(money_max);
 }
 
-std::int64_t Client::acknowledged_ns(const OrderRecord& order) const {
-    const auto covering =
-        std::partition_point(acknowledgements.begin(), acknowledgements.end(),
-                             [&](const Mark& mark) { return mark.first < order.serial; });
-    return covering == acknowledgements.end() ? never : covering->second;
+std::int64_t Client::acknowledged_ns(const OrderRecord& order, std::size_t& hint) const {
+    hint = partition_near(acknowledgements, hint,
+                          [&](const Mark& mark) { return mark.first < order.serial; });
+    return hint == acknowledgements.size() ? never : acknowledgements[hint].second;
 }
 
 std::vector<Client> read_clients(const History& history, const Clocks& clocks) {

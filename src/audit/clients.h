@@ -18,8 +18,9 @@ struct Client {
     [[nodiscard]] Incarnation incarnation_of(const history::OrderRecord& order) const;
     [[nodiscard]] history::Mark amend_of(const history::OrderRecord& order) const;
     [[nodiscard]] Money charge_of(const history::OrderRecord& order) const;
-    // On the log's own clock, or `never`.
-    [[nodiscard]] std::int64_t acknowledged_ns(const history::OrderRecord& order) const;
+    // On the log's own clock, or `never`. `hint` is where the last search ended.
+    [[nodiscard]] std::int64_t acknowledged_ns(const history::OrderRecord& order,
+                                               std::size_t& hint) const;
 };
 
 std::vector<Client> read_clients(const history::History& history, const Clocks& clocks);

@@ -171,7 +171,8 @@ private:
         time(out, order.decided_ns + offset_ns - order.intended_before_ns);
         out.integer(std::int64_t{order.called_before_ns} + order.answered_after_ns);
         out.integer(std::int64_t{order.intended_before_ns} + order.answered_after_ns);
-        const std::int64_t saved_ns = is_approved ? client.acknowledged_ns(order) : never;
+        std::size_t hint = 0;
+        const std::int64_t saved_ns = is_approved ? client.acknowledged_ns(order, hint) : never;
         saved_ns == never ? out.blank() : time(out, saved_ns + offset_ns);
         out.end_row();
     }

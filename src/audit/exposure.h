@@ -24,6 +24,10 @@ public:
     // The part of real() that would go if this run completed.
     [[nodiscard]] Money seen_by(std::uint32_t run) const;
 
+    [[gnu::always_inline]] void fetch(std::uint32_t approval) const {
+        prefetch(links_[approval]);
+        prefetch(orders_.approvals[approval]);
+    }
     void approve(std::int64_t called_ns, std::int64_t time_ns, std::uint32_t approval);
     void complete(const Limit& limit);
     // Any step that an exchange, a death or a reclaim caused.

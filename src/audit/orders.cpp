@@ -1,5 +1,7 @@
 #include "audit/orders.h"
 
+#include "audit/token_index.h"
+
 namespace headroom::audit {
 namespace {
 
@@ -15,7 +17,6 @@ public:
         orders_.checks.reserve(count);
         orders_.approvals.reserve(count);
         orders_.steps.reserve(2 * (count + story.fills.size() + story.runs.size()) + 1);
-        by_token_.reserve(count);
         ids_.reserve(count);
         evidence_.orders.each(raw(account_), [&](const OrderRecord& order, std::size_t client) {
             read_answer(order, client);
@@ -27,8 +28,10 @@ public:
             read_event(event, event.time_ns + evidence_.order_events.sources()[log].offset_ns);
         });
         for (const Fill& fill : story.fills) read_fill(fill);
-        for (const Check& check : orders_.checks) {
-            if (check.approval != no_approval) check_kept(check);
+        const auto& checks = orders_.checks;
+        for (std::size_t i = 0; i < checks.size(); ++i) {
+            if (i + lookahead < checks.size()) prefetch(*checks[i + lookahead].order);
+            if (checks[i].approval != no_approval) check_kept(checks[i]);
         }
         end_the_unsent();
         check_ids();
@@ -36,21 +39,17 @@ public:
     }
 
 private:
-    static std::uint64_t token_key(std::uint32_t life, std::uint64_t serial) {
-        return std::uint64_t{life} << 48 ^ serial;
-    }
-
-    [[nodiscard]] std::uint32_t find(std::uint32_t life, std::uint64_t serial) const {
-        const auto found = by_token_.find(token_key(life, serial));
-        return found == by_token_.end() ? no_approval : found->second;
+    std::uint32_t find(std::uint32_t life, std::uint64_t serial) {
+        return by_token_.find(life, serial).value_or(no_approval);
     }
 
     // The token's index, and whether it is new.
     std::pair<std::uint32_t, bool> add(std::uint64_t serial, const Approval& approval) {
-        const auto [entry, is_new] =
-            by_token_.try_emplace(token_key(approval.life, serial), orders_.approvals.size());
-        if (is_new) orders_.approvals.push_back(approval);
-        return {entry->second, is_new};
+        if (const auto known = by_token_.find(approval.life, serial)) return {*known, false};
+        const auto index = static_cast<std::uint32_t>(orders_.approvals.size());
+        by_token_.add(approval.life, serial, index);
+        orders_.approvals.push_back(approval);
+        return {index, true};
     }
 
     void note_id(std::uint32_t life, std::uint16_t connection, std::uint32_t sequence) {
@@ -149,7 +148,8 @@ private:
         const OrderRecord& order = *check.order;
         const Approval& approval = orders_.approvals[check.approval];
         const Fate fate = evidence_.lives.fate_of(check.client);
-        const std::int64_t saved_ns = evidence_.clients[check.client].acknowledged_ns(order);
+        const std::int64_t saved_ns =
+            evidence_.clients[check.client].acknowledged_ns(order, acknowledgement_hint_);
         if (saved_ns != never) {
             findings_.saved_ns.add(saved_ns - order.decided_ns - order.answered_after_ns);
         } else if (!fate.killed) {
@@ -213,7 +213,8 @@ private:
     Findings& findings_;
     Orders orders_;
     std::size_t answered_ = 0;  // The approvals that clients saw come first.
-    boost::unordered_flat_map<std::uint64_t, std::uint32_t> by_token_;
+    TokenIndex by_token_{evidence_.lives.size()};
+    std::size_t acknowledgement_hint_ = 0;
     std::vector<std::uint64_t> ids_;  // The client's order id behind each token.
 };
 

@@ -4,9 +4,18 @@
 #include <numeric>
 
 #include "audit/clocks.h"
-#include "audit/parallel.h"
+#include "base/parallel.h"
 
 namespace headroom::audit {
+
+// An account's records lie far apart, so each loop over them fetches this many items ahead.
+inline constexpr std::uint32_t lookahead = 12;
+
+template <class Item>
+[[gnu::always_inline]] inline void prefetch(const Item& item) {
+    __builtin_prefetch(&item);
+    __builtin_prefetch(reinterpret_cast<const char*>(&item + 1) - 1);
+}
 
 template <class Record>
 class Partition {
@@ -37,12 +46,11 @@ public:
     // Calls visit(record, index of its source), log by log and in each log's order.
     template <class Visitor>
     void each(std::size_t key, const Visitor& visit) const {
-        constexpr std::uint32_t lookahead = 8;
         for (const Chunk& chunk : chunks_) {
             const std::uint32_t end = chunk.starts[key + 1];
             for (std::uint32_t i = chunk.starts[key]; i < end; ++i) {
                 if (i + lookahead < end) {
-                    __builtin_prefetch(&chunk.records[chunk.positions[i + lookahead]]);
+                    prefetch(chunk.records[chunk.positions[i + lookahead]]);
                 }
                 visit(chunk.records[chunk.positions[i]], chunk.source);
             }

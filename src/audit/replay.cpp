@@ -48,13 +48,29 @@ public:
     Replayed play() {
         sort_steps();
         measure_mean_charge();
-        for (const Step& step : orders_.steps) take(step);
+        for (std::size_t i = 0; i < orders_.steps.size(); ++i) {
+            if (i + 2 * lookahead < orders_.steps.size()) fetch_ahead(i);
+            take(orders_.steps[i]);
+        }
         exposure_.report_overspend(account_, findings_);
         result_.exposure_at_end = exposure_.real();
         return result_;
     }
 
 private:
+    // The compiler takes a function that only prefetches for one with no effect, and drops its
+    // calls.
+    [[gnu::always_inline]] void fetch_ahead(std::size_t i) const {
+        const Step& far = orders_.steps[i + 2 * lookahead];
+        if (far.kind == StepKind::check) prefetch(orders_.checks[far.index]);
+        const Step& near = orders_.steps[i + lookahead];
+        if (near.kind == StepKind::cancelled) exposure_.fetch(near.index);
+        if (near.kind != StepKind::check) return;
+        const Check& check = orders_.checks[near.index];
+        prefetch(*check.order);
+        if (check.approval != no_approval) exposure_.fetch(check.approval);
+    }
+
     void sort_steps() {
         auto& steps = orders_.steps;
         for (std::uint32_t i = 0; i < story_.computed.size(); ++i) {

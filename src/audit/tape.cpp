@@ -2,6 +2,7 @@
 
 #include "audit/findings.h"
 #include "audit/partition.h"
+#include "audit/search.h"
 #include "model/run.h"
 
 namespace headroom::audit {
@@ -19,15 +20,9 @@ Track::Track(std::vector<Point> points)
 }
 
 std::size_t Track::find(std::int64_t time_ns, std::size_t hint) const {
-    std::size_t low = hint < points_.size() && points_[hint].time_ns <= time_ns ? hint : 0;
-    std::size_t step = 1;
-    for (; low + step < points_.size() && points_[low + step].time_ns <= time_ns; step *= 4) {
-        low += step;
-    }
-    const Point* after = std::partition_point(
-        points_.data() + low + 1, points_.data() + std::min(low + step, points_.size()),
-        [&](const Point& point) { return point.time_ns <= time_ns; });
-    return after - points_.data() - 1;
+    return partition_near(points_, hint,
+                          [&](const Point& point) { return point.time_ns <= time_ns; }) -
+           1;
 }
 
 std::int64_t Track::next_tick_ns(std::int64_t after_ns) const {
