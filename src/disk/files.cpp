@@ -58,12 +58,8 @@ Bytes aligned_copy(Buffer& staging, Bytes data) {
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-    if (number_ >= 0) close(number_);
-}
-
 tl::unexpected<std::string> system_failure(const std::filesystem::path& path) {
-    const std::string cause = std::generic_category().message(errno);
+    const std::string cause = last_error();
     return failure("{}: {}", path.string(), cause);
 }
 

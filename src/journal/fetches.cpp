@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t readings_max = 256;
 constexpr std::uint32_t batch_entries_max = 4096;
+constexpr Index tail_entries = 16;
 
 // How many of these records make one reply. Zero if the table is damaged from the start.
 std::size_t batch_size(std::span<const Range> places) {
@@ -55,28 +56,38 @@ void Fetches::on_fetch(NodeId from, const Fetch& fetch) {
         return other.reply.client == fetch.client && other.reply.journal == fetch.journal;
     });
     if (repeated || readings_.size() >= readings_max) return;
-    const std::uint64_t table = log.table_offset(run->segment, fetch.journal);
-    readings_.push_back({from, std::move(reply), *run,
-                         disk_.start({.lane = Lane::reads,
-                                      .action = DiskAction::read,
-                                      .file = log.segment_file(run->segment),
-                                      .offset = table + run->slot * sizeof(Range),
-                                      .size = run->count * sizeof(Range)})});
+    // A takeover or a returning keeper needs the tail, and must not wait for readers of history.
+    const bool urgent = fetch.first + tail_entries > reply.state.saved;
+    const auto place = std::find_if(readings_.begin(), readings_.end(), [&](const Reading& other) {
+        return urgent && !other.urgent && !other.job;
+    });
+    readings_.insert(place, {from, std::move(reply), *run, urgent});
 }
 
 void Fetches::on_tick() {
-    // They finish in the order in which they were started.
-    while (!readings_.empty() && readings_.front().job->done()) {
-        Reading& reading = readings_.front();
-        if (reading.job->action == DiskAction::gather) {
-            take_records(reading);
-        } else if (gather_records(reading)) {
-            readings_.splice(readings_.end(), readings_, readings_.begin());
-            continue;
-        }
-        host_.send(reading.from, reading.reply);
-        readings_.pop_front();
+    if (readings_.empty()) return;
+    Reading& reading = readings_.front();
+    if (!reading.job) return read_table(reading);
+    if (!reading.job->done()) return;
+    if (reading.job->action == DiskAction::gather) {
+        take_records(reading);
+    } else if (gather_records(reading)) {
+        return;
     }
+    host_.send(reading.from, reading.reply);
+    readings_.pop_front();
+    if (!readings_.empty()) read_table(readings_.front());
+}
+
+void Fetches::read_table(Reading& reading) {
+    const Run& run = reading.run;
+    const Log& log = store_.log(run.log);
+    const std::uint64_t table = log.table_offset(run.segment, reading.reply.journal);
+    reading.job = disk_.start({.lane = Lane::reads,
+                               .action = DiskAction::read,
+                               .file = log.segment_file(run.segment),
+                               .offset = table + run.slot * sizeof(Range),
+                               .size = run.count * sizeof(Range)});
 }
 
 bool Fetches::gather_records(Reading& reading) {

@@ -21,10 +21,12 @@ private:
         NodeId from;
         Fetched reply;
         Run run;
-        Job job;
+        bool urgent = false;
+        Job job;  // Only the first has one.
     };
 
     [[nodiscard]] std::optional<Run> locate(const Fetch& fetch) const;
+    void read_table(Reading& reading);
     bool gather_records(Reading& reading);
     void take_records(Reading& reading);
     void report_damage(const Reading& reading, Index first, std::uint32_t count);

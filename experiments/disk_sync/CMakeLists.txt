@@ -1,0 +1,2 @@
+add_executable(experiment_disk_sync main.cpp)
+target_link_libraries(experiment_disk_sync PRIVATE hr_base)

@@ -1,0 +1,2 @@
+add_executable(experiment_journal_load main.cpp)
+target_link_libraries(experiment_journal_load PRIVATE hr_journal hr_disk hr_runtime)
