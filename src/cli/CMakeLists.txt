@@ -5,6 +5,7 @@ set_source_files_properties(main.cpp PROPERTIES
 target_link_libraries(headroom PRIVATE
     hr_audit
     hr_bench
+    hr_frontend
     hr_node
     hr_simulation
 )

@@ -1,0 +1,83 @@
+// A client of the standalone gateways, over their binary protocol. It fails over between them.
+//
+// Every order ends in exactly one of these, whatever happens to the connection:
+//   on_answer(a denial)                       it is not live, and never will be;
+//   on_answer(approve), then on_acknowledged  the approval is saved;
+//   on_answer(approve), then on_lost          the approval died with its gateway, unsent.
+// An order that was in flight when a connection broke is *in doubt*. It is never sent again and
+// never refused on a guess: its answer waits until the cluster's records give it.
+//
+// One thread makes all calls. It must poll at least once a second to keep its connection.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "headroom/outcome.h"
+
+namespace headroom {
+
+struct ClientOptions {
+    std::vector<std::string> gateways;  // "host:port", in order of preference.
+    std::string name;
+    std::string secret;
+    Duration silence_max = std::chrono::seconds(1);  // A gateway silent for longer is given up.
+};
+
+class ClientListener {
+public:
+    virtual ~ClientListener() = default;
+    // An answer that came from the records has `repeated` set.
+    virtual void on_answer(const Order& /*order*/, const Answer& /*answer*/) {}
+    virtual void on_acknowledged(const Order& /*order*/, const Answer& /*answer*/) {}
+    // Hands back an approval that was never acknowledged. It reached no exchange and holds no
+    // budget, so the order may be sent again.
+    virtual void on_lost(const Order& /*order*/, const Answer& /*answer*/) {}
+    virtual void on_report(const Report& /*report*/) {}
+    virtual void on_cancel_refused(const Token& /*token*/, Reason /*reason*/) {}
+    // What became of an order: the reply to Client::inquire.
+    virtual void on_outcome(const OrderId& /*id*/, const Outcome& /*outcome*/) {}
+};
+
+class Client {
+public:
+    // Throws std::runtime_error if an address or the name is malformed. It connects while polled.
+    Client(const ClientOptions& options, ClientListener& listener);
+    ~Client();
+    Client(const Client&) = delete;
+    Client& operator=(const Client&) = delete;
+
+    [[nodiscard]] bool connected() const;
+    // Polls until a gateway has taken the login. If none does in time, last_error() says why.
+    [[nodiscard]] bool wait_until_connected(Duration timeout);
+    [[nodiscard]] const std::string& last_error() const;
+
+    // These poll until a gateway replies, and throw std::runtime_error if none does in time.
+    // An account that the client may not trade is not found. Ids are the same on every gateway.
+    [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
+    [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
+
+    // Queues a new order or, with `replaces.token` set, an amend, and returns the id that it gave
+    // it. The gateway may wait up to `patience` for budget that is elsewhere. Empty if there is no
+    // connection or too much is unanswered: nothing was sent, and no answer will come.
+    [[nodiscard]] std::optional<OrderId> submit(const Order& order, Duration patience = {});
+    // False if the gateway that approved the order is not connected.
+    [[nodiscard]] bool cancel(const Token& token);
+    // Asks, until it is known, what became of an order, such as one whose reports were missed.
+    void inquire(const OrderId& id, AccountId account);
+
+    // Sends what is queued, waits up to `timeout` for input, and calls the listener, which may
+    // call submit, cancel and inquire. Returns how many messages it handled.
+    std::size_t poll(Duration timeout = {});
+    // How many orders have not yet reached one of their three ends.
+    [[nodiscard]] std::size_t unsettled() const;
+
+private:
+    class Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace headroom

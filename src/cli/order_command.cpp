@@ -1,0 +1,215 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+#include "client/names.h"
+#include "frontend/local_client.h"
+#include "runtime/clock.h"
+#include "venue/script.h"
+
+namespace headroom::cli {
+namespace {
+
+using client::decimal_of;
+using client::text_of;
+
+constexpr int exit_blocked = 3;
+constexpr int exit_refused = 4;
+
+struct Arguments {
+    std::string cluster = "cluster.toml";
+    std::string client = "default";
+    std::uint32_t gateway = 0;
+    double timeout_s = 10;
+
+    std::string account;
+    std::string symbol;
+    Quantity quantity = 0;
+    std::string price;
+    bool closes = false;
+    std::uint32_t patience_ms = 100;
+    std::uint32_t fill = 0;
+    std::string id;
+};
+
+// Prints each event as it comes.
+class Narrator final : public ClientListener {
+public:
+    void on_answer(const Order& order, const Answer& answer) override {
+        fmt::print("order         {}\n", text_of(order.id));
+        print(answer);
+        if (answer.verdict != Verdict::approve) {
+            status = answer.verdict == Verdict::block ? exit_blocked : exit_refused;
+        }
+    }
+    void on_acknowledged(const Order& /*order*/, const Answer& /*answer*/) override {
+        fmt::print("acknowledged  saved on two machines\n");
+        status = 0;
+    }
+    void on_lost(const Order& /*order*/, const Answer& /*answer*/) override {
+        fmt::print("lost          its gateway died before it was saved or sent\n");
+        status = exit_refused;
+    }
+    void on_report(const Report& report) override {
+        if (report.kind == ReportKind::fill) {
+            fmt::print("filled        {} at {}\n", report.quantity,
+                       decimal_of(report.price.micros));
+            filled += report.quantity;
+        } else {
+            fmt::print("{}\n", report.kind == ReportKind::cancelled ? "cancelled" : "rejected");
+            ended = true;
+        }
+    }
+    void on_cancel_refused(const Token& /*token*/, Reason reason) override {
+        fmt::print("not cancelled: {}\n",
+                   reason == Reason::invalid_order ? "no such open order" : name_of(reason));
+        status = exit_blocked;
+    }
+    void on_outcome(const OrderId& /*id*/, const Outcome& outcome) override {
+        if (outcome.fate == Fate::absent) fmt::print("outcome       not approved, and not live\n");
+        if (outcome.fate != Fate::absent) print(outcome.answer);
+        if (outcome.fate == Fate::approved && outcome.reclaimed) {
+            fmt::print("outcome       {} filled, {} resting\n", outcome.filled, outcome.resting);
+        }
+        status = status.value_or(0);
+        ended = true;
+    }
+
+    std::optional<int> status;
+    Quantity filled = 0;
+    bool ended = false;
+
+private:
+    static void print(const Answer& answer) {
+        if (answer.verdict == Verdict::approve) {
+            fmt::print("answer        approve, charge {}\ntoken         {}\n",
+                       decimal_of(answer.charge.micros), text_of(answer.token));
+        } else {
+            fmt::print("answer        {}: {}\n", name_of(answer.verdict), name_of(answer.reason));
+        }
+    }
+};
+
+struct Errand {
+    const Arguments& arguments;
+    Client& client;
+    Narrator& narrator;
+
+    bool wait_until(const std::function<bool()>& done) const {
+        const Instant start = runtime::now();
+        while (!done() && seconds_in(runtime::now() - start) < arguments.timeout_s)
+            client.poll(10ms);
+        return done();
+    }
+    [[nodiscard]] Result<AccountId> account() const {
+        if (const auto found = client.find_account(arguments.account)) return *found;
+        return failure("client {} has no account \"{}\"", arguments.client, arguments.account);
+    }
+};
+
+Result<int> send_order(const Errand& errand, Side side) {
+    const Arguments& arguments = errand.arguments;
+    Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
+    if (!arguments.price.empty()) {
+        const auto price = client::parse_decimal(arguments.price);
+        if (!price) return failure("--price {}: expected a number such as 99.5", arguments.price);
+        order.price = {*price};
+    }
+    if (arguments.fill != 0) order.venue_data = venue::fill_after(0, arguments.fill);
+    const auto account = errand.account();
+    if (!account) return tl::unexpected(account.error());
+    const auto instrument = errand.client.find_instrument(arguments.symbol);
+    if (!instrument) return failure("there is no symbol \"{}\"", arguments.symbol);
+    order.account = *account;
+    order.instrument = *instrument;
+
+    const auto id = errand.client.submit(order, arguments.patience_ms * 1ms);
+    if (!id) return failure("not sent: {}", errand.client.last_error());
+    Narrator& narrator = errand.narrator;
+    if (!errand.wait_until([&] { return narrator.status.has_value(); })) {
+        return failure("the order may be live; ask with `headroom order status {} {}`",
+                       text_of(*id), arguments.account);
+    }
+    if (narrator.status == 0 && arguments.fill != 0) {
+        errand.wait_until([&] { return narrator.ended || narrator.filled >= order.quantity; });
+    }
+    return *narrator.status;
+}
+
+Result<int> cancel_order(const Errand& errand) {
+    const auto token = client::parse_token(errand.arguments.id);
+    if (!token) return failure("\"{}\" is not a token", errand.arguments.id);
+    if (!errand.client.cancel(*token))
+        return failure("the token's gateway is down or has restarted");
+    // A refusal would come before the reply to a later request.
+    (void)errand.client.find_instrument("");
+    if (!errand.narrator.status) fmt::print("cancel requested\n");
+    return errand.narrator.status.value_or(0);
+}
+
+Result<int> show_order(const Errand& errand) {
+    const auto id = client::parse_order_id(errand.arguments.id);
+    if (!id) return failure("\"{}\" is not an order id", errand.arguments.id);
+    return errand.account().and_then([&](AccountId account) -> Result<int> {
+        errand.client.inquire(*id, account);
+        if (errand.wait_until([&] { return errand.narrator.ended; })) return 0;
+        return failure("the records can't tell yet; the order may be live");
+    });
+}
+
+using Task = std::function<Result<int>(const Errand&)>;
+
+// It talks to one gateway: the one that an id or a token names, or the chosen one, or the next up.
+Result<int> run(const Arguments& arguments, const Task& task) {
+    const auto token = client::parse_token(arguments.id);
+    const std::uint32_t first = token ? gateway_of(token->incarnation) : arguments.gateway;
+    const auto options = config::load(arguments.cluster).and_then([&](const auto& file) {
+        return frontend::local_client(file, arguments.client, first);
+    });
+    if (!options) return tl::unexpected(options.error());
+    std::string error;
+    for (const std::string& gateway : options->gateways) {
+        Narrator narrator;
+        Client client({{gateway}, options->name, options->secret}, narrator);
+        const Errand errand{arguments, client, narrator};
+        errand.wait_until([&] { return client.connected() || !client.last_error().empty(); });
+        if (client.connected()) return task(errand);
+        error += "\n  " + client.last_error();
+    }
+    return failure("no gateway took the login:{}", error);
+}
+
+}  // namespace
+
+void add_order_command(Commands& commands) {
+    const auto arguments = std::make_shared<Arguments>();
+    CLI::App& order = commands.add("order", "Send, cancel or look up one order by hand", {});
+    const auto add = [&](const char* name, const char* help, const Task& task) -> CLI::App& {
+        CLI::App& command = commands.add(order, name, help, [=] { return run(*arguments, task); });
+        command.option_defaults()->always_capture_default();
+        command.add_option("--cluster", arguments->cluster, "The cluster file");
+        command.add_option("--client", arguments->client, "A name from the clients file");
+        command.add_option("--timeout", arguments->timeout_s, "Seconds to wait");
+        return command;
+    };
+    for (const Side side : {Side::buy, Side::sell}) {
+        CLI::App& send = add(side == Side::buy ? "buy" : "sell", "Check an order, and send it on",
+                             [side](const Errand& errand) { return send_order(errand, side); });
+        send.add_option("account", arguments->account)->required();
+        send.add_option("symbol", arguments->symbol)->required();
+        send.add_option("quantity", arguments->quantity)->required();
+        send.add_option("--price", arguments->price, "The limit; without it, a market order");
+        send.add_flag("--closes", arguments->closes, "It only closes a position");
+        send.add_option("--patience-ms", arguments->patience_ms, "How long to wait for budget");
+        send.add_option("--gateway", arguments->gateway, "The gateway to try first");
+        send.add_option("--fill", arguments->fill, "Have the simulated exchange fill this many")
+            ->check(CLI::Range(Quantity{0}, order_quantity_max));
+    }
+    add("cancel", "Cancel an open order", cancel_order)
+        .add_option("token", arguments->id)
+        ->required();
+    CLI::App& status = add("status", "Say what became of an order id", show_order);
+    status.add_option("id", arguments->id)->required();
+    status.add_option("account", arguments->account)->required();
+}
+
+}  // namespace headroom::cli

@@ -1,0 +1,1 @@
+headroom_module(client hr_runtime hr_csv)

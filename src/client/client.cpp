@@ -1,0 +1,195 @@
+#include "headroom/client.h"
+
+#include <poll.h>
+
+#include <list>
+#include <stdexcept>
+
+#include "client/link.h"
+#include "client/order_tracker.h"
+#include "runtime/clock.h"
+
+namespace headroom {
+
+using namespace client;
+
+namespace {
+
+// Less than a gateway remembers of a connection, so it can answer for all of them itself.
+constexpr std::size_t unsettled_max = 8192;
+constexpr Duration inquire_every = 50ms;
+constexpr Duration find_timeout = 5s;
+
+}  // namespace
+
+// It stays logged in to every gateway, so failing over costs no handshake.
+class Client::Parts final : private Link::Owner {
+public:
+    Parts(ClientOptions options, ClientListener& listener)
+        : orders(listener), options_(std::move(options)), listener_(listener) {
+        if (options_.gateways.empty()) throw std::runtime_error("a client needs a gateway");
+        if (options_.name.size() > name_bytes_max) throw std::runtime_error("the name is too long");
+        for (const std::string& text : options_.gateways) {
+            const auto address = runtime::parse_address(text);
+            if (!address) throw std::runtime_error(fmt::format("\"{}\" is not HOST:PORT", text));
+            const auto resolved = runtime::resolve(*address);
+            if (!resolved) throw std::runtime_error(resolved.error());
+            links_.emplace_back(options_, text, *resolved, static_cast<Link::Owner&>(*this));
+        }
+    }
+
+    Link* preferred_link() {
+        const auto link = std::find_if(links_.begin(), links_.end(), std::mem_fn(&Link::up));
+        return link == links_.end() ? nullptr : &*link;
+    }
+
+    Link* link_to(Incarnation incarnation) {
+        for (Link& link : links_) {
+            if (link.up() && link.connection().incarnation == incarnation) return &link;
+        }
+        return nullptr;
+    }
+
+    std::optional<OrderId> submit(Order order, Duration patience) {
+        const Token replaces = order.replaces.token;
+        Link* link = replaces == Token{} ? preferred_link() : link_to(replaces.incarnation);
+        if (link == nullptr || orders.unsettled() >= unsettled_max) return std::nullopt;
+        order.id = {link->connection(), ++sequence_};
+        if (replaces == Token{}) {
+            link->send(to_wire(order, patience));
+        } else {
+            link->send(Amend{to_wire(order, patience), replaces});
+        }
+        orders.on_sent(order);
+        return order.id;
+    }
+
+    std::optional<std::uint32_t> find(NameKind kind, std::string_view name) {
+        if (name.size() > name_bytes_max) return std::nullopt;
+        const Find request{++find_request_, kind, std::string(name)};
+        found_.reset();
+        const Instant deadline = runtime::now() + find_timeout;
+        for (Instant due; !found_; poll(inquire_every)) {
+            const Instant now = runtime::now();
+            if (now > deadline) throw std::runtime_error("no gateway replied: " + last_error);
+            if (Link* link = preferred_link(); link != nullptr && now >= due) {
+                link->send(request);
+                due = now + inquire_every;
+            }
+        }
+        return *found_ == not_found ? std::nullopt : found_;
+    }
+
+    std::size_t poll(Duration timeout) {
+        const Instant start = runtime::now();
+        if (start >= inquire_at_) inquire(start);
+        waits_.clear();
+        for (Link& link : links_) {
+            link.flush(start);
+            const short events = link.has_output() ? POLLIN | POLLOUT : POLLIN;
+            waits_.push_back({link.descriptor(), events, 0});
+        }
+        const timespec wait{0, std::clamp(timeout, Duration{}, inquire_every).count()};
+        if (::ppoll(waits_.data(), waits_.size(), &wait, nullptr) < 0) return 0;
+        const Instant now = runtime::now();
+        std::size_t count = 0;
+        auto ready = waits_.begin();
+        for (Link& link : links_) {
+            if ((ready++)->revents != 0) count += link.receive(now);
+            link.check_silence(now);
+        }
+        return count;
+    }
+
+    OrderTracker orders;
+    std::string last_error;
+
+private:
+    // An incarnation that lives knows best. Any other gateway looks in the records.
+    void inquire(Instant now) {
+        inquire_at_ = now + inquire_every;
+        for (const auto& [id, account] : orders.doubts()) {
+            Link* link = link_to(id.connection.incarnation);
+            if (link == nullptr) link = preferred_link();
+            if (link == nullptr) return;
+            link->send(
+                Inquiry{id.connection.incarnation, id.sequence, id.connection.number, account});
+        }
+    }
+
+    void on(Connection connection, const Answered& message) override {
+        orders.on_answer({connection, message.sequence}, from_wire(message));
+    }
+    void on(Connection connection, const Acknowledged& message) override {
+        orders.on_acknowledged(connection, message.serial);
+    }
+    void on(Connection /*connection*/, const Reported& message) override {
+        listener_.on_report(message.report);
+    }
+    void on(Connection /*connection*/, const CancelRefused& message) override {
+        listener_.on_cancel_refused(message.token, message.reason);
+    }
+    void on(Connection connection, const Finding& message) override {
+        orders.on_outcome(message.inquiry.id(), from_wire(message),
+                          message.inquiry.incarnation == connection.incarnation);
+    }
+    void on(Connection /*connection*/, const Found& message) override {
+        if (message.request == find_request_) found_ = message.id;
+    }
+    void on_break(Connection connection, const std::string& cause) override {
+        last_error = cause;
+        if (connection != Connection{}) orders.on_break(connection);
+    }
+
+    const ClientOptions options_;
+    ClientListener& listener_;
+    std::list<Link> links_;
+    std::vector<pollfd> waits_;
+    std::uint64_t sequence_ = 0;
+    std::uint32_t find_request_ = 0;
+    std::optional<std::uint32_t> found_;
+    Instant inquire_at_;
+};
+
+Client::Client(const ClientOptions& options, ClientListener& listener)
+    : parts_(std::make_unique<Parts>(options, listener)) {}
+
+Client::~Client() = default;
+
+bool Client::connected() const { return parts_->preferred_link() != nullptr; }
+
+bool Client::wait_until_connected(Duration timeout) {
+    const Instant deadline = runtime::now() + timeout;
+    while (!connected() && runtime::now() < deadline) poll(deadline - runtime::now());
+    return connected();
+}
+
+const std::string& Client::last_error() const { return parts_->last_error; }
+
+std::optional<AccountId> Client::find_account(std::string_view name) {
+    const auto id = parts_->find(NameKind::account, name);
+    return id ? std::optional(AccountId{*id}) : std::nullopt;
+}
+
+std::optional<InstrumentId> Client::find_instrument(std::string_view symbol) {
+    const auto id = parts_->find(NameKind::instrument, symbol);
+    return id ? std::optional(InstrumentId{*id}) : std::nullopt;
+}
+
+std::optional<OrderId> Client::submit(const Order& order, Duration patience) {
+    return parts_->submit(order, patience);
+}
+
+bool Client::cancel(const Token& token) {
+    Link* link = parts_->link_to(token.incarnation);
+    if (link != nullptr) link->send(Cancel{token});
+    return link != nullptr;
+}
+
+void Client::inquire(const OrderId& id, AccountId account) { parts_->orders.inquire(id, account); }
+
+std::size_t Client::poll(Duration timeout) { return parts_->poll(timeout); }
+
+std::size_t Client::unsettled() const { return parts_->orders.unsettled(); }
+
+}  // namespace headroom

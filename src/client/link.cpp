@@ -1,0 +1,75 @@
+#include "client/link.h"
+
+namespace headroom::client {
+namespace {
+
+constexpr Duration reconnect_after = 100ms;
+
+}  // namespace
+
+void Link::flush(Instant now) {
+    if (!socket_) {
+        if (now < connect_at_) return;
+        socket_.emplace(runtime::begin_dial(address_));
+        heard_at_ = now;
+    }
+    if (up_ && now >= heartbeat_at_) {
+        heartbeat_at_ = now + heartbeat_every;
+        send(Heartbeat{});
+    }
+    if (!socket_->send(output_)) close(now, "the connection broke");
+}
+
+std::size_t Link::receive(Instant now) {
+    if (!socket_) return 0;
+    const bool open = socket_->receive();
+    const auto handler = [this](const auto& message) { on(message); };
+    std::size_t count = 0;
+    while (trouble_.empty()) {
+        Bytes& in = socket_->input();
+        const Parsed parsed = up_ ? take_frame<Answered, Acknowledged, Reported, Heartbeat, Finding,
+                                               CancelRefused, Found, Goodbye>(in, handler)
+                                  : take_frame<Greeting, Welcome, Goodbye>(in, handler);
+        if (parsed == Parsed::malformed) trouble_ = "it sent a malformed frame";
+        if (parsed != Parsed::handled) break;
+        heard_at_ = now;
+        ++count;
+    }
+    if (!trouble_.empty()) {
+        close(now, std::exchange(trouble_, {}));
+    } else if (!open) {
+        close(now, up_ ? "the connection broke" : "can't connect");
+    }
+    return count;
+}
+
+void Link::check_silence(Instant now) {
+    if (socket_ && now - heard_at_ > options_.silence_max) close(now, "it is silent");
+}
+
+void Link::on(const Greeting& greeting) {
+    if (greeting.magic != protocol_magic || greeting.version != protocol_version) {
+        trouble_ = fmt::format("it does not speak version {} of the protocol", protocol_version);
+        return;
+    }
+    send(Login{.proof = prove(greeting.nonce, options_.name, options_.secret),
+               .incarnation = connection_.incarnation,
+               .connection = connection_.number,
+               .reports = reports_,
+               .name = options_.name});
+}
+
+void Link::on(const Welcome& welcome) {
+    connection_ = {welcome.incarnation, welcome.connection};
+    reports_ = welcome.reports;
+    up_ = true;
+}
+
+void Link::close(Instant now, const std::string& cause) {
+    socket_.reset();
+    output_.clear();
+    connect_at_ = now + reconnect_after;
+    owner_.on_break(std::exchange(up_, false) ? connection_ : Connection{}, name_ + ": " + cause);
+}
+
+}  // namespace headroom::client

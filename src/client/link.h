@@ -1,0 +1,75 @@
+// A client's standing connection to one gateway: it logs in, keeps a heartbeat, and after a break
+// tries to take up its old connection again.
+#pragma once
+
+#include <optional>
+
+#include "client/protocol.h"
+#include "client/socket.h"
+#include "headroom/client.h"
+#include "runtime/socket.h"
+
+namespace headroom::client {
+
+class Link {
+public:
+    class Owner {
+    public:
+        virtual ~Owner() = default;
+        virtual void on(Connection connection, const Answered& message) = 0;
+        virtual void on(Connection connection, const Acknowledged& message) = 0;
+        virtual void on(Connection connection, const Reported& message) = 0;
+        virtual void on(Connection connection, const CancelRefused& message) = 0;
+        virtual void on(Connection connection, const Finding& message) = 0;
+        virtual void on(Connection connection, const Found& message) = 0;
+        // `connection` is empty if the link was not logged in.
+        virtual void on_break(Connection connection, const std::string& cause) = 0;
+    };
+
+    Link(const ClientOptions& options, std::string name, sockaddr_in address, Owner& owner)
+        : options_(options), name_(std::move(name)), address_(address), owner_(owner) {}
+
+    [[nodiscard]] bool up() const { return up_; }
+    [[nodiscard]] Connection connection() const { return connection_; }
+    [[nodiscard]] int descriptor() const { return socket_ ? socket_->descriptor() : -1; }
+    [[nodiscard]] bool has_output() const { return !output_.empty(); }
+
+    template <class Message>
+    void send(const Message& message) {
+        put_frame(output_, message);
+    }
+    // Connects if that is due, and sends what is queued.
+    void flush(Instant now);
+    // Returns how many messages it handled.
+    std::size_t receive(Instant now);
+    // Call it after receive(), so that a pause of this process is not blamed on the gateway.
+    void check_silence(Instant now);
+
+private:
+    void on(const Greeting& greeting);
+    void on(const Welcome& welcome);
+    void on(const Goodbye& goodbye) { trouble_ = goodbye.cause; }
+    void on(const Heartbeat& /*heartbeat*/) {}
+    template <class Message>
+    void on(const Message& message) {
+        if constexpr (std::is_same_v<Message, Reported>) ++reports_;
+        owner_.on(connection_, message);
+    }
+    void close(Instant now, const std::string& cause);
+
+    const ClientOptions& options_;
+    std::string name_;
+    sockaddr_in address_;
+    Owner& owner_;
+    std::optional<Socket> socket_;
+    Buffer output_;
+    bool up_ = false;
+    std::string trouble_;
+    Connection connection_;
+    std::uint64_t reports_ = 0;
+    Instant heard_at_;
+    Instant heartbeat_at_;
+    Instant connect_at_;
+};
+
+}  // namespace headroom::client

@@ -1,0 +1,71 @@
+#include "client/names.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <charconv>
+
+#include "base/units.h"
+#include "csv/number.h"
+
+namespace headroom::client {
+namespace {
+
+std::optional<std::array<std::uint64_t, 3>> parse_triple(std::string_view text) {
+    std::array<std::uint64_t, 3> parts{};
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+        if (index != 0 && !text.starts_with('-')) return std::nullopt;
+        if (index != 0) text.remove_prefix(1);
+        const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(),
+                                                  parts[index], index == 0 ? 16 : 10);
+        if (error != std::errc{}) return std::nullopt;
+        text.remove_prefix(end - text.data());
+    }
+    return text.empty() ? std::optional(parts) : std::nullopt;
+}
+
+}  // namespace
+
+std::string text_of(const OrderId& id) {
+    return fmt::format("{:016x}-{}-{}", raw(id.connection.incarnation), id.connection.number,
+                       id.sequence);
+}
+
+std::string text_of(const Token& token) {
+    return fmt::format("{:016x}-{}-{}", raw(token.incarnation), token.serial,
+                       token.unit_charge.micros);
+}
+
+std::optional<OrderId> parse_order_id(std::string_view text) {
+    const auto parts = parse_triple(text);
+    if (!parts || (*parts)[1] > UINT32_MAX) return std::nullopt;
+    const auto [incarnation, connection, sequence] = *parts;
+    return OrderId{{Incarnation{incarnation}, static_cast<std::uint32_t>(connection)}, sequence};
+}
+
+std::optional<Token> parse_token(std::string_view text) {
+    const auto parts = parse_triple(text);
+    if (!parts || (*parts)[2] > INT64_MAX) return std::nullopt;
+    const auto [incarnation, serial, unit_charge] = *parts;
+    return Token{Incarnation{incarnation}, serial, Money{static_cast<std::int64_t>(unit_charge)}};
+}
+
+std::string decimal_of(std::int64_t micros) {
+    const auto size = micros < 0 ? 0 - static_cast<std::uint64_t>(micros) : micros;
+    std::string text =
+        fmt::format("{}{}.{:06}", micros < 0 ? "-" : "", size / 1'000'000, size % 1'000'000);
+    text.erase(text.find_last_not_of('0') + 1);
+    if (text.ends_with('.')) text.pop_back();
+    return text;
+}
+
+std::optional<std::int64_t> parse_decimal(std::string_view text) {
+    if (text.find_first_not_of("-.0123456789") != std::string_view::npos) return std::nullopt;
+    const auto scaled =
+        csv::plain_number(text, csv::DecimalMark::point).and_then([](const std::string& plain) {
+            return csv::scale(plain, 6);
+        });
+    return scaled && scaled->exact ? std::optional(scaled->value) : std::nullopt;
+}
+
+}  // namespace headroom::client

@@ -1,0 +1,64 @@
+#include "client/order_tracker.h"
+
+namespace headroom::client {
+
+// The listener may submit orders, so it only ever sees copies.
+std::optional<OrderTracker::Tracked> OrderTracker::take(const OrderId& id) {
+    const auto found = orders_.find(id.sequence);
+    if (found == orders_.end() || found->second.order.id != id) return std::nullopt;
+    const Tracked tracked = found->second;
+    orders_.erase(found);
+    return tracked;
+}
+
+void OrderTracker::on_answer(const OrderId& id, const Answer& answer) {
+    const auto found = orders_.find(id.sequence);
+    if (found == orders_.end() || found->second.order.id != id || found->second.approval) return;
+    const Order order = found->second.order;
+    if (answer.verdict == Verdict::approve) {
+        found->second.approval = answer;
+        unsaved_[id.connection].push({answer.token.serial, id.sequence});
+    } else {
+        orders_.erase(found);
+    }
+    listener_.on_answer(order, answer);
+}
+
+void OrderTracker::on_acknowledged(Connection connection, std::uint64_t serial) {
+    auto& unsaved = unsaved_[connection];
+    while (!unsaved.empty() && unsaved.top().serial <= serial) {
+        const auto tracked = take({connection, unsaved.top().sequence});
+        unsaved.pop();
+        if (tracked) listener_.on_acknowledged(tracked->order, *tracked->approval);
+    }
+}
+
+void OrderTracker::on_break(Connection connection) {
+    unsaved_.erase(connection);
+    for (const auto& [sequence, tracked] : orders_) {
+        const Order& order = tracked.order;
+        if (order.id.connection == connection) doubts_[order.id] = order.account;
+    }
+}
+
+void OrderTracker::on_outcome(const OrderId& id, const Outcome& outcome, bool living) {
+    if (outcome.fate == Fate::unknown || !doubts_.contains(id)) return;
+    // An approval of a dead incarnation may never have been sent. Only its reclaim tells.
+    const bool last_word = outcome.fate != Fate::approved || outcome.reclaimed || living;
+    if (last_word) doubts_.erase(id);
+    if (const auto tracked = take(id)) settle(*tracked, outcome);
+    if (last_word) listener_.on_outcome(id, outcome);
+}
+
+void OrderTracker::settle(const Tracked& tracked, const Outcome& outcome) {
+    Answer answer = outcome.fate == Fate::absent ? Answer{} : outcome.answer;
+    answer.repeated = true;
+    if (!tracked.approval) listener_.on_answer(tracked.order, answer);
+    if (outcome.fate == Fate::approved) {
+        listener_.on_acknowledged(tracked.order, tracked.approval.value_or(answer));
+    } else if (tracked.approval) {
+        listener_.on_lost(tracked.order, *tracked.approval);
+    }
+}
+
+}  // namespace headroom::client

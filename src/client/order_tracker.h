@@ -1,0 +1,51 @@
+// Follows each of a client's orders to its end, and knows which are in doubt. It has no I/O.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <queue>
+
+#include "client/protocol.h"
+#include "headroom/client.h"
+
+namespace headroom::client {
+
+// A client numbers its orders across all of its connections, so a sequence names one order.
+class OrderTracker {
+public:
+    explicit OrderTracker(ClientListener& listener) : listener_(listener) {}
+
+    [[nodiscard]] std::size_t unsettled() const { return orders_.size(); }
+    // The orders to keep asking about, each with its account.
+    [[nodiscard]] const std::map<OrderId, AccountId>& doubts() const { return doubts_; }
+
+    void on_sent(const Order& order) { orders_.emplace(order.id.sequence, Tracked{order}); }
+    void on_answer(const OrderId& id, const Answer& answer);
+    void on_acknowledged(Connection connection, std::uint64_t serial);
+    void on_break(Connection connection);
+    void inquire(const OrderId& id, AccountId account) { doubts_[id] = account; }
+    // `living` says that the outcome came from the order's own incarnation.
+    void on_outcome(const OrderId& id, const Outcome& outcome, bool living);
+
+private:
+    struct Tracked {
+        Order order;
+        std::optional<Answer> approval;
+    };
+    struct Unsaved {
+        std::uint64_t serial = 0;
+        std::uint64_t sequence = 0;
+
+        friend bool operator<(Unsaved a, Unsaved b) { return a.serial > b.serial; }
+    };
+
+    std::optional<Tracked> take(const OrderId& id);
+    void settle(const Tracked& tracked, const Outcome& outcome);
+
+    ClientListener& listener_;
+    boost::unordered_flat_map<std::uint64_t, Tracked> orders_;    // By sequence.
+    std::map<Connection, std::priority_queue<Unsaved>> unsaved_;  // Lowest serial first.
+    std::map<OrderId, AccountId> doubts_;
+};
+
+}  // namespace headroom::client

@@ -1,0 +1,83 @@
+#include "client/protocol.h"
+
+#include <sodium.h>
+
+namespace headroom::client {
+
+Submit to_wire(const Order& order, Duration patience) {
+    const Duration wait = std::clamp(patience, Duration{}, patience_max);
+    return {.sequence = order.id.sequence,
+            .account = order.account,
+            .instrument = order.instrument,
+            .quantity = order.quantity,
+            .price = order.price,
+            .venue_data = order.venue_data,
+            .patience_us = static_cast<std::uint32_t>(wait / 1us),
+            .side = order.side,
+            .closes = order.closes};
+}
+
+Order from_wire(const Submit& message, Connection connection) {
+    return {.id = {connection, message.sequence},
+            .account = message.account,
+            .instrument = message.instrument,
+            .side = message.side,
+            .quantity = message.quantity,
+            .price = message.price,
+            .venue_data = message.venue_data,
+            .closes = message.closes != 0};
+}
+
+Answered to_wire(std::uint64_t sequence, const Answer& answer) {
+    return {.sequence = sequence,
+            .token = answer.token,
+            .charge = answer.charge,
+            .worst_price = answer.worst_price,
+            .retry_after_us = answer.retry_after_us,
+            .reason = answer.reason,
+            .repeated = answer.repeated};
+}
+
+Answer from_wire(const Answered& message) {
+    return {.verdict = verdict_of(message.reason),
+            .reason = message.reason,
+            .repeated = message.repeated != 0,
+            .retry_after_us = message.retry_after_us,
+            .charge = message.charge,
+            .token = message.token,
+            .worst_price = message.worst_price};
+}
+
+Finding to_wire(const Inquiry& inquiry, const Outcome& outcome) {
+    return {.inquiry = inquiry,
+            .answer = to_wire(inquiry.sequence, outcome.answer),
+            .resting = outcome.resting,
+            .filled = outcome.filled,
+            .average_price = outcome.average_price,
+            .fate = outcome.fate,
+            .reclaimed = outcome.reclaimed};
+}
+
+Outcome from_wire(const Finding& message) {
+    return {.fate = message.fate <= Fate::approved ? message.fate : Fate::unknown,
+            .reclaimed = message.reclaimed != 0,
+            .answer = from_wire(message.answer),
+            .resting = message.resting,
+            .filled = message.filled,
+            .average_price = message.average_price};
+}
+
+Proof prove(const Nonce& nonce, std::string_view name, std::string_view secret) {
+    const auto bytes = [](std::string_view text) {
+        return reinterpret_cast<const unsigned char*>(text.data());
+    };
+    crypto_auth_hmacsha256_state state;
+    crypto_auth_hmacsha256_init(&state, bytes(secret), secret.size());
+    crypto_auth_hmacsha256_update(&state, nonce.data(), nonce.size());
+    crypto_auth_hmacsha256_update(&state, bytes(name), name.size());
+    Proof proof;
+    crypto_auth_hmacsha256_final(&state, proof.data());
+    return proof;
+}
+
+}  // namespace headroom::client

@@ -1,0 +1,33 @@
+// A non-blocking TCP connection with its unread input, for both ends of a client protocol.
+#pragma once
+
+#include "base/descriptor.h"
+#include "base/wire.h"
+
+namespace headroom::client {
+
+class Socket {
+public:
+    static constexpr std::size_t input_bytes_max = 64 << 10;
+
+    // With no descriptor, it is a connection that has ended.
+    explicit Socket(Descriptor descriptor)
+        : descriptor_(std::move(descriptor)), storage_(input_bytes_max) {}
+
+    [[nodiscard]] int descriptor() const { return descriptor_.get(); }
+    // Adds to the input what has arrived and fits. False if the connection has ended.
+    [[nodiscard]] bool receive();
+    // Take from its front what has been handled.
+    Bytes& input() { return input_; }
+    // Sends what the kernel will take. `output` must be the same buffer each time, only ever
+    // appended to, and is empty once all is sent. False if the connection has ended.
+    [[nodiscard]] bool send(Buffer& output);
+
+private:
+    Descriptor descriptor_;
+    Buffer storage_;
+    Bytes input_;
+    std::size_t sent_ = 0;
+};
+
+}  // namespace headroom::client

@@ -1,0 +1,272 @@
+#include "fix/blotter.h"
+
+#include <charconv>
+
+namespace headroom::fix {
+namespace {
+
+constexpr std::size_t name_bytes_max = 64;
+constexpr std::size_t names_per_ticket_max = 256;
+constexpr std::size_t tickets_max = 2'000'000;
+constexpr std::size_t orphans_per_tick_max = 64;
+
+const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
+const char* const maybe_forgotten =
+    "this gateway lost records of the session and can't tell whether it has seen this order";
+
+}  // namespace
+
+Blotter::Blotter(frontend::Router& router, frontend::Permit& permit, Store& store,
+                 Lifecycle::Send send, std::function<void()> publish)
+    : router_(router),
+      permit_(permit),
+      store_(store),
+      lifecycle_(store, std::move(send)),
+      publish_(std::move(publish)) {
+    adopt_orphans();
+}
+
+Blotter::~Blotter() {
+    if (connection_) router_.leave(*connection_);
+}
+
+bool Blotter::on_request(const Incoming& message) {
+    const std::string& type = message.field(tag::msg_type);
+    if (type == "j") return true;  // Rejecting a reject could go on for ever.
+    if (type != "D" && type != "F" && type != "G" && type != "H") return false;
+    const std::string& name = message.field(tag::cl_ord_id);
+    if (name.empty() || name.size() > name_bytes_max) {
+        lifecycle_.send(business_reject(
+            message, fmt::format("ClOrdID(11) must have 1 to {} bytes", name_bytes_max)));
+    } else if (type == "D") {
+        on_new_order(message);
+    } else if (type == "H") {
+        on_status_request(message);
+    } else {
+        on_change(message, type == "F" ? Change::cancel : Change::replace);
+    }
+    return true;
+}
+
+// A ClOrdID is acted on at most once.
+bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> change) {
+    const std::string& name = message.field(tag::cl_ord_id);
+    const Ticket* ticket = store_.find(name);
+    if (ticket == nullptr) {
+        const std::string& text = message.field(tag::msg_seq_num);
+        int sequence = 0;
+        std::from_chars(text.data(), text.data() + text.size(), sequence);
+        const bool resent = message.field(tag::poss_resend) == "Y";
+        const bool unsure =
+            store_.may_have_forgotten(sequence) || (resent && store_.may_have_forgotten_any());
+        if (unsure) lifecycle_.send(business_reject(message, maybe_forgotten));
+        return unsure;
+    }
+    if (ticket->status == Status::unanswered) {
+        if (!is_repeat(message)) lifecycle_.send(business_reject(message, still_in_doubt));
+    } else if (is_repeat(message)) {
+        lifecycle_.send(execution_report(*ticket, ExecType::status));
+    } else if (change) {
+        lifecycle_.send(cancel_reject(ticket, *change, name, message.field(tag::orig_cl_ord_id),
+                                      Objection::duplicate, "the ClOrdID is in use"));
+    } else {
+        lifecycle_.send(duplicate_report(*ticket, message));
+    }
+    return true;
+}
+
+void Blotter::on_new_order(const Incoming& message) {
+    if (answer_if_seen(message, std::nullopt)) return;
+    if (store_.tickets().size() >= tickets_max) {
+        return lifecycle_.send(business_reject(message, text_of(Reason::too_many_orders)));
+    }
+    Ticket& ticket = store_.add_ticket();
+    ticket.account = message.field(tag::account);
+    ticket.symbol = message.field(tag::symbol);
+    ticket.side = message.field(tag::side);
+    Leg& leg = ticket.legs.emplace_back(Leg{.name = message.field(tag::cl_ord_id)});
+    store_.add_name(ticket, leg.name);
+
+    const auto terms = read_terms(message);
+    if (!terms) {
+        return lifecycle_.reject(ticket, Reason::invalid_order,
+                                 text_of(Reason::invalid_order) + "; " + terms.error());
+    }
+    leg.quantity = terms->order.quantity;
+    leg.price = terms->order.price;
+    check(ticket, *terms);
+}
+
+void Blotter::on_change(const Incoming& message, Change change) {
+    if (answer_if_seen(message, change)) return;
+    const std::string& name = message.field(tag::cl_ord_id);
+    const std::string& original = message.field(tag::orig_cl_ord_id);
+    Ticket* ticket = store_.find(original);
+    const auto refuse = [&](Objection objection, std::string text) {
+        lifecycle_.send(cancel_reject(ticket, change, name, original.empty() ? "NONE" : original,
+                                      objection, std::move(text)));
+    };
+    if (ticket == nullptr && store_.may_have_forgotten_any()) {
+        return lifecycle_.send(business_reject(message, maybe_forgotten));
+    }
+    if (ticket == nullptr) return refuse(Objection::unknown_order, "unknown order");
+    if (ticket->status == Status::unanswered) {
+        return lifecycle_.send(business_reject(message, still_in_doubt));
+    }
+    if (ticket->ended()) return refuse(Objection::too_late, "the order has ended");
+    if (!ticket->cancel_name.empty() || (ticket->replacing && change == Change::replace)) {
+        return refuse(Objection::pending, "an earlier change is pending");
+    }
+    const Result<> requested = change == Change::cancel ? request_cancel(*ticket, message)
+                                                        : request_replace(*ticket, message);
+    if (!requested) refuse(Objection::other, requested.error());
+}
+
+Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
+    Reason reason = router_.cancel(permit_, ticket.in_force().token);
+    // The exchange may have replaced the order already, with the report still held.
+    if (reason != Reason::none && ticket.replacing) {
+        reason = router_.cancel(permit_, ticket.legs.back().token);
+    }
+    if (reason == Reason::invalid_order) return failure("the order has ended");
+    if (reason != Reason::none) return failure("{}", text_of(Reason::stale_connection));
+    store_.add_name(ticket, message.field(tag::cl_ord_id));
+    lifecycle_.begin_cancel(ticket, message.field(tag::cl_ord_id));
+    return {};
+}
+
+Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
+    if (ticket.in_force().id.connection != connection_) {
+        return failure("{}", text_of(Reason::stale_connection));
+    }
+    if (message.field(tag::orig_cl_ord_id) != ticket.in_force().name) {
+        return failure("OrigClOrdID(41) is not the one in force");
+    }
+    const std::string& account = message.field(tag::account);
+    if (message.field(tag::symbol) != ticket.symbol || message.field(tag::side) != ticket.side ||
+        (!account.empty() && account != ticket.account)) {
+        return failure("only the quantity and the price can change");
+    }
+    if (ticket.names.size() >= names_per_ticket_max) return failure("too many replacements");
+    auto terms = read_terms(message);
+    if (!terms) return tl::unexpected(terms.error());
+    terms->order.replaces.token = ticket.in_force().token;
+    ticket.legs.push_back({.name = message.field(tag::cl_ord_id),
+                           .quantity = terms->order.quantity,
+                           .price = terms->order.price});
+    ticket.replacing = true;
+    store_.add_name(ticket, ticket.legs.back().name);
+    check(ticket, *terms);
+    return {};
+}
+
+void Blotter::on_status_request(const Incoming& message) {
+    const Ticket* ticket = store_.find(message.field(tag::cl_ord_id));
+    if (ticket != nullptr ? ticket->status == Status::unanswered
+                          : store_.may_have_forgotten_any()) {
+        return lifecycle_.send(
+            business_reject(message, ticket != nullptr ? still_in_doubt : maybe_forgotten));
+    }
+    Outgoing report = ticket != nullptr ? execution_report(*ticket, ExecType::status)
+                                        : unknown_order_report(message);
+    report.fields.push_back({tag::ord_status_req_id, message.field(tag::ord_status_req_id)});
+    lifecycle_.send(std::move(report));
+}
+
+// Checks the ticket's last leg.
+void Blotter::check(Ticket& ticket, Terms terms) {
+    const auto deny = [&](Reason reason) {
+        lifecycle_.answer(ticket, {.verdict = verdict_of(reason), .reason = reason});
+    };
+    const auto account = permit_.find_account(ticket.account);
+    if (!account) return deny(Reason::unknown_account);
+    const auto instrument = router_.backend().find_instrument(ticket.symbol);
+    if (!instrument) return deny(Reason::unknown_instrument);
+    if (!connection_) connection_ = router_.join(*this);
+    if (!connection_) return deny(Reason::gateway_down);
+
+    Order& order = terms.order;
+    order.id = ticket.legs.back().id = {*connection_, ++sequence_};
+    order.account = ticket.account_id = *account;
+    order.instrument = *instrument;
+    store_.save(ticket);
+    if (!store_.commit()) return deny(Reason::journal_behind);
+    unanswered_[sequence_] = ticket.number;
+    router_.submit(permit_, order, terms.patience);
+}
+
+void Blotter::on_answer(const Order& order, const Answer& answer) {
+    const auto waiting = unanswered_.extract(order.id.sequence);
+    if (!waiting) return;
+    Ticket& ticket = *store_.find(waiting.mapped());
+    lifecycle_.answer(ticket, answer);
+    if (answer.verdict == Verdict::approve) {
+        live_[answer.token.serial] = ticket.number;
+        if (!ticket.replacing) held_.push_back({answer.token.serial, ticket.number});
+    }
+    release();
+}
+
+void Blotter::on_acknowledged(std::uint64_t serial) {
+    serial_saved_ = serial;
+    if (!held_.empty()) release();
+}
+
+void Blotter::on_report(const Report& report) {
+    const auto live = live_.find(report.token.serial);
+    if (live == live_.end()) return;
+    held_.push_back({report.token.serial, live->second, report});
+    release();
+}
+
+void Blotter::release() {
+    for (; !held_.empty() && held_.front().serial <= serial_saved_; held_.pop_front()) {
+        const Held& held = held_.front();
+        Ticket& ticket = *store_.find(held.ticket);
+        if (!held.report) {
+            lifecycle_.accept(ticket);
+            continue;
+        }
+        lifecycle_.apply(ticket, *held.report);
+        if (held.report->kind == ReportKind::amend_rejected) live_.erase(held.serial);
+        if (!ticket.closed()) continue;
+        for (const Leg& leg : ticket.legs) live_.erase(leg.token.serial);
+    }
+    publish_();
+}
+
+void Blotter::on_restart(Incarnation /*incarnation*/) {
+    if (connection_) router_.leave(*std::exchange(connection_, std::nullopt));
+    serial_saved_ = 0;
+    unanswered_.clear();
+    live_.clear();
+    held_.clear();
+    adopt_orphans();
+}
+
+void Blotter::adopt_orphans() {
+    orphans_.clear();
+    for (const auto& [number, ticket] : store_.tickets()) {
+        if (!ticket.closed()) orphans_.push_back(number);
+    }
+}
+
+// An orphan that still rests is followed in the records until it ends.
+void Blotter::on_tick() {
+    store_.forget_a_few();
+    for (std::size_t left = std::min(orphans_.size(), orphans_per_tick_max); left > 0; --left) {
+        Ticket& ticket = *store_.find(orphans_.front());
+        orphans_.pop_front();
+        std::vector<Outcome> outcomes;
+        for (const Leg& leg : ticket.legs) {
+            outcomes.push_back(router_.backend().look_up({leg.id, ticket.account_id}));
+        }
+        const bool known = std::all_of(outcomes.begin(), outcomes.end(), [](const Outcome& one) {
+            return one.fate == Fate::denied || (one.fate != Fate::unknown && one.reclaimed);
+        });
+        if (known) lifecycle_.reconcile(ticket, outcomes);
+        if (!ticket.closed()) orphans_.push_back(ticket.number);
+    }
+}
+
+}  // namespace headroom::fix

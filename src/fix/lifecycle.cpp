@@ -1,0 +1,138 @@
+#include "fix/lifecycle.h"
+
+#include "client/names.h"
+#include "runtime/clock.h"
+
+namespace headroom::fix {
+
+// ExecIDs count on from the wall clock's nanoseconds, so a restart repeats none.
+Lifecycle::Lifecycle(Store& store, Send send)
+    : store_(store), send_(std::move(send)), exec_id_(runtime::wall_ns()) {}
+
+void Lifecycle::send(Outgoing message) {
+    if (message.type == '8') message.fields.push_back({tag::exec_id, std::to_string(++exec_id_)});
+    send_(message);
+}
+
+void Lifecycle::announce(Ticket& ticket, ExecType type, std::vector<Field> extra) {
+    Outgoing report = execution_report(ticket, type);
+    std::move(extra.begin(), extra.end(), std::back_inserter(report.fields));
+    if (type == ExecType::cancelled) ticket.cancel_name.clear();
+    store_.save(ticket);
+    send(std::move(report));
+    if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
+}
+
+void Lifecycle::answer(Ticket& ticket, const Answer& answer) {
+    if (answer.verdict == Verdict::approve) {
+        ticket.legs.back().token = answer.token;
+        if (!ticket.replacing) ticket.status = Status::pending_new;
+        announce(ticket, ticket.replacing ? ExecType::pending_replace : ExecType::pending_new);
+        return;
+    }
+    std::string text = text_of(answer.reason);
+    if (answer.retry_after_us != 0) text += fmt::format("; retry in {} us", answer.retry_after_us);
+    if (ticket.replacing) return refuse_replace(ticket, Objection::other, std::move(text));
+    reject(ticket, answer.reason, std::move(text));
+}
+
+void Lifecycle::reject(Ticket& ticket, Reason reason, std::string text) {
+    ticket.status = Status::rejected;
+    ticket.text = std::move(text);
+    announce(ticket, ExecType::rejected,
+             {{tag::ord_rej_reason, std::to_string(ord_rej_reason(reason))}});
+}
+
+void Lifecycle::accept(Ticket& ticket) {
+    if (ticket.status != Status::pending_new && ticket.status != Status::unanswered) return;
+    ticket.status = Status::open;
+    announce(ticket, ExecType::accepted);
+}
+
+void Lifecycle::begin_cancel(Ticket& ticket, const std::string& name) {
+    ticket.cancel_name = name;
+    announce(ticket, ExecType::pending_cancel);
+}
+
+void Lifecycle::apply(Ticket& ticket, const Report& report) {
+    switch (report.kind) {
+        case ReportKind::fill:
+            return fill(ticket, report.quantity, report.price);
+        case ReportKind::cancelled:
+            return cancel(ticket);
+        case ReportKind::rejected:
+            return reject(ticket, Reason::none, "rejected by the exchange");
+        case ReportKind::amended:
+            return replace(ticket);
+        case ReportKind::amend_rejected:
+            return refuse_replace(ticket, ticket.ended() ? Objection::too_late : Objection::other,
+                                  "rejected by the exchange");
+    }
+}
+
+void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
+    if (ticket.replacing && (outcomes.back().resting > 0 || outcomes.back().filled > 0)) {
+        accept(ticket);
+        replace(ticket);
+    }
+    refuse_replace(ticket, Objection::other, text_of(Reason::gateway_down));
+    if (ticket.ended()) return;
+    if (outcomes.front().fate != Fate::approved) {
+        const bool denied = outcomes.front().fate == Fate::denied;
+        const Reason reason = denied ? outcomes.front().answer.reason : Reason::gateway_down;
+        return reject(ticket, reason, text_of(reason));
+    }
+    accept(ticket);
+
+    Quantity resting = 0;
+    Quantity filled = 0;
+    double value = 0;
+    for (const Outcome& outcome : outcomes) {
+        resting += outcome.resting;
+        filled += outcome.filled;
+        value += static_cast<double>(outcome.filled) * to_double(outcome.average_price);
+    }
+    if (const Quantity missed = filled - ticket.filled; missed > 0) {
+        fill(ticket, missed, price_near((value - ticket.value) / static_cast<double>(missed)));
+    }
+    if (!ticket.ended() && resting == 0) cancel(ticket);
+    refuse_cancel(ticket, Objection::other, text_of(Reason::gateway_down));
+}
+
+void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {
+    ticket.filled += quantity;
+    ticket.value += static_cast<double>(quantity) * to_double(price);
+    const bool whole = ticket.filled >= ticket.in_force().quantity;
+    ticket.status = whole ? Status::filled : Status::partly_filled;
+    announce(ticket, ExecType::trade,
+             {{tag::last_qty, std::to_string(quantity)},
+              {tag::last_px, client::decimal_of(price.micros)}});
+}
+
+void Lifecycle::cancel(Ticket& ticket) {
+    ticket.status = Status::cancelled;
+    announce(ticket, ExecType::cancelled);
+}
+
+void Lifecycle::replace(Ticket& ticket) {
+    if (std::exchange(ticket.replacing, false)) announce(ticket, ExecType::replaced);
+}
+
+void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string text) {
+    if (!std::exchange(ticket.replacing, false)) return;
+    const std::string name = std::move(ticket.legs.back().name);
+    ticket.legs.pop_back();
+    store_.save(ticket);
+    send(cancel_reject(&ticket, Change::replace, name, ticket.in_force().name, objection,
+                       std::move(text)));
+}
+
+void Lifecycle::refuse_cancel(Ticket& ticket, Objection objection, std::string text) {
+    if (ticket.cancel_name.empty()) return;
+    const std::string name = std::exchange(ticket.cancel_name, {});
+    store_.save(ticket);
+    send(cancel_reject(&ticket, Change::cancel, name, ticket.in_force().name, objection,
+                       std::move(text)));
+}
+
+}  // namespace headroom::fix

@@ -1,0 +1,45 @@
+// Moves a ticket from one state to the next, stores it, and tells the client. The same steps serve
+// live events and what is learned from the records after a restart.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "fix/messages.h"
+#include "fix/store.h"
+#include "headroom/outcome.h"
+
+namespace headroom::fix {
+
+class Lifecycle {
+public:
+    using Send = std::function<void(const Outgoing&)>;
+
+    Lifecycle(Store& store, Send send);
+
+    // Gives an execution report its ExecID.
+    void send(Outgoing message);
+
+    // The answer to the ticket's last leg.
+    void answer(Ticket& ticket, const Answer& answer);
+    void reject(Ticket& ticket, Reason reason, std::string text);
+    void accept(Ticket& ticket);  // Its approval is saved.
+    void begin_cancel(Ticket& ticket, const std::string& name);
+    void apply(Ticket& ticket, const Report& report);
+    // Brings a ticket of a reclaimed incarnation up to date, given the outcome of each leg.
+    void reconcile(Ticket& ticket, std::span<const Outcome> outcomes);
+
+private:
+    void announce(Ticket& ticket, ExecType type, std::vector<Field> extra = {});
+    void fill(Ticket& ticket, Quantity quantity, Price price);
+    void cancel(Ticket& ticket);
+    void replace(Ticket& ticket);
+    void refuse_replace(Ticket& ticket, Objection objection, std::string text);
+    void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
+
+    Store& store_;
+    Send send_;
+    std::uint64_t exec_id_;
+};
+
+}  // namespace headroom::fix

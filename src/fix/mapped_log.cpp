@@ -1,0 +1,138 @@
+#include "fix/mapped_log.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <atomic>
+#include <fstream>
+
+namespace headroom::fix {
+namespace {
+
+constexpr std::size_t growth_bytes = 4 << 20;
+
+struct Header {
+    std::array<char, 8> magic{'H', 'R', 'F', 'I', 'X', 'L', 'O', 'G'};
+    std::uint32_t version = 1;
+    std::uint32_t synced = 0;
+    std::uint64_t boot = 0;  // While the machine stays up, the page cache holds every write.
+    std::uint64_t committed = 0;
+};
+
+struct Prefix {
+    std::uint32_t size = 0;
+    std::uint32_t checksum = 0;
+};
+
+std::uint32_t checksum_of(Bytes record) { return XXH3_64bits(record.data(), record.size()); }
+
+// Zero if the kernel won't say.
+std::uint64_t this_boot() {
+    std::string id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+    return id.empty() ? 0 : XXH3_64bits(id.data(), id.size());
+}
+
+std::filesystem::path draft_of(std::filesystem::path path) { return path += ".new"; }
+
+tl::unexpected<std::string> system_failure(const std::filesystem::path& path) {
+    return failure("{}: {}", path.string(), last_error());
+}
+
+}  // namespace
+
+Result<bool> MappedLog::read(const std::filesystem::path& path,
+                             const std::function<void(Bytes)>& visit) {
+    std::ifstream file(path, std::ios::binary);
+    if (!file) return system_failure(path);
+    const auto take = [&](void* data, std::size_t size) {
+        return bool(file.read(static_cast<char*>(data), static_cast<std::streamsize>(size)));
+    };
+    Header header;
+    if (!take(&header, sizeof header) || header.magic != Header{}.magic) return false;
+    if (header.version != Header{}.version) {
+        return failure("{}: has format {}, which this release can't read", path.string(),
+                       header.version);
+    }
+    Buffer record;
+    for (std::size_t at = sizeof header; at < header.committed;) {
+        Prefix prefix;
+        if (!take(&prefix, sizeof prefix) || prefix.size > growth_bytes) return false;
+        record.resize(prefix.size);
+        if (!take(record.data(), record.size())) return false;
+        if (checksum_of(record) != prefix.checksum) return false;
+        visit(record);
+        at += sizeof prefix + record.size();
+    }
+    return header.synced != 0 || (header.boot != 0 && header.boot == this_boot());
+}
+
+Result<std::unique_ptr<MappedLog>> MappedLog::create(const std::filesystem::path& path) {
+    Descriptor file(::open(draft_of(path).c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+    if (!file) return system_failure(draft_of(path));
+    std::unique_ptr<MappedLog> log(new MappedLog(path, std::move(file)));
+    if (!log->grow()) return system_failure(draft_of(path));
+    new (log->bytes_) Header{.boot = this_boot()};
+    log->size_ = sizeof(Header);
+    return log;
+}
+
+MappedLog::~MappedLog() {
+    if (bytes_ == nullptr) return;
+    reinterpret_cast<Header*>(bytes_)->synced = ::fdatasync(file_.get()) == 0;
+    ::munmap(bytes_, capacity_);
+    ::fdatasync(file_.get());
+}
+
+// The old file may be marked as complete, so it must never come back after a power cut.
+Result<> MappedLog::install() {
+    if (!commit()) return failure("{}: the disk is full", path_.string());
+    if (::fsync(file_.get()) != 0 || ::rename(draft_of(path_).c_str(), path_.c_str()) != 0) {
+        return system_failure(path_);
+    }
+    const Descriptor folder(::open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+    return ::fsync(folder.get()) == 0 ? Result<>{} : system_failure(path_);
+}
+
+// The blocks are reserved first, so a full disk is an error here and not a signal later.
+bool MappedLog::grow() {
+    const std::size_t capacity = capacity_ + growth_bytes;
+    errno = posix_fallocate(file_.get(), static_cast<off_t>(capacity_), growth_bytes);
+    if (errno != 0) return false;
+    void* bytes = bytes_ == nullptr ? ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_SHARED,
+                                             file_.get(), 0)
+                                    : ::mremap(bytes_, capacity_, capacity, MREMAP_MAYMOVE);
+    if (bytes == MAP_FAILED) return false;
+    bytes_ = static_cast<std::uint8_t*>(bytes);
+    capacity_ = capacity;
+    return true;
+}
+
+std::size_t MappedLog::append(Bytes record) {
+    const std::size_t end = size_ + sizeof(Prefix) + record.size();
+    while (!broken_ && end > capacity_) broken_ = !grow();
+    if (broken_) return 0;
+    const Prefix prefix{static_cast<std::uint32_t>(record.size()), checksum_of(record)};
+    std::memcpy(bytes_ + size_, &prefix, sizeof prefix);
+    std::memcpy(bytes_ + size_ + sizeof prefix, record.data(), record.size());
+    return std::exchange(size_, end);
+}
+
+Bytes MappedLog::at(std::size_t place) const {
+    if (place == 0) return {};
+    Prefix prefix;
+    std::memcpy(&prefix, bytes_ + place, sizeof prefix);
+    return {bytes_ + place + sizeof prefix, prefix.size};
+}
+
+bool MappedLog::commit() {
+    if (broken_) return false;
+    std::atomic_ref(reinterpret_cast<Header*>(bytes_)->committed)
+        .store(size_, std::memory_order_release);
+    return true;
+}
+
+}  // namespace headroom::fix

@@ -1,0 +1,50 @@
+// A file of records that is appended to through shared memory, so an order pays no system call.
+//
+//   | Header | size, checksum, record | size, checksum, record | ... | room to grow |
+//
+// A killed process leaves exactly what it had committed. A machine that went down may leave less,
+// and the next reader is told so.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "base/descriptor.h"
+#include "base/result.h"
+#include "base/wire.h"
+
+namespace headroom::fix {
+
+class MappedLog {
+public:
+    // Passes each committed record to `visit`. The result says whether they are known to be all.
+    static Result<bool> read(const std::filesystem::path& path,
+                             const std::function<void(Bytes)>& visit);
+    // Starts an empty log beside `path`. It takes that name in install().
+    static Result<std::unique_ptr<MappedLog>> create(const std::filesystem::path& path);
+    // Syncs the file and marks it as complete, so that it can be trusted after a reboot.
+    ~MappedLog();
+    MappedLog(const MappedLog&) = delete;
+    MappedLog& operator=(const MappedLog&) = delete;
+
+    Result<> install();
+    // Returns the record's place. If the file can't grow, every later commit() fails.
+    std::size_t append(Bytes record);
+    [[nodiscard]] Bytes at(std::size_t place) const;
+    [[nodiscard]] bool commit();
+
+private:
+    MappedLog(std::filesystem::path path, Descriptor file)
+        : path_(std::move(path)), file_(std::move(file)) {}
+    bool grow();
+
+    std::filesystem::path path_;
+    Descriptor file_;
+    std::uint8_t* bytes_ = nullptr;
+    std::size_t capacity_ = 0;
+    std::size_t size_ = 0;
+    bool broken_ = false;
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,171 @@
+#include "fix/messages.h"
+
+#include <charconv>
+
+#include "base/units.h"
+#include "client/names.h"
+#include "client/protocol.h"
+
+namespace headroom::fix {
+namespace {
+
+constexpr std::int64_t micros_per_unit = 1'000'000;
+
+template <class Code>
+std::string letter(Code code) {
+    return std::string(1, static_cast<char>(code));
+}
+
+// Leaves `value` alone if the field is missing.
+bool read_optional(const std::string& text, std::uint64_t& value) {
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+    return text.empty() || (error == std::errc{} && end == text.data() + text.size());
+}
+
+// FIX ranks a pending change above the order's own status.
+Status status_of(const Ticket& ticket) {
+    if (ticket.ended()) return ticket.status;
+    if (!ticket.cancel_name.empty()) return Status::pending_cancel;
+    const bool approved = ticket.replacing && ticket.legs.back().token != Token{};
+    return approved ? Status::pending_replace : ticket.status;
+}
+
+// The ClOrdID and the OrigClOrdID.
+std::pair<std::string, std::string> names_in(const Ticket& ticket, ExecType type) {
+    const std::string& in_force = ticket.in_force().name;
+    const bool about_cancel = type == ExecType::pending_cancel || type == ExecType::cancelled;
+    if (about_cancel && !ticket.cancel_name.empty()) return {ticket.cancel_name, in_force};
+    if (type == ExecType::pending_replace) return {ticket.legs.back().name, in_force};
+    if (type == ExecType::replaced) return {in_force, ticket.legs[ticket.legs.size() - 2].name};
+    return {in_force, {}};
+}
+
+}  // namespace
+
+Result<Terms> read_terms(const Incoming& message) {
+    Terms terms;
+    Order& order = terms.order;
+    const std::string& side = message.field(tag::side);
+    if (side != "1" && side != "2" && side != "5") return failure("Side(54) must be 1, 2 or 5");
+    order.side = side == "1" ? Side::buy : Side::sell;
+
+    const auto quantity = client::parse_decimal(message.field(tag::order_qty));
+    if (!quantity || *quantity % micros_per_unit != 0) {
+        return failure("OrderQty(38) must be a whole number");
+    }
+    order.quantity = *quantity / micros_per_unit;
+
+    const std::string& type = message.field(tag::ord_type);
+    if (type != "1" && type != "2") return failure("OrdType(40) must be 1 or 2");
+    if (type == "2") {
+        const auto price = client::parse_decimal(message.field(tag::price));
+        if (!price || Price{*price} == market_price) return failure("Price(44) must be a number");
+        order.price = {*price};
+    }
+    const std::string& life = message.field(tag::time_in_force);
+    if (!life.empty() && life != "0") return failure("TimeInForce(59) must be 0");
+    order.closes = message.field(tag::position_effect) == "C";
+
+    std::uint64_t patience_us = 0;
+    if (!read_optional(message.field(tag::venue_data), order.venue_data) ||
+        !read_optional(message.field(tag::patience_us), patience_us)) {
+        return failure("tags 20001 and 20002 must be whole numbers");
+    }
+    terms.patience = std::min<std::uint64_t>(patience_us, client::patience_max / 1us) * 1us;
+    return terms;
+}
+
+bool is_repeat(const Incoming& message) {
+    return message.field(tag::poss_dup_flag) == "Y" || message.field(tag::poss_resend) == "Y";
+}
+
+std::string text_of(Reason reason) {
+    return fmt::format("{}: {}", name_of(verdict_of(reason)), name_of(reason));
+}
+
+int ord_rej_reason(Reason reason) {
+    switch (reason) {
+        case Reason::unknown_instrument:
+            return 1;
+        case Reason::no_headroom:
+        case Reason::deficit:
+        case Reason::order_too_large:
+            return 3;
+        case Reason::duplicate_order:
+            return 6;
+        case Reason::unknown_account:
+            return 15;
+        default:
+            return 99;
+    }
+}
+
+Outgoing execution_report(const Ticket& ticket, ExecType type) {
+    const Leg& leg = ticket.in_force();
+    auto [name, original_name] = names_in(ticket, type);
+    const Price average = ticket.filled == 0 ? Price{} : price_near(ticket.value / ticket.filled);
+    Outgoing report{'8'};
+    report.fields.reserve(20);
+    const auto add = [&](int tag, std::string value) {
+        report.fields.push_back({tag, std::move(value)});
+    };
+    add(tag::account, ticket.account);
+    add(tag::avg_px, client::decimal_of(average.micros));
+    add(tag::cl_ord_id, std::move(name));
+    add(tag::cum_qty, std::to_string(ticket.filled));
+    add(tag::order_id, std::to_string(ticket.number));
+    add(tag::order_qty, std::to_string(leg.quantity));
+    add(tag::ord_status, letter(status_of(ticket)));
+    add(tag::orig_cl_ord_id, std::move(original_name));
+    if (leg.price != market_price) add(tag::price, client::decimal_of(leg.price.micros));
+    add(tag::side, ticket.side);
+    add(tag::symbol, ticket.symbol);
+    add(tag::text, ticket.text);
+    add(tag::exec_type, letter(type));
+    add(tag::leaves_qty, std::to_string(ticket.ended() ? 0 : leg.quantity - ticket.filled));
+    if (leg.id != OrderId{}) add(tag::secondary_order_id, client::text_of(leg.id));
+    return report;
+}
+
+Outgoing duplicate_report(const Ticket& ticket, const Incoming& message) {
+    Outgoing report = execution_report(ticket, ExecType::rejected);
+    report.fields.push_back({tag::cl_ord_id, message.field(tag::cl_ord_id)});
+    report.fields.push_back({tag::ord_rej_reason, "6"});
+    report.fields.push_back({tag::text, "the ClOrdID is in use; OrdStatus is that order's"});
+    return report;
+}
+
+Outgoing unknown_order_report(const Incoming& message) {
+    const Ticket ticket{.symbol = message.field(tag::symbol),
+                        .side = message.field(tag::side),
+                        .status = Status::rejected,
+                        .legs = {{.name = message.field(tag::cl_ord_id)}},
+                        .text = "unknown order"};
+    Outgoing report = execution_report(ticket, ExecType::status);
+    report.fields.push_back({tag::order_id, "NONE"});
+    report.fields.push_back({tag::ord_rej_reason, "5"});
+    return report;
+}
+
+Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& name,
+                       const std::string& original_name, Objection objection, std::string text) {
+    return {'9',
+            {{tag::cl_ord_id, name},
+             {tag::order_id, ticket != nullptr ? std::to_string(ticket->number) : "NONE"},
+             {tag::ord_status, letter(ticket != nullptr ? status_of(*ticket) : Status::rejected)},
+             {tag::orig_cl_ord_id, original_name},
+             {tag::text, std::move(text)},
+             {tag::cxl_rej_reason, std::to_string(raw(objection))},
+             {tag::cxl_rej_response_to, letter(change)}}};
+}
+
+Outgoing business_reject(const Incoming& message, std::string text) {
+    return {'j',
+            {{tag::ref_seq_num, message.field(tag::msg_seq_num)},
+             {tag::text, std::move(text)},
+             {tag::ref_msg_type, message.field(tag::msg_type)},
+             {tag::business_reject_ref_id, message.field(tag::cl_ord_id)},
+             {tag::business_reject_reason, "0"}}};
+}
+
+}  // namespace headroom::fix

@@ -1,0 +1,34 @@
+// Reads FIX requests and writes FIX replies. It keeps no state.
+#pragma once
+
+#include "base/result.h"
+#include "fix/engine/engine.h"
+#include "fix/ticket.h"
+
+namespace headroom::fix {
+
+// What a NewOrderSingle or an OrderCancelReplaceRequest asks for, other than names.
+struct Terms {
+    Order order;
+    Duration patience{};
+};
+// An error names the tag.
+Result<Terms> read_terms(const Incoming& message);
+
+// The client says that it may have sent this before.
+bool is_repeat(const Incoming& message);
+std::string text_of(Reason reason);  // Such as "block: no_headroom".
+
+// The ticket as it stands. The caller adds the ExecID.
+Outgoing execution_report(const Ticket& ticket, ExecType type);
+// Says that a ClOrdID was used before, and gives the status of the order that has it.
+Outgoing duplicate_report(const Ticket& ticket, const Incoming& message);
+Outgoing unknown_order_report(const Incoming& message);
+// `ticket` is null for an unknown order.
+Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& name,
+                       const std::string& original_name, Objection objection, std::string text);
+// Says nothing about any order's state.
+Outgoing business_reject(const Incoming& message, std::string text);
+int ord_rej_reason(Reason reason);
+
+}  // namespace headroom::fix

@@ -1,0 +1,198 @@
+#include "fix/service.h"
+
+#include <sodium.h>
+
+#include <charconv>
+
+#include "fix/blotter.h"
+#include "fix/framing.h"
+
+namespace headroom::fix {
+namespace {
+
+using frontend::Permit;
+using frontend::Router;
+using frontend::Session;
+
+constexpr int heartbeat_s_max = 300;
+// The engine queues what arrives after a gap, and has no limit of its own.
+constexpr int messages_out_of_sequence_max = 10'000;
+
+int number_in(const std::string& text) {
+    int number = 0;
+    std::from_chars(text.data(), text.data() + text.size(), number);
+    return number;
+}
+
+// One client's session. It goes on, and collects reports, while the client is away.
+class Counterparty final : private Engine::Owner {
+public:
+    Counterparty(Router& router, Permit& permit, const std::string& own_name,
+                 std::unique_ptr<Store> store)
+        : store_(std::move(store)),
+          engine_(own_name, permit.credentials().name, *store_, *this),
+          blotter_(
+              router, permit, *store_, [this](const Outgoing& message) { engine_.send(message); },
+              [this] { publish(); }) {}
+
+    [[nodiscard]] bool attach(Session& connection, int logon_sequence) {
+        if (connection_ != nullptr) return false;
+        connection_ = &connection;
+        stuck_for_ = 0;
+        store_->on_logon(logon_sequence);
+        engine_.connect();
+        return true;
+    }
+
+    void detach(const Session& connection) {
+        if (connection_ != &connection) return;
+        engine_.disconnect();
+        publish();
+    }
+
+    void receive(const std::string& text) {
+        const int wanted = store_->next_incoming;
+        engine_.receive(text);
+        stuck_for_ = store_->next_incoming == wanted ? stuck_for_ + 1 : 0;
+        if (stuck_for_ > messages_out_of_sequence_max) engine_.disconnect();
+        publish();
+    }
+
+    void on_tick() {
+        if (connection_ != nullptr) engine_.tick();
+        blotter_.on_tick();
+        publish();
+    }
+
+private:
+    // Nothing leaves before it is stored, so a restart never takes back what the client has seen.
+    void publish() {
+        const bool stored = store_->commit();
+        if (!stored && connection_ != nullptr) engine_.disconnect();
+        if (stored && connection_ != nullptr) {
+            wire::put_bytes(connection_->output, unsent_.data(), unsent_.size());
+        }
+        unsent_.clear();
+        if (std::exchange(closing_, false)) std::exchange(connection_, nullptr)->ended = true;
+    }
+
+    void write(const std::string& text) override { unsent_ += text; }
+    void on_disconnect() override { closing_ = connection_ != nullptr; }
+    bool on_application(const Incoming& message) override { return blotter_.on_request(message); }
+
+    std::unique_ptr<Store> store_;
+    Engine engine_;
+    Blotter blotter_;
+    Session* connection_ = nullptr;
+    std::string unsent_;
+    bool closing_ = false;
+    int stuck_for_ = 0;
+};
+
+class FixService final : public frontend::Service {
+public:
+    explicit FixService(std::string own_name) : own_name_(std::move(own_name)) {}
+
+    Result<> add(Router& router, Permit& permit, const std::filesystem::path& folder) {
+        const frontend::Credentials& client = permit.credentials();
+        return Store::open(folder / (client.name + ".fix")).map([&](std::unique_ptr<Store> store) {
+            clients_[client.name] = {
+                client.secret,
+                std::make_unique<Counterparty>(router, permit, own_name_, std::move(store))};
+        });
+    }
+
+    std::unique_ptr<Session> accept(Instant now) override;
+
+    void on_tick(Instant /*now*/) override {
+        for (const auto& [name, client] : clients_) client.counterparty->on_tick();
+    }
+
+    // The engine never sees a stranger's message, so a stranger can't move its sequence numbers.
+    Counterparty* log_on(Session& connection, const std::string& text) {
+        const auto logon = parse(text);
+        if (!logon || logon->field(tag::msg_type) != "A") return nullptr;
+        const auto client = clients_.find(logon->field(tag::sender_comp_id));
+        if (client == clients_.end() || logon->field(tag::target_comp_id) != own_name_) {
+            return nullptr;
+        }
+        const std::string& password = logon->field(tag::password);
+        const std::string& secret = client->second.secret;
+        if (password.size() != secret.size() ||
+            sodium_memcmp(password.data(), secret.data(), secret.size()) != 0) {
+            return nullptr;
+        }
+        const int heartbeat_s = number_in(logon->field(tag::heart_bt_int));
+        if (heartbeat_s < 1 || heartbeat_s > heartbeat_s_max) return nullptr;
+        Counterparty* counterparty = client->second.counterparty.get();
+        const int sequence = number_in(logon->field(tag::msg_seq_num));
+        return counterparty->attach(connection, sequence) ? counterparty : nullptr;
+    }
+
+private:
+    struct Known {
+        std::string secret;
+        std::unique_ptr<Counterparty> counterparty;
+    };
+
+    std::string own_name_;
+    std::map<std::string, Known> clients_;
+};
+
+class FixConnection final : public Session {
+public:
+    explicit FixConnection(FixService& service) : service_(service) {}
+    ~FixConnection() override {
+        if (counterparty_ != nullptr) counterparty_->detach(*this);
+    }
+
+    // One message a turn, as each takes some microseconds.
+    bool on_input(Instant /*now*/, Bytes& in) override {
+        if (ended) return false;
+        const std::string_view stream(reinterpret_cast<const char*>(in.data()), in.size());
+        const auto size = message_size(stream);
+        ended = !size;
+        if (size.value_or(0) == 0) return false;
+        const std::string text(stream.substr(0, *size));
+        in = in.subspan(*size);
+        if (counterparty_ == nullptr) counterparty_ = service_.log_on(*this, text);
+        if (counterparty_ == nullptr) {
+            ended = true;
+            return false;
+        }
+        counterparty_->receive(text);
+        return !in.empty();
+    }
+
+    void on_tick(Instant /*now*/) override {}
+    [[nodiscard]] bool logged_in() const override { return counterparty_ != nullptr; }
+
+private:
+    FixService& service_;
+    Counterparty* counterparty_ = nullptr;
+};
+
+std::unique_ptr<Session> FixService::accept(Instant /*now*/) {
+    return std::make_unique<FixConnection>(*this);
+}
+
+}  // namespace
+
+std::string comp_id_of(std::uint32_t gateway) { return fmt::format("HEADROOM{}", gateway); }
+
+Result<std::unique_ptr<frontend::Service>> make_service(Router& router, std::span<Permit> permits,
+                                                        std::uint32_t gateway,
+                                                        const std::filesystem::path& folder) {
+    std::error_code error;
+    std::filesystem::create_directories(folder, error);
+    if (error) return failure("{}: {}", folder.string(), error.message());
+    auto service = std::make_unique<FixService>(comp_id_of(gateway));
+    for (Permit& permit : permits) {
+        if (auto added = service->add(router, permit, folder); !added) {
+            return tl::unexpected(added.error());
+        }
+    }
+    return service;
+}
+
+}  // namespace headroom::fix

@@ -1,0 +1,75 @@
+// What one FIX session must remember across a restart: its sequence numbers, the messages that it
+// may have to resend, and its orders. They share one log, so they are always of the same moment.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "fix/engine/engine.h"
+#include "fix/mapped_log.h"
+#include "fix/ticket.h"
+
+namespace headroom::fix {
+
+class Store final : public SequenceStore {
+public:
+    static constexpr std::size_t messages_max = 20'000;
+    // How long a closed order, and so its ClOrdID, is remembered.
+    static constexpr Duration memory = std::chrono::hours(24);
+
+    // Reads the file, if there is one, and rewrites it without what has been forgotten.
+    static Result<std::unique_ptr<Store>> open(const std::filesystem::path& path);
+
+    void keep(int sequence, const std::string& text) override;
+    [[nodiscard]] std::vector<std::string> kept(int first, int last) const override;
+    void reset() override;
+
+    Ticket& add_ticket();
+    void add_name(Ticket& ticket, const std::string& name);
+    [[nodiscard]] Ticket* find(std::uint64_t number);
+    [[nodiscard]] Ticket* find(const std::string& name);
+    [[nodiscard]] const std::map<std::uint64_t, Ticket>& tickets() const { return tickets_; }
+    void save(Ticket& ticket);
+    void forget_a_few();
+    // Makes all changes so far survive the process, as one. False if the disk is full.
+    [[nodiscard]] bool commit();
+
+    // A store that lost its end, or its disk, may have forgotten orders that are live.
+    void on_logon(int sequence);
+    [[nodiscard]] bool may_have_forgotten(int sequence) const {
+        return sequence < numbers_.trusted_from;
+    }
+    [[nodiscard]] bool may_have_forgotten_any() const;
+
+private:
+    enum class Kind : std::uint8_t { numbers, message, reset, ticket };
+    struct Numbers {
+        std::int32_t next_outgoing = 1;
+        std::int32_t next_incoming = 1;
+        std::int32_t trusted_from = 0;
+        std::int32_t unsure = 1;  // Until the next logon shows how far the client had got.
+        std::int64_t loss_wall_ns = 0;
+
+        friend bool operator==(const Numbers&, const Numbers&) = default;
+    };
+    struct Message {
+        std::int32_t sequence = 0;
+        std::string text;
+    };
+
+    template <class Record>
+    std::size_t append(Kind kind, const Record& record);
+    void replay(Bytes record, std::deque<Message>& messages);
+
+    std::unique_ptr<MappedLog> log_;
+    Buffer scratch_;
+    Numbers numbers_;
+    Numbers numbers_logged_{.next_outgoing = 0};
+    std::deque<std::pair<int, std::size_t>> messages_;  // Sequence, and place in the log.
+    // Trees, because a hash table would stall every client each time that it grew.
+    std::map<std::uint64_t, Ticket> tickets_;
+    std::map<std::string, std::uint64_t> names_;
+    std::deque<std::uint64_t> closed_;  // Oldest first.
+};
+
+}  // namespace headroom::fix

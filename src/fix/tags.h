@@ -1,0 +1,83 @@
+// The FIX 4.4 tags and values that the gateway reads or writes.
+#pragma once
+
+namespace headroom::fix {
+
+namespace tag {
+inline constexpr int account = 1;
+inline constexpr int avg_px = 6;
+inline constexpr int cl_ord_id = 11;
+inline constexpr int cum_qty = 14;
+inline constexpr int exec_id = 17;
+inline constexpr int last_px = 31;
+inline constexpr int last_qty = 32;
+inline constexpr int msg_seq_num = 34;
+inline constexpr int msg_type = 35;
+inline constexpr int order_id = 37;
+inline constexpr int order_qty = 38;
+inline constexpr int ord_status = 39;
+inline constexpr int ord_type = 40;
+inline constexpr int orig_cl_ord_id = 41;
+inline constexpr int poss_dup_flag = 43;
+inline constexpr int price = 44;
+inline constexpr int ref_seq_num = 45;
+inline constexpr int sender_comp_id = 49;
+inline constexpr int side = 54;
+inline constexpr int symbol = 55;
+inline constexpr int target_comp_id = 56;
+inline constexpr int text = 58;
+inline constexpr int time_in_force = 59;
+inline constexpr int position_effect = 77;
+inline constexpr int poss_resend = 97;
+inline constexpr int cxl_rej_reason = 102;
+inline constexpr int ord_rej_reason = 103;
+inline constexpr int heart_bt_int = 108;
+inline constexpr int exec_type = 150;
+inline constexpr int leaves_qty = 151;
+inline constexpr int secondary_order_id = 198;
+inline constexpr int ref_msg_type = 372;
+inline constexpr int business_reject_ref_id = 379;
+inline constexpr int business_reject_reason = 380;
+inline constexpr int cxl_rej_response_to = 434;
+inline constexpr int password = 554;
+inline constexpr int ord_status_req_id = 790;
+// Our own, both optional and only ever read.
+inline constexpr int venue_data = 20001;
+inline constexpr int patience_us = 20002;
+}  // namespace tag
+
+enum class Status : char {
+    unanswered = '?',  // Never sent.
+    pending_new = 'A',
+    open = '0',
+    partly_filled = '1',
+    filled = '2',
+    cancelled = '4',
+    pending_cancel = '6',
+    rejected = '8',
+    pending_replace = 'E',
+};
+
+enum class ExecType : char {
+    pending_new = 'A',
+    accepted = '0',
+    cancelled = '4',
+    replaced = '5',
+    pending_cancel = '6',
+    rejected = '8',
+    pending_replace = 'E',
+    trade = 'F',
+    status = 'I',
+};
+
+// CxlRejResponseTo and CxlRejReason.
+enum class Change : char { cancel = '1', replace = '2' };
+enum class Objection : int {
+    too_late = 0,
+    unknown_order = 1,
+    pending = 3,
+    duplicate = 6,
+    other = 99
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,46 @@
+// One FIX order through all of its replacements, as it is kept and stored.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "fix/tags.h"
+#include "headroom/types.h"
+
+namespace headroom::fix {
+
+// The new order, or one replacement of it. Each has an id and a token of its own.
+struct Leg {
+    std::string name;  // Its ClOrdID.
+    OrderId id;
+    Token token;  // Empty until it is approved.
+    Quantity quantity = 0;
+    Price price = market_price;
+};
+
+struct Ticket {
+    std::uint64_t number = 0;  // The OrderID.
+    std::string account;
+    std::string symbol;
+    std::string side;
+    AccountId account_id{};
+    Status status = Status::unanswered;  // Never one of the two pending changes.
+    bool replacing = false;              // The last leg is not in force yet.
+    std::vector<Leg> legs;
+    std::string cancel_name;         // The ClOrdID of a pending cancel.
+    std::vector<std::string> names;  // Every ClOrdID that it has used up.
+    std::string text;                // Why it was rejected.
+    Quantity filled = 0;
+    double value = 0;  // The sum of quantity x price over its fills.
+    std::int64_t changed_wall_ns = 0;
+
+    [[nodiscard]] const Leg& in_force() const { return legs[legs.size() - (replacing ? 2 : 1)]; }
+    [[nodiscard]] bool ended() const {
+        return status == Status::filled || status == Status::cancelled ||
+               status == Status::rejected;
+    }
+    // Nothing more will be said about it.
+    [[nodiscard]] bool closed() const { return ended() && !replacing; }
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,1 @@
+headroom_module(frontend hr_client hr_config)

@@ -1,0 +1,27 @@
+// What the ways in need from the cluster: a headroom::Gateway, and the records of earlier ones.
+// No call may block. Tests put a script behind it.
+#pragma once
+
+#include "headroom/gateway.h"
+#include "lookup/question.h"
+
+namespace headroom::frontend {
+
+class Backend {
+public:
+    virtual ~Backend() = default;
+    [[nodiscard]] virtual bool ready() const = 0;
+    [[nodiscard]] virtual Incarnation incarnation() const = 0;
+    virtual std::optional<AccountId> find_account(std::string_view name) = 0;
+    virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
+    virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
+    virtual std::optional<Connection> open_connection() = 0;
+    virtual void close_connection(Connection connection) = 0;
+    virtual std::optional<Answer> submit(const Order& order, Duration patience) = 0;
+    virtual bool cancel(const Token& token) = 0;
+    virtual std::size_t poll(Listener& listener) = 0;
+    // What is known so far. The first call starts the search, so ask again.
+    virtual Outcome look_up(const lookup::Question& question) = 0;
+};
+
+}  // namespace headroom::frontend

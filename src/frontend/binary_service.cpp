@@ -1,0 +1,183 @@
+#include "frontend/binary_service.h"
+
+#include <fmt/core.h>
+#include <sodium.h>
+
+#include <map>
+
+#include "base/invariant.h"
+#include "frontend/seat.h"
+
+namespace headroom::frontend {
+namespace {
+
+using namespace client;
+
+constexpr int frames_per_turn_max = 64;
+constexpr Duration silence_max = 10s;
+// Idle seats hold connections of the gateway, which FIX sessions need too.
+constexpr std::size_t idle_seats_max = 32;
+
+class BinaryService final : public Service {
+public:
+    BinaryService(Router& router, std::span<Permit> permits) : router(router), permits_(permits) {
+        INVARIANT(sodium_init() >= 0);
+    }
+
+    std::unique_ptr<Session> accept(Instant now) override;
+
+    void on_tick(Instant /*now*/) override {
+        std::erase_if(seats_, [](const auto& at) { return at.second->void_now(); });
+        while (drop_idle_seat(idle_seats_max)) continue;
+    }
+
+    Permit* authenticate(const Nonce& nonce, const Login& login) {
+        for (Permit& permit : permits_) {
+            if (permit.credentials().name != login.name) continue;
+            const Proof wanted = prove(nonce, login.name, permit.credentials().secret);
+            return crypto_verify_32(wanted.data(), login.proof.data()) == 0 ? &permit : nullptr;
+        }
+        return nullptr;
+    }
+
+    std::shared_ptr<Seat> find_seat(Connection connection) {
+        const auto found = seats_.find(connection);
+        return found == seats_.end() || found->second->void_now() ? nullptr : found->second;
+    }
+
+    std::shared_ptr<Seat> new_seat(Permit& permit) {
+        auto seat = std::make_shared<Seat>(router, permit);
+        if (!seat->join() && !(drop_idle_seat(0) && seat->join())) return nullptr;
+        return seats_[seat->connection()] = seat;
+    }
+
+    Outcome inquire(Permit& permit, const Inquiry& inquiry) {
+        if (!permit.allows(inquiry.account)) return {};
+        const OrderId id = inquiry.id();
+        if (const auto seat = find_seat(id.connection)) {
+            return &seat->permit() == &permit ? seat->inquire(inquiry) : Outcome{};
+        }
+        // A seat of this incarnation is dropped only when all its approvals are saved.
+        const bool vouched = router.has_left(id.connection);
+        return router.backend().look_up({id, inquiry.account, vouched});
+    }
+
+    Router& router;
+
+private:
+    // Drops the seat that has been idle longest, if more than `spared` are idle.
+    bool drop_idle_seat(std::size_t spared) {
+        std::size_t idle = 0;
+        std::pair<Instant, Connection> oldest{Instant::max(), {}};
+        for (const auto& [connection, seat] : seats_) {
+            const auto since = seat->idle_since();
+            if (!since) continue;
+            ++idle;
+            oldest = std::min(oldest, {*since, connection});
+        }
+        return idle > spared && seats_.erase(oldest.second) != 0;
+    }
+
+    std::span<Permit> permits_;
+    std::map<Connection, std::shared_ptr<Seat>> seats_;
+};
+
+class BinarySession final : public Session {
+public:
+    BinarySession(BinaryService& service, Instant now) : service_(service), heard_at_(now) {
+        randombytes_buf(nonce_.data(), nonce_.size());
+        put_frame(output, Greeting{.nonce = nonce_});
+    }
+    ~BinarySession() override {
+        if (seat_) seat_->detach(*this, heard_at_);
+    }
+
+    bool on_input(Instant now, Bytes& in) override {
+        const auto handler = [this](const auto& message) { on(message); };
+        for (int count = 0; count < frames_per_turn_max; ++count) {
+            if (ended) return false;
+            const Parsed parsed =
+                seat_ ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find>(in, handler)
+                      : take_frame<Login>(in, handler);
+            if (parsed == Parsed::malformed) end("malformed, oversized or unexpected frame");
+            if (parsed != Parsed::handled) return false;
+            heard_at_ = now;
+        }
+        return true;
+    }
+
+    void on_tick(Instant now) override {
+        if (!seat_) return;
+        if (now - heard_at_ > silence_max) return end("no heartbeat");
+        if (now < heartbeat_at_) return;
+        heartbeat_at_ = now + heartbeat_every;
+        put_frame(output, Heartbeat{});
+    }
+
+    [[nodiscard]] bool logged_in() const override { return seat_ != nullptr; }
+
+private:
+    void end(std::string cause) {
+        put_frame(output, Goodbye{std::move(cause)});
+        ended = true;
+    }
+
+    void on(const Login& login) {
+        if (login.version != protocol_version) {
+            return end(fmt::format("this gateway speaks version {}", protocol_version));
+        }
+        permit_ = service_.authenticate(nonce_, login);
+        if (permit_ == nullptr) return end("wrong name or secret");
+        seat_ = service_.find_seat({login.incarnation, login.connection});
+        if (!seat_ || &seat_->permit() != permit_) seat_ = service_.new_seat(*permit_);
+        if (!seat_) return end("the gateway is not ready, or all its connections are in use");
+        seat_->attach(*this, login.reports);
+    }
+
+    void on(const Heartbeat& /*heartbeat*/) {}
+    void on(const Submit& message) { on(Amend{.order = message}); }
+
+    void on(const Amend& message) {
+        Order order = from_wire(message.order, seat_->connection());
+        order.replaces.token = message.replaces;
+        seat_->submit(order, std::min<Duration>(message.order.patience_us * 1us, patience_max));
+    }
+
+    void on(const Cancel& message) {
+        const Reason reason = service_.router.cancel(*permit_, message.token);
+        if (reason != Reason::none) put_frame(output, CancelRefused{message.token, reason});
+    }
+
+    void on(const Inquiry& inquiry) {
+        put_frame(output, to_wire(inquiry, service_.inquire(*permit_, inquiry)));
+    }
+
+    void on(const Find& find) {
+        Found found{.request = find.request};
+        if (find.kind == NameKind::account) {
+            if (const auto id = permit_->find_account(find.name)) found.id = raw(*id);
+        } else if (const auto id = service_.router.backend().find_instrument(find.name)) {
+            found.id = raw(*id);
+        }
+        put_frame(output, found);
+    }
+
+    BinaryService& service_;
+    Nonce nonce_{};
+    Permit* permit_ = nullptr;
+    std::shared_ptr<Seat> seat_;
+    Instant heard_at_;
+    Instant heartbeat_at_;
+};
+
+std::unique_ptr<Session> BinaryService::accept(Instant now) {
+    return std::make_unique<BinarySession>(*this, now);
+}
+
+}  // namespace
+
+std::unique_ptr<Service> make_binary_service(Router& router, std::span<Permit> permits) {
+    return std::make_unique<BinaryService>(router, permits);
+}
+
+}  // namespace headroom::frontend

@@ -1,0 +1,121 @@
+#include "frontend/clients.h"
+
+#include <sodium.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+
+#include "config/files.h"
+
+namespace headroom::frontend {
+namespace {
+
+constexpr std::size_t client_name_bytes_max = 64;
+constexpr std::size_t secret_bytes_min = 16;
+
+// A name is also a FIX SenderCompID and part of a file name.
+bool is_plain(const std::string& name) {
+    return !name.empty() && name.size() <= client_name_bytes_max &&
+           std::all_of(name.begin(), name.end(), [](unsigned char letter) {
+               return std::isalnum(letter) != 0 || letter == '_' || letter == '-';
+           });
+}
+
+bool read_text(const toml::node& node, std::string& text) {
+    if (node.is_string()) text = node.as_string()->get();
+    return node.is_string();
+}
+
+bool read_list(const toml::node& node, std::vector<std::string>& list) {
+    const toml::array* array = node.as_array();
+    return array != nullptr && std::all_of(array->begin(), array->end(), [&](const auto& item) {
+               return read_text(item, list.emplace_back());
+           });
+}
+
+// An error starts with its line.
+Result<Credentials> read_client(const toml::table& table) {
+    Credentials client;
+    for (const auto& [key, value] : table) {
+        const auto line = value.source().begin.line;
+        if (key == "name" || key == "secret") {
+            if (read_text(value, key == "name" ? client.name : client.secret)) continue;
+            return failure("{}: {} must be a string", line, key.str());
+        }
+        if (key == "accounts" || key == "desks") {
+            if (read_list(value, key == "desks" ? client.desks : client.accounts)) continue;
+            return failure("{}: {} must be a list of strings", line, key.str());
+        }
+        return failure("{}: unknown key \"{}\"", line, key.str());
+    }
+    const auto line = table.source().begin.line;
+    if (!is_plain(client.name)) {
+        return failure("{}: name must be 1 to {} letters, digits, - or _", line,
+                       client_name_bytes_max);
+    }
+    if (client.secret.size() < secret_bytes_min) {
+        return failure("{}: secret must have at least {} characters", line, secret_bytes_min);
+    }
+    return client;
+}
+
+}  // namespace
+
+Result<std::vector<Credentials>> parse_clients(std::string_view text, const std::string& source) {
+    toml::table root;
+    try {
+        root = toml::parse(text);
+    } catch (const toml::parse_error& error) {
+        return failure("{}:{}: {}", source, error.source().begin.line, error.description());
+    }
+    std::vector<Credentials> clients;
+    for (const auto& [key, value] : root) {
+        const auto line = value.source().begin.line;
+        if (key == "version" && value.value<int>() == 1) continue;
+        if (key != "client" || !value.is_array_of_tables()) {
+            return failure("{}:{}: expected version = 1 or [[client]]", source, line);
+        }
+        for (const toml::node& node : *value.as_array()) {
+            auto client = read_client(*node.as_table());
+            if (!client) return failure("{}:{}", source, client.error());
+            if (std::any_of(clients.begin(), clients.end(),
+                            [&](const auto& other) { return other.name == client->name; })) {
+                return failure("{}:{}: a second client is named {}", source,
+                               node.source().begin.line, client->name);
+            }
+            clients.push_back(std::move(*client));
+        }
+    }
+    return clients;
+}
+
+Result<std::vector<Credentials>> load_clients(const std::filesystem::path& path) {
+    using std::filesystem::perms;
+    const auto text = config::read_file(path);
+    if (!text) return tl::unexpected(text.error());
+    std::error_code error;
+    const perms mode = std::filesystem::status(path, error).permissions();
+    if ((mode & (perms::group_all | perms::others_all)) != perms::none) {
+        return failure("{}: holds secrets but is open to other users; chmod 600 it", path.string());
+    }
+    return parse_clients(*text, path.string());
+}
+
+Result<> create_clients_file(const std::filesystem::path& path) {
+    std::error_code error;
+    if (std::filesystem::exists(path, error)) return {};
+    if (sodium_init() < 0) return failure("libsodium can't start");
+    std::array<unsigned char, 16> random{};
+    randombytes_buf(random.data(), random.size());
+    std::array<char, 2 * random.size() + 1> secret{};
+    sodium_bin2hex(secret.data(), secret.size(), random.data(), random.size());
+    const std::string text = fmt::format(
+        "# Who may log in to the standalone gateways. A gateway reads this when it starts.\n"
+        "version = 1\n\n[[client]]\nname = \"default\"\nsecret = \"{}\"\n"
+        "accounts = [\"*\"]\ndesks = []\n",
+        secret.data());
+    return config::replace_file(path, text, config::Readers::owner);
+}
+
+}  // namespace headroom::frontend

@@ -1,0 +1,161 @@
+#include "frontend/router.h"
+
+namespace headroom::frontend {
+namespace {
+
+// Growing the table stalls every client, so it starts with room for a gateway's share of the peak.
+constexpr std::size_t open_orders_expected = 100'000;
+
+}  // namespace
+
+Router::Router(Backend& backend) : backend_(backend), incarnation_(backend.incarnation()) {
+    orders_.reserve(open_orders_expected);
+}
+
+std::optional<Connection> Router::join(Listener& trader) {
+    known_to_shards_ = known_to_shards_ || backend_.ready();
+    // Until on_restart is delivered, the gateway may be an incarnation ahead of the router.
+    if (!known_to_shards_ || backend_.incarnation() != incarnation_) return std::nullopt;
+    const auto connection = backend_.open_connection();
+    if (connection) traders_[connection->number] = &trader;
+    return connection;
+}
+
+void Router::leave(Connection connection) {
+    if (connection.incarnation == incarnation_) traders_.erase(connection.number);
+    backend_.close_connection(connection);
+}
+
+void Router::submit(Permit& permit, Order order, Duration patience) {
+    Reason reason = Reason::none;
+    if (!permit.allows(order.account)) {
+        reason = Reason::not_permitted;
+    } else if (order.side != Side::buy && order.side != Side::sell) {
+        reason = Reason::invalid_order;
+    } else if (order.replaces.token != Token{}) {
+        reason = prepare_amend(order);
+    }
+    if (reason != Reason::none) {
+        answer(order, {.verdict = verdict_of(reason), .reason = reason});
+    } else if (const auto first = backend_.submit(order, patience)) {
+        on_answer(order, *first);
+    }
+}
+
+// The charge of an amend rests on the old order, so nothing about that is taken from the client.
+Reason Router::prepare_amend(Order& amend) {
+    if (amend.replaces.token.incarnation != incarnation_) return Reason::stale_connection;
+    OpenOrder* old = find(amend.replaces.token);
+    if (old == nullptr || old->connection != amend.id.connection.number) {
+        return Reason::invalid_order;
+    }
+    const bool same = old->account == amend.account && old->instrument == amend.instrument &&
+                      old->side == amend.side;
+    if (!same || old->amending || old->cancelling || old->replaces != 0) {
+        return Reason::invalid_order;
+    }
+    old->amending = true;
+    amend.replaces.quantity = old->quantity;
+    return Reason::none;
+}
+
+Reason Router::cancel(Permit& permit, const Token& token) {
+    if (token.incarnation != incarnation_) return Reason::stale_connection;
+    OpenOrder* order = find(token);
+    if (order == nullptr) return Reason::invalid_order;
+    if (!permit.allows(order->account)) return Reason::not_permitted;
+    // With an amend pending, either token may be the one in force when the cancel arrives.
+    for (const std::uint64_t serial : {order->replaces, token.serial, order->successor}) {
+        OpenOrder* target = find(serial);
+        if (target == nullptr || std::exchange(target->cancelling, true)) continue;
+        cancels_.push_back({incarnation_, serial, target->unit_charge});
+    }
+    return Reason::none;
+}
+
+std::size_t Router::poll() {
+    while (!cancels_.empty() && backend_.cancel(cancels_.front())) cancels_.pop_front();
+    return backend_.poll(*this);
+}
+
+Router::OpenOrder* Router::find(std::uint64_t serial) {
+    const auto found = orders_.find(serial);
+    return serial == 0 || found == orders_.end() ? nullptr : &found->second;
+}
+
+Router::OpenOrder* Router::find(const Token& token) {
+    OpenOrder* order = token.incarnation == incarnation_ ? find(token.serial) : nullptr;
+    return order != nullptr && order->unit_charge == token.unit_charge ? order : nullptr;
+}
+
+void Router::answer(const Order& order, const Answer& answer) {
+    if (order.id.connection.incarnation != incarnation_) return;
+    const auto trader = traders_.find(order.id.connection.number);
+    if (trader != traders_.end()) trader->second->on_answer(order, answer);
+}
+
+void Router::on_answer(const Order& order, const Answer& given) {
+    const bool approved = given.verdict == Verdict::approve;
+    bool cancelling = false;
+    if (OpenOrder* old = find(order.replaces.token)) {
+        old->amending = approved;
+        old->successor = approved ? given.token.serial : 0;
+        cancelling = old->cancelling;
+    }
+    if (approved && given.token.incarnation == incarnation_) {
+        orders_[given.token.serial] = {.unit_charge = given.token.unit_charge,
+                                       .replaces = order.replaces.token.serial,
+                                       .quantity = order.quantity,
+                                       .connection = order.id.connection.number,
+                                       .account = order.account,
+                                       .instrument = order.instrument,
+                                       .side = order.side,
+                                       .cancelling = cancelling};
+        if (cancelling) cancels_.push_back(given.token);
+    }
+    answer(order, given);
+}
+
+void Router::on_acknowledged(std::uint64_t serial) {
+    for (const auto& [number, trader] : traders_) trader->on_acknowledged(serial);
+}
+
+void Router::on_report(const Report& report) {
+    OpenOrder* order = find(report.token);
+    if (order == nullptr) return;
+    const std::uint32_t connection = order->connection;
+    if (report.kind == ReportKind::fill) {
+        order->filled += report.quantity;
+        if (order->filled >= order->quantity) orders_.erase(report.token.serial);
+    } else if (report.kind == ReportKind::amended || report.kind == ReportKind::amend_rejected) {
+        settle_amend(report, *order);
+    } else {
+        orders_.erase(report.token.serial);
+    }
+    const auto trader = traders_.find(connection);
+    if (trader != traders_.end()) trader->second->on_report(report);
+}
+
+void Router::settle_amend(const Report& report, OpenOrder amend) {
+    OpenOrder* old = find(amend.replaces);
+    if (report.kind == ReportKind::amend_rejected) {
+        if (old != nullptr) old->amending = false, old->successor = 0;
+        orders_.erase(report.token.serial);
+        return;
+    }
+    if (old != nullptr) amend.filled = old->filled;
+    orders_.erase(std::exchange(amend.replaces, 0));
+    orders_[report.token.serial] = amend;
+}
+
+void Router::on_restart(Incarnation incarnation) {
+    incarnation_ = incarnation;
+    known_to_shards_ = false;
+    orders_.clear();
+    cancels_.clear();
+    for (const auto& [number, trader] : std::exchange(traders_, {})) {
+        trader->on_restart(incarnation);
+    }
+}
+
+}  // namespace headroom::frontend

@@ -1,0 +1,69 @@
+// Shares one gateway among many clients. It holds each to its own accounts and orders, and sends
+// every answer and report back to the connection that it belongs to.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "frontend/permit.h"
+
+namespace headroom::frontend {
+
+class Router final : private Listener {
+public:
+    explicit Router(Backend& backend);
+
+    [[nodiscard]] Backend& backend() { return backend_; }
+
+    // `trader` hears about the connection's orders until leave() or a restart. Empty if there is
+    // no free connection, or if some shard doesn't know this incarnation yet: such a shard would
+    // never reclaim it, and an order in doubt would stay so for ever.
+    std::optional<Connection> join(Listener& trader);
+    void leave(Connection connection);
+    // True if the connection is of the present incarnation and takes no more orders.
+    [[nodiscard]] bool has_left(Connection connection) const {
+        return connection.incarnation == incarnation_ && !traders_.contains(connection.number);
+    }
+
+    // The answer goes to the trader's on_answer, possibly before this returns. An amend needs only
+    // `replaces.token`, which must name an open order of the same connection.
+    void submit(Permit& permit, Order order, Duration patience);
+    // Reason::none if the request is on its way. Any client of the account may cancel.
+    Reason cancel(Permit& permit, const Token& token);
+    std::size_t poll();
+
+private:
+    struct OpenOrder {
+        Money unit_charge;
+        std::uint64_t replaces = 0;   // For a pending amend: the serial in force.
+        std::uint64_t successor = 0;  // The serial of this order's pending amend.
+        Quantity quantity = 0;
+        Quantity filled = 0;
+        std::uint32_t connection = 0;
+        AccountId account{};
+        InstrumentId instrument{};
+        Side side = Side::buy;
+        bool amending = false;  // From an amend's submission to its denial or its report.
+        bool cancelling = false;
+    };
+
+    OpenOrder* find(std::uint64_t serial);
+    OpenOrder* find(const Token& token);
+    Reason prepare_amend(Order& amend);
+    void answer(const Order& order, const Answer& answer);
+    void settle_amend(const Report& report, OpenOrder amend);
+
+    void on_answer(const Order& order, const Answer& answer) override;
+    void on_acknowledged(std::uint64_t serial) override;
+    void on_report(const Report& report) override;
+    void on_restart(Incarnation incarnation) override;
+
+    Backend& backend_;
+    Incarnation incarnation_;
+    bool known_to_shards_ = false;
+    boost::unordered_flat_map<std::uint32_t, Listener*> traders_;
+    boost::unordered_flat_map<std::uint64_t, OpenOrder> orders_;  // By serial.
+    std::deque<Token> cancels_;  // Waiting for room in the gateway's queue.
+};
+
+}  // namespace headroom::frontend

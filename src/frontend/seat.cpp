@@ -1,0 +1,116 @@
+#include "frontend/seat.h"
+
+namespace headroom::frontend {
+
+Seat::~Seat() {
+    if (connection_ != Connection{}) router_.leave(connection_);
+}
+
+bool Seat::join() {
+    connection_ = router_.join(*this).value_or(Connection{});
+    return connection_ != Connection{};
+}
+
+void Seat::attach(Session& session, std::uint64_t reports_seen) {
+    if (session_ != nullptr) session_->ended = true;
+    session_ = &session;
+    const std::uint64_t oldest = reports_sent_ - reports_.size();
+    const std::uint64_t first = std::clamp(reports_seen, oldest, reports_sent_);
+    send(client::Welcome{.incarnation = connection_.incarnation,
+                         .connection = connection_.number,
+                         .reports = first});
+    for (std::size_t at = first - oldest; at < reports_.size(); ++at) {
+        send(client::Reported{reports_[at]});
+    }
+}
+
+void Seat::detach(const Session& session, Instant now) {
+    if (session_ != &session) return;
+    session_ = nullptr;
+    detached_at_ = now;
+}
+
+std::optional<Instant> Seat::idle_since() const {
+    const bool recorded = void_ || (waiting_ == 0 && serial_saved_ >= serial_approved_);
+    return session_ == nullptr && recorded ? std::optional(detached_at_) : std::nullopt;
+}
+
+Seat::Memory* Seat::recall(std::uint64_t sequence) {
+    if (!answers_.empty() && answers_.back().answer.sequence == sequence) return &answers_.back();
+    const auto found = std::partition_point(answers_.begin(), answers_.end(), [&](const auto& at) {
+        return at.answer.sequence < sequence;
+    });
+    return found != answers_.end() && found->answer.sequence == sequence ? &*found : nullptr;
+}
+
+void Seat::submit(const Order& order, Duration patience) {
+    const std::uint64_t sequence = order.id.sequence;
+    if (sequence <= sequence_spent_) {
+        const Memory* first = recall(sequence);
+        if (first == nullptr) {
+            send(client::Answered{.sequence = sequence, .reason = Reason::id_too_old});
+        } else if (!first->waiting) {
+            client::Answered again = first->answer;
+            again.repeated = 1;
+            send(again);
+        }
+        return;
+    }
+    sequence_spent_ = sequence;
+    if (answers_.full()) {
+        sequence_forgotten_ = answers_.front().answer.sequence;
+        serial_forgotten_ = std::max(serial_forgotten_, answers_.front().answer.token.serial);
+    }
+    answers_.push_back({.answer = {.sequence = sequence}});
+    ++waiting_;
+    router_.submit(permit_, order, patience);
+}
+
+Outcome Seat::inquire(const client::Inquiry& inquiry) {
+    sequence_spent_ = std::max(sequence_spent_, inquiry.sequence);
+    if (inquiry.sequence <= sequence_forgotten_) {
+        const bool vouched = waiting_ == 0 && serial_saved_ >= serial_forgotten_;
+        return router_.backend().look_up({inquiry.id(), inquiry.account, vouched});
+    }
+    const Memory* memory = recall(inquiry.sequence);
+    if (memory == nullptr) return {.fate = Fate::absent};
+    if (memory->waiting) return {};
+    const Answer answer = client::from_wire(memory->answer);
+    if (answer.verdict != Verdict::approve) return {.fate = Fate::denied, .answer = answer};
+    if (answer.token.serial > serial_saved_) return {};
+    return {.fate = Fate::approved, .answer = answer};
+}
+
+void Seat::on_answer(const Order& order, const Answer& answer) {
+    --waiting_;
+    const client::Answered message = client::to_wire(order.id.sequence, answer);
+    send(message);
+    if (Memory* memory = recall(order.id.sequence)) {
+        *memory = {.answer = message, .waiting = false};
+    } else {
+        serial_forgotten_ = std::max(serial_forgotten_, answer.token.serial);
+    }
+    if (answer.verdict != Verdict::approve) return;
+    serial_approved_ = std::max(serial_approved_, answer.token.serial);
+    // An answer that was held until saved can come after the acknowledgement that covers it.
+    if (answer.token.serial <= serial_saved_) send(client::Acknowledged{serial_saved_});
+}
+
+void Seat::on_acknowledged(std::uint64_t serial) {
+    if (serial_approved_ > serial_saved_) send(client::Acknowledged{serial});
+    serial_saved_ = serial;
+}
+
+void Seat::on_report(const Report& report) {
+    send(client::Reported{report});
+    reports_.push_back(report);
+    ++reports_sent_;
+}
+
+void Seat::on_restart(Incarnation /*incarnation*/) {
+    void_ = true;
+    send(client::Goodbye{"the gateway began a new incarnation"});
+    if (session_ != nullptr) session_->ended = true;
+}
+
+}  // namespace headroom::frontend

@@ -1,0 +1,72 @@
+// One connection's numbering of orders, and what the gateway remembers about it. It outlives the
+// socket, so a client that comes back can carry on and learn what it missed.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "client/protocol.h"
+#include "frontend/router.h"
+#include "frontend/service.h"
+
+namespace headroom::frontend {
+
+class Seat final : public Listener {
+public:
+    static constexpr std::size_t answers_max = 1 << 14;
+    static constexpr std::size_t reports_max = 1 << 14;
+
+    Seat(Router& router, Permit& permit) : router_(router), permit_(permit) {}
+    ~Seat() override;
+    Seat(const Seat&) = delete;
+    Seat& operator=(const Seat&) = delete;
+
+    [[nodiscard]] bool join();
+    // Welcomes the session, repeats the reports after the first `reports_seen`, and ends any other.
+    void attach(Session& session, std::uint64_t reports_seen);
+    void detach(const Session& session, Instant now);
+
+    [[nodiscard]] Connection connection() const { return connection_; }
+    [[nodiscard]] const Permit& permit() const { return permit_; }
+    // Set once nobody is attached and the records hold every approval, so that it can be dropped.
+    [[nodiscard]] std::optional<Instant> idle_since() const;
+    [[nodiscard]] bool void_now() const { return void_; }
+
+    void submit(const Order& order, Duration patience);
+    // From here on, an id that has not arrived never will be checked.
+    [[nodiscard]] Outcome inquire(const client::Inquiry& inquiry);
+
+    void on_answer(const Order& order, const Answer& answer) override;
+    void on_acknowledged(std::uint64_t serial) override;
+    void on_report(const Report& report) override;
+    void on_restart(Incarnation incarnation) override;
+
+private:
+    struct Memory {
+        client::Answered answer;
+        bool waiting = true;
+    };
+
+    Memory* recall(std::uint64_t sequence);
+    template <class Message>
+    void send(const Message& message) {
+        if (session_ != nullptr) client::put_frame(session_->output, message);
+    }
+
+    Router& router_;
+    Permit& permit_;
+    Connection connection_;
+    Session* session_ = nullptr;
+    Instant detached_at_;
+    bool void_ = false;
+    std::uint64_t sequence_spent_ = 0;  // No id up to here is checked any more.
+    std::uint64_t sequence_forgotten_ = 0;
+    std::size_t waiting_ = 0;
+    std::uint64_t serial_approved_ = 0;
+    std::uint64_t serial_saved_ = 0;
+    std::uint64_t serial_forgotten_ = 0;  // The highest among the forgotten answers.
+    std::uint64_t reports_sent_ = 0;
+    boost::circular_buffer<Memory> answers_{answers_max};  // By ascending sequence.
+    boost::circular_buffer<Report> reports_{reports_max};
+};
+
+}  // namespace headroom::frontend

@@ -1,0 +1,102 @@
+#include "frontend/server.h"
+
+#include <sys/socket.h>
+
+#include "runtime/clock.h"
+#include "runtime/socket.h"
+
+namespace headroom::frontend {
+namespace {
+
+constexpr Duration tick_every = 10ms;
+constexpr Duration send_again_after = 200us;
+
+}  // namespace
+
+Result<std::uint16_t> Server::listen(const runtime::Address& address, Service& service) {
+    auto listener = runtime::listen_on(address);
+    if (!listener) return tl::unexpected(listener.error());
+    sockaddr_in bound{};
+    socklen_t size = sizeof bound;
+    if (getsockname(listener->get(), reinterpret_cast<sockaddr*>(&bound), &size) != 0 ||
+        watch(std::move(*listener), service) == nullptr) {
+        return failure("can't listen on {}: {}", address.text(), last_error());
+    }
+    return ntohs(bound.sin_port);
+}
+
+Server::Peer* Server::watch(Descriptor descriptor, Service& service) {
+    Peer& peer = peers_.emplace_back(*this, std::move(descriptor), service);
+    if (poller_.add(peer.socket.descriptor(), EPOLLIN, peer)) return &peer;
+    peers_.pop_back();
+    return nullptr;
+}
+
+std::size_t Server::turn(Duration wait) {
+    poller_.poll(backlog_ ? Duration{} : wait);
+    work_ += router_.poll();
+    const Instant now = runtime::now();
+    if (now >= tick_at_) tick(now);
+
+    backlog_ = false;
+    for (auto peer = peers_.begin(); peer != peers_.end();) {
+        if (peer->backlog) serve(now, *peer);
+        if (peer->session) send(now, *peer);
+        backlog_ = backlog_ || peer->backlog;
+        peer = peer->session && peer->session->ended ? peers_.erase(peer) : std::next(peer);
+    }
+    return std::exchange(work_, 0);
+}
+
+// A client with a backlog is not read, so TCP slows it down.
+void Server::on_ready(Peer& peer) {
+    if (!peer.session) return accept(runtime::now(), peer);
+    if (peer.backlog || peer.session->ended) return;
+    const bool open = peer.socket.receive();
+    serve(runtime::now(), peer);
+    if (!open) peer.session->ended = true;
+}
+
+void Server::accept(Instant now, Peer& listener) {
+    Descriptor descriptor = runtime::accept_from(listener.socket.descriptor());
+    if (!descriptor) return;
+    std::size_t strangers = 0;
+    for (auto peer = peers_.rbegin(); peer != peers_.rend(); ++peer) {
+        if (!peer->session || peer->session->logged_in()) continue;
+        if (++strangers >= strangers_max) peer->session->ended = true;
+    }
+    if (Peer* peer = watch(std::move(descriptor), listener.service)) {
+        peer->session = listener.service.accept(now);
+        peer->accepted_at = now;
+    }
+}
+
+// The answers leave before the next client is served.
+void Server::serve(Instant now, Peer& peer) {
+    ++work_;
+    peer.backlog = peer.session->on_input(now, peer.socket.input());
+    send(now, peer);
+}
+
+void Server::send(Instant now, Peer& peer) {
+    Session& session = *peer.session;
+    if (session.output.empty() || now < peer.send_at) return;
+    const bool open = peer.socket.send(session.output);
+    if (!session.output.empty()) peer.send_at = now + send_again_after;
+    if (!open || session.output.size() > output_bytes_max) session.ended = true;
+}
+
+void Server::tick(Instant now) {
+    tick_at_ = now + tick_every;
+    for (Peer& peer : peers_) {
+        if (!peer.session) {
+            peer.service.on_tick(now);
+        } else if (!peer.session->logged_in() && now - peer.accepted_at > login_deadline) {
+            peer.session->ended = true;
+        } else if (!peer.session->ended) {
+            peer.session->on_tick(now);
+        }
+    }
+}
+
+}  // namespace headroom::frontend

@@ -1,0 +1,61 @@
+// The check thread's duty cycle: serve the clients' sockets in turn, then the gateway's events.
+//
+// No client can hold up another. A socket is never waited on, a session handles only a few
+// messages a turn, and one that is slow to log in or to read is closed.
+#pragma once
+
+#include <list>
+
+#include "client/socket.h"
+#include "frontend/router.h"
+#include "frontend/service.h"
+#include "runtime/address.h"
+#include "runtime/poller.h"
+
+namespace headroom::frontend {
+
+class Server {
+public:
+    static constexpr Duration login_deadline = 2s;
+    static constexpr std::size_t strangers_max = 128;  // Not logged in. The oldest makes room.
+    static constexpr std::size_t output_bytes_max = 16 << 20;
+
+    explicit Server(Router& router) : router_(router) {}
+
+    // Returns the port, which is a free one if the address gives zero.
+    Result<std::uint16_t> listen(const runtime::Address& address, Service& service);
+    // Returns how much it did. If there is nothing to do, it waits up to `wait` for input.
+    std::size_t turn(Duration wait);
+
+private:
+    // A listening socket, if it has no session.
+    struct Peer final : runtime::Pollable {
+        Peer(Server& server, Descriptor descriptor, Service& service)
+            : server(server), socket(std::move(descriptor)), service(service) {}
+        void on_ready(std::uint32_t /*events*/) override { server.on_ready(*this); }
+
+        Server& server;
+        client::Socket socket;
+        Service& service;
+        std::unique_ptr<Session> session;
+        Instant accepted_at;
+        Instant send_at;       // After the kernel has taken less than all.
+        bool backlog = false;  // Its input holds more whole messages.
+    };
+
+    Peer* watch(Descriptor descriptor, Service& service);
+    void on_ready(Peer& peer);
+    void accept(Instant now, Peer& listener);
+    void serve(Instant now, Peer& peer);
+    static void send(Instant now, Peer& peer);
+    void tick(Instant now);
+
+    Router& router_;
+    runtime::Poller poller_;
+    std::list<Peer> peers_;  // Oldest first.
+    bool backlog_ = false;
+    std::size_t work_ = 0;
+    Instant tick_at_;
+};
+
+}  // namespace headroom::frontend

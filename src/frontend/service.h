@@ -1,0 +1,32 @@
+// A protocol, as the server sees it: bytes in and bytes out, with no socket or clock of its own.
+#pragma once
+
+#include <memory>
+
+#include "base/units.h"
+#include "base/wire.h"
+
+namespace headroom::frontend {
+
+// One TCP connection.
+class Session {
+public:
+    virtual ~Session() = default;
+    // Handles a few messages from the front of `in`, so that other clients get their turn. True if
+    // it stopped with more to do.
+    virtual bool on_input(Instant now, Bytes& in) = 0;
+    virtual void on_tick(Instant now) = 0;
+    [[nodiscard]] virtual bool logged_in() const = 0;
+
+    Buffer output;       // The server takes what it can send.
+    bool ended = false;  // The server tries once to send the output, and closes.
+};
+
+class Service {
+public:
+    virtual ~Service() = default;
+    virtual std::unique_ptr<Session> accept(Instant now) = 0;
+    virtual void on_tick(Instant /*now*/) {}
+};
+
+}  // namespace headroom::frontend

@@ -1,0 +1,58 @@
+#include "lookup/aftermath.h"
+
+namespace headroom::lookup {
+
+Result<> Aftermath::apply(Bytes entry) {
+    return records::for_each_record(entry, [this]<class Record>(const Record& record) {
+        if constexpr (std::is_same_v<Record, records::Joined>) {
+            on_joined(record.incarnation);
+        } else if constexpr (std::is_same_v<Record, records::Sealed>) {
+            sealed_ = sealed_ || record.incarnation == incarnation_;
+        } else if constexpr (std::is_same_v<Record, records::Dropped>) {
+            for (const DropEvent& event : record.events) {
+                if (event.token.incarnation == incarnation_) on_event(record.exchange, event);
+            }
+        }
+    });
+}
+
+void Aftermath::on_joined(Incarnation incarnation) {
+    if (incarnation == incarnation_) {
+        joined_ = true;
+    } else if (joined_ && gateway_of(incarnation) == gateway_of(incarnation_)) {
+        successors_.push_back(incarnation);
+    }
+}
+
+void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
+    if (event.kind == DropKind::login_closed) {
+        closed_.insert(exchange);
+    } else if (event.kind == DropKind::unsaved) {
+        unsaved_[{{incarnation_, event.connection}, event.id}] = event;
+    } else if (event.kind == DropKind::resting) {
+        trading_[event.token.serial].resting = event.quantity;
+    } else if (event.kind == DropKind::released) {
+        trading_[event.token.serial].resting = 0;
+    } else if (fills_seen_.emplace(exchange, event.id).second) {
+        Trading& trading = trading_[event.token.serial];
+        trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
+        trading.filled += event.quantity;
+        trading.value += event.quantity * to_double(event.price);
+    }
+}
+
+const DropEvent* Aftermath::unsaved(const OrderId& id) const {
+    const auto found = unsaved_.find(id);
+    return found == unsaved_.end() ? nullptr : &found->second;
+}
+
+void Aftermath::add_trading(Outcome& outcome) const {
+    const auto found = trading_.find(outcome.answer.token.serial);
+    if (found == trading_.end()) return;
+    const Trading& trading = found->second;
+    outcome.resting = trading.resting;
+    outcome.filled = trading.filled;
+    if (trading.filled > 0) outcome.average_price = price_near(trading.value / trading.filled);
+}
+
+}  // namespace headroom::lookup

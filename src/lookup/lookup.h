@@ -1,0 +1,23 @@
+// Answers questions from the cluster's records, on a thread of its own.
+#pragma once
+
+#include <memory>
+
+#include "lookup/question.h"
+#include "protocol/settings.h"
+#include "runtime/loop.h"
+
+namespace headroom::lookup {
+
+class Lookup {
+public:
+    // `options` are a tool's.
+    static Result<std::unique_ptr<Lookup>> start(const Settings& settings,
+                                                 runtime::LoopOptions options);
+    virtual ~Lookup() = default;
+    // For one thread, which it never blocks. It returns what the last asking of the same question
+    // has brought, so keep asking while the fate is unknown. A search ends when nobody asks.
+    virtual Outcome ask(const Question& question) = 0;
+};
+
+}  // namespace headroom::lookup

@@ -1,0 +1,1 @@
+headroom_test(frontend hr_fix)

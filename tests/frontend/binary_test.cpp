@@ -1,0 +1,217 @@
+// The real client and server over loopback, in one thread, in front of a scripted cluster.
+#include <gmock/gmock.h>
+
+#include "client/protocol.h"
+#include "frontend/binary_service.h"
+#include "frontend/scripted_backend.h"
+#include "frontend/server.h"
+#include "headroom/client.h"
+#include "runtime/clock.h"
+#include "runtime/socket.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Site {
+    explicit Site(std::uint64_t incarnation) : backend(incarnation) {
+        for (const Credentials& client : test_clients) permits.emplace_back(client, backend);
+        service = make_binary_service(router, permits);
+        listen();
+    }
+    // Breaks every connection, as a network would. The gateway behind them lives on.
+    void listen() {
+        server.emplace(router);
+        address.port = server->listen(address, *service).value();
+    }
+
+    ScriptedBackend backend;
+    Router router{backend};
+    std::vector<Permit> permits;
+    std::unique_ptr<Service> service;
+    std::optional<Server> server;
+    runtime::Address address;
+};
+
+class Binary : public testing::Test, public ClientListener {
+protected:
+    void log_in(std::size_t who = 0) {
+        client.emplace(ClientOptions{{first.address.text(), second.address.text()},
+                                     test_clients[who].name,
+                                     test_clients[who].secret,
+                                     60s},
+                       *this);
+        until([&] { return client->connected(); });
+        run_for(20ms);
+    }
+
+    void turn() {
+        for (Site* site : {&first, &second}) {
+            if (site->server) site->server->turn({});
+        }
+        if (client) client->poll(100us);
+    }
+    void until(const std::function<bool()>& done) {
+        const Instant deadline = runtime::now() + 20s;
+        while (!done() && runtime::now() < deadline) turn();
+        ASSERT_TRUE(done());
+    }
+    void run_for(Duration time) {
+        const Instant end = runtime::now() + time;
+        for (int turns = 0; turns < 20 || runtime::now() < end; ++turns) turn();
+    }
+    std::vector<std::string> next_events(std::size_t count) {
+        until([&] { return events.size() >= count; });
+        return std::exchange(events, {});
+    }
+    OrderId submit(Order order, Duration patience = {}) {
+        return client->submit(order, patience).value();
+    }
+
+    void on_answer(const Order& order, const Answer& answer) override {
+        events.push_back(fmt::format("{} {}", order.id.sequence, name_of(answer.reason)));
+    }
+    void on_acknowledged(const Order& order, const Answer& /*answer*/) override {
+        events.push_back(fmt::format("{} saved", order.id.sequence));
+    }
+    void on_lost(const Order& order, const Answer& /*answer*/) override {
+        events.push_back(fmt::format("{} lost", order.id.sequence));
+    }
+    void on_report(const Report& report) override {
+        events.push_back(fmt::format("report {} {}", report.token.serial, report.quantity));
+    }
+    void on_cancel_refused(const Token& /*token*/, Reason reason) override {
+        events.push_back(fmt::format("cancel {}", name_of(reason)));
+    }
+
+    Site first{101};
+    Site second{102};
+    std::optional<Client> client;
+    std::vector<std::string> events;
+};
+
+TEST_F(Binary, AnswerAcknowledgementAndReportsAreKeptApart) {
+    log_in();
+    submit({.quantity = 5});
+    submit({.quantity = 5000});
+    EXPECT_THAT(next_events(2), ElementsAre("1 none", "2 no_headroom"));
+    EXPECT_EQ(client->unsettled(), 1);
+    first.backend.acknowledge();
+    first.backend.report(1, ReportKind::fill, 5);
+    EXPECT_THAT(next_events(2), ElementsAre("1 saved", "report 1 5"));
+    EXPECT_EQ(client->unsettled(), 0);
+}
+
+TEST_F(Binary, APatientOrderDoesNotHoldUpLaterOnes) {
+    log_in();
+    submit({.quantity = 5}, 10ms);
+    submit({.quantity = 5});
+    EXPECT_THAT(next_events(1), ElementsAre("2 none"));
+    first.backend.answer_waiting();
+    EXPECT_THAT(next_events(1), ElementsAre("1 none"));
+    first.backend.acknowledge();
+    EXPECT_THAT(next_events(2), ElementsAre("2 saved", "1 saved"));
+}
+
+TEST_F(Binary, AWrongSecretIsRefused) {
+    client.emplace(ClientOptions{{first.address.text()}, "firm", "not-the-right-secret"}, *this);
+    until([&] { return !client->last_error().empty(); });
+    EXPECT_THAT(client->last_error(), HasSubstr("wrong name or secret"));
+    EXPECT_FALSE(client->submit({.quantity = 1}));
+}
+
+TEST_F(Binary, AClientTradesOnlyItsOwnAccountsAndDesks) {
+    log_in();
+    submit({.account = AccountId{1}, .quantity = 1});
+    next_events(1);
+    log_in(1);
+    for (const std::uint32_t account : {0, 1, 2, 4'000'000}) {
+        submit({.account = AccountId{account}, .quantity = 1});
+    }
+    ASSERT_TRUE(client->cancel(first.backend.token(1)));
+    EXPECT_THAT(next_events(5), ElementsAre("1 none", "2 not_permitted", "3 none",
+                                            "4 not_permitted", "cancel not_permitted"));
+    EXPECT_THAT(first.backend.cancelled, IsEmpty());
+}
+
+TEST_F(Binary, AnAmendRestsOnTheGatewaysOwnViewOfTheOldOrder) {
+    log_in();
+    submit({.quantity = 5});
+    Token dearer = first.backend.token(1);
+    dearer.unit_charge = Money{1'000'000};
+    submit({.quantity = 9, .replaces = {dearer, 5}});
+    submit({.account = AccountId{1}, .quantity = 9, .replaces = {first.backend.token(1), 5}});
+    submit({.quantity = 9, .replaces = {first.backend.token(1), 9}});
+    submit({.quantity = 8, .replaces = {first.backend.token(1), 5}});
+    EXPECT_THAT(next_events(5), ElementsAre("1 none", "2 invalid_order", "3 invalid_order",
+                                            "4 none", "5 invalid_order"));
+    EXPECT_EQ(first.backend.checked.back().replaces.quantity, 5);
+
+    ASSERT_TRUE(client->cancel(first.backend.token(1)));
+    until([&] { return first.backend.cancelled.size() == 2; });
+    EXPECT_EQ(first.backend.cancelled.back(), first.backend.token(2));
+}
+
+TEST_F(Binary, AfterABreakTheLivingGatewaySettlesDoubtsAndRepeatsReports) {
+    log_in();
+    submit({.quantity = 5});
+    next_events(1);
+    submit({.quantity = 5});  // It never arrives.
+    first.server.reset();
+    first.backend.acknowledge();
+    first.backend.report(1, ReportKind::fill, 2);
+    first.listen();
+    EXPECT_THAT(next_events(3), ElementsAre("report 1 2", "1 saved", "2 gateway_down"));
+    EXPECT_EQ(first.backend.checked.size(), 1);
+    EXPECT_THAT(second.backend.checked, IsEmpty());
+}
+
+TEST_F(Binary, AfterAFailoverOnlyTheRecordsSettleDoubts) {
+    log_in();
+    const OrderId lost = submit({.quantity = 5});
+    next_events(1);
+    const OrderId live = submit({.quantity = 5});
+    const OrderId absent = submit({.quantity = 5});
+    first.server.reset();
+    run_for(200ms);
+    EXPECT_THAT(events, IsEmpty());
+
+    second.backend.records[lost] = second.backend.records[absent] = {Fate::absent, true};
+    second.backend.records[live] = {Fate::approved, true, {.reason = Reason::none}};
+    EXPECT_THAT(next_events(4), ElementsAre("1 lost", "2 none", "2 saved", "3 gateway_down"));
+    EXPECT_THAT(second.backend.checked, IsEmpty());
+    EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, second.backend.life);
+}
+
+TEST_F(Binary, ANewIncarnationTakesNoOrderOfTheOldOne) {
+    second.server.reset();
+    log_in();
+    const OrderId old = submit({.quantity = 5}, 10ms);
+    until([&] { return !first.backend.checked.empty(); });
+    first.backend.restart(103);
+    first.backend.records[old] = {Fate::absent, true};
+    EXPECT_THAT(next_events(1), ElementsAre("1 gateway_down"));
+    EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, Incarnation{103});
+}
+
+TEST_F(Binary, OversizedAndSilentInputIsCutOffWhileOthersTrade) {
+    log_in();
+    const sockaddr_in address = runtime::resolve(first.address).value();
+    client::Socket silent(runtime::begin_dial(address));
+    client::Socket oversized(runtime::begin_dial(address));
+    Buffer header = wire::encode(client::FrameHeader{60'000, client::Login::type});
+    until([&] { return oversized.send(header) && header.empty(); });
+    submit({.quantity = 5});
+    EXPECT_THAT(next_events(1), ElementsAre("1 none"));
+    until([&] { return !oversized.receive(); });
+    EXPECT_THAT(std::string(oversized.input().begin(), oversized.input().end()),
+                HasSubstr("oversized"));
+    until([&] { return !silent.receive(); });
+    EXPECT_TRUE(client->connected());
+}
+
+}  // namespace
+}  // namespace headroom::frontend

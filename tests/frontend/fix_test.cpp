@@ -1,0 +1,216 @@
+#include <gmock/gmock.h>
+
+#include "frontend/fix_rig.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|";
+
+class Fix : public testing::Test, public FixRig {
+protected:
+    Fix() {
+        log_on();
+        EXPECT_THAT(replies(), ElementsAre("A"));
+    }
+
+    void order(const std::string& name, int quantity, const std::string& header = "") {
+        send('D', fmt::format("{}11={}|38={}|{}", header, name, quantity, terms));
+    }
+    void open_order(const std::string& name, int quantity) {
+        order(name, quantity);
+        backend->acknowledge();
+        EXPECT_EQ(replies().size(), 2);
+    }
+    // As an engine does when it is asked to resend.
+    void resend(int number, const std::string& name) {
+        const int last_sent = std::exchange(sequence, number - 1);
+        order(name, 10, "43=Y|122=20200101-00:00:00|");
+        sequence = last_sent;
+    }
+    // Each as its type and, where it has them, its ClOrdID, ExecType and OrdStatus.
+    std::vector<std::string> replies() {
+        std::vector<std::string> lines;
+        for (Message& message : received()) {
+            std::string line = message[35];
+            for (const int tag : {11, 150, 39})
+                line += message.contains(tag) ? " " + message[tag] : "";
+            lines.push_back(line);
+            last = message;
+        }
+        return lines;
+    }
+
+    Message last;
+};
+
+TEST_F(Fix, PendingNewIsTheAnswerAndNewWaitsUntilItIsSaved) {
+    order("a", 10);
+    backend->report(1, ReportKind::fill, 4);
+    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
+    EXPECT_EQ(backend->checked.at(0).price, Price{99'500'000});
+    backend->acknowledge();
+    backend->report(1, ReportKind::fill, 6);
+    EXPECT_THAT(replies(), ElementsAre("8 a 0 0", "8 a F 1", "8 a F 2"));
+    EXPECT_EQ(last[14] + " " + last[151] + " " + last[6], "10 0 100");
+}
+
+TEST_F(Fix, ARejectCarriesTheReason) {
+    order("big", 5000);
+    EXPECT_THAT(replies(), ElementsAre("8 big 8 8"));
+    EXPECT_EQ(last[58], "block: no_headroom");
+    EXPECT_EQ(last[103], "3");
+    const std::map<std::string, std::string> bad = {
+        {"1=A0|55=NOPE|54=1|40=1|38=1|", "unknown_instrument"},
+        {"1=A0|55=XYZ|54=1|40=1|38=1.5|", "OrderQty(38)"},
+        {"1=A0|55=XYZ|54=1|40=2|38=1|", "Price(44)"},
+        {"1=A0|55=XYZ|54=1|40=1|38=1|59=3|", "TimeInForce(59)"}};
+    for (const auto& [fields, cause] : bad) {
+        send('D', fmt::format("11={}|{}", sequence, fields));
+        replies();
+        EXPECT_THAT(last[58], HasSubstr(cause));
+    }
+    EXPECT_EQ(backend->checked.size(), 1);
+}
+
+TEST_F(Fix, AnOrderMayNameSeveralParties) {
+    send('D', "11=a|38=1|453=2|448=x|447=D|452=1|448=y|447=D|452=3|" + terms);
+    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
+}
+
+TEST_F(Fix, ReplaceCancelAndStatus) {
+    open_order("a", 10);
+    send('G', "11=big|41=a|38=5000|" + terms);
+    send('G', "11=b|41=a|38=20|" + terms);
+    send('G', "11=c|41=a|38=30|" + terms);
+    backend->report(2, ReportKind::amended);
+    EXPECT_THAT(replies(), ElementsAre("9 big 0", "8 b E E", "9 c E"));
+    backend->acknowledge();
+    EXPECT_THAT(replies(), ElementsAre("8 b 5 0"));
+    EXPECT_EQ(last[41] + " " + last[38], "a 20");
+
+    send('F', "11=d|41=b|");
+    EXPECT_THAT(replies(), ElementsAre("8 d 6 6"));
+    EXPECT_THAT(backend->cancelled, ElementsAre(backend->token(2)));
+    backend->report(2, ReportKind::cancelled);
+    EXPECT_THAT(replies(), ElementsAre("8 d 4 4"));
+    send('H', "11=a|");
+    send('F', "11=e|41=b|");
+    send('F', "11=f|41=nothing|");
+    send('H', "11=nothing|");
+    EXPECT_THAT(replies(), ElementsAre("8 b I 4", "9 e 4", "9 f 8", "8 nothing I 8"));
+}
+
+TEST_F(Fix, ACancelThatLosesToAFillIsRejected) {
+    open_order("a", 10);
+    send('F', "11=b|41=a|");
+    backend->report(1, ReportKind::fill, 10);
+    EXPECT_THAT(replies(), ElementsAre("8 b 6 6", "8 a F 2", "9 b 2"));
+}
+
+TEST_F(Fix, ARepeatedClOrdIdIsNeverCheckedAgain) {
+    open_order("a", 10);
+    order("a", 10);
+    order("a", 10, "97=Y|");
+    resend(2, "a");
+    EXPECT_THAT(replies(), ElementsAre("8 a 8 0", "8 a I 0"));
+    EXPECT_EQ(backend->checked.size(), 1);
+}
+
+TEST_F(Fix, ReportsThatCameWhileTheClientWasAwayAreResent) {
+    open_order("a", 10);
+    session.reset();
+    backend->report(1, ReportKind::fill, 10);
+    run();
+    start(102);
+    log_on();
+    send('2', "7=4|16=0|");
+    EXPECT_THAT(replies(), ElementsAre("A", "8 a F 2", "4"));
+}
+
+TEST_F(Fix, AfterARestartOrdersAreSettledFromTheRecords) {
+    open_order("rests", 10);
+    order("lost", 10);
+    order("traded", 10, "");
+    send('D', "11=unanswered|38=10|20002=1000|" + terms);
+    const std::vector<Order> orders = backend->checked;
+    start(102);
+    log_on();
+    order("unanswered", 10, "97=Y|");
+    send('H', "11=unanswered|");
+    EXPECT_THAT(replies(), ElementsAre("A", "j"));
+
+    const Price price{101'000'000};
+    backend->records[orders[0].id] = {.fate = Fate::approved, .reclaimed = true, .resting = 10};
+    backend->records[orders[1].id] = {.fate = Fate::absent, .reclaimed = true};
+    backend->records[orders[2].id] = {Fate::approved, true, {}, 0, 4, price};
+    backend->records[orders[3].id] = {.fate = Fate::approved, .reclaimed = false};
+    EXPECT_THAT(replies(),
+                ElementsAre("8 lost 8 8", "8 traded 0 0", "8 traded F 1", "8 traded 4 4"));
+    backend->records[orders[0].id] = {Fate::approved, true, {}, 0, 10, price};
+    EXPECT_THAT(replies(), ElementsAre("8 rests F 2"));
+    EXPECT_EQ(last[31], "101");
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(Fix, AnOrderSentWhileTheGatewayWasDownIsCheckedOnce) {
+    start(102);
+    ++sequence;
+    log_on();
+    EXPECT_THAT(replies(), ElementsAre("A", "2"));
+    resend(2, "a");
+    resend(2, "a");
+    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
+}
+
+TEST_F(Fix, AGatewayThatLostItsDiskNeitherChecksNorRefusesAResentOrder) {
+    open_order("a", 10);
+    stop();
+    std::filesystem::remove(folder.path() / "firm.fix");
+    start(102);
+    log_on();
+    feed(fix_text('4', 1, "firm", "43=Y|122=20200101-00:00:00|123=Y|36=2|"));
+    resend(2, "a");
+    send('H', "11=a|");
+    order("b", 10);
+    EXPECT_THAT(replies(), ElementsAre("A", "2", "j", "j", "8 b A A"));
+    EXPECT_EQ(backend->checked.size(), 1);
+}
+
+TEST_F(Fix, AWrongPasswordOrASecondLogonLeavesTheSessionAlone) {
+    const auto first = std::move(session);
+    for (const std::string& secret : {std::string("not-the-right-secret!"), client.secret}) {
+        session = service->accept({});
+        feed(fix_text('A', 2, "firm", "98=0|108=30|141=Y|554=" + secret + "|"));
+        EXPECT_TRUE(session->ended);
+        EXPECT_THAT(session->output, IsEmpty());
+    }
+    EXPECT_FALSE(first->ended);
+}
+
+TEST_F(Fix, AnotherClientsAccountLooksUnknown) {
+    client = test_clients[1];
+    sequence = 0;
+    log_on();
+    send('D', "11=a|1=A1|55=XYZ|54=1|40=1|38=1|");
+    EXPECT_THAT(replies(), ElementsAre("A", "8 a 8 8"));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST(FixFraming, RefusesAsSoonAsItCanTell) {
+    const std::string whole = fix_text('0', 1, "firm", "");
+    for (std::size_t size = 0; size < whole.size(); ++size) {
+        EXPECT_EQ(fix::message_size(whole.substr(0, size)), 0);
+    }
+    EXPECT_EQ(fix::message_size(whole + "8="), whole.size());
+    for (const char* bad : {"G", "8=FIX.4.2", "8=FIX.4.4\0019=5000", "8=FIX.4.4\0019=-"}) {
+        EXPECT_EQ(fix::message_size(bad), std::nullopt) << bad;
+    }
+}
+
+}  // namespace
+}  // namespace headroom::frontend

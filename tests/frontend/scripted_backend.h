@@ -1,0 +1,95 @@
+// A cluster that does only what a test tells it to.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/units.h"
+#include "frontend/backend.h"
+#include "frontend/clients.h"
+
+namespace headroom::frontend {
+
+inline const std::vector<Credentials> test_clients = {
+    {.name = "firm", .secret = "the-firm's-own-secret", .accounts = {"*"}},
+    {.name = "narrow", .secret = "a-narrow-client's-secret", .accounts = {"A0"}, .desks = {"D2"}}};
+
+// Accounts A0 to A3 are on desks D0 to D3, and the one symbol is XYZ. It blocks orders for more
+// than 1,000 lots, and holds those with patience until answer_waiting().
+class ScriptedBackend final : public Backend {
+public:
+    explicit ScriptedBackend(std::uint64_t incarnation) : life(Incarnation{incarnation}) {}
+
+    [[nodiscard]] bool ready() const override { return is_ready; }
+    [[nodiscard]] Incarnation incarnation() const override { return life; }
+    std::optional<AccountId> find_account(std::string_view name) override {
+        for (std::uint32_t id = 0; id < desks_.size(); ++id) {
+            if (name == "A" + std::to_string(id)) return AccountId{id};
+        }
+        return std::nullopt;
+    }
+    std::optional<InstrumentId> find_instrument(std::string_view symbol) override {
+        return symbol == "XYZ" ? std::optional(InstrumentId{0}) : std::nullopt;
+    }
+    std::string_view desk_of(AccountId account) override {
+        return raw(account) < desks_.size() ? desks_[raw(account)] : "";
+    }
+    std::optional<Connection> open_connection() override { return Connection{life, ++opened_}; }
+    void close_connection(Connection /*connection*/) override {}
+    std::optional<Answer> submit(const Order& order, Duration patience) override {
+        checked.push_back(order);
+        if (patience == Duration{}) return decide(order);
+        waiting_.push_back(order);
+        return std::nullopt;
+    }
+    bool cancel(const Token& token) override {
+        cancelled.push_back(token);
+        return true;
+    }
+    std::size_t poll(Listener& listener) override {
+        const auto events = std::exchange(events_, {});
+        for (const auto& event : events) event(listener);
+        return events.size();
+    }
+    Outcome look_up(const lookup::Question& question) override { return records[question.id]; }
+
+    [[nodiscard]] Token token(std::uint64_t serial) const { return {life, serial, Money{7}}; }
+    void acknowledge() {
+        events_.emplace_back([serial = serial_](Listener& to) { to.on_acknowledged(serial); });
+    }
+    void report(std::uint64_t serial, ReportKind kind, std::int32_t quantity = 0) {
+        const Report report{token(serial), Price{100'000'000}, quantity, kind};
+        events_.emplace_back([report](Listener& to) { to.on_report(report); });
+    }
+    void answer_waiting() {
+        for (const Order& order : std::exchange(waiting_, {})) {
+            events_.emplace_back(
+                [this, order](Listener& to) { to.on_answer(order, decide(order)); });
+        }
+    }
+    void restart(std::uint64_t incarnation) {
+        life = Incarnation{incarnation};
+        events_.emplace_back([this](Listener& to) { to.on_restart(life); });
+    }
+
+    Incarnation life;
+    bool is_ready = true;
+    std::vector<Order> checked;
+    std::vector<Token> cancelled;
+    std::map<OrderId, Outcome> records;
+
+private:
+    Answer decide(const Order& order) {
+        if (order.quantity > 1000)
+            return {.verdict = Verdict::block, .reason = Reason::no_headroom};
+        return {.verdict = Verdict::approve, .reason = Reason::none, .token = token(++serial_)};
+    }
+
+    std::array<std::string_view, 4> desks_{"D0", "D1", "D2", "D3"};
+    std::uint32_t opened_ = 0;
+    std::uint64_t serial_ = 0;
+    std::vector<Order> waiting_;
+    std::vector<std::function<void(Listener&)>> events_;
+};
+
+}  // namespace headroom::frontend

@@ -1,0 +1,1 @@
+headroom_test(lookup hr_lookup)

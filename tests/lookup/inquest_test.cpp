@@ -1,0 +1,156 @@
+#include "lookup/inquest.h"
+
+#include <gtest/gtest.h>
+
+namespace headroom::lookup {
+namespace {
+
+using journal::JournalId;
+using records::Kind;
+
+constexpr Incarnation dead = make_incarnation(1, 3, 1ULL << 40);
+constexpr Incarnation successor = make_incarnation(1, 3, 2ULL << 40);
+constexpr AccountId account{0};
+
+// It gives later entries too, but is at its end once it has given those that were there at first.
+class ListReader final : public journal::Reader {
+public:
+    ListReader(const std::vector<Buffer>& entries, journal::Index first, const bool& stalled)
+        : entries_(entries), end_(entries.size()), next_(first), stalled_(stalled) {}
+
+    bool on_message(Instant /*now*/, NodeId /*from*/, Frame /*frame*/) override { return false; }
+    void on_tick(Instant /*now*/) override {}
+    std::optional<journal::Entry> next() override {
+        if (stalled_ || next_ > entries_.size()) return std::nullopt;
+        ++next_;
+        return journal::Entry{next_ - 1, entries_[next_ - 2]};
+    }
+    [[nodiscard]] bool at_end() const override { return !stalled_ && next_ > end_; }
+
+private:
+    const std::vector<Buffer>& entries_;
+    std::size_t end_;
+    journal::Index next_;
+    const bool& stalled_;
+};
+
+class Inquests : public testing::Test {
+protected:
+    Inquests() { to_shard(records::Joined{dead}); }
+
+    void to_journal(Incarnation writer, Kind kind, std::uint64_t sequence,
+                    Reason reason = Reason::none) {
+        records::EntryWriter entry;
+        entry.begin(writer);
+        entry.add({.kind = kind,
+                   .reason = reason,
+                   .token = token(sequence),
+                   .connection = 1,
+                   .sequence = sequence,
+                   .account = account,
+                   .quantity = 10});
+        const Bytes bytes = entry.finish(sequence);
+        journals[journal::journal_of(writer)].emplace_back(bytes.begin(), bytes.end());
+    }
+    template <class Record>
+    void to_shard(const Record& record) {
+        auto& entries = journals[journal::journal_of_shard(0)];
+        records::put_record(entries.emplace_back(1, records::shard_format), record);
+    }
+    void drop(DropKind kind, std::uint64_t serial, std::uint64_t id, std::int32_t quantity,
+              std::uint32_t exchange = 0) {
+        to_shard(records::Dropped{
+            exchange, {{token(serial), Price{2'000'000}, id, account, {}, quantity, 1, kind}}});
+    }
+    void reclaim() {
+        to_shard(records::Sealed{dead});
+        for (const std::uint32_t exchange : {0, 1}) drop(DropKind::login_closed, 0, 0, 0, exchange);
+    }
+    static Token token(std::uint64_t serial) { return {dead, serial, Money{5}}; }
+
+    Outcome ask(std::uint64_t sequence, bool vouched = false, AccountId about = account) {
+        const Question question{{{dead, 1}, sequence}, about, vouched};
+        for (int turn = 0; turn < 10; ++turn) {
+            inquest.ask(question);
+            EXPECT_TRUE(inquest.on_tick(now += 100ms));
+        }
+        return inquest.ask(question);
+    }
+
+    Settings settings;
+    std::map<JournalId, std::vector<Buffer>> journals;
+    std::map<JournalId, bool> stalled;
+    Instant now;
+    Inquest inquest{settings, dead, [this](JournalId journal, journal::Index first) {
+                        return std::make_unique<ListReader>(journals[journal], first,
+                                                            stalled[journal]);
+                    }};
+};
+
+TEST_F(Inquests, ASavedAnswerIsGivenAtOnceButOnlyForItsAccount) {
+    to_journal(dead, Kind::approval, 1);
+    to_journal(dead, Kind::denial, 2, Reason::no_headroom);
+    EXPECT_EQ(ask(2).answer.reason, Reason::no_headroom);
+    EXPECT_EQ(ask(1).fate, Fate::approved);
+    EXPECT_EQ(ask(1).answer.token, token(1));
+    EXPECT_EQ(ask(1, false, AccountId{3}).fate, Fate::unknown);
+}
+
+TEST_F(Inquests, NothingIsAbsentUntilEveryExchangeHasClosedTheLogin) {
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    to_shard(records::Sealed{dead});
+    drop(DropKind::login_closed, 0, 0, 0, 0);
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    drop(DropKind::login_closed, 0, 0, 0, 1);
+    EXPECT_EQ(ask(1).fate, Fate::absent);
+}
+
+TEST_F(Inquests, AnApprovalSavedJustBeforeTheSealIsNotMissed) {
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    stalled[journal::journal_of(dead)] = true;
+    to_journal(dead, Kind::approval, 1);
+    reclaim();
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    stalled.at(journal::journal_of(dead)) = false;
+    EXPECT_EQ(ask(1).fate, Fate::approved);
+}
+
+TEST_F(Inquests, AnOrderThatOnlyAnExchangeKnewIsApprovedAndFollowed) {
+    drop(DropKind::fill, 7, 1, 3);
+    drop(DropKind::unsaved, 7, 1, 10);
+    drop(DropKind::resting, 7, 0, 7);
+    reclaim();
+    EXPECT_EQ(ask(1).answer.token, token(7));
+    EXPECT_EQ(ask(1).resting, 7);
+    drop(DropKind::fill, 7, 2, 2);
+    drop(DropKind::fill, 7, 2, 2);
+    EXPECT_EQ(ask(1).resting, 5);
+    drop(DropKind::released, 7, 0, 5);
+    EXPECT_EQ(ask(1).resting, 0);
+    EXPECT_EQ(ask(1).filled, 5);
+    EXPECT_EQ(ask(1).average_price, Price{2'000'000});
+}
+
+TEST_F(Inquests, ASalvagedApprovalIsFoundInTheSuccessorsJournal) {
+    to_shard(records::Joined{successor});
+    to_journal(successor, Kind::approval, 1);
+    reclaim();
+    EXPECT_EQ(ask(1).fate, Fate::approved);
+    EXPECT_EQ(ask(1).resting, 0);
+}
+
+TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {
+    EXPECT_EQ(ask(1, true).fate, Fate::absent);
+}
+
+TEST_F(Inquests, UnderAStricterSettingAnApprovalMayStillBeVoided) {
+    settings.answer_when = AnswerWhen::saved;
+    to_journal(dead, Kind::approval, 1);
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    to_journal(dead, Kind::voided, 1);
+    reclaim();
+    EXPECT_EQ(ask(1).answer.reason, Reason::deadline_passed);
+}
+
+}  // namespace
+}  // namespace headroom::lookup
