@@ -1,0 +1,1 @@
+headroom_test(gateway hr_gateway)

@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "desk.h"
+
+namespace headroom::gateway {
+namespace {
+
+TEST(Check, SpendsItsBudgetAndRecordsBeforeAnswering) {
+    Desk desk;
+    desk.fund(1500);
+    const Answer first = desk.check(desk.order(100));
+    EXPECT_EQ(first.verdict, Verdict::approve);
+    EXPECT_NEAR(to_double(first.charge), 1000, 30);
+    EXPECT_EQ(desk.free(), dollars(1500) - first.charge);
+    EXPECT_EQ(desk.ring.at(first.token.serial - 1).charge, first.charge);
+    EXPECT_EQ(desk.reason_for(desk.order(100)), Reason::budget_elsewhere);
+    desk.line().room = 500;
+    EXPECT_EQ(desk.check(desk.order(100)).verdict, Verdict::block);
+}
+
+TEST(Check, BadInputIsNeverApproved) {
+    Desk desk;
+    desk.fund(1e11);
+    for (const Quantity quantity : {Quantity{0}, Quantity{-1}, order_quantity_max + 1, INT64_MAX}) {
+        EXPECT_EQ(desk.reason_for(desk.order(quantity)), Reason::invalid_order);
+    }
+    EXPECT_EQ(desk.reason_for(desk.order(order_quantity_max, 9e8)), Reason::invalid_order);
+    Order order = desk.order(1);
+    order.account = AccountId{1};
+    EXPECT_EQ(desk.reason_for(order), Reason::unknown_account);
+    order = desk.order(1);
+    order.instrument = InstrumentId{1};
+    EXPECT_EQ(desk.reason_for(order), Reason::unknown_instrument);
+    EXPECT_EQ(desk.free(), dollars(1e11));
+    for (const double price : {0.0, -5.0})
+        EXPECT_GT(desk.check(desk.order(1, price)).charge, Money{});
+}
+
+TEST(Check, EveryGuardRefusesAndPutsTheDebitBack) {
+    const auto reason_after = [](auto&& change) {
+        Desk desk;
+        desk.fund(5000);
+        change(desk);
+        const Reason reason = desk.reason_for(desk.order(1));
+        EXPECT_EQ(desk.free(), dollars(5000));
+        return reason;
+    };
+    EXPECT_EQ(reason_after([](Desk& desk) { desk.board.shards[0].lease_until = desk.now; }),
+              Reason::lease_expired);
+    EXPECT_EQ(reason_after([](Desk& desk) { desk.board.prices_until = desk.now; }),
+              Reason::prices_stale);
+    EXPECT_EQ(reason_after([](Desk& desk) { desk.line().terms = Terms{}; }), Reason::recalled);
+    EXPECT_EQ(reason_after([](Desk& desk) { desk.board.incarnation = Incarnation{8}; }),
+              Reason::stale_connection);
+    EXPECT_EQ(reason_after([](Desk& desk) {
+                  desk.guard.on_prices(std::array{price_near(97.9)}, std::array{Desk::stock});
+              }),
+              Reason::price_move);
+}
+
+TEST(Check, NewReferencePricesLiftThePriceGuard) {
+    Desk desk;
+    desk.fund(5000);
+    const std::array prices{price_near(95)};
+    desk.guard.on_prices(prices, std::array{Desk::stock});
+    desk.guard.begin_rebase(0, std::array{ReferencePrice{Desk::stock, 0, prices[0]}}, prices);
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
+    desk.guard.end_rebase(0);
+    // The buy at 100 now also locks in a loss of 5.
+    EXPECT_NEAR(to_double(desk.check(desk.order(1)).charge), 14.5, 0.4);
+}
+
+TEST(Check, ARepeatedIdGetsItsFirstAnswerAndNoSecondCharge) {
+    Desk desk;
+    desk.fund(1e6);
+    const Order order = desk.order(10);
+    const Answer first = desk.check(order);
+    const Money left = desk.free();
+    const Answer again = desk.check(order);
+    EXPECT_TRUE(again.repeated);
+    EXPECT_EQ(again.token, first.token);
+    EXPECT_EQ(desk.free(), left);
+    for (int others = 0; others < 8; ++others) (void)desk.check(desk.order(1));
+    EXPECT_EQ(desk.reason_for(order), Reason::id_too_old);
+}
+
+TEST(Check, AFullRingRefusesOrdersButStillTakesCancels) {
+    Desk desk;
+    desk.fund(1e9);
+    Answer last = desk.check(desk.order(1));
+    const Token token = last.token;
+    while (last.verdict == Verdict::approve) last = desk.check(desk.order(1));
+    EXPECT_EQ(last.reason, Reason::journal_behind);
+    EXPECT_TRUE(desk.checker->cancel(token));
+}
+
+TEST(Check, APatientOrderPassesWhenBudgetArrives) {
+    Desk desk;
+    EXPECT_FALSE(desk.checker->submit(desk.order(10), 10ms));
+    desk.checker->poll(desk);
+    EXPECT_TRUE(desk.answers.empty());
+    desk.fund(200);
+    desk.checker->poll(desk);
+    ASSERT_EQ(desk.answers.size(), 1U);
+    EXPECT_EQ(desk.answers[0].verdict, Verdict::approve);
+}
+
+TEST(Check, TheSavedSettingHoldsTheAnswerAndWithdrawsAtTheDeadline) {
+    Desk desk(AnswerWhen::saved);
+    desk.fund(1e6);
+    EXPECT_FALSE(desk.checker->submit(desk.order(1), {}));
+    EXPECT_FALSE(desk.checker->submit(desk.order(1), {}));
+    desk.ring.set_tail(1);
+    desk.checker->poll(desk);
+    desk.now += desk.settings.answer_deadline;
+    desk.checker->poll(desk);
+    ASSERT_EQ(desk.answers.size(), 2U);
+    EXPECT_EQ(desk.answers[0].verdict, Verdict::approve);
+    EXPECT_EQ(desk.answers[1].reason, Reason::deadline_passed);
+    EXPECT_EQ(desk.acknowledged, 1U);
+    EXPECT_EQ(desk.ring.at(desk.ring.head() - 1).entry, Entry::withdrawal);
+}
+
+}  // namespace
+}  // namespace headroom::gateway

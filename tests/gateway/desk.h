@@ -1,0 +1,69 @@
+// A check thread with a Board that the test sets by hand, in place of the agent.
+#pragma once
+
+#include "gateway/checker.h"
+#include "gateway/price_guard.h"
+
+namespace headroom::gateway {
+
+inline Money dollars(double amount) { return money_above(amount); }
+
+struct Desk : Listener {
+    static constexpr AccountId account{0};
+    static constexpr InstrumentId stock{0};
+    static constexpr Incarnation life{7};
+
+    explicit Desk(AnswerWhen when = AnswerWhen::recorded, std::uint32_t ring_records = 1024)
+        : settings{.topology = {.shards = 1}, .answer_when = when, .answers_remembered = 8},
+          memory(Ring::bytes_for(ring_records) / sizeof(Line) + 1),
+          ring(*Ring::attach(
+              std::as_writable_bytes(std::span(memory)).first(Ring::bytes_for(ring_records)))) {
+        (void)reference.add(
+            Instrument{"ACME", "tools", {.scan_range = 0.1, .opening_price = price_near(100)}});
+        guard.extend(reference, reference.opening_prices());
+        board.account_count = 1;
+        board.incarnation = life;
+        board.instruments[0].restricted = 0;
+        board.prices_until = board.shards[0].lease_until = now + 1s;
+        line().terms = Terms{.groups = 1, .cover = 8, .stop = Reason::none};
+        checker = std::make_unique<Checker>(board, ring, reports, settings, [this] { return now; });
+        connection = checker->open_connection().value_or(Connection{});
+    }
+
+    AccountLine& line() { return board.accounts[0]; }
+    void fund(double amount) { line().free_micros += dollars(amount).micros; }
+    Money free() { return {line().free_micros.load()}; }
+    Order order(Quantity quantity, double price = 100) {
+        return {.id = {connection, ++sequence},
+                .account = account,
+                .instrument = stock,
+                .quantity = quantity,
+                .price = price_near(price)};
+    }
+    Answer check(const Order& order) { return checker->check(order); }
+    Reason reason_for(const Order& order) { return check(order).reason; }
+
+    void on_answer(const Order& /*order*/, const Answer& answer) override {
+        answers.push_back(answer);
+    }
+    void on_acknowledged(std::uint64_t serial) override { acknowledged = serial; }
+
+    struct alignas(64) Line {
+        std::array<std::byte, 64> bytes{};
+    };
+    Settings settings;
+    Instant now{1s};
+    std::vector<Line> memory;
+    Ring ring;
+    Reference reference;
+    Board board{settings.topology, 2, 2};
+    PriceGuard guard{board};
+    ReportQueue reports{16};
+    std::unique_ptr<Checker> checker;
+    Connection connection;
+    std::uint64_t sequence = 0;
+    std::vector<Answer> answers;
+    std::uint64_t acknowledged = 0;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,107 @@
+#include "gateway/open_orders.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "desk.h"
+
+namespace headroom::gateway {
+namespace {
+
+struct Books : testing::Test {
+    Books() { purses.on_budget({.account = Desk::account, .granted = granted()}); }
+    static Total granted() { return Total{} += dollars(100'000); }
+
+    Token approve(const Order& order) {
+        const Token token = desk.check(order).token;
+        const RingRecord& record = desk.ring.at(token.serial - 1);
+        purses.on_order(record);
+        if (record.related == 0) {
+            orders.add(token.serial, record);
+        } else {
+            EXPECT_TRUE(orders.amend(token.serial, record));
+        }
+        return token;
+    }
+    Token amend(Token token, Quantity from, Quantity to, double price) {
+        Order order = desk.order(to, price);
+        order.replaces = {token, from};
+        return approve(order);
+    }
+    void report(Token token, ReportKind kind, std::int32_t quantity = 0) {
+        orders.on_report({.token = token, .quantity = quantity, .kind = kind});
+    }
+    std::int64_t used() { return (dollars(100'000) - purses.free(Desk::account)).micros; }
+
+    Desk desk;
+    Purses purses{desk.board};
+    Closings closings{desk.board};
+    OpenOrders orders{purses, closings};
+};
+
+TEST_F(Books, ACancelFreesOnlyTheUnfilledPartAndOnlyOnce) {
+    const Token token = approve(desk.order(10));
+    report(token, ReportKind::fill, 4);
+    EXPECT_EQ(used(), 10 * token.unit_charge.micros);
+    report(token, ReportKind::cancelled);
+    report(token, ReportKind::cancelled);
+    EXPECT_EQ(used(), 4 * token.unit_charge.micros);
+    EXPECT_EQ(orders.size(), 0U);
+}
+
+TEST_F(Books, APendingAmendHoldsTheLargerOfEachAndFillsKeepTheirOwnCharge) {
+    const Token old = approve(desk.order(10));
+    const Token dearer = amend(old, 10, 6, 103);
+    EXPECT_EQ(used(), 10 * dearer.unit_charge.micros);
+    report(old, ReportKind::fill, 2);
+    report(dearer, ReportKind::amended);
+    EXPECT_EQ(used(), 2 * old.unit_charge.micros + 4 * dearer.unit_charge.micros);
+    report(dearer, ReportKind::fill, 4);
+    EXPECT_EQ(orders.size(), 0U);
+}
+
+TEST_F(Books, AnAmendThatLosesTheRaceToAFillCostsNothing) {
+    const Token old = approve(desk.order(10));
+    const Token larger = amend(old, 10, 50, 100);
+    report(old, ReportKind::fill, 10);
+    report(larger, ReportKind::amend_rejected);
+    EXPECT_EQ(used(), 10 * old.unit_charge.micros);
+}
+
+TEST_F(Books, AnAmendThatMisstatesTheOldOrderIsNotTaken) {
+    const Token old = approve(desk.order(10));
+    Order order = desk.order(500);
+    order.replaces = {old, 499};
+    const Token token = desk.check(order).token;
+    EXPECT_FALSE(orders.amend(token.serial, desk.ring.at(token.serial - 1)));
+}
+
+// Whatever the interleaving, what was spent and what was handed back never exceed the grant.
+TEST(Recall, NeverHandsBackMoneyThatACheckSpends) {
+    Desk desk(AnswerWhen::recorded, 1 << 18);
+    Purses purses(desk.board);
+    std::atomic<bool> done = false;
+    Total granted;
+    std::thread agent([&] {
+        while (!done) {
+            purses.on_budget({.account = Desk::account, .granted = granted += dollars(25)});
+            purses.on_budget({.account = Desk::account, .recall = 1, .granted = granted});
+        }
+    });
+    Money spent;
+    for (int count = 0; count < 200'000; ++count) {
+        const Answer answer = desk.check(desk.order(1));
+        if (answer.verdict == Verdict::approve) spent += answer.charge;
+    }
+    done = true;
+    agent.join();
+    std::vector<Usage> usage;
+    purses.take_usage(0, usage);
+    const Total returned = usage.empty() ? Total{} : usage[0].returned;
+    EXPECT_GE(desk.free(), Money{});
+    EXPECT_EQ(granted - returned, spent + desk.free());
+}
+
+}  // namespace
+}  // namespace headroom::gateway

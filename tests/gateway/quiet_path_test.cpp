@@ -1,0 +1,96 @@
+// The check path makes no allocation and no system call, and takes no page fault.
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <malloc.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include "desk.h"
+
+// The sanitizers allocate and call the system behind the program's back.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+
+namespace {
+thread_local std::size_t allocations = 0;
+}
+
+extern "C" void* __libc_malloc(std::size_t size);  // NOLINT(bugprone-reserved-identifier)
+extern "C" void* malloc(std::size_t size) noexcept {
+    ++allocations;
+    return __libc_malloc(size);
+}
+
+namespace headroom::gateway {
+namespace {
+
+// From here on, any system call but getrusage and exit_group kills the process.
+void forbid_system_calls() {
+    std::array<sock_filter, 5> steps{{
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getrusage, 2, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_exit_group, 1, 0),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    }};
+    const sock_fprog program{steps.size(), steps.data()};
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) _exit(10);
+    if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0) _exit(11);
+}
+
+long page_faults() {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt + usage.ru_majflt;
+}
+
+// An approval, a repeat, an amend, a refusal, a block, a wait, a cancel and a poll.
+bool trade(Desk& desk, Listener& listener) {
+    desk.fund(30);
+    const Order order = desk.order(1);
+    const Answer answer = desk.check(order);
+    Order amend = desk.order(2);
+    amend.replaces = {answer.token, 1};
+    const bool as_expected = answer.verdict == Verdict::approve && desk.check(order).repeated &&
+                             desk.check(amend).verdict == Verdict::approve &&
+                             desk.reason_for(desk.order(1'000'000)) == Reason::budget_elsewhere &&
+                             desk.reason_for(desk.order(0)) == Reason::invalid_order &&
+                             !desk.checker->submit(desk.order(1'000'000), 1ns) &&
+                             desk.checker->cancel(answer.token);
+    desk.now += 1us;
+    desk.checker->poll(listener);
+    desk.ring.set_tail(desk.ring.head());
+    return as_expected;
+}
+
+[[noreturn]] void trade_in_silence() {
+    Desk desk(AnswerWhen::recorded, 1 << 16);
+    Listener listener;
+    desk.board.shards[0].duplicates_max = 5;
+    for (int count = 0; count < 256; ++count) trade(desk, listener);  // Brings the code itself in.
+    forbid_system_calls();
+    const long faults_before = page_faults();
+    allocations = 0;
+    for (int count = 0; count < 50'000; ++count) {
+        if (!trade(desk, listener)) _exit(1);
+    }
+    if (allocations != 0) _exit(2);
+    _exit(page_faults() == faults_before ? 0 : 3);
+}
+
+TEST(QuietPath, NoAllocationSystemCallOrPageFault) {
+    EXPECT_EXIT(trade_in_silence(), testing::ExitedWithCode(0), "");
+}
+
+TEST(QuietPath, TheTrapsWork) {
+    const std::size_t before = allocations;
+    const Desk desk;
+    EXPECT_GT(allocations, before);
+    EXPECT_EXIT((forbid_system_calls(), getppid(), _exit(0)), testing::KilledBySignal(SIGSYS), "");
+}
+
+}  // namespace
+}  // namespace headroom::gateway
+
+#endif

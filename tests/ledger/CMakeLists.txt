@@ -1,0 +1,1 @@
+headroom_test(ledger hr_ledger)

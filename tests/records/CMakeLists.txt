@@ -1,0 +1,1 @@
+headroom_test(records hr_records)

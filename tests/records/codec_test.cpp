@@ -1,0 +1,60 @@
+#include "records/codec.h"
+
+#include <gtest/gtest.h>
+
+namespace headroom::records {
+namespace {
+
+constexpr Incarnation ours{0xfedc'ba98'7654'3210};
+
+std::vector<Record> samples() {
+    const Record approval{.token = {ours, 41, Money{12'000'000}},
+                          .sequence = 9,
+                          .account = AccountId{11'999},
+                          .instrument = InstrumentId{5'000},
+                          .quantity = 300,
+                          .price = Price{100'250'000},
+                          .charge = Money{3'600'000'000},
+                          .wall_us = 1'800'000'000'000'000};
+    Record salvaged_amend = approval;
+    salvaged_amend.token = {Incarnation{5}, 7, Money{1}};
+    salvaged_amend.side = Side::sell;
+    salvaged_amend.connection = 3;
+    salvaged_amend.replaces = 2;
+    Record denial = approval;
+    denial.kind = Kind::denial;
+    denial.reason = Reason::invalid_order;
+    denial.quantity = INT64_MIN;
+    denial.price = market_price;
+    denial.is_market = true;
+    return {approval,
+            salvaged_amend,
+            denial,
+            {.kind = Kind::report, .token = {ours, 41}, .quantity = 5, .price = Price{-3}},
+            {.kind = Kind::report, .report = ReportKind::amend_rejected, .token = {ours, 40}},
+            {.kind = Kind::voided, .token = {ours, 39}}};
+}
+
+Buffer entry_of(const std::vector<Record>& all) {
+    EntryWriter writer;
+    writer.begin(ours);
+    for (const Record& record : all) writer.add(record);
+    const Bytes bytes = writer.finish(99);
+    return {bytes.begin(), bytes.end()};
+}
+
+TEST(Codec, EveryKindOfRecordComesBackTheSame) {
+    const Buffer entry = entry_of(samples());
+    EXPECT_EQ(read_header(entry)->last_serial, 99U);
+    EXPECT_EQ(read_entry(entry).value(), samples());
+}
+
+TEST(Codec, ACutOrNewerEntryIsRefused) {
+    Buffer entry = entry_of(samples());
+    EXPECT_FALSE(read_entry(Bytes(entry).first(entry.size() - 1)));
+    entry[0] = 2;
+    EXPECT_NE(read_entry(entry).error().find("format 2"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace headroom::records
