@@ -13,8 +13,10 @@ struct Sighting {
     EntryStart entry;
     const Trace* trace = nullptr;
     std::int64_t time_ns = 0;
+    std::ptrdiff_t position = 0;  // Within the entry.
 
     [[nodiscard]] auto event() const { return std::tie(entry.index, trace->kind, trace->values); }
+    [[nodiscard]] auto place() const { return std::tuple(time_ns, entry.index, position); }
 };
 
 // Every replica traces an entry's events, and again whenever it replays the entry. An event counts
@@ -23,8 +25,10 @@ std::vector<Sighting> distinct_events(const Evidence& evidence, AccountId accoun
     std::vector<Sighting> all;
     all.reserve(evidence.traces.count(raw(account)));
     evidence.traces.each(raw(account), [&](const TraceRecord& record, std::size_t log) {
-        all.push_back({evidence.entry_of(record, log), &record.trace,
-                       record.time_ns + evidence.traces.sources()[log].offset_ns});
+        const EntryStart entry = evidence.entry_of(record, log);
+        all.push_back({entry, &record.trace,
+                       record.time_ns + evidence.traces.sources()[log].offset_ns,
+                       &record - entry.marker});
     });
     std::stable_sort(all.begin(), all.end(),
                      [](const Sighting& a, const Sighting& b) { return a.event() < b.event(); });
@@ -42,6 +46,8 @@ std::vector<Sighting> distinct_events(const Evidence& evidence, AccountId accoun
         }
         events.insert(events.end(), times, earliest);
     }
+    std::sort(events.begin(), events.end(),
+              [](const Sighting& a, const Sighting& b) { return a.place() < b.place(); });
     return events;
 }
 
@@ -60,7 +66,7 @@ void read_runs(const std::vector<Sighting>& events, Story& story) {
     ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
     for (const std::int64_t id : ids) story.runs.push_back({.id = id});
 
-    for (const auto& [entry, trace, time_ns] : events) {
+    for (const auto& [entry, trace, time_ns, position] : events) {
         if (trace->kind == TraceKind::fill_saved) continue;
         const auto& values = trace->values;
         const std::uint32_t index = first_run_from(story, values[0]);
@@ -77,8 +83,6 @@ void read_runs(const std::vector<Sighting>& events, Story& story) {
         }
     }
     for (Run& run : story.runs) std::sort(run.prices.begin(), run.prices.end());
-    std::stable_sort(story.completed.begin(), story.completed.end(),
-                     [](const Limit& a, const Limit& b) { return a.time_ns < b.time_ns; });
 }
 
 void read_fills(const Evidence& evidence, AccountId account, const std::vector<Sighting>& events,
@@ -89,7 +93,7 @@ void read_fills(const Evidence& evidence, AccountId account, const std::vector<S
         if (!by_id.try_emplace({record.exchange, record.id}, story.fills.size()).second) return;
         story.fills.push_back({&record, record.time_ns + evidence.fills.sources()[log].offset_ns});
     });
-    for (const auto& [entry, trace, time_ns] : events) {
+    for (const auto& [entry, trace, time_ns, position] : events) {
         if (trace->kind != TraceKind::fill_saved) continue;
         const auto& values = trace->values;
         const auto found = by_id.find({values[0], values[1]});

@@ -68,6 +68,14 @@ TEST_P(Overspend, ADeficitIsNoViolationUntilMoreIsApproved) {
     scene.order(110, 1, {.reason = pick(Reason::deficit, Reason::none)});
 }
 
+TEST_P(Overspend, ACapInTheSameEntryAsARunComesAfterIt) {
+    auto events = scene.start_run(50);
+    events.push_back(events.back());
+    events.back().values[1] = dollars(5000).micros;
+    scene.saved(100, events);
+    scene.order(110, pick(500, 501));
+}
+
 TEST_P(Overspend, ACheckThatBeganBeforeALowerLimitMayUseTheOldOne) {
     scene.tick(20, 99);
     scene.saved(100, scene.start_run(50));
