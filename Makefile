@@ -5,7 +5,7 @@ JOBS ?= $(shell nproc)
 build:
 	@scripts/install-packages scripts/packages.txt
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADROOM_TESTS=OFF
-	cmake --build build -j $(JOBS) --target headroom
+	cmake --build build -j $(JOBS) --target headroom headroom_shared
 
 build-all:
 	@scripts/install-packages scripts/packages.txt scripts/packages-test.txt

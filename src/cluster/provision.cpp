@@ -3,6 +3,7 @@
 #include "config/founding.h"
 #include "csv/reference_files.h"
 #include "directory/certificates.h"
+#include "frontend/clients.h"
 
 namespace headroom::cluster {
 
@@ -14,7 +15,9 @@ Result<Descriptor> provision(config::ClusterFile& file) {
     auto claim = config::found(file);
     if (!claim) return claim;
     if (auto tls = directory::prepare_tls(file); !tls) return tl::unexpected(tls.error());
-    return claim;
+    return frontend::create_clients_file(file.clients_path()).and_then([&] {
+        return std::move(claim);
+    });
 }
 
 }  // namespace headroom::cluster

@@ -5,5 +5,6 @@ headroom_module(node
     hr_ledger
     hr_prices
     hr_risk
+    hr_standalone
     hr_venue
 )

@@ -12,6 +12,7 @@
 #include "risk/worker.h"
 #include "runtime/clock.h"
 #include "runtime/stop_signals.h"
+#include "standalone/standalone.h"
 #include "venue/feed.h"
 
 namespace headroom::node {
@@ -101,6 +102,8 @@ Result<> run_on_loop(const config::ClusterFile& file, NodeId self, Result<> (*ro
 
 Result<> run_role(const config::ClusterFile& file, NodeId self) {
     switch (self.role) {
+        case Role::gateway:
+            return standalone::run_gateway(file, self.index);
         case Role::keeper:
             return run_on_loop(file, self, run_keeper);
         case Role::ledger:

@@ -1,0 +1,2 @@
+add_executable(example_binary main.cpp)
+target_link_libraries(example_binary PRIVATE headroom::headroom)

@@ -1,0 +1,4 @@
+add_executable(example_fix main.cpp)
+set_target_properties(example_fix PROPERTIES CXX_STANDARD 14)
+target_compile_options(example_fix PRIVATE -Wno-deprecated)
+target_link_libraries(example_fix PRIVATE quickfix Threads::Threads)

@@ -1,0 +1,114 @@
+// The C interface of the embedded gateway. It mirrors headroom/gateway.h, which has the full rules.
+//
+// One thread makes all calls on a gateway. Money and prices are in millionths.
+#ifndef HEADROOM_HEADROOM_H
+#define HEADROOM_HEADROOM_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define HEADROOM_ABI_VERSION 1
+#define HEADROOM_MARKET_PRICE INT64_MIN
+
+enum { HEADROOM_BUY, HEADROOM_SELL };
+enum { HEADROOM_APPROVE, HEADROOM_BLOCK, HEADROOM_REFUSE_UNAVAILABLE };
+enum {
+    HEADROOM_FILL,
+    HEADROOM_CANCELLED,
+    HEADROOM_REJECTED,
+    HEADROOM_AMENDED,
+    HEADROOM_AMEND_REJECTED
+};
+enum { HEADROOM_ON_ANSWER, HEADROOM_ON_ACKNOWLEDGED, HEADROOM_ON_REPORT, HEADROOM_ON_RESTART };
+// Flags for headroom_open.
+enum { HEADROOM_OWN_EXCHANGE_CONNECTION = 1, HEADROOM_NO_REPORTS = 2 };
+
+typedef struct headroom_gateway headroom_gateway;
+
+typedef struct {
+    uint64_t incarnation;
+    uint64_t serial;
+    int64_t unit_charge;
+} headroom_token;
+
+typedef struct {
+    uint64_t incarnation;
+    uint32_t number;
+} headroom_connection;
+
+typedef struct {
+    headroom_connection connection;
+    uint64_t sequence;  // From 1, ascending within the connection.
+    uint32_t account;
+    uint32_t instrument;
+    int64_t quantity;
+    int64_t price;
+    uint64_t venue_data;
+    headroom_token replaces;  // Zeros for a new order.
+    int64_t replaces_quantity;
+    uint8_t side;
+    bool closes;
+} headroom_order;
+
+typedef struct {
+    headroom_token token;
+    int64_t charge;
+    int64_t worst_price;
+    uint32_t retry_after_us;
+    uint8_t verdict;
+    uint8_t reason;
+    bool repeated;
+} headroom_answer;
+
+typedef struct {
+    headroom_token token;
+    int64_t price;
+    int32_t quantity;
+    uint8_t kind;
+} headroom_report;
+
+typedef struct {
+    uint8_t kind;
+    uint64_t value;          // ON_ACKNOWLEDGED: the serial. ON_RESTART: the new incarnation.
+    headroom_order order;    // ON_ANSWER.
+    headroom_answer answer;  // ON_ANSWER.
+    headroom_report report;  // ON_REPORT.
+} headroom_event;
+
+// The HEADROOM_ABI_VERSION that the library was built with.
+uint32_t headroom_abi_version(void);
+const char* headroom_verdict_name(uint8_t verdict);
+const char* headroom_reason_name(uint8_t reason);
+
+// Joins the cluster as gateway `index`. On failure returns NULL and puts the cause in `error`.
+headroom_gateway* headroom_open(const char* cluster_file, uint32_t index, uint32_t flags,
+                                char* error, size_t error_size);
+void headroom_close(headroom_gateway* gateway);
+bool headroom_wait_until_ready(headroom_gateway* gateway, int64_t timeout_ns);
+
+bool headroom_find_account(headroom_gateway* gateway, const char* name, uint32_t* account);
+bool headroom_find_instrument(headroom_gateway* gateway, const char* symbol, uint32_t* instrument);
+bool headroom_open_connection(headroom_gateway* gateway, headroom_connection* connection);
+void headroom_close_connection(headroom_gateway* gateway, const headroom_connection* connection);
+
+void headroom_check(headroom_gateway* gateway, const headroom_order* order,
+                    headroom_answer* answer);
+// False if the answer will come as an event.
+bool headroom_submit(headroom_gateway* gateway, const headroom_order* order, int64_t patience_ns,
+                     headroom_answer* answer);
+// These two are false if the gateway's queue is full: call again.
+bool headroom_cancel(headroom_gateway* gateway, const headroom_token* token);
+bool headroom_pass_report(headroom_gateway* gateway, const headroom_report* report);
+// False if there is no event now. It never waits.
+bool headroom_next_event(headroom_gateway* gateway, headroom_event* event);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,32 @@
+"""Pre-trade margin checks: a Headroom gateway embedded in a Python process."""
+
+from .gateway import Gateway, HeadroomError
+from .values import (
+    Acknowledged,
+    Answer,
+    Answered,
+    Event,
+    Order,
+    Report,
+    ReportKind,
+    Restarted,
+    Side,
+    Token,
+    Verdict,
+)
+
+__all__ = [
+    "Acknowledged",
+    "Answer",
+    "Answered",
+    "Event",
+    "Gateway",
+    "HeadroomError",
+    "Order",
+    "Report",
+    "ReportKind",
+    "Restarted",
+    "Side",
+    "Token",
+    "Verdict",
+]

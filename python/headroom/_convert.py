@@ -1,0 +1,79 @@
+"""Between the package's values and the C structs.
+
+ctypes wraps an integer that is too large, which could turn a huge order into a small one. So every
+number from the caller is checked here.
+"""
+
+import functools
+from decimal import Decimal
+
+from . import _native
+from .values import Answer, Report, ReportKind, Token, Verdict
+
+
+def within(value: int, bits: int, name: str, signed: bool = True) -> int:
+    fits = abs(value) < 1 << (bits - 1) if signed else 0 <= value < 1 << bits
+    if not fits:
+        raise ValueError(f"{name} {value} is out of range")
+    return value
+
+
+def micros(amount: Decimal, name: str) -> int:
+    if isinstance(amount, float):
+        raise TypeError(f"{name} must be a Decimal, because a float is not exact")
+    if not Decimal(amount).is_finite():
+        raise ValueError(f"{name} {amount} is not a number")
+    numerator, denominator = amount.as_integer_ratio()
+    whole, rest = divmod(numerator * 1_000_000, denominator)
+    if rest:
+        raise ValueError(f"{name} {amount} has more than six decimals")
+    return within(whole, 64, name)
+
+
+def decimal(millionths: int) -> Decimal:
+    # Made from text, so that the caller's decimal context can't round it.
+    return Decimal(f"{millionths}e-6")
+
+
+def token_to_c(token: Token) -> _native.Token:
+    return _native.Token(
+        within(token.incarnation, 64, "incarnation", signed=False),
+        within(token.serial, 64, "serial", signed=False),
+        micros(token.unit_charge, "unit charge"),
+    )
+
+
+def token_from_c(token: _native.Token) -> Token:
+    return Token(token.incarnation, token.serial, decimal(token.unit_charge))
+
+
+@functools.cache
+def reason_name(reason: int) -> str:
+    return str(_native.library().headroom_reason_name(reason), "ascii")
+
+
+def answer_from_c(answer: _native.Answer) -> Answer:
+    verdict = Verdict(answer.verdict)
+    return Answer(
+        verdict,
+        reason_name(answer.reason),
+        decimal(answer.charge),
+        token_from_c(answer.token) if verdict is Verdict.APPROVE else None,
+        decimal(answer.worst_price),
+        answer.retry_after_us,
+    )
+
+
+def report_to_c(report: Report) -> _native.Report:
+    return _native.Report(
+        token_to_c(report.token),
+        micros(report.price, "price"),
+        within(report.quantity, 32, "quantity"),
+        report.kind.value,
+    )
+
+
+def report_from_c(report: _native.Report) -> Report:
+    return Report(
+        token_from_c(report.token), ReportKind(report.kind), report.quantity, decimal(report.price)
+    )

@@ -1,0 +1,93 @@
+"""The declarations of headroom/headroom.h, for ctypes."""
+
+import ctypes as c
+import functools
+import os
+
+ABI_VERSION = 1
+MARKET_PRICE = -(2**63)
+OWN_EXCHANGE_CONNECTION = 1
+ON_ANSWER, ON_ACKNOWLEDGED, ON_REPORT, ON_RESTART = range(4)
+
+
+class Token(c.Structure):
+    _fields_ = [("incarnation", c.c_uint64), ("serial", c.c_uint64), ("unit_charge", c.c_int64)]
+
+
+class Connection(c.Structure):
+    _fields_ = [("incarnation", c.c_uint64), ("number", c.c_uint32)]
+
+
+class Order(c.Structure):
+    _fields_ = [
+        ("connection", Connection),
+        ("sequence", c.c_uint64),
+        ("account", c.c_uint32),
+        ("instrument", c.c_uint32),
+        ("quantity", c.c_int64),
+        ("price", c.c_int64),
+        ("venue_data", c.c_uint64),
+        ("replaces", Token),
+        ("replaces_quantity", c.c_int64),
+        ("side", c.c_uint8),
+        ("closes", c.c_bool),
+    ]
+
+
+class Answer(c.Structure):
+    _fields_ = [
+        ("token", Token),
+        ("charge", c.c_int64),
+        ("worst_price", c.c_int64),
+        ("retry_after_us", c.c_uint32),
+        ("verdict", c.c_uint8),
+        ("reason", c.c_uint8),
+        ("repeated", c.c_bool),
+    ]
+
+
+class Report(c.Structure):
+    _fields_ = [
+        ("token", Token),
+        ("price", c.c_int64),
+        ("quantity", c.c_int32),
+        ("kind", c.c_uint8),
+    ]
+
+
+class Event(c.Structure):
+    _fields_ = [
+        ("kind", c.c_uint8),
+        ("value", c.c_uint64),
+        ("order", Order),
+        ("answer", Answer),
+        ("report", Report),
+    ]
+
+
+@functools.cache
+def library() -> c.CDLL:
+    """Loads the library from HEADROOM_LIBRARY or, if that is not set, from the usual places."""
+    loaded = c.CDLL(os.environ.get("HEADROOM_LIBRARY", "libheadroom.so.0"))
+    if loaded.headroom_abi_version() != ABI_VERSION:
+        raise OSError(f"this package needs version {ABI_VERSION} of libheadroom's C interface")
+
+    def declare(name: str, result: object, *arguments: object) -> None:
+        function = getattr(loaded, f"headroom_{name}")
+        function.restype, function.argtypes = result, arguments
+
+    gateway, to = c.c_void_p, c.POINTER
+    declare("reason_name", c.c_char_p, c.c_uint8)
+    declare("open", gateway, c.c_char_p, c.c_uint32, c.c_uint32, c.c_char_p, c.c_size_t)
+    declare("close", None, gateway)
+    declare("wait_until_ready", c.c_bool, gateway, c.c_int64)
+    declare("find_account", c.c_bool, gateway, c.c_char_p, to(c.c_uint32))
+    declare("find_instrument", c.c_bool, gateway, c.c_char_p, to(c.c_uint32))
+    declare("open_connection", c.c_bool, gateway, to(Connection))
+    declare("close_connection", None, gateway, to(Connection))
+    declare("check", None, gateway, to(Order), to(Answer))
+    declare("submit", c.c_bool, gateway, to(Order), c.c_int64, to(Answer))
+    declare("cancel", c.c_bool, gateway, to(Token))
+    declare("pass_report", c.c_bool, gateway, to(Report))
+    declare("next_event", c.c_bool, gateway, to(Event))
+    return loaded

@@ -1,0 +1,94 @@
+"""The values that cross the gateway's interface. Money and prices are exact decimals."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+from enum import Enum
+
+
+class Side(Enum):
+    BUY = 0
+    SELL = 1
+
+
+class Verdict(Enum):
+    APPROVE = 0
+    BLOCK = 1  # A rule or the limit says no.
+    REFUSE_UNAVAILABLE = 2  # This gateway can't tell now.
+
+
+class ReportKind(Enum):
+    FILL = 0
+    CANCELLED = 1
+    REJECTED = 2
+    AMENDED = 3
+    AMEND_REJECTED = 4
+
+
+@dataclass(frozen=True, slots=True)
+class Token:
+    """Names one approval. It travels with the order and comes back on every report."""
+
+    incarnation: int
+    serial: int
+    unit_charge: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class Order:
+    account: str
+    symbol: str
+    side: Side
+    quantity: int  # For an amend, the new total.
+    price: Decimal | None = None  # None is a market order.
+    replaces: tuple[Token, int] | None = None  # For an amend: the latest token and its quantity.
+    closes: bool = False
+    venue_data: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    verdict: Verdict
+    reason: str  # Such as "no_headroom"; "none" for an approval.
+    charge: Decimal
+    token: Token | None  # Only an approval has one.
+    worst_price: Decimal
+    retry_after_us: int
+
+    @property
+    def approved(self) -> bool:
+        return self.verdict is Verdict.APPROVE
+
+
+@dataclass(frozen=True, slots=True)
+class Report:
+    """What an exchange says about an order."""
+
+    token: Token
+    kind: ReportKind
+    quantity: int = 0
+    price: Decimal = Decimal(0)
+
+
+@dataclass(frozen=True, slots=True)
+class Answered:
+    """The answer to an order that `submit` could not answer at once."""
+
+    order: Order
+    answer: Answer
+
+
+@dataclass(frozen=True, slots=True)
+class Acknowledged:
+    """Every approval whose token's serial is at most `serial` is saved."""
+
+    serial: int
+
+
+@dataclass(frozen=True, slots=True)
+class Restarted:
+    """The cluster gave the last incarnation up. No more reports come for its tokens."""
+
+    incarnation: int
+
+
+Event = Answered | Acknowledged | Report | Restarted

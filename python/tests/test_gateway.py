@@ -1,0 +1,61 @@
+"""Runs in the folder of a live cluster of the sample firm, whose gateway 2 is free."""
+
+import time
+import unittest
+from decimal import Decimal
+from typing import TypeVar
+
+from headroom import Answer, Answered, Gateway, HeadroomError, Order, Report, ReportKind, Side
+
+Wanted = TypeVar("Wanted")
+
+
+class GatewayTest(unittest.TestCase):
+    gateway: Gateway
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.gateway = Gateway("cluster.toml", 2)
+        cls.addClassCleanup(cls.gateway.close)
+        assert cls.gateway.wait_until_ready(30)
+
+    def next_event(self, kind: type[Wanted]) -> Wanted:
+        while True:
+            for event in self.gateway.poll():
+                if isinstance(event, kind):
+                    return event
+            time.sleep(0.001)
+
+    def answer_to(self, order: Order) -> Answer:
+        return self.gateway.submit(order, 1) or self.next_event(Answered).answer
+
+    def test_an_amend_gets_a_token_of_its_own(self) -> None:
+        first = self.answer_to(Order("A008", "ACME", Side.BUY, 10, Decimal(99)))
+        assert first.token is not None
+        self.assertEqual(first.charge, 10 * first.token.unit_charge)
+        amend = Order("A008", "ACME", Side.BUY, 12, Decimal(99), replaces=(first.token, 10))
+        second = self.answer_to(amend)
+        report = self.next_event(Report)
+        self.assertEqual((report.kind, report.token), (ReportKind.AMENDED, second.token))
+
+    def test_unknown_names_are_blocked_with_the_reason(self) -> None:
+        for account, symbol, reason in [
+            ("nobody", "ACME", "unknown_account"),
+            ("A001\0x", "ACME", "unknown_account"),
+            ("A001", "nothing", "unknown_instrument"),
+        ]:
+            answer = self.gateway.check(Order(account, symbol, Side.BUY, 1))
+            self.assertEqual((answer.approved, answer.reason, answer.token), (False, reason, None))
+
+    def test_numbers_are_never_wrapped_or_rounded(self) -> None:
+        for quantity, price in [(2**64 + 1, "1"), (1, "1.0000001"), (1, "1e30"), (1, "NaN")]:
+            with self.assertRaises(ValueError):
+                self.gateway.check(Order("A001", "ACME", Side.BUY, quantity, Decimal(price)))
+
+    def test_a_failed_start_names_the_cause(self) -> None:
+        with self.assertRaisesRegex(HeadroomError, "missing.toml"):
+            Gateway("missing.toml", 2)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,189 @@
+#include <cstdio>
+#include <vector>
+
+#include "base/units.h"
+#include "headroom/gateway.h"
+#include "headroom/headroom.h"
+
+namespace {
+
+using namespace headroom;
+
+static_assert(HEADROOM_SELL == raw(Side::sell));
+static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
+static_assert(HEADROOM_AMEND_REJECTED == raw(ReportKind::amend_rejected));
+static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
+// python/headroom/_native.py repeats these layouts.
+static_assert(sizeof(headroom_order) == 96 && sizeof(headroom_answer) == 48);
+static_assert(sizeof(headroom_report) == 40 && sizeof(headroom_event) == 200);
+
+Token from_c(const headroom_token& token) {
+    return {Incarnation{token.incarnation}, token.serial, Money{token.unit_charge}};
+}
+
+Connection from_c(const headroom_connection& connection) {
+    return {Incarnation{connection.incarnation}, connection.number};
+}
+
+Order from_c(const headroom_order& order) {
+    return {.id = {from_c(order.connection), order.sequence},
+            .account = AccountId{order.account},
+            .instrument = InstrumentId{order.instrument},
+            .side = Side{order.side},
+            // A side that is neither must not pass for one, and no quantity is an invalid order.
+            .quantity = order.side <= HEADROOM_SELL ? order.quantity : 0,
+            .price = Price{order.price},
+            .venue_data = order.venue_data,
+            .replaces = {from_c(order.replaces), order.replaces_quantity},
+            .closes = order.closes};
+}
+
+headroom_token to_c(const Token& token) {
+    return {raw(token.incarnation), token.serial, token.unit_charge.micros};
+}
+
+headroom_connection to_c(Connection connection) {
+    return {raw(connection.incarnation), connection.number};
+}
+
+headroom_order to_c(const Order& order) {
+    return {.connection = to_c(order.id.connection),
+            .sequence = order.id.sequence,
+            .account = raw(order.account),
+            .instrument = raw(order.instrument),
+            .quantity = order.quantity,
+            .price = order.price.micros,
+            .venue_data = order.venue_data,
+            .replaces = to_c(order.replaces.token),
+            .replaces_quantity = order.replaces.quantity,
+            .side = raw(order.side),
+            .closes = order.closes};
+}
+
+headroom_answer to_c(const Answer& answer) {
+    return {.token = to_c(answer.token),
+            .charge = answer.charge.micros,
+            .worst_price = answer.worst_price.micros,
+            .retry_after_us = answer.retry_after_us,
+            .verdict = raw(answer.verdict),
+            .reason = raw(answer.reason),
+            .repeated = answer.repeated};
+}
+
+// Holds one batch from Gateway::poll, and hands it out an event at a time.
+class EventQueue final : private Listener {
+public:
+    bool next(Gateway& gateway, headroom_event& event) {
+        if (taken_ == events_.size()) {
+            events_.clear();
+            taken_ = 0;
+            gateway.poll(*this);
+        }
+        if (events_.empty()) return false;
+        event = events_[taken_++];
+        return true;
+    }
+
+private:
+    void on_answer(const Order& order, const Answer& answer) override {
+        events_.push_back(
+            {.kind = HEADROOM_ON_ANSWER, .order = to_c(order), .answer = to_c(answer)});
+    }
+    void on_acknowledged(std::uint64_t serial) override {
+        events_.push_back({.kind = HEADROOM_ON_ACKNOWLEDGED, .value = serial});
+    }
+    void on_report(const Report& report) override {
+        events_.push_back({.kind = HEADROOM_ON_REPORT,
+                           .report = {to_c(report.token), report.price.micros, report.quantity,
+                                      raw(report.kind)}});
+    }
+    void on_restart(Incarnation incarnation) override {
+        events_.push_back({.kind = HEADROOM_ON_RESTART, .value = raw(incarnation)});
+    }
+
+    std::vector<headroom_event> events_;
+    std::size_t taken_ = 0;
+};
+
+}  // namespace
+
+struct headroom_gateway {
+    Gateway gateway;
+    EventQueue events;
+};
+
+uint32_t headroom_abi_version() { return HEADROOM_ABI_VERSION; }
+
+// The names are string literals, so they end in a zero.
+const char* headroom_verdict_name(uint8_t verdict) { return name_of(Verdict{verdict}).data(); }
+const char* headroom_reason_name(uint8_t reason) { return name_of(Reason{reason}).data(); }
+
+headroom_gateway* headroom_open(const char* cluster_file, uint32_t index, uint32_t flags,
+                                char* error, size_t error_size) {
+    try {
+        const GatewayOptions options{
+            .cluster_file = cluster_file != nullptr ? cluster_file : "",
+            .index = index,
+            .own_exchange_connection = (flags & HEADROOM_OWN_EXCHANGE_CONNECTION) != 0,
+            .deliver_reports = (flags & HEADROOM_NO_REPORTS) == 0};
+        return new headroom_gateway{Gateway(options), {}};
+    } catch (const std::exception& cause) {
+        if (error != nullptr) std::snprintf(error, error_size, "%s", cause.what());
+        return nullptr;
+    }
+}
+
+void headroom_close(headroom_gateway* gateway) { delete gateway; }
+
+bool headroom_wait_until_ready(headroom_gateway* gateway, int64_t timeout_ns) {
+    return gateway->gateway.wait_until_ready(Duration{timeout_ns});
+}
+
+bool headroom_find_account(headroom_gateway* gateway, const char* name, uint32_t* account) {
+    const auto found = gateway->gateway.find_account(name);
+    if (found) *account = raw(*found);
+    return found.has_value();
+}
+
+bool headroom_find_instrument(headroom_gateway* gateway, const char* symbol, uint32_t* instrument) {
+    const auto found = gateway->gateway.find_instrument(symbol);
+    if (found) *instrument = raw(*found);
+    return found.has_value();
+}
+
+bool headroom_open_connection(headroom_gateway* gateway, headroom_connection* connection) {
+    const auto opened = gateway->gateway.open_connection();
+    if (opened) *connection = to_c(*opened);
+    return opened.has_value();
+}
+
+void headroom_close_connection(headroom_gateway* gateway, const headroom_connection* connection) {
+    gateway->gateway.close_connection(from_c(*connection));
+}
+
+void headroom_check(headroom_gateway* gateway, const headroom_order* order,
+                    headroom_answer* answer) {
+    *answer = to_c(gateway->gateway.check(from_c(*order)));
+}
+
+bool headroom_submit(headroom_gateway* gateway, const headroom_order* order, int64_t patience_ns,
+                     headroom_answer* answer) {
+    const auto given = gateway->gateway.submit(from_c(*order), Duration{patience_ns});
+    if (given) *answer = to_c(*given);
+    return given.has_value();
+}
+
+bool headroom_cancel(headroom_gateway* gateway, const headroom_token* token) {
+    return gateway->gateway.cancel(from_c(*token));
+}
+
+bool headroom_pass_report(headroom_gateway* gateway, const headroom_report* report) {
+    return gateway->gateway.report({.token = from_c(report->token),
+                                    .price = Price{report->price},
+                                    .quantity = report->quantity,
+                                    .kind = ReportKind{report->kind}});
+}
+
+bool headroom_next_event(headroom_gateway* gateway, headroom_event* event) {
+    return gateway->events.next(gateway->gateway, *event);
+}

@@ -1,0 +1,143 @@
+// Every order fills one lot at once, so the ledger's position counts the orders that were really
+// live. The client's own account of them must come to the same number, whatever befalls a gateway.
+#include <gtest/gtest.h>
+
+#include "clients/live_cluster.h"
+#include "venue/script.h"
+
+namespace headroom::frontend {
+namespace {
+
+constexpr AccountId account{0};
+constexpr InstrumentId instrument{4};  // The account holds none at the opening.
+
+class BinaryLive : public testing::Test, public ClientListener {
+protected:
+    struct Story {
+        int answers = 0;
+        bool approved = false;
+        bool acknowledged = false;
+        bool lost = false;
+        std::optional<Outcome> outcome;
+    };
+
+    BinaryLive() { EXPECT_TRUE(client.wait_until_connected(30s)); }
+
+    void send(int count) {
+        for (; count > 0; --count) {
+            const Order order{.account = account,
+                              .instrument = instrument,
+                              .quantity = 1,
+                              .venue_data = venue::fill_after(0, 1)};
+            if (const auto id = client.submit(order, 500ms)) stories[*id] = {};
+            client.poll();
+        }
+    }
+    void settle() {
+        ASSERT_TRUE(eventually([&] { return client.poll(5ms), client.unsettled() == 0; }));
+    }
+
+    // Asks the records how much filled on an incarnation that has died.
+    void expect_true_stories(Incarnation dead) {
+        Quantity filled = 0;
+        std::size_t survivors = 0;
+        for (auto& [id, story] : stories) {
+            EXPECT_EQ(story.answers, 1);
+            EXPECT_EQ(story.approved, story.acknowledged != story.lost);
+            if (id.connection.incarnation != dead) survivors += story.acknowledged;
+            if (id.connection.incarnation == dead)
+                story.outcome.reset(), client.inquire(id, account);
+        }
+        for (auto& [id, story] : stories) {
+            if (id.connection.incarnation != dead) continue;
+            const auto& outcome = story.outcome;
+            ASSERT_TRUE(eventually([&] { return outcome || (client.poll(5ms), false); }));
+            if (story.acknowledged) {
+                EXPECT_EQ(outcome->fate, Fate::approved);
+            }
+            if (!story.acknowledged) {
+                EXPECT_EQ(outcome->filled + outcome->resting, 0);
+            }
+            filled += outcome->filled + outcome->resting;
+        }
+        EXPECT_GT(filled, 0);
+        EXPECT_GT(survivors, 0);
+        const Quantity expected = filled + static_cast<Quantity>(survivors);
+        eventually(
+            [&] { return client.poll(20ms), live.position(account, instrument) >= expected; });
+        EXPECT_EQ(live.position(account, instrument), expected);
+    }
+
+    // The fault strikes with orders at every stage: answered, unread, and not yet sent.
+    void trade_through(const std::function<void()>& fault, const std::function<void()>& mend = {}) {
+        send(50);
+        settle();
+        const Incarnation first = stories.begin()->first.connection.incarnation;
+        victim = fmt::format("gateway:{}", gateway_of(first));
+        send(200);
+        fault();
+        send(50);
+        settle();
+        send(50);
+        settle();
+        if (mend) mend();
+        expect_true_stories(first);
+    }
+
+    void on_answer(const Order& order, const Answer& answer) override {
+        ++stories.at(order.id).answers;
+        stories.at(order.id).approved = answer.verdict == Verdict::approve;
+    }
+    void on_acknowledged(const Order& order, const Answer& /*answer*/) override {
+        stories.at(order.id).acknowledged = true;
+    }
+    void on_lost(const Order& order, const Answer& /*answer*/) override {
+        stories.at(order.id).lost = true;
+    }
+    void on_outcome(const OrderId& id, const Outcome& outcome) override {
+        stories.at(id).outcome = outcome;
+    }
+
+    LiveCluster live;
+    Client client{live.options, *this};
+    std::map<OrderId, Story> stories;
+    std::string victim;
+};
+
+TEST_F(BinaryLive, AGatewayIsKilledAndRestarted) {
+    trade_through([&] {
+        must(live.nodes->kill(victim));
+        must(live.nodes->start(victim));
+    });
+}
+
+TEST_F(BinaryLive, AGatewayIsLostWithItsMachine) {
+    trade_through([&] { must(live.nodes->wipe(victim)); });
+}
+
+TEST_F(BinaryLive, APausedGatewayWakesUpWithOrdersThatWereCalledAbsent) {
+    trade_through([&] { must(live.nodes->pause(victim)); },
+                  [&] {
+                      must(live.nodes->resume(victim));
+                      live.start_gateway(runtime::parse_node(victim)->index);
+                  });
+}
+
+TEST_F(BinaryLive, ApprovalsOfAGatewayThatIsCutOffAreHandedBack) {
+    trade_through([&] {
+        must(live.nodes->cut(victim));
+        const auto approved = [&] {
+            return std::count_if(stories.begin(), stories.end(), [](const auto& at) {
+                return at.second.approved && !at.second.acknowledged;
+            });
+        };
+        send(20);
+        EXPECT_TRUE(eventually([&] { return client.poll(1ms), approved() > 0; }));
+        must(live.nodes->wipe(victim));
+    });
+    EXPECT_TRUE(
+        std::any_of(stories.begin(), stories.end(), [](const auto& at) { return at.second.lost; }));
+}
+
+}  // namespace
+}  // namespace headroom::frontend

@@ -1,0 +1,98 @@
+// Runs each example, the Python package's tests and `headroom order` against one live cluster.
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "clients/live_cluster.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ContainsRegex;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+const std::string whole_story = "approve none\nacknowledged\ncancelled\nexit 0\n";
+// A library built with sanitizers can't be loaded by a program that was built without.
+constexpr bool sanitized = sizeof(SANITIZERS) > 1;
+
+class Examples : public testing::Test {
+protected:
+    static void SetUpTestSuite() {
+        live.emplace();
+        setenv("HEADROOM_SECRET", live->options.secret.c_str(), 1);
+        setenv("HEADROOM_LIBRARY", BUILD_FOLDER "/libheadroom.so", 1);
+        setenv("PYTHONPATH", SOURCE_FOLDER "/python", 1);
+        setenv("SOURCE", SOURCE_FOLDER, 1);
+        setenv("BUILD", BUILD_FOLDER, 1);
+    }
+    static void TearDownTestSuite() { live.reset(); }
+
+    // Runs it in the cluster's folder, and returns its standard output and its exit code.
+    static std::string run(const std::string& command) {
+        const std::string line =
+            fmt::format("cd '{}' && PATH=\"$BUILD:$PATH\" timeout 120 {}; echo exit $?",
+                        live->folder.path().string(), command);
+        std::string output;
+        FILE* pipe = popen(line.c_str(), "r");
+        for (int letter = 0; (letter = fgetc(pipe)) != EOF;) output += static_cast<char>(letter);
+        pclose(pipe);
+        return output;
+    }
+
+    static inline std::optional<LiveCluster> live;
+};
+
+TEST_F(Examples, Embedded) { EXPECT_EQ(run("example_embedded cluster.toml 2"), whole_story); }
+
+TEST_F(Examples, EmbeddedFromAnInstalledPackage) {
+    if (sanitized) GTEST_SKIP();
+    ASSERT_THAT(run("cmake --install \"$BUILD\" --component library --prefix prefix"),
+                EndsWith("exit 0\n"));
+    ASSERT_THAT(run("cmake -S \"$SOURCE/examples/embedded\" -B own -G Ninja "
+                    "-DCMAKE_PREFIX_PATH=\"$PWD/prefix\""),
+                EndsWith("exit 0\n"));
+    ASSERT_THAT(run("cmake --build own"), EndsWith("exit 0\n"));
+    EXPECT_EQ(run("own/example_embedded cluster.toml 2"), whole_story);
+}
+
+TEST_F(Examples, OwnExchangeConnection) {
+    EXPECT_THAT(run("example_own_exchange cluster.toml 2"),
+                testing::MatchesRegex("approve none\nsent 10 at .*\nacknowledged\nexit 0\n"));
+}
+
+TEST_F(Examples, CInterface) {
+    EXPECT_EQ(run("example_c_api cluster.toml 2"), whole_story);
+    EXPECT_THAT(run("example_c_api missing.toml 2"), ContainsRegex("missing.toml.*\nexit 1"));
+}
+
+TEST_F(Examples, Python) {
+    if (sanitized) GTEST_SKIP();
+    EXPECT_EQ(run("python3 -B \"$SOURCE/examples/python/main.py\" cluster.toml 2"), whole_story);
+    EXPECT_EQ(run("python3 -B \"$SOURCE/python/tests/test_gateway.py\""), "exit 0\n");
+}
+
+TEST_F(Examples, BinaryProtocol) {
+    EXPECT_EQ(run("example_binary " + live->options.gateways[1]), whole_story);
+}
+
+TEST_F(Examples, Fix) {
+    EXPECT_EQ(run(fmt::format("example_fix 127.0.0.1 {}", live->nodes->file().fix_address(0).port)),
+              "Pending New: approved\nNew: acknowledged\nCanceled\nexit 0\n");
+}
+
+TEST_F(Examples, AnOrderByHand) {
+    const std::string sent = run("headroom order buy A007 ACME 10 --price 99.5 --patience-ms 1000");
+    std::smatch found;
+    ASSERT_TRUE(std::regex_search(sent, found, std::regex("order +(\\S+)\n.*\ntoken +(\\S+)\nack")))
+        << sent;
+    EXPECT_THAT(run("headroom order status " + found.str(1) + " A007"), HasSubstr(found.str(2)));
+    EXPECT_EQ(run("headroom order cancel " + found.str(2)), "cancel requested\nexit 0\n");
+    EXPECT_THAT(run("headroom order sell A007 ACME 5 --fill 5 --patience-ms 1000"),
+                ContainsRegex("filled +5 at"));
+    EXPECT_THAT(run("headroom order buy A007 ACME 0"), EndsWith("block: invalid_order\nexit 3\n"));
+    EXPECT_THAT(run("headroom order buy A007 NOPE 1 2>&1"), HasSubstr("no symbol \"NOPE\""));
+}
+
+}  // namespace
+}  // namespace headroom::frontend

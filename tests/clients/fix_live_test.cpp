@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "clients/initiator.h"
+#include "clients/live_cluster.h"
+#include "fix/tags.h"
+#include "venue/script.h"
+
+namespace headroom::frontend {
+namespace {
+
+namespace tag = fix::tag;
+using testing::HasSubstr;
+
+class FixLive : public testing::Test {
+protected:
+    FixLive() {
+        EXPECT_TRUE(wait([&] { return peer.logged_on(); }));
+    }
+
+    static bool wait(const std::function<bool()>& done) {
+        return eventually([&] { return done() || (std::this_thread::sleep_for(5ms), false); });
+    }
+    void send(const std::string& type, const std::string& name, FixFields fields) {
+        fields.insert({{tag::cl_ord_id, name},
+                       {tag::account, "A001"},
+                       {tag::symbol, "EMBR"},
+                       {tag::side, "1"},
+                       {tag::ord_type, "1"},
+                       {tag::order_qty, "1"},
+                       {tag::patience_us, "1000000"}});
+        peer.send(type, fields);
+    }
+    // The ExecTypes so far, by ClOrdID.
+    std::map<std::string, std::string> stories() {
+        std::map<std::string, std::string> told;
+        for (FixFields& message : peer.received())
+            told[message[tag::cl_ord_id]] += message[tag::exec_type];
+        return told;
+    }
+    void expect_story(const std::string& name, const std::string& story) {
+        wait([&] { return stories()[name].size() >= story.size(); });
+        EXPECT_EQ(stories()[name], story) << name;
+    }
+
+    LiveCluster live;
+    Initiator peer{live.nodes->file().fix_address(0).port, live.options.secret};
+};
+
+TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
+    send("D", "a", {{tag::ord_type, "2"}, {tag::price, "57.5"}});
+    expect_story("a", "A0");
+    send("G", "b",
+         {{tag::orig_cl_ord_id, "a"},
+          {tag::order_qty, "5"},
+          {tag::ord_type, "2"},
+          {tag::price, "57"}});
+    expect_story("b", "E5");
+    send("H", "b", {});
+    expect_story("b", "E5I");
+    EXPECT_EQ(peer.received().back()[tag::leaves_qty], "5");
+    send("F", "c", {{tag::orig_cl_ord_id, "b"}});
+    expect_story("c", "64");
+    send("D", "huge", {{tag::order_qty, "100000000"}});
+    expect_story("huge", "8");
+    EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("block: no_headroom"));
+}
+
+// Each order fills its one lot, so the ledger's position counts the orders that were really live.
+TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
+    const FixFields fills{{tag::venue_data, std::to_string(venue::fill_after(0, 1))}};
+    constexpr int count = 400;
+    send("D", "slow", {{tag::venue_data, std::to_string(venue::fill_after(3'000'000, 1))}});
+    expect_story("slow", "A0");
+    for (int number = 0; number < count; ++number) {
+        if (number == 100) expect_story("99", "A0F");
+        if (number == 300) must(live.nodes->kill("gateway:0"));
+        send("D", std::to_string(number), fills);
+    }
+    live.start_gateway(0);
+    ASSERT_TRUE(wait([&] {
+        const auto told = stories();
+        return count + 1 == std::count_if(told.begin(), told.end(), [](const auto& at) {
+                   return at.second.find_first_of("F48") != std::string::npos;
+               });
+    }));
+    FixFields again = fills;
+    again[tag::poss_resend] = "Y";
+    send("D", "0", again);
+    expect_story("0", "A0FI");
+    expect_story("slow", "A0F");
+
+    Quantity filled = 0;
+    for (const auto& [name, story] : stories()) {
+        EXPECT_THAT(story, testing::MatchesRegex("[AI]*(0I*[F4]|8)I*")) << name;
+        filled += std::count(story.begin(), story.end(), 'F');
+    }
+    EXPECT_THAT(stories()[std::to_string(count - 1)], testing::EndsWith("F"));
+    wait([&] { return live.position(AccountId{0}, InstrumentId{4}) >= filled; });
+    EXPECT_EQ(live.position(AccountId{0}, InstrumentId{4}), filled);
+    std::set<std::string> exec_ids;
+    for (FixFields& message : peer.received()) {
+        EXPECT_TRUE(exec_ids.insert(message[tag::exec_id]).second);
+    }
+}
+
+}  // namespace
+}  // namespace headroom::frontend

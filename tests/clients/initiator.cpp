@@ -1,0 +1,76 @@
+#include "clients/initiator.h"
+
+#include <quickfix/Application.h>
+#include <quickfix/MessageStore.h>
+#include <quickfix/Session.h>
+#include <quickfix/SocketInitiator.h>
+
+#include <mutex>
+#include <sstream>
+
+namespace headroom {
+namespace {
+
+FIX::SessionSettings settings_for(int port) {
+    std::stringstream text;
+    text << "[DEFAULT]\nConnectionType=initiator\nStartTime=00:00:00\nEndTime=00:00:00\n"
+            "HeartBtInt=30\nReconnectInterval=1\nUseDataDictionary=N\nSocketNodelay=Y\n"
+            "[SESSION]\nBeginString=FIX.4.4\nSenderCompID=default\nTargetCompID=HEADROOM0\n"
+            "SocketConnectHost=127.0.0.1\nSocketConnectPort="
+         << port << '\n';
+    return FIX::SessionSettings(text);
+}
+
+}  // namespace
+
+class Initiator::Application final : public FIX::NullApplication {
+public:
+    Application(int port, std::string secret)
+        : secret(std::move(secret)), initiator(*this, store, settings_for(port)) {}
+
+    void toAdmin(FIX::Message& message, const FIX::SessionID& /*session*/) override {
+        if (message.getHeader().getField(FIX::FIELD::MsgType) != FIX::MsgType_Logon) return;
+        message.setField(FIX::FIELD::Password, secret);
+    }
+    void fromApp(const FIX::Message& message, const FIX::SessionID& /*session*/) noexcept override {
+        FixFields fields;
+        for (const auto& field : message.getHeader()) fields[field.getTag()] = field.getString();
+        for (const auto& field : message) fields[field.getTag()] = field.getString();
+        const std::lock_guard<std::mutex> lock(mutex);
+        received.push_back(std::move(fields));
+    }
+
+    std::string secret;
+    std::mutex mutex;
+    std::vector<FixFields> received;
+    FIX::MemoryStoreFactory store;
+    FIX::SocketInitiator initiator;
+};
+
+Initiator::Initiator(int port, const std::string& secret)
+    : application_(std::make_unique<Application>(port, secret)) {
+    application_->initiator.start();
+}
+
+Initiator::~Initiator() { application_->initiator.stop(); }
+
+bool Initiator::logged_on() const { return application_->initiator.isLoggedOn(); }
+
+void Initiator::send(const std::string& type, const FixFields& fields) {
+    FIX::Message message;
+    message.getHeader().setField(FIX::FIELD::MsgType, type);
+    for (const auto& field : fields) {
+        FIX::FieldMap& part = FIX::Message::isHeaderField(field.first)
+                                  ? static_cast<FIX::FieldMap&>(message.getHeader())
+                                  : message;
+        part.setField(field.first, field.second);
+    }
+    FIX::Session::sendToTarget(message, *application_->initiator.getSessions().begin());
+}
+
+std::vector<FixFields> Initiator::received() const {
+    const std::lock_guard<std::mutex> lock(application_->mutex);
+    return application_->received;
+}
+
+}  // namespace headroom

@@ -1,0 +1,30 @@
+// QuickFIX's own socket initiator, unchanged, behind a header that C++20 can include.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace headroom {
+
+using FixFields = std::map<int, std::string>;
+
+class Initiator {
+public:
+    // Logs on to gateway 0 as "default", and again whenever the connection breaks.
+    Initiator(int port, const std::string& secret);
+    ~Initiator();
+
+    bool logged_on() const;
+    // While it is not logged on, the engine keeps the message for a resend.
+    void send(const std::string& type, const FixFields& fields);
+    // The application messages so far.
+    std::vector<FixFields> received() const;
+
+private:
+    class Application;
+    std::unique_ptr<Application> application_;
+};
+
+}  // namespace headroom

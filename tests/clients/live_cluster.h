@@ -1,0 +1,73 @@
+// A real cluster of the sample firm. Gateways 0 and 1 run, and 2 is left for an embedded one.
+#pragma once
+
+#include <thread>
+
+#include "cluster/local_cluster.h"
+#include "cluster/sample.h"
+#include "csv/reference_files.h"
+#include "frontend/local_client.h"
+#include "frontend/scratch_folder.h"
+#include "runtime/clock.h"
+
+namespace headroom::frontend {
+
+// Throws, with the cause, if the result is an error.
+template <class T>
+T must(Result<T> result) {
+    if (!result) throw std::runtime_error(result.error());
+    if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+// Calls `step` until it returns true, for up to 30 seconds.
+inline bool eventually(const std::function<bool()>& step) {
+    for (const Instant deadline = runtime::now() + 30s; runtime::now() < deadline;) {
+        if (step()) return true;
+    }
+    return false;
+}
+
+class LiveCluster {
+public:
+    explicit LiveCluster(config::ClusterFile file = {}) {
+        file.settings.topology.gateways = 3;
+        file.etcd_members = 0;
+        file.consoles = 0;
+        std::filesystem::create_directories(folder.path() / file.reference_folder);
+        must(csv::write_reference(cluster::sample_reference(),
+                                  folder.path() / file.reference_folder));
+        nodes = must(cluster::LocalCluster::create(std::move(file), folder.path()));
+        must(nodes->start_all({"gateway"}));
+        must(nodes->wait_opened(60s));
+        options = must(local_client(nodes->file()));
+        options.gateways.resize(2);
+        for (const std::uint32_t gateway : {0, 1}) start_gateway(gateway);
+    }
+
+    void start_gateway(std::uint32_t gateway) {
+        must(nodes->start(fmt::format("gateway:{}", gateway)));
+        ClientListener deaf;
+        Client probe({{options.gateways.at(gateway)}, options.name, options.secret}, deaf);
+        if (probe.wait_until_connected(30s)) return;
+        must(nodes->check_children());
+        throw std::runtime_error(probe.last_error());
+    }
+
+    // What the ledger has booked.
+    Quantity position(AccountId account, InstrumentId instrument) {
+        const std::uint32_t shard = nodes->file().settings.topology.shard_of(account);
+        const auto reply = nodes->client().ask<AccountView>(
+            nodes->file().replicas(shard), AccountQuery{shard, {account}}, 10s,
+            [&](const AccountView& view) { return view.accounts.at(0).row.account == account; });
+        for (const Position& held : reply.value().message.accounts.at(0).positions) {
+            if (held.instrument == instrument) return held.quantity;
+        }
+        return 0;
+    }
+
+    ScratchFolder folder;
+    std::unique_ptr<cluster::LocalCluster> nodes;
+    ClientOptions options;
+};
+
+}  // namespace headroom::frontend
