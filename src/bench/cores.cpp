@@ -39,7 +39,7 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
                     CoreWishes wishes) {
     const auto cores = static_cast<std::uint32_t>(cpus.size());
     const auto gateways = static_cast<std::uint32_t>(orders_by_gateway.size());
-    CorePlan plan;
+    CorePlan plan{.cores = cores};
     plan.check_cpu.assign(gateways, any_cpu);
     plan.risk_cores = wishes.risk_cores != 0 ? std::min(wishes.risk_cores, cores)
                                              : std::clamp(cores / 4, 1U, risk_cores_max);

@@ -17,6 +17,7 @@ const std::map<std::string, Waiting>& waitings_by_name();
 inline constexpr int any_cpu = -1;
 
 struct CorePlan {
+    std::uint32_t cores = 0;
     Waiting waiting = Waiting::sleep;
     std::vector<int> check_cpu;  // By gateway.
     std::uint32_t check_cores = 0;

@@ -19,7 +19,7 @@ std::string name_in(const std::map<std::string, Value>& names, Value value) {
     return found->first;
 }
 
-Json hardware() {
+Json hardware(std::size_t cores) {
     std::ifstream lines("/proc/cpuinfo");
     std::string line;
     while (std::getline(lines, line) && !line.starts_with("model name")) {
@@ -27,7 +27,7 @@ Json hardware() {
     utsname system{};
     uname(&system);
     return {{"cpu", lines ? line.substr(line.find(": ") + 2) : system.machine},
-            {"cores", allowed_cpus().size()},
+            {"cores", cores},
             {"memory_gib", memory_bytes("MemTotal") >> 30},
             {"kernel", system.release}};
 }
@@ -73,7 +73,7 @@ Json workload_of(const Source& source) {
 std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
                        std::uint64_t journal_bytes, const std::optional<LocalFacts>& local) {
     Json facts{{"workload", workload_of(source)},
-               {"hardware", hardware()},
+               {"hardware", hardware(local ? local->plan.cores : allowed_cpus().size())},
                {"settings", settings(file)},
                {"floor_late_ppm", nullptr},
                {"risk_cores", file.settings.topology.risk_workers * file.risk_slots}};
