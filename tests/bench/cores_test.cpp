@@ -1,0 +1,50 @@
+#include "bench/cores.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+namespace headroom::bench {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+CorePlan plan_for(int cores, std::size_t gateways) {
+    std::vector<int> cpus(cores);
+    std::iota(cpus.begin(), cpus.end(), 100);
+    std::vector<std::uint64_t> orders(gateways);
+    std::iota(orders.begin(), orders.end(), 1000);
+    return plan_cores(cpus, orders);
+}
+
+TEST(Cores, AFewGatewaysGetACoreEachThatNothingElseUses) {
+    const CorePlan plan = plan_for(32, 14);
+    EXPECT_EQ(std::set(plan.check_cpu.begin(), plan.check_cpu.end()).size(), 14);
+    EXPECT_EQ(plan.risk_cpus.size(), 8);
+    for (const int cpu : plan.check_cpu) {
+        EXPECT_GE(cpu, 100);
+        EXPECT_THAT(plan.service_cpus, Not(Contains(cpu)));
+        EXPECT_THAT(plan.risk_cpus, Not(Contains(cpu)));
+    }
+}
+
+TEST(Cores, ManyGatewaysShareCoresEvenlyAndYield) {
+    const CorePlan plan = plan_for(32, 60);
+    EXPECT_EQ(plan.waiting, Waiting::yield);
+    for (const int cpu : plan.check_cpu) {
+        EXPECT_NEAR(std::ranges::count(plan.check_cpu, cpu), 60.0 / plan.check_cores, 1);
+        EXPECT_THAT(plan.service_cpus, Not(Contains(cpu)));
+    }
+}
+
+TEST(Cores, ASmallMachineIsNotDivided) {
+    const CorePlan plan = plan_for(2, 4);
+    EXPECT_EQ(plan.waiting, Waiting::sleep);
+    EXPECT_THAT(plan.check_cpu, testing::Each(any_cpu));
+    EXPECT_TRUE(plan.service_cpus.empty());
+}
+
+}  // namespace
+}  // namespace headroom::bench
