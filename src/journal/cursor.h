@@ -19,7 +19,10 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
     std::optional<Item> next();
-    [[nodiscard]] Index next_index() const { return wanted_ - ready_.size(); }
+    [[nodiscard]] Index next_index() const {
+        return ready_.empty() ? wanted_ : ready_.front().stamp.index;
+    }
+    void skip_to(Index first) { wanted_ = std::max(wanted_, first); }
 
     // Besides the entries that a keeper knows to be saved, takes those of this lineage.
     void accept(Lineage lineage);

@@ -61,7 +61,8 @@ void Fetches::on_fetch(NodeId from, const Fetch& fetch) {
     const auto place = std::find_if(readings_.begin(), readings_.end(), [&](const Reading& other) {
         return urgent && !other.urgent && !other.job;
     });
-    readings_.insert(place, {from, std::move(reply), *run, urgent});
+    readings_.insert(place, {from, std::move(reply), *run,
+                             log.table_offset(run->segment, fetch.journal), urgent});
 }
 
 void Fetches::on_tick() {
@@ -82,11 +83,10 @@ void Fetches::on_tick() {
 void Fetches::read_table(Reading& reading) {
     const Run& run = reading.run;
     const Log& log = store_.log(run.log);
-    const std::uint64_t table = log.table_offset(run.segment, reading.reply.journal);
     reading.job = disk_.start({.lane = Lane::reads,
                                .action = DiskAction::read,
                                .file = log.segment_file(run.segment),
-                               .offset = table + run.slot * sizeof(Range),
+                               .offset = reading.table_offset + run.slot * sizeof(Range),
                                .size = run.count * sizeof(Range)});
 }
 
@@ -131,7 +131,9 @@ void Fetches::take_records(Reading& reading) {
 
 void Fetches::report_damage(const Reading& reading, Index first, std::uint32_t count) {
     const DiskJob& job = *reading.job;
-    store_.forget(store_.copy(reading.reply.journal), {reading.run.first.epoch, first}, count);
+    Copy& copy = store_.copy(reading.reply.journal);
+    if (first <= copy.state.dropped) return;
+    store_.forget(copy, {reading.run.first.epoch, first}, count);
     host_.log(Severity::alert,
               fmt::format("Entries {} to {} of journal {:x} must come from another copy: {}", first,
                           first + count - 1, raw(reading.reply.journal),

@@ -21,6 +21,7 @@ private:
         NodeId from;
         Fetched reply;
         Run run;
+        std::uint64_t table_offset = 0;
         bool urgent = false;
         Job job;  // Only the first has one.
     };

@@ -71,9 +71,12 @@ public:
         const auto fetched = [&](Fetched& got) {
             if (if_held(got.journal)) repair_.on_fetched(now, from, got);
         };
+        const auto drop = [&](const Drop& got) {
+            if (if_held(got.journal)) on_drop(now, from, got);
+        };
         const bool known =
             host_.dispatch<Append>(frame, append) || host_.dispatch<Canvass>(frame, canvass) ||
-            host_.dispatch<Fetched>(frame, fetched) ||
+            host_.dispatch<Fetched>(frame, fetched) || host_.dispatch<Drop>(frame, drop) ||
             host_.dispatch<Fetch>(frame, [&](const Fetch& got) { fetches_.on_fetch(from, got); }) ||
             host_.dispatch<List>(frame, [&](const List& got) { on_list(from, got); }) ||
             peers_.on_message(now, from, frame);
@@ -102,7 +105,8 @@ private:
         Users& users = users_[header.journal];
         users.writer = writer;
         users.heard_at = now;
-        if (!peers_.may_acknowledge(header.journal) || store_.backlogged(header.journal)) {
+        if (!peers_.may_acknowledge(header.journal) ||
+            store_.backlogged(home_log(header.journal))) {
             // The writer learns of the gap once this keeper can take entries again.
             if (append.entries.empty()) acknowledge(writer, copy, false);
             return;
@@ -156,11 +160,18 @@ private:
         }
     }
 
+    void on_drop(Instant now, NodeId from, const Drop& drop) {
+        Copy& copy = store_.copy(drop.journal);
+        store_.drop(copy, std::min(drop.last, copy.state.droppable()));
+        vote(now, {from, drop.client}, copy);
+    }
+
     void on_list(NodeId from, const List& list) {
         Listing listing{list.client, peers_.all_reported()};
         for (const auto& [journal, copy] : store_.copies()) {
             const bool sealed = !is_shard(journal) && copy.state.sealed();
-            listing.journals.push_back({journal, copy.state.lineage.last, copy.bytes, sealed});
+            listing.journals.push_back(
+                {journal, copy.state.dropped, copy.state.lineage.last, copy.bytes, sealed});
         }
         host_.send(from, listing);
     }

@@ -51,10 +51,18 @@ Index common_prefix(const Lineage& left, const Lineage& right);
 struct CopyState {
     Epoch promised = 0;  // No append from a lower epoch will be acknowledged.
     Index saved = 0;     // All up to here is known to be saved. More may be.
+    Index dropped = 0;   // An operator has given up the entries up to here.
     Lineage lineage;
 
-    [[nodiscard]] bool valid() const { return lineage.valid() && saved <= lineage.last; }
-    // Only meaningful for an incarnation's journal.
+    [[nodiscard]] bool valid() const {
+        return lineage.valid() && saved <= lineage.last && dropped <= index_max;
+    }
+    // The next two are only meaningful for an incarnation's journal. Its writer's last saved entry
+    // is never dropped, since sealers ask for it.
+    [[nodiscard]] Index droppable() const {
+        if (saved == 0 || lineage.epoch_at(1) != first_epoch) return 0;
+        return std::min(saved, lineage.term_end(1)) - 1;
+    }
     [[nodiscard]] bool sealed() const { return lineage.epoch_at(saved) > first_epoch; }
 };
 

@@ -132,6 +132,7 @@ bool Loader::check_version(const Record& record) {
 
 void Loader::finish() {
     for (auto& [journal, copy] : store_.copies()) {
+        store_.drop(copy, copy.state.dropped);
         CopyState& state = copy.state;
         // A copy must not vote for an unsaved entry that it can't produce.
         if (const auto hole = find_hole(copy, state.saved + 1)) {

@@ -95,6 +95,7 @@ void Log::write() {
     data.assign(bytes.begin(), bytes.end());
     data.resize(round_up_to_block(bytes.size()));
     writing_bytes_ = unwritten();
+    removed_after_write_ = std::exchange(retired_, {});
     written_ = open_.bytes.size();
     write_.start({.lane = id_ == ledger_log ? Lane::urgent : Lane::bulk,
                   .action = DiskAction::write,
@@ -114,6 +115,10 @@ void Log::close_segment(States states) {
 bool Log::finish_write(Instant now) {
     if (!write_.finish(now)) return false;
     writing_bytes_ = 0;
+    for (const std::uint32_t number : removed_after_write_) {
+        disk_.start({.action = DiskAction::remove, .file = summary_file(number)});
+        disk_.start({.action = DiskAction::remove, .file = segment_file(number)});
+    }
     if (!closed_.empty() && closed_.back().stage == Stage::syncing) {
         closed_.back().stage = Stage::synced;
     }
@@ -155,6 +160,18 @@ void Log::summarize(Instant now, Closed& closed) {
         add_summarized(number, closed.summary);
         closed.stage = Stage::summarized;
     }
+}
+
+std::set<JournalId> Log::retire_segments(const std::set<std::uint32_t>& needed) {
+    std::set<JournalId> journals;
+    std::erase_if(table_offsets_, [&](const auto& segment) {
+        const auto& [number, offsets] = segment;
+        if (needed.contains(number)) return false;
+        for (const auto& [journal, offset] : offsets) journals.insert(journal);
+        retired_.push_back(number);
+        return true;
+    });
+    return journals;
 }
 
 const SegmentImage* Log::image(std::uint32_t number) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "journal/keeper.h"
 #include "journal/segment.h"
@@ -58,6 +59,10 @@ public:
     bool finish_write(Instant now);
     void tend_segments(Instant now);
 
+    // Lets go of the summarized segments that are not `needed`, and returns their journals. Their
+    // files are removed after the next write, in which the caller must restate those journals.
+    std::set<JournalId> retire_segments(const std::set<std::uint32_t>& needed);
+
     // Null unless the segment is in memory.
     [[nodiscard]] const SegmentImage* image(std::uint32_t number) const;
     [[nodiscard]] std::uint64_t table_offset(std::uint32_t number, JournalId journal) const;
@@ -84,6 +89,8 @@ private:
     Job reserving_;
     std::deque<Closed> closed_;
     Buffer spare_;
+    std::vector<std::uint32_t> retired_;
+    std::vector<std::uint32_t> removed_after_write_;
     std::map<std::uint32_t, std::vector<std::pair<JournalId, std::uint64_t>>> table_offsets_;
 };
 

@@ -100,6 +100,7 @@ struct List {
 };
 struct ListedJournal {
     JournalId journal{};
+    Index dropped = 0;
     Index last = 0;
     std::uint64_t bytes = 0;
     std::uint64_t sealed = 0;
@@ -109,6 +110,14 @@ struct Listing {
     ClientId client = 0;
     std::uint8_t caught_up = 0;  // It has heard from all other keepers since it started.
     std::vector<ListedJournal> journals;
+};
+
+// Gives up an incarnation's entries up to `last`. It is answered with a Vote.
+struct Drop {
+    static constexpr MessageType type = 212;
+    ClientId client = 0;
+    JournalId journal{};
+    Index last = 0;
 };
 
 // Between the replicas of a shard. With index zero it only asks which checkpoint there is.

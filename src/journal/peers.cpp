@@ -142,6 +142,7 @@ void Peers::learn(JournalId journal, std::size_t copy, CopyState state) {
     Copy& own = store_.copy(journal);
     store_.promise(own, std::max(state.promised, state.lineage.end().epoch));
     store_.mark_saved(own, std::min(state.saved, common_prefix(own.state.lineage, state.lineage)));
+    if (state.dropped > own.state.dropped) store_.drop(own, state.dropped);
     views_[journal][copy].state = std::move(state);
 }
 

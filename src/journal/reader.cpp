@@ -48,7 +48,7 @@ public:
             for (const ListedJournal& row : listing->journals) {
                 JournalInfo& info = merged[row.journal];
                 info = {row.journal, std::max(info.last, row.last), std::max(info.bytes, row.bytes),
-                        info.sealed || row.sealed != 0};
+                        info.sealed || row.sealed != 0, std::max(info.dropped, row.dropped)};
             }
         }
         std::vector<JournalInfo> journals;
@@ -76,7 +76,7 @@ public:
     }
 
     void on_tick(Instant now) override {
-        if (!at_end()) ballot_.on_tick(now);
+        ballot_.on_tick(now);
         cursor_.on_tick(now);
     }
 
@@ -94,6 +94,7 @@ public:
 
 private:
     void on_vote() {
+        for (const Vote& vote : ballot_.votes()) cursor_.skip_to(vote.state.dropped + 1);
         const auto best = ballot_.best_of_quorum([](const Vote&) { return true; });
         if (!best) return;
         Lineage lineage = ballot_.votes()[*best].state.lineage;
@@ -109,7 +110,44 @@ private:
     Epoch epoch_read_ = 0;
 };
 
+class JournalDropper final : public Dropper {
+public:
+    JournalDropper(Host& host, const Topology& topology, JournalId journal, Index last)
+        : host_(host), placement_(topology, journal), drop_{host.random(), journal, last} {}
+
+    bool on_message(Instant /*now*/, NodeId from, Frame frame) override {
+        return dispatch_reply<Vote>(host_, drop_.client, frame, [&](const Vote& vote) {
+            if (const auto copy = placement_.copy_on(from)) standings_[*copy] = vote.standing;
+        });
+    }
+
+    void on_tick(Instant now) override {
+        if (now < ask_at_ || done()) return;
+        ask_at_ = now + ask_interval;
+        for (std::size_t copy = 0; copy < copy_count; ++copy) {
+            host_.send(placement_.keeper(copy), drop_);
+        }
+    }
+
+    [[nodiscard]] bool done() const override {
+        return std::any_of(copy_pairs.begin(), copy_pairs.end(),
+                           [&](CopyPair pair) { return count_together(standings_, pair); });
+    }
+
+private:
+    Host& host_;
+    Placement placement_;
+    Drop drop_;
+    Standings standings_;
+    Instant ask_at_;
+};
+
 }  // namespace
+
+std::unique_ptr<Dropper> make_dropper(Host& host, const Settings& settings, Incarnation incarnation,
+                                      Index last) {
+    return std::make_unique<JournalDropper>(host, settings.topology, journal_of(incarnation), last);
+}
 
 std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings) {
     return std::make_unique<JournalLister>(host, settings.topology.keepers);

@@ -14,6 +14,7 @@ struct JournalInfo {
     Index last = 0;  // On the longest copy, so the last few entries may not be saved.
     std::uint64_t bytes = 0;
     bool sealed = false;
+    Index dropped = 0;  // Entries up to here are gone, and a Reader starts after them.
 };
 
 class Lister {
@@ -47,5 +48,18 @@ public:
 };
 std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,
                                     Index first = 1);
+
+// Deletes an incarnation's oldest entries for good, so archive them first. The journal may be live.
+// Its last saved entry and its fence stay. A file is freed once no journal needs any of it.
+class Dropper {
+public:
+    virtual ~Dropper() = default;
+    virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
+    virtual void on_tick(Instant now) = 0;
+    // Two keepers have taken the request, and will pass it on.
+    [[nodiscard]] virtual bool done() const = 0;
+};
+std::unique_ptr<Dropper> make_dropper(Host& host, const Settings& settings, Incarnation incarnation,
+                                      Index last);
 
 }  // namespace headroom::journal

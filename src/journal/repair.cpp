@@ -8,7 +8,8 @@ namespace {
 constexpr Duration scan_interval = 10ms;
 constexpr Duration reply_timeout = 100ms;
 constexpr Duration fill_time_per_byte = 16ns;  // 62 MB/s, to leave the disks to live traffic.
-constexpr std::uint64_t fill_backlog_bytes_max = 4 << 20;
+constexpr std::uint64_t busy_backlog_bytes = 512 << 10;
+constexpr Duration busy_scan_interval = 100ms;
 constexpr std::size_t fills_per_scan = 2;
 }  // namespace
 
@@ -29,7 +30,12 @@ Instant Repair::on_tick(Instant now) {
     }
     if (now >= holes_at_) {
         holes_at_ = now + scan_interval;
-        if (store_.log(bulk_log).backlog() < fill_backlog_bytes_max) ask_for_holes(now);
+        // Filling gives way to live traffic on a busy disk, but stops only for a stuck one.
+        const bool busy = store_.log(bulk_log).backlog() >= busy_backlog_bytes;
+        if (!busy || (now >= busy_holes_at_ && !store_.backlogged(bulk_log))) {
+            busy_holes_at_ = now + busy_scan_interval;
+            ask_for_holes(now);
+        }
     }
     return std::min(tails_at_, holes_at_);
 }
@@ -52,7 +58,7 @@ std::optional<std::size_t> Repair::choose_peer(Instant now, JournalId journal, E
 void Repair::ask_for_tail(Instant now, Copy& copy) {
     const Lineage& own = copy.state.lineage;
     if (copy.state.sealed() && !is_shard(copy.journal) && peers_.may_vote(copy.journal)) return;
-    if (store_.backlogged(copy.journal) || has_writer_(now, copy.journal)) return;
+    if (store_.backlogged(home_log(copy.journal)) || has_writer_(now, copy.journal)) return;
     const auto peer =
         choose_peer(now, copy.journal, errands_[copy.journal].tail,
                     [&](const CopyState& other) { return other.lineage.end() > own.end(); });

@@ -52,6 +52,7 @@ private:
     JournalId last_filled_{};
     Instant tails_at_;
     Instant holes_at_;
+    Instant busy_holes_at_;
     Instant paid_until_;  // When the bytes filled so far would have arrived at the gentle pace.
     std::uint64_t filled_bytes_ = 0;
 };

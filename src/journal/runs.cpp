@@ -27,17 +27,19 @@ void Runs::add(const Run& run) {
     runs_.insert(next, run);
 }
 
-void Runs::erase(Stamp first, std::uint32_t count) {
+void Runs::erase(Stamp first, Index count) {
     const Stamp end{first.epoch, first.index + count};
-    auto at = first_ending_after(first);
-    while (at != runs_.end() && at->first < end) {
-        Run run = *at;
-        at = runs_.erase(at);
-        if (run.end() > end) at = runs_.insert(at, run.from(end.index));
-        if (run.first < first) {
-            run.count = static_cast<std::uint32_t>(first.index - run.first.index);
-            at = std::next(runs_.insert(at, run));
-        }
+    const auto begin = first_ending_after(first);
+    const auto stop =
+        std::find_if(begin, runs_.cend(), [&](const Run& run) { return run.first >= end; });
+    if (begin == stop || count == 0) return;
+    Run head = *begin;
+    const Run tail = *std::prev(stop);
+    auto at = runs_.erase(begin, stop);
+    if (tail.end() > end) at = runs_.insert(at, tail.from(end.index));
+    if (head.first < first) {
+        head.count = static_cast<std::uint32_t>(first.index - head.first.index);
+        runs_.insert(at, head);
     }
 }
 

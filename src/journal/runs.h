@@ -22,7 +22,7 @@ class Runs {
 public:
     // It replaces any older place of the same entries.
     void add(const Run& run);
-    void erase(Stamp first, std::uint32_t count);
+    void erase(Stamp first, Index count);
 
     // The rest of the run that holds this entry.
     [[nodiscard]] std::optional<Run> find(Stamp stamp) const;

@@ -8,6 +8,7 @@ namespace headroom::journal {
 
 std::optional<Hole> find_hole(const Copy& copy, Index from) {
     const Lineage& lineage = copy.state.lineage;
+    from = std::max(from, copy.state.dropped + 1);
     while (from <= lineage.last) {
         const Stamp stamp{lineage.epoch_at(from), from};
         const Index term_end = lineage.term_end(from);
@@ -32,8 +33,8 @@ const Copy* Store::find(JournalId journal) const {
     return found == copies_.end() ? nullptr : &found->second;
 }
 
-bool Store::backlogged(JournalId journal) const {
-    return logs_[home_log(journal)].backlog() >= sizes_.backlog_bytes;
+bool Store::backlogged(std::uint32_t log) const {
+    return logs_[log].backlog() >= sizes_.backlog_bytes;
 }
 
 void Store::promise(Copy& copy, Epoch epoch) {
@@ -95,6 +96,27 @@ void Store::forget(Copy& copy, Stamp first, std::uint32_t count) {
     copy.whole = std::min(copy.whole, first.index - 1);
 }
 
+void Store::drop(Copy& copy, Index last) {
+    if (last == 0 || is_shard(copy.journal)) return;
+    copy.runs.erase({first_epoch, 1}, last);
+    dropped_ = true;
+    if (last <= copy.state.dropped) return;
+    copy.state.dropped = last;
+    put_state(copy);
+}
+
+void Store::retire_segments() {
+    std::set<std::uint32_t> needed;
+    for (const auto& [journal, copy] : copies_) {
+        for (const Run& run : copy.runs.all()) {
+            if (run.log == bulk_log) needed.insert(run.segment);
+        }
+    }
+    for (const JournalId journal : logs_[bulk_log].retire_segments(needed)) {
+        if (home_log(journal) == bulk_log) put_state(copy(journal));
+    }
+}
+
 void Store::put_state(Copy& copy) {
     put(copy, home_log(copy.journal), {.kind = RecordKind::state, .journal = copy.journal},
         wire::encode(copy.state));
@@ -113,6 +135,7 @@ void Store::await_write(Copy& copy) {
 
 const std::vector<Copy*>& Store::on_tick(Instant now) {
     synced_.clear();
+    if (std::exchange(dropped_, false)) retire_segments();
     for (std::uint32_t id = 0; id < log_count; ++id) {
         if (logs_[id].finish_write(now)) {
             for (const Writing& written : writing_[id]) {

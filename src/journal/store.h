@@ -44,7 +44,7 @@ public:
     [[nodiscard]] std::map<JournalId, Copy>& copies() { return copies_; }
     [[nodiscard]] Log& log(std::uint32_t id) { return logs_.at(id); }
     [[nodiscard]] std::uint64_t changes() const { return changes_; }
-    [[nodiscard]] bool backlogged(JournalId journal) const;
+    [[nodiscard]] bool backlogged(std::uint32_t log) const;
 
     void promise(Copy& copy, Epoch epoch);
     void mark_saved(Copy& copy, Index saved);
@@ -55,6 +55,9 @@ public:
     void fill(Copy& copy, Index index, Bytes entry);
     // These entries can't be read back.
     void forget(Copy& copy, Stamp first, std::uint32_t count);
+
+    // Gives up an incarnation's entries up to `last`, and any segment that this leaves unused.
+    void drop(Copy& copy, Index last);
 
     // Tends the logs, and returns the copies of which more has just become durable.
     const std::vector<Copy*>& on_tick(Instant now);
@@ -72,6 +75,7 @@ private:
     void put(Copy& copy, std::uint32_t log, const RecordHeader& header, Bytes payload);
     void await_write(Copy& copy);
     void write(std::uint32_t id);
+    void retire_segments();
 
     KeeperSizes sizes_;
     std::array<Log, log_count> logs_;
@@ -80,6 +84,7 @@ private:
     std::array<std::vector<Writing>, log_count> writing_;
     std::vector<Copy*> synced_;
     std::uint64_t changes_ = 1;
+    bool dropped_ = false;
 };
 
 }  // namespace headroom::journal

@@ -54,7 +54,7 @@ private:
     void strike() {
         const NodeId node = any_node();
         const NodeId other = any_node();
-        const std::uint32_t fault = below(14);
+        const std::uint32_t fault = below(15);
         world_.narrate("fault {} on {} and {}", fault, sim::label_of(node), sim::label_of(other));
         switch (fault) {
             case 0:
@@ -85,6 +85,8 @@ private:
                 return cut_power();
             case 11:
                 return lose_disk(ledger(below(3)));
+            case 12:
+                return drop_half(site_.incarnations[below(site_.incarnations.size())]);
             default:
                 return lose_disk(unlucky_);
         }
@@ -98,6 +100,15 @@ private:
         }
         const NodeId writer = gateway(gateway_of(incarnation_of(journal)));
         later([this, writer] { site_.restart(writer); });
+    }
+
+    void drop_half(JournalId journal) {
+        const Index last = site_.witness.last_saved(journal) / 2;
+        site_.witness.give_up(journal, last);
+        site_.run_tool([&](Host& host) {
+            return make_dropper(host, site_.settings, incarnation_of(journal), last);
+        });
+        later([this, tool = site_.last_tool()] { world_.kill(tool); });
     }
 
     void cut_power() {

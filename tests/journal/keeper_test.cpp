@@ -182,6 +182,32 @@ TEST_F(Keepers, TheLargestEntriesAreSavedAndReadBack) {
     EXPECT_TRUE(site.has_three_copies(journal));
 }
 
+TEST_F(Keepers, DroppedEntriesFreeTheirFilesButKeepTheSeal) {
+    world.run_for(5s);
+    ASSERT_TRUE(seals(100ms));
+    const std::size_t files = site.disk(keeper(0)).snapshot().size();
+    site.crash(keeper(0));
+    const Dropper& dropper = site.run_tool([&](Host& host) {
+        return make_dropper(host, site.settings, incarnation_of(journal), index_max);
+    });
+    ASSERT_TRUE(world.run_until([&] { return dropper.done(); }, 100ms));
+    world.start(keeper(0));
+    world.run_for(200ms);
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        EXPECT_LT(site.disk(keeper(index)).snapshot().size(), files / 3);
+        site.restart(keeper(index));
+    }
+    wipe(1);
+
+    const Index last = site.witness.last_saved(journal);
+    site.witness.give_up(journal, last - 1);
+    EXPECT_TRUE(site.has_three_copies(journal));
+    EXPECT_EQ(site.list().at(0).dropped, last - 1);
+    site.ledger_node(0)->seal(journal);
+    EXPECT_TRUE(world.run_until([&] { return !site.ledger_node(0)->sealing(); }, 100ms));
+    EXPECT_FALSE(still_saves());
+}
+
 TEST_F(Keepers, FilesOfAnotherVersionAreRefusedAndLeftAlone) {
     site.crash(keeper(0));
     Buffer file = wire::encode(RecordHeader{.version = format_version + 1});

@@ -106,7 +106,7 @@ bool Site::has_three_copies(JournalId journal) {
 }
 
 bool Site::read_from(JournalId journal, std::optional<NodeId> only) {
-    Witness::Entries owed = witness.entries()[journal];
+    Witness::Entries owed = witness.owed(journal);
     Reader& reader = run_tool([&](Host& host) { return make_reader(host, settings, journal); });
     for (std::uint32_t index = 0; only && index < settings.topology.keepers; ++index) {
         if (keeper(index) != *only) world.cut(last_tool(), keeper(index));

@@ -30,6 +30,15 @@ public:
         EXPECT_LE(last_saved(journal), last) << "the seal cut off a saved entry";
     }
 
+    void give_up(JournalId journal, Index last) {
+        given_up_[journal] = std::max(given_up_[journal], last);
+    }
+
+    // The entries that a reader must still be able to get.
+    [[nodiscard]] Entries owed(JournalId journal) {
+        return {entries_[journal].upper_bound(given_up_[journal]), entries_[journal].end()};
+    }
+
     void elected(std::uint32_t shard, std::uint64_t epoch, std::uint32_t node) {
         EXPECT_TRUE(leaders_.try_emplace({shard, epoch}, node).second) << "an epoch was reused";
     }
@@ -44,6 +53,7 @@ public:
 private:
     std::map<JournalId, Entries> entries_;
     std::map<JournalId, Index> ends_;
+    std::map<JournalId, Index> given_up_;
     std::map<std::pair<std::uint32_t, std::uint64_t>, std::uint32_t> leaders_;
 };
 

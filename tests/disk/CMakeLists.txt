@@ -1,0 +1,1 @@
+headroom_test(disk hr_disk)

@@ -1,0 +1,94 @@
+#include "disk/file_disk.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <fstream>
+
+namespace headroom::disk {
+namespace {
+
+using journal::block_bytes;
+using journal::DiskAction;
+using testing::HasSubstr;
+
+class RealDisk : public testing::Test {
+protected:
+    RealDisk() {
+        std::string pattern = testing::TempDir() + "headroom-disk-XXXXXX";
+        root = mkdtemp(pattern.data());
+        disk = open_file_disk(folder()).value();
+    }
+    ~RealDisk() override { std::filesystem::remove_all(root); }
+
+    [[nodiscard]] std::filesystem::path folder() const { return root / "new" / "node"; }
+
+    // Waits as a node's loop does, so a lost wake-up fails the test.
+    journal::Job run(journal::DiskRequest request) {
+        journal::Job job = disk->start(std::move(request));
+        pollfd wake{disk->wake_descriptor(), POLLIN};
+        EXPECT_EQ(poll(&wake, 1, 30'000), 1);
+        eventfd_t count = 0;
+        eventfd_read(wake.fd, &count);
+        EXPECT_TRUE(job->done());
+        return job;
+    }
+
+    journal::Job write(const std::string& file, std::uint64_t block, std::uint8_t fill) {
+        return run({.action = DiskAction::write,
+                    .file = file,
+                    .offset = block * block_bytes,
+                    .data = Buffer(block_bytes, fill)});
+    }
+
+    std::filesystem::path root;
+    std::unique_ptr<FileDisk> disk;
+};
+
+TEST_F(RealDisk, ReadsBackWhatWasWritten) {
+    EXPECT_EQ(run({.action = DiskAction::reserve, .file = "a", .size = 3 * block_bytes})->error,
+              "");
+    EXPECT_EQ(write("a", 0, 1)->error, "");
+    EXPECT_EQ(write("b", 0, 9)->error, "");
+    EXPECT_EQ(write("a", 2, 3)->error, "");
+    EXPECT_EQ(run({.action = DiskAction::read, .file = "a", .offset = 4095, .size = 2})->data,
+              (Buffer{1, 0}));
+    EXPECT_EQ(run({.action = DiskAction::read, .file = "b", .offset = 4095, .size = 9})->data,
+              Buffer{9});
+    EXPECT_EQ(
+        run({.action = DiskAction::gather, .file = "a", .ranges = {{7, 1}, {12287, 2}}})->data,
+        (Buffer{1, 3, 0}));
+}
+
+TEST_F(RealDisk, ReplacesListsAndRemovesFiles) {
+    run({.action = DiskAction::replace, .file = "b", .data = {1, 2, 3}});
+    run({.action = DiskAction::replace, .file = "b", .data = {4}});
+    write("a", 0, 1);
+    write("c", 0, 1);
+    EXPECT_EQ(run({.action = DiskAction::remove, .file = "c"})->error, "");
+    EXPECT_EQ(run({.action = DiskAction::remove, .file = "c"})->error, "");
+    const auto files = run({.action = DiskAction::list})->files;
+    ASSERT_EQ(files.size(), 2U);
+    EXPECT_EQ(files[0].name, "a");
+    EXPECT_EQ(files[1].size, 1U);
+}
+
+TEST_F(RealDisk, ErrorsNameTheFileAndTheCause) {
+    EXPECT_THAT(run({.action = DiskAction::read, .file = "gone", .size = 1})->error,
+                HasSubstr("node/gone: No such file"));
+    std::filesystem::create_directory(folder() / "taken");
+    EXPECT_THAT(write("taken", 0, 1)->error, HasSubstr("taken: Is a directory"));
+    EXPECT_EQ(write("free", 0, 1)->error, "");
+}
+
+TEST_F(RealDisk, OneUserAtATimeWhoClearsUpAfterTheLast) {
+    EXPECT_THAT(open_file_disk(folder()).error(), HasSubstr("another process"));
+    std::ofstream(folder() / "a.unfinished") << "half";
+    disk.reset();
+    ASSERT_TRUE(open_file_disk(folder()));
+    EXPECT_TRUE(std::filesystem::is_empty(folder()));
+}
+
+}  // namespace
+}  // namespace headroom::disk
