@@ -1,6 +1,9 @@
 #include "runtime/client.h"
 
+#include <set>
+
 #include "runtime/clock.h"
+#include "runtime/ping.h"
 
 namespace headroom::runtime {
 namespace {
@@ -22,14 +25,18 @@ Result<Client> Client::open(LoopOptions options) {
 void Client::exchange(std::vector<NodeId> nodes, Frame request, Duration timeout,
                       std::size_t wanted, const std::function<bool(NodeId, Frame)>& take) {
     const Instant deadline = now() + timeout;
-    // What is already here answers earlier questions, and may be stale by now.
+    // A node answers in order, so whatever comes before this ping's pong belongs to an earlier
+    // question, and may be stale by now.
+    const Ping fence{++questions_};
+    std::set<NodeId> fenced;
     Listener listener;
-    listener.handle = [](NodeId, Frame) {};
-    loop_->turn(listener, Instant{});
-
     listener.handle = [&](NodeId from, Frame frame) {
+        const bool is_fresh = fenced.contains(from);
+        loop_->dispatch<Pong>(frame, [&](const Pong& pong) {
+            if (pong.number == fence.number) fenced.insert(from);
+        });
         const auto asked = std::find(nodes.begin(), nodes.end(), from);
-        if (wanted == 0 || asked == nodes.end() || !take(from, frame)) return;
+        if (!is_fresh || wanted == 0 || asked == nodes.end() || !take(from, frame)) return;
         nodes.erase(asked);
         --wanted;
     };
@@ -37,7 +44,10 @@ void Client::exchange(std::vector<NodeId> nodes, Frame request, Duration timeout
     Duration interval = repeat_after;
     while (wanted > 0 && now() < deadline) {
         if (now() >= repeat_at) {
-            for (const NodeId node : nodes) loop_->send_frame(node, request);
+            for (const NodeId node : nodes) {
+loop_->send(node, fence);
+loop_->send_frame(node, request);
+}
             repeat_at = now() + interval;
             interval = std::min(interval * 5 / 4, 5 * repeat_after);
         }

@@ -21,7 +21,7 @@ public:
     static Result<Client> open(LoopOptions options);
 
     // Sends `request` to all of `nodes`, and again at growing intervals, until one gives an Answer
-    // that `accept` likes. Pass a test that tells it from a late answer to an earlier question.
+    // that `accept` likes. What a node sent before it got this question is ignored.
     template <class Answer, class Request>
     std::optional<Reply<Answer>> ask(const std::vector<NodeId>& nodes, const Request& request,
                                      Duration timeout,
@@ -61,6 +61,7 @@ private:
                   const std::function<bool(NodeId, Frame)>& take);
 
     std::unique_ptr<Loop> loop_;
+    std::uint64_t questions_ = 0;
 };
 
 }  // namespace headroom::runtime

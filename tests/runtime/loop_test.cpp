@@ -127,6 +127,15 @@ TEST_F(LoopTest, AToolIsAnsweredOverItsOwnConnection) {
     EXPECT_FALSE(client.ask<Pong>({left_id}, Ping{}, 50ms));
 }
 
+TEST_F(LoopTest, AToolIgnoresALateAnswerToAnEarlierQuestion) {
+    Peer right(options(right_id));
+    Client client = must(Client::open(options({Role::tool})));
+    ASSERT_TRUE(client.ask<Pong>({right_id}, Ping{}, 30s));
+    client.loop().send(right_id, Note{1, 1});
+    const auto reply = client.ask<Note>({right_id}, Note{2, 1}, 30s);
+    EXPECT_TRUE(reply && reply->message.number == 2);
+}
+
 TEST_F(LoopTest, TicksWhenAskedAndAfterAWatchedDescriptor) {
     struct Ticker final : Node {
         void on_message(Instant, NodeId, Frame) override {}

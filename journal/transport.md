@@ -1,0 +1,66 @@
+# The transport between nodes
+
+## The problem
+
+Sixty gateways each talk to every shard, three keepers, the exchanges and the relays once a tick,
+which is about a million messages a second in all. The state machines ask little of the network:
+whole messages, in order, and any run of them may be lost. But leases last one second, so a link
+that stays silent after a partition has healed costs as much as the partition did.
+
+All figures are from `build/experiment_transport`, one run, over loopback on a 32-core virtual
+machine that was also compiling and testing.
+
+## One send for each peer and turn
+
+| 100-byte frames in each `send` | frames/s, one thread to one thread |
+| --- | --- |
+| 1 | 0.14M |
+| 8 | 1.15M |
+| 64 | 7.74M |
+
+The system call is nearly the whole cost, about 7 us. So `send_frame` only appends to the peer's
+buffer, and the loop sends once for each peer at the end of its turn. It also means that a node's
+limit is peers times turns, not messages: a ledger that writes to 60 gateways every 500 us makes
+120,000 sends a second, close to all that one thread managed here. A longer `tick`, or sending only
+to gateways with news, is worth more than any saving in copying.
+
+Waits use `epoll_pwait2` with a timer slack of 1 us, since `epoll_wait` rounds up to a millisecond,
+twice the tick. A 500 us timer was late by 44 us at the median and 107 us at p99.
+
+## After a partition
+
+The experiment drops every packet with a socket filter, sends each millisecond, and times the first
+arrival after the filter is removed.
+
+| partition | one plain TCP connection | dialling a second when the first stalls |
+| --- | --- | --- |
+| 100 ms | 118 ms | 115 ms |
+| 500 ms | 150 ms | 41 ms |
+| 1 s | 465 ms | 22 ms |
+| 2 s | 1,091 ms | 24 ms |
+| 4 s | 2,463 ms | 29 ms |
+
+TCP doubles its wait after each loss, so it comes back later the longer the outage was. Options:
+
+- **A short `TCP_USER_TIMEOUT`.** Not built. It also fires when a healthy peer is only slow to
+  read, such as a ledger that is loading a checkpoint, and would discard the rest of that checkpoint.
+- **Heartbeats.** Not built. They add sends, the scarce thing, and can't tell a busy peer from a
+  lost one either.
+- **Ask the kernel.** Chosen. A connection whose retransmission timer has fired is stalled. It is
+  left open while a second one is dialled, so a wrong guess loses nothing. A lost SYN is repeated
+  only after a second, so a fresh attempt starts every 25 to 40 ms, while the oldest is left running
+  for a peer that is merely far away.
+
+It does nothing for an outage under TCP's least retransmission timeout of 200 ms, as the first row
+shows.
+
+Two connections to one peer could reorder messages. Each frame therefore carries a number that
+ascends through the sending process's life, and the receiver drops one that was overtaken. That
+costs 8 bytes, and also settles two nodes dialling each other at once with no tie-break.
+
+## Authentication without encryption
+
+The handshake proves the secret, and frames then travel in the clear. Sealing each send was not
+built or measured, so the manual says plainly that the network must be private. The handshake also
+compares a digest of the lease settings. A gateway configured with a longer lease than its ledger
+would overspend without any fault at all, and one stale copy of the file is enough for that.

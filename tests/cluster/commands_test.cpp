@@ -1,0 +1,82 @@
+// The commands, as a user runs them.
+#include "cluster/children.h"
+#include "cluster/node_lock.h"
+#include "cluster/rig.h"
+#include "config/files.h"
+
+namespace headroom::cluster {
+namespace {
+
+class Commands : public testing::Test {
+protected:
+    ~Commands() override {
+        run("down");
+        std::error_code ignored;
+        if (const auto file = config::load(folder_ / "cluster.toml")) remove_all(file->rings_root(), ignored);
+    }
+
+    // What it printed, and then how it ended.
+    std::string run(const std::string& arguments) {
+        const config::Path output = folder_ / "output";
+        std::filesystem::remove(output);
+        const config::Path program = own_program().parent_path() / "headroom";
+        Child child = must(Child::start({{"sh", "-c", R"(cd "$1" && exec "$0" )" + arguments, program, folder_.path()}, output}));
+        eventually([&] { return child.ending().has_value(); }, 200s);
+        return must(config::read_file(output)) + child.ending().value_or("hangs");
+    }
+    config::ClusterFile file() { return must(config::load(folder_ / "cluster.toml")); }
+
+    support::TemporaryFolder folder_;
+};
+
+auto succeeds() { return testing::EndsWith("status 0"); }
+
+TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
+    ASSERT_THAT(run("up"), succeeds());
+    EXPECT_TRUE(eventually([&] {
+        const std::string status = run("status");
+        return status.ends_with("status 0") && status.find("shard leaders ledger:") != std::string::npos;
+    })) << run("status");
+    EXPECT_THAT(run("up"), HasSubstr("started 0 processes"));
+    EXPECT_THAT(run("node keeper:0"), HasSubstr("already running"));
+
+    EXPECT_THAT(run("down --only risk:1"), HasSubstr("stopped 1 processes"));
+    EXPECT_THAT(run("status"), testing::EndsWith("status 3"));
+    ASSERT_THAT(run("down"), succeeds());
+    for (const std::string& name : file().process_names()) {
+        EXPECT_FALSE(LockHolder::find(file().lock_file(name))) << name;
+    }
+    EXPECT_FALSE(is_empty(file().disk_folder("keeper:0")));
+    EXPECT_THAT(run("up"), succeeds());
+}
+
+TEST_F(Commands, EachHostStartsOnlyItsOwnNodes) {
+    ASSERT_THAT(run("init"), succeeds());
+    config::ClusterFile edited = file();
+    edited.placements["risk:1"].host = "127.0.0.2";
+    must(config::save(edited, edited.path));
+    EXPECT_THAT(run("up --host 127.0.0.2"), HasSubstr("started 1 processes"));
+    EXPECT_TRUE(LockHolder::find(file().lock_file("risk:1")));
+    EXPECT_THAT(run("up --host 127.0.0.3"), HasSubstr("has no node on"));
+}
+
+TEST_F(Commands, DownLeavesAStrangerAloneWhateverTheLockFileSays) {
+    ASSERT_THAT(run("init"), succeeds());
+    Child stranger = must(Child::start({.command = {"sleep", "600"}}));
+    must(config::replace_file(file().lock_file("risk:0"), std::to_string(stranger.pid()), config::Readers::owner));
+    EXPECT_THAT(run("down"), HasSubstr("stopped 0 processes"));
+    EXPECT_FALSE(stranger.ending());
+}
+
+TEST_F(Commands, ABadReferenceFileIsNamedAndCanBeMended) {
+    ASSERT_THAT(run("init"), succeeds());
+    const config::Path accounts = folder_ / "reference/accounts.csv";
+    const std::string good = must(config::read_file(accounts));
+    must(config::replace_file(accounts, good + "B1,desk\n", config::Readers::owner));
+    EXPECT_THAT(run("up"), HasSubstr("accounts.csv:26"));
+    must(config::replace_file(accounts, good, config::Readers::owner));
+    EXPECT_THAT(run("up --only keeper:0"), succeeds());
+}
+
+}  // namespace
+}  // namespace headroom::cluster
