@@ -28,6 +28,7 @@ Result<> create_if_missing(const config::Path& path) {
     return cluster::write_sample_cluster(path).map([&] {
         fmt::print("wrote {}; the firm's data is in {}\n", path.string(),
                    (path.parent_path() / config::ClusterFile{}.reference_folder).string());
+        std::fflush(stdout);
     });
 }
 

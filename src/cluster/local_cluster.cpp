@@ -138,7 +138,7 @@ public:
             if (is_etcd(name)) return {};
             const bool was_paused = paused_.contains(name);
             return pause(name).and_then([&] {
-                const Result<> copied = mirror(file_.disk_folder(name), snapshot_folder(name));
+                Result<> copied = mirror(file_.disk_folder(name), snapshot_folder(name));
                 return (was_paused ? Result<>{} : resume(name)).and_then([&] { return copied; });
             });
         });

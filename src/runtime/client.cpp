@@ -45,9 +45,9 @@ void Client::exchange(std::vector<NodeId> nodes, Frame request, Duration timeout
     while (wanted > 0 && now() < deadline) {
         if (now() >= repeat_at) {
             for (const NodeId node : nodes) {
-loop_->send(node, fence);
-loop_->send_frame(node, request);
-}
+                loop_->send(node, fence);
+                loop_->send_frame(node, request);
+            }
             repeat_at = now() + interval;
             interval = std::min(interval * 5 / 4, 5 * repeat_after);
         }

@@ -12,7 +12,8 @@ protected:
     ~Commands() override {
         run("down");
         std::error_code ignored;
-        if (const auto file = config::load(folder_ / "cluster.toml")) remove_all(file->rings_root(), ignored);
+        if (const auto file = config::load(folder_ / "cluster.toml"))
+            remove_all(file->rings_root(), ignored);
     }
 
     // What it printed, and then how it ended.
@@ -20,7 +21,9 @@ protected:
         const config::Path output = folder_ / "output";
         std::filesystem::remove(output);
         const config::Path program = own_program().parent_path() / "headroom";
-        Child child = must(Child::start({{"sh", "-c", R"(cd "$1" && exec "$0" )" + arguments, program, folder_.path()}, output}));
+        Child child = must(Child::start(
+            {{"sh", "-c", R"(cd "$1" && exec "$0" )" + arguments, program, folder_.path()},
+             output}));
         eventually([&] { return child.ending().has_value(); }, 200s);
         return must(config::read_file(output)) + child.ending().value_or("hangs");
     }
@@ -35,7 +38,8 @@ TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     ASSERT_THAT(run("up"), succeeds());
     EXPECT_TRUE(eventually([&] {
         const std::string status = run("status");
-        return status.ends_with("status 0") && status.find("shard leaders ledger:") != std::string::npos;
+        return status.ends_with("status 0") &&
+               status.find("shard leaders ledger:") != std::string::npos;
     })) << run("status");
     EXPECT_THAT(run("up"), HasSubstr("started 0 processes"));
     EXPECT_THAT(run("node keeper:0"), HasSubstr("already running"));
@@ -63,7 +67,8 @@ TEST_F(Commands, EachHostStartsOnlyItsOwnNodes) {
 TEST_F(Commands, DownLeavesAStrangerAloneWhateverTheLockFileSays) {
     ASSERT_THAT(run("init"), succeeds());
     Child stranger = must(Child::start({.command = {"sleep", "600"}}));
-    must(config::replace_file(file().lock_file("risk:0"), std::to_string(stranger.pid()), config::Readers::owner));
+    must(config::replace_file(file().lock_file("risk:0"), std::to_string(stranger.pid()),
+                              config::Readers::owner));
     EXPECT_THAT(run("down"), HasSubstr("stopped 0 processes"));
     EXPECT_FALSE(stranger.ending());
 }
@@ -73,7 +78,7 @@ TEST_F(Commands, ABadReferenceFileIsNamedAndCanBeMended) {
     const config::Path accounts = folder_ / "reference/accounts.csv";
     const std::string good = must(config::read_file(accounts));
     must(config::replace_file(accounts, good + "B1,desk\n", config::Readers::owner));
-    EXPECT_THAT(run("up"), HasSubstr("accounts.csv:26"));
+    EXPECT_THAT(run("up"), HasSubstr("accounts.csv, line 26"));
     must(config::replace_file(accounts, good, config::Readers::owner));
     EXPECT_THAT(run("up --only keeper:0"), succeeds());
 }
