@@ -93,7 +93,8 @@ void write_orders(Recorder& recorder, const Size& size, std::uint32_t gateway) {
                           10,
                           price_near(100)};
         const Reason reason = is_tight(account) ? Reason::no_headroom : Reason::none;
-        client.answered(order, {.reason = reason, .token = token}, {ns, ns, ns + 100}, script);
+        client.answered(order, {.reason = reason, .token = token, .worst_price = order.price},
+                        {ns, ns, ns + 100}, script);
         if (serial % 16 == 0 || serial == count) client.acknowledged(ns + 900'000, serial);
         if (reason != Reason::none) continue;
         events.append({ns + 100'000, life, serial, OrderEventKind::accepted, order.account, 10});

@@ -91,10 +91,10 @@ public:
     }
 
     Result<> traces() {
-        constexpr std::array<std::string_view, 12> kinds{
-            "unknown",       "run_started",  "run_price",      "run_computed",
-            "run_completed", "run_closable", "fill_saved",     "lease_renewed",
-            "reclaimed",     "leading",      "update_applied", "entry_applied"};
+        constexpr std::array<std::string_view, 13> kinds{
+            "unknown",        "run_started",   "run_price",     "run_computed", "run_completed",
+            "run_closable",   "fill_saved",    "lease_renewed", "reclaimed",    "leading",
+            "update_applied", "entry_applied", "transfer_saved"};
         return table<TraceRecord>(
             "traces.csv",
             {"time_us", "node", "event", "subject", "value_1", "value_2", "value_3", "value_4"},

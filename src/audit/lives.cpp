@@ -123,16 +123,25 @@ std::optional<std::int64_t> Lives::reclaim_ns_max() const {
     return longest;
 }
 
+bool Lives::renewed_between(std::uint32_t shard, std::int64_t from_ns, std::int64_t to_ns) const {
+    return from_ns < to_ns && std::any_of(lives_.begin(), lives_.end(), [&](const Life& life) {
+               return life.leases[shard].requested_ns(to_ns - 1) >
+                      life.leases[shard].requested_ns(from_ns);
+           });
+}
+
 std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outages) const {
     std::optional<std::int64_t> longest;
     for (const Outage& outage : outages) {
         if (outage.target != FaultTarget::ledger || outage.action == FaultAction::degrade) continue;
-        for (const auto& terms : leaders_) {
+        for (std::uint32_t shard = 0; shard < shards_; ++shard) {
+            const auto& terms = leaders_[shard];
             const auto next = terms.upper_bound(outage.from_ns);
             if (next == terms.begin() || next == terms.end()) continue;
             if (std::prev(next)->second != outage.index) continue;
             // A leader that rode out a pause or a cut never died.
-            if (!outage.ends_process() && next->first > outage.to_ns) continue;
+            if (!outage.ends_process() && renewed_between(shard, outage.to_ns, next->first))
+                continue;
             raise(longest, next->first - outage.from_ns);
         }
     }

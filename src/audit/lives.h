@@ -54,6 +54,8 @@ public:
 private:
     Life& life_of(Incarnation incarnation);
     void read(const Trace& trace, std::int64_t time_ns);
+    [[nodiscard]] bool renewed_between(std::uint32_t shard, std::int64_t from_ns,
+                                       std::int64_t to_ns) const;
 
     std::uint32_t shards_;
     std::vector<Life> lives_;

@@ -24,15 +24,12 @@ public:
 
     void check_all() {
         std::vector<Limit> kept;
-        for (const Limit& limit : story_.completed) {
+        for (Limit& limit : story_.completed) {
             if (kept.empty() || limit.run > kept.back().run) {
                 book_fills_seen_by(limit.run);
                 take_holdings(limit);
                 count_run(limit);
-            } else if (limit.run == kept.back().run) {
-                // Only an operator's transfer or cap completes a run again.
-                cash_ += to_double(limit.cash - kept.back().cash);
-            } else {
+            } else if (limit.run < kept.back().run) {
                 findings_.add(Violation::wrong_limit, limit.time_ns,
                               "{}: run {} completed after the newer run {}", name_,
                               story_.runs[limit.run].id, story_.runs[kept.back().run].id);
@@ -84,19 +81,20 @@ private:
         }
     }
 
-    // Only too high a limit breaks a promise. A cap or a withdrawal makes a lower one.
-    void compare_with_model(const Limit& limit) {
+    // Only too high a limit breaks a promise. An operator's cap makes a lower one.
+    void compare_with_model(Limit& limit) {
         const Run& run = story_.runs[limit.run];
-        const Money cash = std::min(limit.cash, money_above(cash_));
-        const double modelled = to_double(model::limit_from_tables({cash, run.holdings}));
+        limit.cash = money_above(cash_) + limit.transferred;
+        const double modelled = to_double(model::limit_from_tables({limit.cash, run.holdings}));
         const double tolerance =
-            absolute_tolerance + relative_tolerance * (turnover_ + std::abs(modelled));
+            absolute_tolerance +
+            relative_tolerance * (turnover_ + std::abs(modelled) + std::abs(to_double(limit.cash)));
         const double excess = to_double(limit.limit) - modelled;
         if (excess > tolerance) {
             findings_.add(Violation::wrong_limit, limit.time_ns,
                           "{}: run {} gave {:.2f}, but the exchanges' fills give {:.2f}", name_,
                           run.id, to_double(limit.limit), modelled);
-        } else if (excess < -tolerance || to_double(limit.cash) < cash_ - tolerance) {
+        } else if (excess < -tolerance) {
             findings_.add(Count::runs_below_model);
         }
     }

@@ -57,18 +57,22 @@ std::uint32_t first_run_from(const Story& story, std::int64_t id) {
            story.runs.begin();
 }
 
+bool is_about_run(const Trace& trace) { return trace.kind <= TraceKind::run_closable; }
+
 void read_runs(const std::vector<Sighting>& events, Story& story) {
     std::vector<std::int64_t> ids;
     for (const Sighting& event : events) {
-        if (event.trace->kind != TraceKind::fill_saved) ids.push_back(event.trace->values[0]);
+        if (is_about_run(*event.trace)) ids.push_back(event.trace->values[0]);
     }
     std::sort(ids.begin(), ids.end());
     ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
     for (const std::int64_t id : ids) story.runs.push_back({.id = id});
 
+    Money transferred;
     for (const auto& [entry, trace, time_ns, position] : events) {
-        if (trace->kind == TraceKind::fill_saved) continue;
         const auto& values = trace->values;
+        if (trace->kind == TraceKind::transfer_saved) transferred += Money{values[0]};
+        if (!is_about_run(*trace)) continue;
         const std::uint32_t index = first_run_from(story, values[0]);
         Run& run = story.runs[index];
         run.started_ns = std::min(run.started_ns, time_ns);
@@ -79,7 +83,7 @@ void read_runs(const std::vector<Sighting>& events, Story& story) {
         } else if (trace->kind == TraceKind::run_computed) {
             story.computed.push_back({time_ns, index, Money{values[1]}});
         } else if (trace->kind == TraceKind::run_completed) {
-            story.completed.push_back({time_ns, index, {values[1]}, {values[3]}, values[2]});
+            story.completed.push_back({time_ns, index, {values[1]}, {}, values[2], transferred});
         }
     }
     for (Run& run : story.runs) std::sort(run.prices.begin(), run.prices.end());

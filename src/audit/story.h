@@ -20,8 +20,9 @@ struct Limit {
     std::int64_t time_ns = 0;
     std::uint32_t run = 0;  // Into Story::runs.
     Money limit;
-    Money cash;
+    Money cash;  // As the fills and transfers imply it. Only for a completed run.
     std::int64_t cpu_ns = 0;
+    Money transferred;                // Deposits less withdrawals, so far.
     std::int64_t crossed_ns = never;  // When prices first passed the threshold while in force.
 };
 

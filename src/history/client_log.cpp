@@ -37,11 +37,12 @@ void ClientLog::answered(const Order& order, const Answer& answer, Timing timing
     // A repeat carries the first answer's clock reading, and an early denial may carry none.
     const bool is_stamped = answer.decided_ns != 0 && !answer.repeated;
     const std::int64_t decided_ns = is_stamped ? answer.decided_ns : timing.answered_ns;
+    const bool is_priced = answer.reason == Reason::none || answer.worst_price != Price{};
     orders_.append({
         .decided_ns = decided_ns,
         .serial = answer.token.serial,
         .unit_charge = answer.token.unit_charge,
-        .price = answer.worst_price == Price{} ? order.price : answer.worst_price,
+        .price = is_priced ? answer.worst_price : order.price,
         .intended_before_ns = distance(timing.intended_ns, decided_ns),
         .called_before_ns = distance(timing.called_ns, decided_ns),
         .answered_after_ns = distance(decided_ns, timing.answered_ns),

@@ -115,7 +115,8 @@ struct TraceRecord {
     Trace trace;
 };
 constexpr bool is_about_account(const Trace& trace) {
-    return trace.kind >= TraceKind::run_started && trace.kind <= TraceKind::fill_saved;
+    return (trace.kind >= TraceKind::run_started && trace.kind <= TraceKind::fill_saved) ||
+           trace.kind == TraceKind::transfer_saved;
 }
 
 enum class FaultTarget : std::uint8_t {

@@ -20,6 +20,8 @@ void Books::apply(const Command& command) {
         book.cash += command.amount;
         book.transfers_since_snapshot += command.amount;
         book.transfers_since_run += command.amount;
+        traces_.push_back(
+            make_trace(TraceKind::transfer_saved, command.target, command.amount.micros));
     } else if (command.kind == CommandKind::cap_limit) {
         edit(id).cap = command.amount;
     } else if (names_one_account(command)) {

@@ -37,6 +37,8 @@ enum class TraceKind : std::uint32_t {
     update_applied = 10,
     // Saved. subject: shard. values: index of the journal entry that the next events come from.
     entry_applied = 11,
+    // Saved. subject: account. values: a deposit, or a withdrawal if negative.
+    transfer_saved = 12,
 };
 
 struct Trace {

@@ -164,6 +164,16 @@ TEST_F(Report, TimesReclaimsFailoversAndSaving) {
         << "an approval that died with its gateway takes no room";
 }
 
+TEST_F(Report, ALeaderThatNeverRenewsAgainDiedAtItsCut) {
+    scene.fault(1000, FaultAction::pause, FaultTarget::ledger, 0);
+    scene.fault(1050, FaultAction::resume, FaultTarget::ledger, 0);
+    scene.renewed_until_ms = {2900, 2900};
+    scene.fault(3000, FaultAction::cut, FaultTarget::ledger, 0);
+    scene.fault(3600, FaultAction::heal, FaultTarget::ledger, 0);
+    scene.leader(3650, {TraceKind::leading, 0, {2}});
+    EXPECT_EQ(report()["failover_ms_max"], 650);
+}
+
 TEST(Histogram, QuantilesAreWithinOnePercentAndNeverLow) {
     Histogram histogram;
     for (std::int64_t value = 1; value <= 1'000'000; ++value) histogram.add(value);

@@ -149,6 +149,14 @@ TEST_P(Rule, ALimitIsNoHigherThanTheModels) {
     expect_if_planted("wrong_limit");
 }
 
+TEST_P(Rule, OnlyASavedDepositAddsCash) {
+    auto run = scene.start_run(10, dollars(500));
+    run.back().values[3] += dollars(500).micros;
+    scene.saved(20, {{TraceKind::transfer_saved, 0, {dollars(pick(500, 499)).micros}}});
+    scene.saved(100, run);
+    expect_if_planted("wrong_limit");
+}
+
 TEST_P(Rule, AnOlderRunNeverReplacesANewerOne) {
     const auto older = scene.start_run(10);
     const auto newer = scene.start_run(20);

@@ -70,6 +70,7 @@ Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
                    .reason = twist.reason,
                    .charge = {twist.unit_charge.micros * quantity},
                    .token = {incarnation, serial_, twist.unit_charge},
+                   .worst_price = price_,
                    .decided_ns = ns(ms, machine)}};
     if (twist.replaces != nullptr) {
         placed.order.replaces = {twist.replaces->answer.token, twist.replaces->order.quantity};
