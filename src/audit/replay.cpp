@@ -200,7 +200,10 @@ private:
     void judge_approval(std::int64_t time_ns, const Check& check) {
         const OrderRecord& order = *check.order;
         const Money before = exposure_.real();
-        exposure_.approve(time_ns - order.called_before_ns, time_ns, check.approval);
+        // A gateway itself turns down an amend of a token that is no longer in force.
+        if (!order.has(OrderRecord::amend) || orders_.approvals[check.approval].sent) {
+            exposure_.approve(time_ns - order.called_before_ns, time_ns, check.approval);
+        }
         check_lease(time_ns, check);
         if (order.unit_charge == Money{}) {
             findings_.add(Count::closing_approvals);

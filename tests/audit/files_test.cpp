@@ -56,7 +56,8 @@ TEST(Shares, ACutHistoryGivesTheSameFindingsAsThatShareOfTheWhole) {
     take_turns(scene);
     const Placed first = scene.order(2000, 400, {.account = AccountId{1}});
     scene.order(2001, 1);
-    scene.order(2010, 1001, {.account = AccountId{1}, .replaces = &first});
+    const Placed amend = scene.order(2010, 1001, {.account = AccountId{1}, .replaces = &first});
+    scene.exchange(2030, history::OrderEventKind::amend_rejected, amend);
     scene.fill(2020, first, 7);
     const history::History whole = scene.finish();
     const Findings expected =

@@ -96,6 +96,13 @@ TEST_P(Overspend, ARejectedAmendLeavesTheOldOrder) {
     scene.order(40, pick(600, 601));
 }
 
+TEST_P(Overspend, OnlyAnAmendThatReachesAnExchangeHoldsBudget) {
+    const Placed first = scene.order(10, 400);
+    const Placed amend = scene.order(20, 900, {.replaces = &first});
+    scene.order(30, 600);
+    if (GetParam()) scene.exchange(40, amend_rejected, amend);
+}
+
 TEST_P(Overspend, AnUnsentApprovalHoldsBudgetUntilItIsReclaimed) {
     scene.order(10, 1000, {.sent = false});
     scene.fault(11, FaultAction::kill, FaultTarget::gateway, 0);
