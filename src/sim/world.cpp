@@ -17,7 +17,8 @@ constexpr std::int64_t wall_origin_ns = 1'700'000'000'000'000'000;
 std::string_view name_of(TraceKind kind) {
     constexpr std::array names{"trace",         "run_started",  "run_price",      "run_computed",
                                "run_completed", "run_closable", "fill_saved",     "lease_renewed",
-                               "reclaimed",     "leading",      "update_applied", "entry_applied"};
+                               "reclaimed",     "leading",      "update_applied", "entry_applied",
+                               "transfer_saved"};
     return names[raw(kind) < names.size() ? raw(kind) : 0];
 }
 

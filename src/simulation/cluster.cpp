@@ -129,7 +129,7 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
         add_with_disk({Role::ledger, index}, [this, index](Host& host, journal::Disk& disk) {
-            return ledger::make_node(host, disk, settings(), firm(), index);
+            return ledger::make_node(host, disk, settings(), firm(), index, ledger::best_policies);
         });
     }
     for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);

@@ -76,6 +76,7 @@ private:
     [[nodiscard]] Result<> settled();
     [[nodiscard]] Result<> record_books();
     [[nodiscard]] Result<> record_journals();
+    [[nodiscard]] Result<> check_reclaims() const;
 
     Blueprint blueprint_;
     history::Recorder recorder_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration settle_time_max = 10s;
 constexpr Duration poll_interval = 100ms;
+constexpr Duration round_trip_max = 20ms;
 constexpr NodeId collector_id{Role::tool, 1};
 
 }  // namespace
@@ -50,18 +51,30 @@ Result<> Cluster::settled() {
     return {};
 }
 
+// Runs keep completing and moving budget, so the books are read until they stand still throughout.
 Result<> Cluster::record_books() {
-    history::Books books{.asked_ns = history_ns(world_->now())};
-    auto accounts = tool_->accounts(firm().accounts().size());
-    if (!accounts) return failure("a shard does not show its accounts");
-    books.accounts = std::move(*accounts);
-    for (std::uint32_t index = 0; index < terminals_.size(); ++index) {
-        auto view = tool_->gateway(index);
-        if (!view) return failure("gateway:{} does not show its accounts", index);
-        books.gateways.push_back(std::move(*view));
+    const auto same_held = [](const AccountDetail& a, const AccountDetail& b) {
+        const auto same = [](const HolderRow& x, const HolderRow& y) { return x.held == y.held; };
+        return std::ranges::equal(a.holders, b.holders, same);
+    };
+    for (const Duration deadline = world_->now() + settle_time_max; world_->now() < deadline;) {
+        history::Books books{.asked_ns = history_ns(world_->now())};
+        const auto before = tool_->accounts(firm().accounts().size());
+        world_->run_for(round_trip_max);
+        for (std::uint32_t index = 0; index < terminals_.size(); ++index) {
+            auto view = tool_->gateway(index);
+            if (!view) return failure("gateway:{} does not show its accounts", index);
+            books.gateways.push_back(std::move(*view));
+        }
+        world_->run_for(round_trip_max);
+        const auto after = tool_->accounts(firm().accounts().size());
+        if (!before || !after) return failure("a shard does not show its accounts");
+        if (!std::ranges::equal(*before, *after, same_held)) continue;
+        books.accounts = *after;
+        recorder_.write(books);
+        return {};
     }
-    recorder_.write(books);
-    return {};
+    return failure("budgets keep moving although nobody trades");
 }
 
 Result<> Cluster::record_journals() {
@@ -75,6 +88,24 @@ Result<> Cluster::record_journals() {
         return failure("the journals can't be read back");
     }
     return collector->outcome();
+}
+
+// The audit sees this only if the freed budget is also spent again, which takes more luck.
+Result<> Cluster::check_reclaims() const {
+    for (const auto& [time, node, trace] : traces_) {
+        if (trace.kind != TraceKind::reclaimed) continue;
+        const auto incarnation = static_cast<Incarnation>(trace.values[0]);
+        for (const Ticket& ticket : terminals_.at(gateway_of(incarnation)).tickets()) {
+            if (ticket.decided_at > time && ticket.approved() &&
+                ticket.order.id.connection.incarnation == incarnation &&
+                settings().topology.shard_of(ticket.order.account) == trace.subject) {
+                return failure(
+                    "early_reclaim: {:x} approved at {:.6f} s, but was reclaimed at {:.6f} s",
+                    raw(incarnation), seconds_in(ticket.decided_at), seconds_in(time));
+            }
+        }
+    }
+    return {};
 }
 
 Result<audit::Findings> Cluster::finish() {
@@ -92,6 +123,7 @@ Result<audit::Findings> Cluster::finish() {
     const auto read = record_books().and_then([this] { return record_journals(); });
     if (!read) return failure("no progress: {}", read.error());
     if (world_->frames_rejected() != 0) return failure("a node rejected a frame as malformed");
+    if (const auto safe = check_reclaims(); !safe) return tl::unexpected(safe.error());
 
     history::Setup setup{settings(), firm().instruments(), firm().accounts(), history_ns(ready_at_),
                          history_ns(end)};

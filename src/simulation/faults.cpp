@@ -125,18 +125,19 @@ void Faults::isolate(Duration length) {
     heal_later(*node, length, [this, node] { world_.heal(*node); });
 }
 
-// From one role or from nodes at random; inbound, outbound or both.
+// From one role, from all but the price relays, or from nodes at random; inbound, outbound or both.
 void Faults::cut_partly(Duration length) {
     const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::keeper});
     if (!node) return;
     constexpr std::array roles{Role::ledger,  Role::ledger,   Role::ledger, Role::keeper,
                                Role::gateway, Role::exchange, Role::prices};
     const Role role = random_.pick(roles);
-    const bool by_role = random_.chance(0.6);
+    const std::uint32_t pattern = random_.below(3);
     const std::uint32_t ways = 1 + random_.below(3);
     std::string detail = std::array{"", "inbound from", "outbound to", "both ways with"}.at(ways);
     for (const NodeId peer : world_.nodes()) {
-        if (by_role ? peer.role != role : random_.chance(0.5)) continue;
+        const std::array hit{peer.role == role, peer.role != Role::prices, random_.chance(0.5)};
+        if (!hit.at(pattern)) continue;
         if ((ways & 1) != 0) world_.cut(peer, *node);
         if ((ways & 2) != 0) world_.cut(*node, peer);
         detail += " " + label_of(peer);

@@ -1,0 +1,98 @@
+// Scarce budget, closing orders, retries and operators' commands, across gateways.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+using Budget = Scenario;
+
+TEST_F(Budget, AFullAccountCanCloseButNotTwice) {
+    start();
+    EXPECT_NE(reason(0, order(full, 1)), Reason::none);
+    std::vector<const Ticket*> rivals;
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+        rivals.push_back(&cluster().gateway(gateway).send(closing(full, 100), 100ms));
+    }
+    world().run_for(200ms);
+    const auto approved = [](const Ticket* ticket) { return ticket->approved(); };
+    ASSERT_EQ(std::count_if(rivals.begin(), rivals.end(), approved), 1);
+
+    // Once the winner is cancelled, another gateway may close the position.
+    const auto winner = std::find_if(rivals.begin(), rivals.end(), approved);
+    const auto gateway = static_cast<std::uint32_t>(winner - rivals.begin());
+    cluster().gateway(gateway).cancel((*winner)->answer.value_or(Answer{}).token);
+    world().run_for(500ms);
+    EXPECT_EQ(reason((gateway + 1) % 3, closing(full, 100), 100ms), Reason::none);
+}
+
+TEST_F(Budget, AnOrderLargerThanAnyShareIsToldToRetryAndThenPasses) {
+    start();
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+        ASSERT_TRUE(insist(gateway, order(tight, 1), 100ms));
+    }
+    world().run_for(100ms);
+    const Answer first = ask(0, order(tight, 90)).answer.value_or(Answer{});
+    ASSERT_EQ(first.reason, Reason::budget_elsewhere);
+    ASSERT_GT(first.retry_after_us, 0U);
+    world().run_for(std::chrono::microseconds(first.retry_after_us));
+    EXPECT_EQ(reason(0, order(tight, 90)), Reason::none);
+}
+
+TEST_F(Budget, APatientOrderWaitsForBudgetThatIsElsewhere) {
+    start();
+    EXPECT_EQ(reason(1, order(tight, 95), 100ms), Reason::none);
+    EXPECT_NE(reason(2, order(tight, 95), 100ms), Reason::none);
+}
+
+TEST_F(Budget, ARepeatedIdGetsItsFirstAnswerAndNoSecondCharge) {
+    start();
+    const Ticket* first = insist(0, order(tight, 60), 100ms);
+    ASSERT_TRUE(first);
+    const Answer again = cluster().gateway(0).retry(*first).answer.value_or(Answer{});
+    EXPECT_TRUE(again.repeated);
+    EXPECT_EQ(again.token, first->answer.value_or(Answer{}).token);
+    EXPECT_TRUE(insist(0, order(tight, 35), 100ms));
+    world().run_for(20ms);
+    EXPECT_EQ(open_orders(), 2U);
+}
+
+TEST_F(Budget, ALowerLimitWaitsForAGatewayThatIsCutOff) {
+    start();
+    ASSERT_TRUE(insist(0, order(tight, 10), 100ms));
+    world().run_for(100ms);
+    cluster().apply(Fault::cut, gateway_node(0));
+    const std::uint64_t cap = cluster().tool().command(
+        {.kind = CommandKind::cap_limit, .target = raw(tight), .amount = money_below(100)});
+    world().run_for(500ms);
+    EXPECT_FALSE(cluster().tool().finished(cap));
+    EXPECT_EQ(detail(tight).row.limit_pending, 1);
+    world().run_for(1s);
+    EXPECT_TRUE(cluster().tool().finished(cap));
+    EXPECT_EQ(detail(tight).row.limit, money_below(100));
+    cluster().apply(Fault::heal, gateway_node(0));
+}
+
+TEST_F(Budget, AKillSwitchInForceStopsEveryGatewayAndOutlivesAFailover) {
+    start();
+    ASSERT_TRUE(insist(0, order(roomy, 1), 100ms));
+    // This gateway keeps its prices and its lease, but never hears of the switch.
+    for (std::uint32_t index = 0; index < 3; ++index)
+        world().cut({Role::ledger, index}, gateway_node(2));
+    cluster().record(Fault::cut, gateway_node(2));
+    command({.kind = CommandKind::kill, .scope = Scope::account, .flag = 1, .target = raw(roomy)});
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::kill_switch);
+    EXPECT_NE(reason(2, order(roomy, 1)), Reason::none);
+    EXPECT_EQ(open_orders(), 0U);
+    cluster().apply(Fault::heal, gateway_node(2));
+
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_FALSE(insist(1, order(roomy, 1), 1s));
+    EXPECT_EQ(reason(1, order(roomy_too, 1)), Reason::none);
+    cluster().apply(Fault::start, leader);
+    command({.kind = CommandKind::revive, .scope = Scope::account, .target = raw(roomy)});
+    EXPECT_TRUE(insist(1, order(roomy, 1), 100ms));
+}
+
+}  // namespace
+}  // namespace headroom::sim

@@ -1,0 +1,197 @@
+// What the cluster does about dead, paused and cut-off nodes. All times are simulated.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+using Failure = Scenario;
+
+TEST_F(Failure, ABriefCutCancelsNothing) {
+    start();
+    const Incarnation before = cluster().gateway(0).incarnation();
+    ASSERT_TRUE(insist(0, order(tight, 10), 100ms));
+    world().run_for(20ms);
+    cluster().apply(Fault::cut, gateway_node(0));
+    world().run_for(600ms);
+    cluster().apply(Fault::heal, gateway_node(0));
+    world().run_for(2s);
+    EXPECT_EQ(cluster().gateway(0).incarnation(), before);
+    EXPECT_EQ(open_orders(), 1U);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::none);
+}
+
+struct Loss {
+    const char* name;
+    Cluster::Fault fault;
+    Cluster::Fault repair;
+};
+class LostGateway : public Scenario, public testing::WithParamInterface<Loss> {};
+
+TEST_P(LostGateway, UnspentBudgetIsFreeWithinTheTermAndASecond) {
+    start();
+    ASSERT_TRUE(insist(0, order(tight, 40), 200ms));
+    world().run_for(20ms);
+    const Duration lost_at = world().now();
+    cluster().apply(GetParam().fault, gateway_node(0));
+
+    // Nothing comes back while the gateway may still be approving.
+    world().run_for(blueprint.settings.lease_term - blueprint.settings.lease_renewal);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, lost_at).empty());
+    world().run_for(1s);
+    std::set<std::uint32_t> shards;
+    for (const Traced& each : traced(TraceKind::reclaimed, lost_at))
+        shards.insert(each.trace.subject);
+    EXPECT_EQ(shards.size(), blueprint.settings.topology.shards);
+
+    // The resting order was adopted, so it still counts, and the rest can be spent.
+    EXPECT_EQ(open_orders(), 1U);
+    EXPECT_FALSE(insist(1, order(tight, 80), 100ms));
+    EXPECT_TRUE(insist(1, order(tight, 50), 100ms));
+
+    cluster().apply(GetParam().repair, gateway_node(0));
+    EXPECT_NE(reason(0, order(tight, 1)), Reason::none);
+    EXPECT_TRUE(insist(0, order(roomy, 1), 2s));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , LostGateway,
+    testing::Values(Loss{"Killed", Cluster::Fault::kill, Cluster::Fault::start},
+                    Loss{"Wiped", Cluster::Fault::wipe, Cluster::Fault::start},
+                    Loss{"Paused", Cluster::Fault::pause, Cluster::Fault::resume},
+                    Loss{"CutOff", Cluster::Fault::cut, Cluster::Fault::heal}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_F(Failure, AGatewayThatHearsNoLedgerStopsWhenItsLeaseEnds) {
+    start();
+    for (std::uint32_t index = 0; index < 3; ++index)
+        world().cut({Role::ledger, index}, gateway_node(0));
+    cluster().record(Fault::cut, gateway_node(0));
+    world().run_for(500ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::none);
+    world().run_for(500ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::lease_expired);
+    // The ledger still hears it, but its budget must not be held for ever.
+    EXPECT_TRUE(insist(1, order(tight, 95), 2500ms));
+    cluster().apply(Fault::heal, gateway_node(0));
+}
+
+TEST_F(Failure, ARestartedGatewayTradesAgainAndKeepsItsUnsavedApprovals) {
+    start();
+    // The audit, at the end, requires this approval to be in a journal.
+    ASSERT_TRUE(cluster().gateway(0).send(order(roomy, 1)).approved());
+    world().run_for(1ns);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    EXPECT_TRUE(insist(0, order(tight, 95), 2s));
+}
+
+TEST_F(Failure, AStandbyTakesOverWithNoLapsedLease) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    const Duration killed_at = world().now();
+    cluster().apply(Fault::wipe, leader);
+    EXPECT_EQ(denials_during(2s), 0U);
+    const auto takeovers = traced(TraceKind::leading, killed_at);
+    ASSERT_FALSE(takeovers.empty());
+    EXPECT_LE(takeovers.front().time - killed_at, 500ms);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, killed_at).empty());
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(denials_during(2s), 0U);
+}
+
+TEST_F(Failure, LosingAKeeperARelayOrAWorkerDeniesNothing) {
+    start();
+    for (const Role role : {Role::keeper, Role::prices, Role::risk}) {
+        cluster().apply(Fault::wipe, {role, 0});
+        EXPECT_EQ(denials_during(1500ms), 0U) << label_of({role, 0});
+        cluster().apply(Fault::start, {role, 0});
+    }
+}
+
+TEST_F(Failure, LostCopiesAreRebuilt) {
+    start();
+    // Every disk is replaced in turn, and the audit must still find every approval.
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        cluster().apply(Fault::wipe, {Role::keeper, index});
+        cluster().apply(Fault::start, {Role::keeper, index});
+        EXPECT_EQ(denials_during(500ms), 0U);
+        world().run_for(3s);
+    }
+}
+
+class CentreOutage : public Scenario, public testing::WithParamInterface<Loss> {};
+
+TEST_P(CentreOutage, IsNotTakenForDeadGateways) {
+    start();
+    const Incarnation before = cluster().gateway(0).incarnation();
+    ASSERT_TRUE(insist(0, order(tight, 10), 100ms));
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(GetParam().fault, {Role::ledger, index});
+    world().run_for(5s);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::lease_expired);
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(GetParam().repair, {Role::ledger, index});
+    EXPECT_TRUE(insist(0, order(roomy, 1), 2s));
+    world().run_for(2s);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+    EXPECT_EQ(cluster().gateway(0).incarnation(), before);
+    EXPECT_EQ(open_orders(), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , CentreOutage,
+    testing::Values(Loss{"Killed", Cluster::Fault::kill, Cluster::Fault::start},
+                    Loss{"Paused", Cluster::Fault::pause, Cluster::Fault::resume},
+                    Loss{"CutOff", Cluster::Fault::cut, Cluster::Fault::heal}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_F(Failure, AShardCutOffFromAllGatewaysSealsNone) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    for (std::uint32_t index = 0; index < 3; ++index) world().cut(gateway_node(index), leader);
+    cluster().record(Fault::cut, leader);
+    world().run_for(4s);
+    cluster().apply(Fault::heal, leader);
+    EXPECT_TRUE(insist(0, order(roomy, 1), 1s));
+    world().run_for(2s);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+}
+
+TEST_F(Failure, EverythingComesBackAfterAPowerCutOfTheSite) {
+    start();
+    EXPECT_EQ(denials_during(500ms), 0U);
+    std::vector<NodeId> site = world().nodes();
+    std::erase_if(site, [](NodeId node) { return node.role > Role::prices; });
+    for (const NodeId node : site) cluster().apply(Fault::power_loss, node);
+    world().run_for(1s);
+    for (const NodeId node : site) cluster().apply(Fault::start, node);
+    EXPECT_TRUE(insist(0, order(tight, 95), 4s));
+    ASSERT_EQ(detail(roomy).positions.size(), 1U);
+    EXPECT_GE(detail(roomy).positions.front().quantity, 49 * 3);
+}
+
+TEST_F(Failure, AGatewayRefusesWhenItsRecordsCannotBeSaved) {
+    start();
+    for (std::uint32_t index = 0; index < 3; ++index)
+        world().cut(gateway_node(0), {Role::keeper, index});
+    cluster().record(Fault::cut, gateway_node(0));
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::none);
+    world().run_for(blueprint.settings.unsaved_age_max + 100ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::journal_behind);
+    cluster().apply(Fault::heal, gateway_node(0));
+    EXPECT_TRUE(insist(0, order(roomy, 1), 1s));
+}
+
+TEST_F(Failure, AStrictAnswerIsRefusedAtItsDeadline) {
+    blueprint.settings.answer_when = AnswerWhen::saved;
+    start();
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::none);
+    for (const std::uint32_t index : {0, 1}) cluster().apply(Fault::pause, {Role::keeper, index});
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::deadline_passed);
+    for (const std::uint32_t index : {0, 1}) cluster().apply(Fault::resume, {Role::keeper, index});
+    world().run_for(500ms);
+    EXPECT_EQ(open_orders(), 1U);
+}
+
+}  // namespace
+}  // namespace headroom::sim

@@ -1,0 +1,150 @@
+// What the cluster does when prices move, or stop coming. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class Storm : public Scenario {
+protected:
+    // Runs are so slow that whatever happens within a second happens without one.
+    Storm() { blueprint.run_time = 2s; }
+
+    // Each of the two workers has a run under way and one queued, and three accounts hold ALFA.
+    static constexpr Duration all_recomputed_after = 9s;
+
+    void move(InstrumentId underlying, double factor) {
+        cluster().market().move({underlying}, factor);
+        world().run_for(10ms);
+    }
+};
+
+TEST_F(Storm, SoundAccountsTradeOnAndUnsoundOnesStopWithoutARun) {
+    start();
+    ASSERT_TRUE(insist(0, order(geared, 1), 100ms));
+    const Duration shock_at = world().now();
+    move(alfa, 0.95);
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+        EXPECT_NE(reason(gateway, order(geared, 1)), Reason::none);
+        EXPECT_EQ(reason(gateway, order(investor, 10)), Reason::none);
+    }
+    EXPECT_FALSE(insist(0, order(geared, 1), 500ms));
+    EXPECT_TRUE(traced(TraceKind::run_completed, shock_at).empty());
+}
+
+TEST_F(Storm, AGatewayThatHasLostTheLedgerStopsByItself) {
+    start();
+    ASSERT_TRUE(insist(0, order(geared, 1), 100ms));
+    for (std::uint32_t index = 0; index < 3; ++index)
+        world().cut({Role::ledger, index}, gateway_node(0));
+    cluster().record(Fault::cut, gateway_node(0));
+    move(alfa, 0.95);
+    EXPECT_EQ(reason(0, order(geared, 1)), Reason::price_move);
+    cluster().apply(Fault::heal, gateway_node(0));
+}
+
+TEST_F(Storm, AccountsThatHoldNothingAffectedDoNotSuffer) {
+    start();
+    ASSERT_TRUE(insist(0, order(farmer, 100, delta), 100ms));
+    world().run_for(100ms);
+    cluster().market().move({alfa}, 0.8, 100ms);
+    for (int step = 0; step < 100; ++step) {
+        EXPECT_EQ(reason(0, order(farmer, 1, delta)), Reason::none) << step;
+        world().run_for(2ms);
+    }
+    EXPECT_EQ(detail(farmer).row.shocked, 0);
+}
+
+TEST_F(Storm, ABadPrintStopsAnAccountOnlyWhileItStands) {
+    start();
+    ASSERT_TRUE(insist(0, order(geared, 10), 100ms));
+    move(alfa, 0.1);
+    EXPECT_NE(reason(0, order(geared, 1)), Reason::none);
+    move(alfa, 10);
+    EXPECT_TRUE(insist(0, order(geared, 1), 100ms));
+    // A run that began on the bad price must not lead to a deficit later.
+    world().run_for(6s);
+    EXPECT_EQ(open_orders(), 2U);
+    EXPECT_EQ(reason(0, order(geared, 1)), Reason::none);
+}
+
+TEST_F(Storm, AQuietFeedIsNotADeadOne) {
+    start();
+    EXPECT_EQ(denials_during(3s), 0U);
+}
+
+TEST_F(Storm, ADeadFeedStopsApprovals) {
+    start();
+    cluster().apply(Fault::pause, Market::feed);
+    world().run_for(blueprint.settings.price_age_max + 1ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::prices_stale);
+    cluster().apply(Fault::resume, Market::feed);
+    EXPECT_TRUE(insist(0, order(roomy, 1), 200ms));
+}
+
+TEST_F(Storm, AStuckAgentStopsApprovals) {
+    start();
+    cluster().gateway(0).set_agent_only_pause(true);
+    cluster().apply(Fault::pause, gateway_node(0));
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::none);
+    world().run_for(blueprint.settings.price_age_max + 1ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::prices_stale);
+    cluster().apply(Fault::resume, gateway_node(0));
+}
+
+TEST_F(Storm, AWorkerThatJoinsTakesOverADeadOnesRuns) {
+    start();
+    move(alfa, 0.95);
+    world().run_for(500ms);
+    for (const std::uint32_t index : {0, 1}) cluster().apply(Fault::kill, {Role::risk, index});
+    world().run_for(500ms);
+    ASSERT_EQ(detail(investor).row.shocked, 1);
+    cluster().add_risk_worker(7);
+    // Time for the four lost runs, and for one more of each of the seven accounts.
+    world().run_for(23s);
+    for (const AccountId account : {full, geared, investor}) {
+        EXPECT_EQ(detail(account).row.shocked, 0) << raw(account);
+    }
+}
+
+TEST_F(Storm, RunsCompleteWhilePricesKeepMoving) {
+    start();
+    const Duration began = world().now();
+    cluster().market().move(cluster().market().underlyings(), 1.3, 15s);
+    world().run_for(15s);
+    std::set<AccountId> completed;
+    for (const Traced& each : traced(TraceKind::run_completed, began)) {
+        completed.insert(AccountId{each.trace.subject});
+    }
+    for (const AccountId account : {full, geared, farmer, investor}) {
+        EXPECT_TRUE(completed.contains(account)) << raw(account);
+    }
+}
+
+TEST_F(Storm, ADeficitCancelsChargedOrdersAndAlerts) {
+    start();
+    const Ticket* resting = insist(0, order(geared, 100), 200ms);
+    ASSERT_TRUE(resting);
+    move(alfa, 0.95);
+    world().run_for(all_recomputed_after);
+    EXPECT_EQ(resting->last_report, ReportKind::cancelled);
+    EXPECT_EQ(detail(geared).row.deficit, 1);
+    EXPECT_EQ(reason(1, order(geared, 1)), Reason::deficit);
+    EXPECT_THAT(cluster().alerts(), testing::Contains(testing::HasSubstr("deficit")));
+}
+
+TEST_F(Storm, AnAccountInDeficitCanCloseButNotTwice) {
+    start();
+    move(alfa, 0.95);
+    world().run_for(all_recomputed_after);
+    ASSERT_EQ(detail(geared).row.deficit, 1);
+    EXPECT_EQ(reason(0, closing(geared, 700), 100ms), Reason::none);
+    EXPECT_NE(reason(1, closing(geared, 700), 100ms), Reason::none);
+    EXPECT_EQ(reason(2, closing(geared, 300), 100ms), Reason::none);
+    world().run_for(3s);
+    EXPECT_EQ(open_orders(), 2U);
+}
+
+}  // namespace
+}  // namespace headroom::sim
