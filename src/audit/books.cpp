@@ -11,7 +11,8 @@ FinalBooks::FinalBooks(const Evidence& evidence, const history::Books& books)
         auto& free = free_[view.incarnation];
         free.resize(details_.size());
         for (const GatewayAccountRow& row : view.accounts) {
-            if (raw(row.account) < free.size()) free[raw(row.account)] = row.free;
+            if (raw(row.account) >= free.size()) continue;
+            free[raw(row.account)] = std::max(free[raw(row.account)], row.free);
         }
     }
 }

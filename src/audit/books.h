@@ -20,7 +20,7 @@ private:
     const Evidence& evidence_;
     const history::Books& books_;
     std::vector<const AccountDetail*> details_;  // By account.
-    // What each live incarnation says that it has free, by account.
+    // The most that each live incarnation said that it had free, by account.
     std::map<Incarnation, std::vector<Money>> free_;
 };
 

@@ -141,7 +141,10 @@ void add_costs(Json& report, const history::History& history, const Findings& fi
     std::uint64_t answers = 0;
     report["refill_messages_per_s"] = nullptr;
     if (history.books) {
-        for (const GatewayView& view : history.books->gateways) {
+        std::map<Incarnation, const GatewayView*> latest;
+        for (const GatewayView& view : history.books->gateways) latest[view.incarnation] = &view;
+        for (const auto& [incarnation, last_view] : latest) {
+            const GatewayView& view = *last_view;
             messages += view.refill_messages;
             bytes += view.journal_bytes;
             answers = std::accumulate(view.answers.begin(), view.answers.end(), answers);

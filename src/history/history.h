@@ -31,7 +31,9 @@ struct Setup {
 struct Books {
     std::int64_t asked_ns = 0;            // Just before the first query.
     std::vector<AccountDetail> accounts;  // Every account, from its shard's leader.
-    std::vector<GatewayView> gateways;    // Every live gateway, with its accounts.
+    // Every live gateway, with its accounts. If budgets may be moving, ask each both before and
+    // after the shards, and keep both answers in that order.
+    std::vector<GatewayView> gateways;
 };
 
 // A Setup or the Books is a log of single bytes, and the node's index says which.
