@@ -12,6 +12,7 @@ void Link::flush(Instant now) {
         if (now < connect_at_) return;
         socket_.emplace(runtime::begin_dial(address_));
         heard_at_ = now;
+        if (descriptor() < 0) return close(now, "can't connect: " + last_error());
     }
     if (up_ && now >= heartbeat_at_) {
         heartbeat_at_ = now + heartbeat_every;

@@ -14,6 +14,13 @@ const char* const still_in_doubt = "the order's outcome is not known yet, and wi
 const char* const maybe_forgotten =
     "this gateway lost records of the session and can't tell whether it has seen this order";
 
+// These are kept with the ticket, even if the order is rejected.
+bool is_too_long(const Incoming& message) {
+    constexpr std::size_t bytes_max = 256;
+    return std::max({message.field(tag::account).size(), message.field(tag::symbol).size(),
+                     message.field(tag::side).size()}) > bytes_max;
+}
+
 }  // namespace
 
 Blotter::Blotter(frontend::Router& router, frontend::Permit& permit, Store& store,
@@ -38,6 +45,8 @@ bool Blotter::on_request(const Incoming& message) {
     if (name.empty() || name.size() > name_bytes_max) {
         lifecycle_.send(business_reject(
             message, fmt::format("ClOrdID(11) must have 1 to {} bytes", name_bytes_max)));
+    } else if (is_too_long(message)) {
+        lifecycle_.send(business_reject(message, "Account, Symbol or Side is too long"));
     } else if (type == "D") {
         on_new_order(message);
     } else if (type == "H") {

@@ -14,6 +14,7 @@ using frontend::Permit;
 using frontend::Router;
 using frontend::Session;
 
+constexpr int messages_per_turn_max = 4;
 constexpr int heartbeat_s_max = 300;
 // The engine queues what arrives after a gap, and has no limit of its own.
 constexpr int messages_out_of_sequence_max = 10'000;
@@ -68,7 +69,10 @@ private:
     // Nothing leaves before it is stored, so a restart never takes back what the client has seen.
     void publish() {
         const bool stored = store_->commit();
-        if (!stored && connection_ != nullptr) engine_.disconnect();
+        if (!stored && connection_ != nullptr) {
+            connection_->refuse("FIX: the disk is full; make room and restart the gateway");
+            engine_.disconnect();
+        }
         if (stored && connection_ != nullptr) {
             wire::put_bytes(connection_->output, unsent_.data(), unsent_.size());
         }
@@ -109,24 +113,29 @@ public:
     }
 
     // The engine never sees a stranger's message, so a stranger can't move its sequence numbers.
-    Counterparty* log_on(Session& connection, const std::string& text) {
+    Result<Counterparty*> log_on(Session& connection, const std::string& text) {
         const auto logon = parse(text);
-        if (!logon || logon->field(tag::msg_type) != "A") return nullptr;
-        const auto client = clients_.find(logon->field(tag::sender_comp_id));
-        if (client == clients_.end() || logon->field(tag::target_comp_id) != own_name_) {
-            return nullptr;
+        if (!logon || logon->field(tag::msg_type) != "A") return failure("expected a valid Logon");
+        if (logon->field(tag::target_comp_id) != own_name_) {
+            return failure("TargetCompID must be {}", own_name_);
         }
+        const auto client = clients_.find(logon->field(tag::sender_comp_id));
+        if (client == clients_.end()) return failure("SenderCompID is not in the clients file");
         const std::string& password = logon->field(tag::password);
         const std::string& secret = client->second.secret;
         if (password.size() != secret.size() ||
             sodium_memcmp(password.data(), secret.data(), secret.size()) != 0) {
-            return nullptr;
+            return failure("wrong Password for {}", client->first);
         }
         const int heartbeat_s = number_in(logon->field(tag::heart_bt_int));
-        if (heartbeat_s < 1 || heartbeat_s > heartbeat_s_max) return nullptr;
+        if (heartbeat_s < 1 || heartbeat_s > heartbeat_s_max) {
+            return failure("HeartBtInt must be 1 to {}", heartbeat_s_max);
+        }
         Counterparty* counterparty = client->second.counterparty.get();
-        const int sequence = number_in(logon->field(tag::msg_seq_num));
-        return counterparty->attach(connection, sequence) ? counterparty : nullptr;
+        if (!counterparty->attach(connection, number_in(logon->field(tag::msg_seq_num)))) {
+            return failure("{} is logged on already", client->first);
+        }
+        return counterparty;
     }
 
 private:
@@ -146,28 +155,31 @@ public:
         if (counterparty_ != nullptr) counterparty_->detach(*this);
     }
 
-    // One message a turn, as each takes some microseconds.
     bool on_input(Instant /*now*/, Bytes& in) override {
-        if (ended) return false;
-        const std::string_view stream(reinterpret_cast<const char*>(in.data()), in.size());
-        const auto size = message_size(stream);
-        ended = !size;
-        if (size.value_or(0) == 0) return false;
-        const std::string text(stream.substr(0, *size));
-        in = in.subspan(*size);
-        if (counterparty_ == nullptr) counterparty_ = service_.log_on(*this, text);
-        if (counterparty_ == nullptr) {
-            ended = true;
-            return false;
+        for (int count = 0; count < messages_per_turn_max && !ended; ++count) {
+            const std::string_view stream(reinterpret_cast<const char*>(in.data()), in.size());
+            const auto size = message_size(stream);
+            if (!size) refuse("FIX: not FIX 4.4, or an oversized message");
+            if (size.value_or(0) == 0) return false;
+            in = in.subspan(*size);
+            receive(std::string(stream.substr(0, *size)));
         }
-        counterparty_->receive(text);
-        return !in.empty();
+        return !ended && !in.empty();
     }
 
     void on_tick(Instant /*now*/) override {}
     [[nodiscard]] bool logged_in() const override { return counterparty_ != nullptr; }
 
 private:
+    void receive(const std::string& text) {
+        if (counterparty_ == nullptr) {
+            const auto known = service_.log_on(*this, text);
+            if (!known) return refuse("FIX: " + known.error());
+            counterparty_ = *known;
+        }
+        counterparty_->receive(text);
+    }
+
     FixService& service_;
     Counterparty* counterparty_ = nullptr;
 };

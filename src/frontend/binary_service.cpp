@@ -118,8 +118,8 @@ public:
 
 private:
     void end(std::string cause) {
-        put_frame(output, Goodbye{std::move(cause)});
-        ended = true;
+        put_frame(output, Goodbye{cause});
+        refuse(std::move(cause));
     }
 
     void on(const Login& login) {

@@ -9,6 +9,7 @@ namespace headroom::frontend {
 namespace {
 
 constexpr Duration tick_every = 10ms;
+constexpr Duration log_every = 500ms;
 constexpr Duration send_again_after = 200us;
 
 }  // namespace
@@ -43,7 +44,9 @@ std::size_t Server::turn(Duration wait) {
         if (peer->backlog) serve(now, *peer);
         if (peer->session) send(now, *peer);
         backlog_ = backlog_ || peer->backlog;
-        peer = peer->session && peer->session->ended ? peers_.erase(peer) : std::next(peer);
+        const bool ended = peer->session && peer->session->ended;
+        if (ended) note_end(now, *peer->session);
+        peer = ended ? peers_.erase(peer) : std::next(peer);
     }
     return std::exchange(work_, 0);
 }
@@ -63,7 +66,7 @@ void Server::accept(Instant now, Peer& listener) {
     std::size_t strangers = 0;
     for (auto peer = peers_.rbegin(); peer != peers_.rend(); ++peer) {
         if (!peer->session || peer->session->logged_in()) continue;
-        if (++strangers >= strangers_max) peer->session->ended = true;
+        if (++strangers >= strangers_max) peer->session->refuse("too many are waiting to log in");
     }
     if (Peer* peer = watch(std::move(descriptor), listener.service)) {
         peer->session = listener.service.accept(now);
@@ -83,7 +86,15 @@ void Server::send(Instant now, Peer& peer) {
     if (session.output.empty() || now < peer.send_at) return;
     const bool open = peer.socket.send(session.output);
     if (!session.output.empty()) peer.send_at = now + send_again_after;
-    if (!open || session.output.size() > output_bytes_max) session.ended = true;
+    if (!open) session.ended = true;
+    if (session.output.size() > output_bytes_max) session.refuse("it reads too slowly");
+}
+
+// The log is written from the check thread, so a flood of bad connections gets only a few lines.
+void Server::note_end(Instant now, const Session& session) {
+    if (session.complaint.empty() || now < log_at_) return;
+    log_at_ = now + log_every;
+    log_.write(Severity::warning, "closed a connection: " + session.complaint);
 }
 
 void Server::tick(Instant now) {
@@ -92,7 +103,7 @@ void Server::tick(Instant now) {
         if (!peer.session) {
             peer.service.on_tick(now);
         } else if (!peer.session->logged_in() && now - peer.accepted_at > login_deadline) {
-            peer.session->ended = true;
+            peer.session->refuse("it did not log in");
         } else if (!peer.session->ended) {
             peer.session->on_tick(now);
         }

@@ -10,6 +10,7 @@
 #include "frontend/router.h"
 #include "frontend/service.h"
 #include "runtime/address.h"
+#include "runtime/log.h"
 #include "runtime/poller.h"
 
 namespace headroom::frontend {
@@ -49,6 +50,7 @@ private:
     void serve(Instant now, Peer& peer);
     static void send(Instant now, Peer& peer);
     void tick(Instant now);
+    void note_end(Instant now, const Session& session);
 
     Router& router_;
     runtime::Poller poller_;
@@ -56,6 +58,8 @@ private:
     bool backlog_ = false;
     std::size_t work_ = 0;
     Instant tick_at_;
+    runtime::Log log_{"clients"};
+    Instant log_at_;
 };
 
 }  // namespace headroom::frontend

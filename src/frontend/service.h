@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "base/units.h"
 #include "base/wire.h"
@@ -18,8 +19,14 @@ public:
     virtual void on_tick(Instant now) = 0;
     [[nodiscard]] virtual bool logged_in() const = 0;
 
-    Buffer output;       // The server takes what it can send.
-    bool ended = false;  // The server tries once to send the output, and closes.
+    void refuse(std::string cause) {
+        ended = true;
+        complaint = std::move(cause);
+    }
+
+    std::string complaint;  // For the log.
+    Buffer output;          // The server takes what it can send.
+    bool ended = false;     // The server tries once to send the output, and closes.
 };
 
 class Service {

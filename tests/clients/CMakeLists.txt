@@ -9,11 +9,10 @@ foreach(name binary_live fix_live examples)
     add_executable(test_${name} ${name}_test.cpp)
     target_link_libraries(test_${name} PRIVATE hr_cluster hr_frontend hr_venue quickfix_initiator
                           GTest::gmock GTest::gtest_main)
+    target_compile_definitions(test_${name} PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}"
+                               BUILD_FOLDER="${PROJECT_BINARY_DIR}" SANITIZERS="${HEADROOM_SANITIZE}")
     add_dependencies(test_${name} headroom)
     add_test(NAME ${name} COMMAND test_${name})
 endforeach()
-target_compile_definitions(test_examples PRIVATE
-    SOURCE_FOLDER="${PROJECT_SOURCE_DIR}" BUILD_FOLDER="${PROJECT_BINARY_DIR}"
-    SANITIZERS="${HEADROOM_SANITIZE}")
 add_dependencies(test_examples example_embedded example_own_exchange example_c_api example_binary
                  example_fix)

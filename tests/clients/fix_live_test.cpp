@@ -105,5 +105,25 @@ TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
     }
 }
 
+// Optional, as it needs Node.js: run `npm ci --ignore-scripts` in tests/clients/jspurefix first.
+TEST(FixInterop, JspurefixTradesAndCarriesOnAfterAKill) {
+    const std::filesystem::path folder = SOURCE_FOLDER "/tests/clients/jspurefix";
+    if (!std::filesystem::exists(folder / "node_modules")) GTEST_SKIP();
+    LiveCluster live;
+    setenv("HEADROOM_SECRET", live.options.secret.c_str(), 1);
+    const std::string command = fmt::format("timeout 50 node '{}/trader.js' {}", folder.string(),
+                                            live.nodes->file().fix_address(0).port);
+    FILE* pipe = popen(command.c_str(), "r");
+    std::string replies;
+    for (std::array<char, 256> line{}; fgets(line.data(), line.size(), pipe) != nullptr;) {
+        replies += line.data();
+        if (!replies.ends_with("c 4\n")) continue;
+        must(live.nodes->kill("gateway:0"));
+        live.start_gateway(0);
+    }
+    EXPECT_EQ(pclose(pipe), 0);
+    EXPECT_EQ(replies, "a A\na 0\nb E\nb 5\nc 6\nc 4\nb I\n");
+}
+
 }  // namespace
 }  // namespace headroom::frontend
