@@ -1,4 +1,5 @@
 #include "cluster/child.h"
+#include "cluster/probes.h"
 #include "cluster/rig.h"
 #include "config/files.h"
 #include "protocol/exchange.h"
@@ -79,6 +80,22 @@ TEST_F(Local, AKilledExchangeKeepsItsOrdersAndFills) {
         EXPECT_EQ(after.fills, 1U);
         EXPECT_EQ(after.drop_backlog, 1U);
     }
+}
+
+TEST_F(ClusterTest, ACutLeaderIsReplacedWhileEtcdIsDown) {
+    create({});
+    must(cluster_->start_all({"etcd"}));
+    must(cluster_->wait_opened(120s));
+    must(cluster_->wait_gateways_ready(120s));
+    const std::string first = must(cluster_->resolve("ledger:leader"));
+    const std::uint64_t epoch = must(cluster_->view({0}, 30s)).epoch;
+    must(cluster_->cut(first));
+    EXPECT_TRUE(eventually([&] {
+        const auto reply = ask_shard(cluster_->client(), cluster_->file(), {0}, 1s);
+        return reply && reply->message.epoch > epoch && runtime::node_name(reply->from) != first;
+    }));
+    must(cluster_->heal(first));
+    must(cluster_->wait_gateways_ready(120s));
 }
 
 TEST(Child, DiesWithTheThreadThatStartedIt) {
