@@ -11,9 +11,15 @@
 namespace headroom::directory {
 namespace {
 
-constexpr Duration poll_period = 1s;
+constexpr Duration poll_period_min = 1s;
 constexpr Duration leader_query_timeout = 50ms;
 constexpr int failures_before_warning = 10;
+
+// However many gateways there are, together they ask about 60 times a second.
+Duration poll_period(const config::ClusterFile& file, NodeId self) {
+    if (self.role != Role::gateway) return poll_period_min;
+    return std::max(poll_period_min, poll_period_min * file.count(Role::gateway) / 60);
+}
 
 // Runs on the background thread, and reaches the node only through Loop's thread-safe calls.
 class Registrar {
@@ -132,7 +138,7 @@ private:
         std::condition_variable_any sleeper;
         while (!stop.stop_requested()) {
             registrar.poll();
-            sleeper.wait_for(lock, stop, poll_period, [] { return false; });
+            sleeper.wait_for(lock, stop, poll_period(file, loop_->self()), [] { return false; });
         }
     }
 
