@@ -40,3 +40,11 @@ Below 8 cores there are none to set aside, so check threads sleep, and the floor
 - A mix of sleeping through long gaps and yielding through short ones was planned, and dropped on
   these figures: even 12 sleepers on their own cores are later than 60 yielders.
 - Yielding under `SCHED_FIFO` was not tried. It would starve the kernel's own threads on those cores.
+- Running check threads at nice -20, to keep other programs off their cores, made things far worse.
+  In three runs of three on a busy machine, syncs stalled for seconds and leases lapsed. In one pair
+  of runs (`peak`, 12 gateways, 4 s, load average 60), `saved_us` p99 went from 0.24 s to 3.8 s. A
+  thread that never sleeps starves whatever else is stuck on its core, the kernel's workers included.
+  Check threads keep the ordinary priority.
+- The first plan gave check threads the last cores, guessing that interrupts land on the first ones.
+  Here the disk's only interrupt goes to the very last. The plan now reads `/proc/interrupts`.
+  It also skips cores that another bench on the machine has claimed.

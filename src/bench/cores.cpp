@@ -1,9 +1,12 @@
 #include "bench/cores.h"
 
+#include <fcntl.h>
 #include <sched.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <numeric>
+#include <sstream>
 
 namespace headroom::bench {
 namespace {
@@ -50,12 +53,46 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
     plan.check_cores =
         std::min({wishes.check_cores != 0 ? wishes.check_cores : usual, gateways, cores - 1});
     plan.waiting = plan.check_cores == gateways ? Waiting::spin : Waiting::yield;
-    // Interrupts and other programs tend to land on the first cores.
     plan.check_cpu = deal(std::span(cpus).last(plan.check_cores), orders_by_gateway);
     plan.service_cpus.assign(cpus.begin(), cpus.end() - plan.check_cores);
     plan.risk_cores = std::min(plan.risk_cores, cores - plan.check_cores);
     plan.risk_cpus.assign(cpus.begin(), cpus.begin() + plan.risk_cores);
     return plan;
+}
+
+void sort_by_interrupts(std::vector<int>& cpus, std::istream& proc_interrupts) {
+    std::string line;
+    std::getline(proc_interrupts, line);
+    std::vector<int> columns;
+    std::istringstream headings(line);
+    for (std::string heading; headings >> heading && heading.starts_with("CPU");) {
+        columns.push_back(std::atoi(heading.c_str() + 3));
+    }
+    std::map<int, std::uint64_t> interrupts;
+    while (std::getline(proc_interrupts, line)) {
+        std::istringstream fields(line);
+        int number = 0;
+        char colon = 0;
+        // Devices' rows are numbered. The rest are timers and signals between cores.
+        if (!(fields >> number >> colon)) continue;
+        for (const int cpu : columns) {
+            if (std::uint64_t count = 0; fields >> count) interrupts[cpu] += count;
+        }
+    }
+    std::ranges::stable_sort(cpus, std::greater(), [&](int cpu) { return interrupts[cpu]; });
+}
+
+std::vector<Descriptor> claim_cores(std::vector<int>& cpus, std::uint32_t count) {
+    std::vector<Descriptor> claims;
+    for (auto cpu = cpus.rbegin(); cpu != cpus.rend() && claims.size() < count; ++cpu) {
+        // An advisory lock on something that exists for each core leaves no file behind.
+        const std::string folder = "/sys/devices/system/cpu/cpu" + std::to_string(*cpu);
+        Descriptor claim(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
+        if (!claim || flock(claim.get(), LOCK_EX | LOCK_NB) != 0) continue;
+        std::swap(*cpu, cpus[cpus.size() - 1 - claims.size()]);
+        claims.push_back(std::move(claim));
+    }
+    return claims;
 }
 
 std::vector<int> allowed_cpus() {

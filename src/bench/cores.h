@@ -3,10 +3,13 @@
 #pragma once
 
 #include <cstdint>
+#include <istream>
 #include <map>
 #include <span>
 #include <string>
 #include <vector>
+
+#include "base/descriptor.h"
 
 namespace headroom::bench {
 
@@ -33,8 +36,17 @@ struct CoreWishes {
     std::uint32_t risk_cores = 0;
 };
 
+// Check threads get the last of `cpus`.
 CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
                     CoreWishes wishes = {});
+
+// Puts the cores that take most device interrupts first, away from the check threads. The kernel
+// finishes a disk write on the interrupted core, so a busy thread there delays every sync.
+void sort_by_interrupts(std::vector<int>& cpus, std::istream& proc_interrupts);
+
+// Moves up to `count` cores that no other run has claimed to the end of `cpus`, where plan_cores
+// puts the check threads. They are this run's until the descriptors close.
+std::vector<Descriptor> claim_cores(std::vector<int>& cpus, std::uint32_t count);
 
 std::vector<int> allowed_cpus();
 // Confines the calling thread, and those that it starts later. An empty list changes nothing.

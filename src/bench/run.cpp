@@ -1,5 +1,6 @@
 #include "bench/run.h"
 
+#include <fstream>
 #include <thread>
 
 #include "bench/facts.h"
@@ -175,7 +176,12 @@ Result<bool> run(const RunOptions& options) {
     if (!prepared) return tl::unexpected(prepared.error());
     if (!prepared->remark.empty()) fmt::print(stderr, "{}\n", prepared->remark);
 
-    LocalFacts facts{plan_cores(allowed_cpus(), prepared->orders_by_gateway, options.cores)};
+    std::vector<int> cpus = allowed_cpus();
+    std::ifstream interrupts("/proc/interrupts");
+    sort_by_interrupts(cpus, interrupts);
+    const auto plan = [&] { return plan_cores(cpus, prepared->orders_by_gateway, options.cores); };
+    const std::vector<Descriptor> claims = claim_cores(cpus, plan().check_cores);
+    LocalFacts facts{plan()};
     facts.plan.waiting = options.waiting.value_or(facts.plan.waiting);
     const Duration floor_length = std::min(floor_length_max, Duration(prepared->length_us * 1000));
     say("Timing an empty check for {:.1f} s", seconds_in(floor_length));

@@ -39,6 +39,17 @@ TEST(Cores, ManyGatewaysShareCoresEvenlyAndYield) {
     }
 }
 
+TEST(Cores, ThoseThatTakeDeviceInterruptsComeFirst) {
+    std::istringstream interrupts(
+        "      CPU0  CPU1  CPU3\n"
+        " 36:     0     0  9000  PCI-MSI 1-edge  virtio1-req.0\n"
+        " 38:     0    40     0  PCI-MSI 2-edge  virtio2-input.0\n"
+        "LOC: 99999     1     1  Local timer interrupts\n");
+    std::vector cpus{0, 1, 3};
+    sort_by_interrupts(cpus, interrupts);
+    EXPECT_THAT(cpus, testing::ElementsAre(3, 1, 0));
+}
+
 TEST(Cores, ASmallMachineIsNotDivided) {
     const CorePlan plan = plan_for(2, 4);
     EXPECT_EQ(plan.waiting, Waiting::sleep);
