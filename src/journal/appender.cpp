@@ -6,7 +6,7 @@ namespace headroom::journal {
 
 namespace {
 constexpr std::size_t window_bytes = 8 << 20;
-constexpr Duration resend_after = 20ms;
+constexpr Duration busy_heartbeat_max = 20ms;
 constexpr Duration announce_after = 5ms;
 }  // namespace
 
@@ -20,7 +20,7 @@ Appender::Appender(Host& host, const Topology& topology, Start start)
       lineage_(std::move(start.lineage)),
       unsaved_(std::move(start.unsaved)),
       idle_heartbeat_(start.idle_heartbeat),
-      busy_heartbeat_(std::min(idle_heartbeat_, resend_after)),
+      busy_heartbeat_(std::min(idle_heartbeat_, busy_heartbeat_max)),
       saved_(lineage_.last - unsaved_.size()) {
     INVARIANT(placement_.valid());
     INVARIANT(lineage_.end().epoch < header_.epoch);
@@ -65,9 +65,10 @@ void Appender::on_appended(Instant now, std::size_t copy, const Appended& reply)
         link.unsynced_bytes -= link.unsynced.front().bytes;
         link.unsynced.pop_front();
     }
-    // Each append that was on its way reports the same gap, so one rewind serves for a while.
-    if (reply.gap != 0 && now - link.rewound_at >= resend_after) {
-        link.rewound_at = now;
+    // Each append that was on its way reports the same gap, and going back for each of those
+    // would bury a keeper that is already behind.
+    if (reply.gap_in_pass == link.pass) {
+        ++link.pass;
         link.next = ours(reply.received) + 1;
         link.unsynced.clear();
         link.unsynced_bytes = 0;
@@ -107,6 +108,7 @@ void Appender::send(Instant now, std::size_t copy, std::size_t bytes_wanted) {
     Link& link = links_[copy];
     header_.saved = link.told_saved = saved_;
     header_.first = link.next = std::max(link.next, saved_ + 1);
+    header_.pass = link.pass;
     header_.terms.clear();
     if (!link.knows_terms) header_.terms = lineage_.terms;
     const auto entry = [&](Index index) -> const Buffer& { return unsaved_[index - saved_ - 1]; };

@@ -44,6 +44,7 @@ private:
     };
     struct Link {
         Index next = 1;
+        std::uint32_t pass = 1;
         Index told_saved = 0;
         bool knows_terms = false;
         std::deque<Sent> unsynced;
@@ -51,7 +52,6 @@ private:
         int unanswered = 0;
         Instant sent_at;
         Instant checked_at;  // When it last answered, or was last sent a heartbeat.
-        Instant rewound_at;
     };
 
     void on_appended(Instant now, std::size_t copy, const Appended& reply);

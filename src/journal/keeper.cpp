@@ -100,7 +100,7 @@ private:
         const AppendHeader& header = append.header;
         const Client writer{from, header.client};
         Copy& copy = store_.copy(header.journal);
-        if (header.epoch < copy.state.promised) return acknowledge(writer, copy, false);
+        if (header.epoch < copy.state.promised) return acknowledge(writer, copy);
 
         Users& users = users_[header.journal];
         users.writer = writer;
@@ -108,7 +108,7 @@ private:
         if (!peers_.may_acknowledge(header.journal) ||
             store_.backlogged(home_log(header.journal))) {
             // The writer learns of the gap once this keeper can take entries again.
-            if (append.entries.empty()) acknowledge(writer, copy, false);
+            if (append.entries.empty()) acknowledge(writer, copy);
             return;
         }
         store_.promise(copy, header.epoch);
@@ -120,7 +120,7 @@ private:
                                   raw(header.journal)));
         }
         if (merged != Merged::written || append.entries.empty() || header.wants_receipt != 0) {
-            acknowledge(writer, copy, merged == Merged::gap);
+            acknowledge(writer, copy, merged == Merged::gap ? header.pass : 0);
         }
     }
 
@@ -154,7 +154,7 @@ private:
 
     void on_synced(Instant now, const Copy& copy) {
         Users& users = users_[copy.journal];
-        if (users.writer) acknowledge(*users.writer, copy, false);
+        if (users.writer) acknowledge(*users.writer, copy);
         if (users.candidate && copy.fenced == copy.state.promised) {
             vote(now, *std::exchange(users.candidate, std::nullopt), copy);
         }
@@ -180,8 +180,9 @@ private:
         return {peers_.boots(copy.journal), copy.state.promised, copy.fenced, copy.synced};
     }
 
-    void acknowledge(Client writer, const Copy& copy, bool gap) {
-        host_.send(writer.node, Appended{writer.id, standing(copy), copy.state.lineage.end(), gap});
+    void acknowledge(Client writer, const Copy& copy, std::uint32_t gap_in_pass = 0) {
+        host_.send(writer.node,
+                   Appended{writer.id, standing(copy), copy.state.lineage.end(), gap_in_pass});
     }
 
     void vote(Instant now, Client client, const Copy& copy) {

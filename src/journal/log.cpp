@@ -76,6 +76,7 @@ void Log::open(std::uint32_t number) {
 std::optional<Run> Log::append(const RecordHeader& header, Bytes payload) {
     const std::size_t offset = open_.bytes.size();
     put_record(open_.bytes, header, payload);
+    INVARIANT(open_.bytes.size() <= std::numeric_limits<std::uint32_t>::max());
     return open_.note(header, {static_cast<std::uint32_t>(offset),
                                static_cast<std::uint32_t>(open_.bytes.size() - offset)});
 }

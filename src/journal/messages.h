@@ -28,6 +28,7 @@ struct AppendHeader {
     Epoch epoch = 0;
     Index saved = 0;
     Index first = 0;
+    std::uint32_t pass = 1;  // One more each time that the writer goes back for this keeper.
     std::uint8_t wants_receipt = 0;  // Answer on arrival too, and not only once synced.
     std::vector<Term> terms;         // Left out once the keeper's copy ends in this epoch.
 };
@@ -42,7 +43,7 @@ struct Appended {
     ClientId client = 0;
     Standing standing;
     Stamp received;
-    std::uint64_t gap = 0;  // Nonzero if the append did not follow on from `received`.
+    std::uint64_t gap_in_pass = 0;  // Zero, unless the append did not follow on from `received`.
 };
 
 // Asks for a promise to refuse lower epochs or, with epoch zero, only looks.

@@ -2,11 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 namespace headroom::journal {
 
 namespace {
 constexpr Duration scan_interval = 10ms;
-constexpr Duration reply_timeout = 100ms;
+constexpr Duration tail_timeout = 100ms;
+constexpr Duration hole_timeout = 500ms;       // The peer may have to read a whole segment.
 constexpr Duration fill_time_per_byte = 16ns;  // 62 MB/s, to leave the disks to live traffic.
 constexpr std::uint64_t busy_backlog_bytes = 512 << 10;
 constexpr Duration busy_scan_interval = 100ms;
@@ -40,29 +43,41 @@ Instant Repair::on_tick(Instant now) {
     return std::min(tails_at_, holes_at_);
 }
 
-// Takes the peers whose copies pass the test in turns, since either may be dead or lack the entry.
+// All journals start with the same peer, so that only one disk is slowed and the quorum hides it.
+// The other gets its turn when that one is silent or lacks the entry.
 template <class Test>
-std::optional<std::size_t> Repair::choose_peer(Instant now, JournalId journal, Errand& errand,
-                                               Test&& test) {
-    if (now < errand.ask_at) return std::nullopt;
-    const Peers::Views& views = peers_.views(journal);
-    for (std::size_t step = 1; step <= copy_count; ++step) {
-        const std::size_t copy = (errand.turn + step) % copy_count;
-        if (!test(views[copy].state)) continue;
-        errand = {now + reply_timeout, copy};
+std::optional<std::size_t> Repair::choose_peer(JournalId journal, Errand& errand, Test&& test) {
+    const Placement placement(topology_, journal);
+    std::array<std::size_t, copy_count> order{0, 1, 2};
+    std::sort(order.begin(), order.end(), [&](std::size_t left, std::size_t right) {
+        return std::pair(errand.failed == left, placement.keeper(left)) <
+               std::pair(errand.failed == right, placement.keeper(right));
+    });
+    for (const std::size_t copy : order) {
+        if (!test(peers_.views(journal)[copy].state)) continue;
+        errand.asked = copy;
         return copy;
     }
     return std::nullopt;
+}
+
+bool Repair::Errand::due(Instant now) {
+    if (now < ask_at) return false;
+    if (asked) failed = std::exchange(asked, std::nullopt);
+    return true;
 }
 
 void Repair::ask_for_tail(Instant now, Copy& copy) {
     const Lineage& own = copy.state.lineage;
     if (copy.state.sealed() && !is_shard(copy.journal) && peers_.may_vote(copy.journal)) return;
     if (store_.backlogged(home_log(copy.journal)) || has_writer_(now, copy.journal)) return;
-    const auto peer =
-        choose_peer(now, copy.journal, errands_[copy.journal].tail,
-                    [&](const CopyState& other) { return other.lineage.end() > own.end(); });
+    Errand& errand = errands_[copy.journal].tail;
+    if (!errand.due(now)) return;
+    const auto peer = choose_peer(copy.journal, errand, [&](const CopyState& other) {
+        return other.lineage.end() > own.end();
+    });
     if (!peer) return;
+    errand.ask_at = now + tail_timeout;
     const CopyState& other = peers_.views(copy.journal)[*peer].state;
     const Index first = std::max(other.saved, common_prefix(own, other.lineage)) + 1;
     host_.send(Placement(topology_, copy.journal).keeper(*peer),
@@ -96,10 +111,13 @@ bool Repair::ask_for_hole(Instant now, Copy& copy) {
     const auto hole = find_hole(copy, copy.whole + 1);
     copy.whole = hole ? hole->first - 1 : own.last;
     if (!hole) return false;
-    const auto peer = choose_peer(
-        now, copy.journal, errands_[copy.journal].hole,
-        [&](const CopyState& other) { return common_prefix(own, other.lineage) >= hole->first; });
+    Errand& errand = errands_[copy.journal].hole;
+    if (!errand.due(now)) return false;
+    const auto peer = choose_peer(copy.journal, errand, [&](const CopyState& other) {
+        return common_prefix(own, other.lineage) >= hole->first;
+    });
     if (!peer) return false;
+    errand.ask_at = now + hole_timeout;
     host_.send(Placement(topology_, copy.journal).keeper(*peer),
                Fetch{hole_client_, copy.journal, hole->first, hole->last});
     return true;
@@ -117,9 +135,9 @@ void Repair::on_fetched(Instant now, NodeId from, Fetched& reply) {
     } else {
         take_fill(now, copy, reply);
     }
-    // A peer that had something is asked again first, and without delay.
-    Errands& errands = errands_[reply.journal];
-    if (!reply.entries.empty()) (is_tail ? errands.tail : errands.hole) = {now, *peer + 2};
+    Errand& errand = is_tail ? errands_[reply.journal].tail : errands_[reply.journal].hole;
+    errand.ask_at = reply.entries.empty() ? now + tail_timeout : now;
+    if (!reply.entries.empty()) errand.asked.reset();
 }
 
 // The promise does not stand in the way of this: a fenced writer is told nothing of the entries.

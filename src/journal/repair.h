@@ -25,7 +25,10 @@ public:
 private:
     struct Errand {
         Instant ask_at;
-        std::size_t turn = 0;
+        std::optional<std::size_t> asked;
+        std::optional<std::size_t> failed;  // The last copy that was asked in vain.
+
+        bool due(Instant now);
     };
     struct Errands {
         Errand tail;
@@ -38,8 +41,7 @@ private:
     void take_tail(Copy& copy, const Fetched& reply);
     void take_fill(Instant now, Copy& copy, const Fetched& reply);
     template <class Test>
-    std::optional<std::size_t> choose_peer(Instant now, JournalId journal, Errand& errand,
-                                           Test&& test);
+    std::optional<std::size_t> choose_peer(JournalId journal, Errand& errand, Test&& test);
 
     Host& host_;
     Store& store_;

@@ -114,6 +114,21 @@ TEST_F(Keepers, AnAcknowledgementFromALostDiskDoesNotCount) {
     EXPECT_FALSE(site.advances(journal, 1s));
 }
 
+TEST_F(Keepers, OneLossCausesOneResendHoweverLateItIsReported) {
+    std::size_t entries_sent = 0;
+    world.on_send = [&](NodeId, NodeId to, Frame frame) {
+        if (to != keeper(0) || frame.type != Append::type) return true;
+        entries_sent += wire::decode<Append>(frame.body)->entries.size();
+        return entries_sent > 1;
+    };
+    const Index before = site.writing(0)->appended();
+    site.crash(keeper(1));
+    world.set_network({.delay_min = 150ms, .delay_max = 150ms});
+    world.run_for(2s);
+    EXPECT_GT(site.witness.last_saved(journal), before + 100);
+    EXPECT_LT(entries_sent, 2 * (site.writing(0)->appended() - before));
+}
+
 TEST_F(Keepers, FullDisksNeverAcknowledge) {
     site.disk(keeper(0)).set_full(true);
     EXPECT_TRUE(still_saves());
