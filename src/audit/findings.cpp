@@ -57,6 +57,7 @@ void Findings::merge(const Findings& other) {
     add_each(denied_valid, other.denied_valid);
     add_each(timeline, other.timeline);
     add_each(by_scarcity, other.by_scarcity);
+    if (other.reaction_ns.max() > reaction_ns.max()) slowest_reaction = other.slowest_reaction;
     hot += other.hot;
     cold += other.cold;
     busiest += other.busiest;

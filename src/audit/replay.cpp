@@ -255,6 +255,11 @@ private:
                 return;
             }
         }
+        if (*unsound_ns > findings_.reaction_ns.max()) {
+            findings_.slowest_reaction =
+                fmt::format("{} on gateway {} at {:.6f} s", evidence_.name_of(account_), gateway,
+                            seconds_in(Duration{time_ns - findings_.start_ns}));
+        }
         findings_.reaction_ns.add(*unsound_ns);
         if (certain_ns > reaction_allowed_ns) findings_.add(Count::over_true_limit_after_reaction);
     }

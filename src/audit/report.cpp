@@ -124,6 +124,8 @@ void add_safety(Json& report, const Findings& findings) {
         if_shocked(ratio(findings.shock_ns.value_or(0) - findings.start_ns, per_s));
     report["shock_yield_1s"] = optional(findings.shock_second.yield());
     report["shock_reaction_ms"] = if_shocked(ratio(findings.reaction_ns.max(), per_ms));
+    report["shock_reaction_slowest"] =
+        findings.slowest_reaction.empty() ? Json() : Json(findings.slowest_reaction);
     report["shock_accounts"] = if_shocked(shocked);
     report["shock_accounts_recomputed"] = if_shocked(recomputed);
     report["shock_recompute_s"] =

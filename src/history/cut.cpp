@@ -212,7 +212,7 @@ Result<std::uint64_t> cut(const std::filesystem::path& from, const std::filesyst
         }
         if (header.type != RecordType::document)
             smaller.note_omitted(count - smaller.header().count);
-        const auto written = write_compressed(smaller.bytes(), to / (file_name(header) + ".zst"));
+        auto written = write_compressed(smaller.bytes(), to / (file_name(header) + ".zst"));
         if (!written) return written;
         total += *written;
     }

@@ -130,6 +130,7 @@ TEST_F(Report, ReactionRunsFromTheTickThatMadeAnApprovalUnsound) {
     scene.saved(2500, scene.start_run(1300, {}, AccountId{1}));
     const auto json = report();
     EXPECT_NEAR(json["shock_reaction_ms"].get<double>(), 7, 1e-6);
+    EXPECT_EQ(json["shock_reaction_slowest"], "=first on gateway 0 at 1.057000 s");
     EXPECT_EQ(json["approved_over_true_limit"], 2);
     EXPECT_EQ(json["approved_over_true_limit_after_reaction"], 1);
     EXPECT_EQ(json["shock_recompute_s"], 1.5);
