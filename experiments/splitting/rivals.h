@@ -1,0 +1,15 @@
+// The split policies that lost.
+#pragma once
+
+#include "ledger/policies.h"
+
+namespace headroom::splitting {
+
+// Every gateway holds the same part of the limit, wherever the orders come.
+void split_equally(const ledger::Pot& pot, std::span<ledger::Share> shares);
+// Free budget in proportion to recent orders.
+void level_in_proportion(const ledger::Pot& pot, std::span<ledger::Share> shares);
+// The busiest gateway holds all but a few orders' worth for each of the others.
+void keep_at_home(const ledger::Pot& pot, std::span<ledger::Share> shares);
+
+}  // namespace headroom::splitting
