@@ -1,6 +1,9 @@
 #include "gateway/recorder.h"
 
 namespace headroom::gateway {
+namespace {
+constexpr std::size_t entry_bytes_enough = 64 << 10;
+}
 
 Recorder::Recorder(Host& host, const Settings& settings, Incarnation incarnation, Ring& ring,
                    Board& board, GatewayView& counts)
@@ -9,6 +12,7 @@ Recorder::Recorder(Host& host, const Settings& settings, Incarnation incarnation
       board_(board),
       counts_(counts),
       writer_(journal::make_writer(host, settings, incarnation)),
+      gather_max_(settings.answer_when == AnswerWhen::recorded ? 8 * settings.tick : Duration{}),
       appended_serial_(ring.tail()) {
     entry_.begin(incarnation_);
 }
@@ -49,7 +53,10 @@ void Recorder::add(const Report& report) {
 }
 
 void Recorder::flush(Instant now, std::uint64_t serial) {
-    if (serial > appended_serial_ || entry_.size() > sizeof(records::EntryHeader)) {
+    // While an entry is on its way the next one grows, so busy keepers get fewer and larger ones.
+    const bool due = unsaved_.empty() || now - unsaved_.back().appended >= gather_max_ ||
+                     entry_.size() > entry_bytes_enough;
+    if (due && (serial > appended_serial_ || entry_.size() > sizeof(records::EntryHeader))) {
         const Bytes bytes = entry_.finish(serial);
         counts_.journal_bytes += bytes.size();
         unsaved_.push_back({writer_->append(now, bytes), serial, now});

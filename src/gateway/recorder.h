@@ -43,6 +43,7 @@ private:
     std::unique_ptr<journal::Writer> writer_;
     records::EntryWriter entry_;
     std::deque<Unsaved> unsaved_;
+    const Duration gather_max_;
     std::uint64_t appended_serial_;
     std::int64_t wall_offset_ns_ = 0;
 };

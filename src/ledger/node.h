@@ -2,7 +2,7 @@
 #pragma once
 
 #include "journal/journal.h"
-#include "ledger/plain_policies.h"
+#include "ledger/policies.h"
 #include "protocol/reference.h"
 
 namespace headroom::ledger {
@@ -10,6 +10,6 @@ namespace headroom::ledger {
 // `settings` must outlive the node.
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
                                 Reference reference, std::uint32_t index,
-                                Policies policies = plain_policies);
+                                Policies policies = best_policies);
 
 }  // namespace headroom::ledger

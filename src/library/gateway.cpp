@@ -30,6 +30,11 @@ bool wait_until(Duration timeout, Condition&& holds) {
     return holds();
 }
 
+// Answers don't wait for the agent by default, so it wakes once a tick and not for every message.
+Duration gather_of(const Settings& settings) {
+    return settings.answer_when == AnswerWhen::recorded ? settings.tick : Duration{};
+}
+
 config::ClusterFile load_for(const GatewayOptions& options) {
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
     if (options.index >= file.settings.topology.gateways) {
@@ -53,7 +58,7 @@ struct Gateway::Parts {
           reference(core.reference()),
           agent([this] {
               pthread_setname_np(pthread_self(), "headroom-agent");
-              member->loop().run(core);
+              member->loop().run(core, gather_of(member->settings()));
           }) {}
 
     ~Parts() {

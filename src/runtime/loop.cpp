@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "base/invariant.h"
 #include "history/history.h"
@@ -57,10 +58,16 @@ public:
         return own == addresses.end() ? Result<>{} : network_.listen(own->second);
     }
 
-    void run(Node& node) override {
+    void run(Node& node, Duration gather) override {
         // The default slack of 50 us would be a tenth of a tick.
         prctl(PR_SET_TIMERSLACK, 1000UL);
-        while (!stopping_.load(std::memory_order_acquire)) turn(node, Instant::max());
+        while (!stopping_.load(std::memory_order_acquire)) {
+            turn(node, Instant::max());
+            if (gather == Duration{}) continue;
+            const Instant node_now = faults_.node_time(now());
+            std::this_thread::sleep_for(
+                std::min({ticked_at_ + gather, tick_at_, faults_.node_time(flush())}) - node_now);
+        }
         flush();
     }
 
@@ -76,6 +83,7 @@ public:
         faults_.refresh(after);
         const Instant node_now = faults_.node_time(after);
         if (has_news_ || node_now >= tick_at_) {
+            ticked_at_ = node_now;
             tick_at_ = std::max(node.on_tick(node_now), node_now);
         }
         flush();
@@ -202,7 +210,8 @@ private:
     Instant started_ = now();
 
     Node* node_ = nullptr;
-    Instant tick_at_;  // On the node's clock.
+    Instant tick_at_;  // These two are on the node's clock.
+    Instant ticked_at_;
     bool has_news_ = false;
     bool rejected_ = false;
 

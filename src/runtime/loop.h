@@ -37,7 +37,10 @@ public:
     static Result<std::unique_ptr<Loop>> open(LoopOptions options);
 
     // Calls the node until stop(), and sends what it has queued before returning.
-    virtual void run(Node& node) = 0;
+    // Turns begin at least `gather` apart, unless the node asks for one sooner. Input that comes in
+    // between wakes nobody, which saves both sides a good part of a message's cost.
+    virtual void run(Node& node, Duration gather) = 0;
+    void run(Node& node) { run(node, {}); }
     // One turn: sends what is queued, waits for input but not beyond `deadline` or the instant that
     // the node asked for, delivers it, calls on_tick and sends again. A past deadline polls.
     virtual void turn(Node& node, Instant deadline) = 0;
