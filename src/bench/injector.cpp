@@ -42,6 +42,14 @@ history::FaultTarget target_of(const std::string& role) {
 
 }  // namespace
 
+history::FaultRecord fault_record(const std::string& node, Action action, Instant when) {
+    const std::size_t colon = node.find(':');
+    return {.time_ns = nanos(when),
+            .index = static_cast<std::uint32_t>(std::stoul(node.substr(colon + 1))),
+            .target = target_of(node.substr(0, colon)),
+            .action = recorded_as(action)};
+}
+
 Injector::Injector(cluster::LocalCluster& cluster, history::Recorder& recorder)
     : cluster_(cluster), log_(recorder.open<history::FaultRecord>(NodeId{Role::tool})) {}
 
@@ -80,7 +88,8 @@ Result<> Injector::apply(const workload::Fault& fault) {
         return failure("{} {}: {}", name_of(fault.action), *node, done.error());
     }
     // So the recorded outage contains the real one.
-    record(*node, fault.action, is_repair(fault.action) ? runtime::now() : before);
+    log_.append(
+        fault_record(*node, fault.action, is_repair(fault.action) ? runtime::now() : before));
     return {};
 }
 
@@ -133,14 +142,6 @@ Result<> Injector::stall_fills(const std::string& node, Duration stall) {
         {runtime::parse_node(node).value_or(NodeId{})}, request, 10s,
         [&](const venue::ExchangeView& view) { return view.id == request.id; });
     return reply ? Result<>() : failure("the exchange does not answer");
-}
-
-void Injector::record(const std::string& node, Action action, Instant when) {
-    const std::size_t colon = node.find(':');
-    log_.append({.time_ns = nanos(when),
-                 .index = static_cast<std::uint32_t>(std::stoul(node.substr(colon + 1))),
-                 .target = target_of(node.substr(0, colon)),
-                 .action = recorded_as(action)});
 }
 
 Result<> Injector::heal_all() {

@@ -7,6 +7,9 @@
 
 namespace headroom::bench {
 
+// `node` is a role and a number.
+history::FaultRecord fault_record(const std::string& node, workload::Action action, Instant when);
+
 class Injector {
 public:
     Injector(cluster::LocalCluster& cluster, history::Recorder& recorder);
@@ -29,7 +32,6 @@ private:
     Result<> perform(const std::string& node, workload::Action action, double amount);
     Result<> impair(const std::string& node, workload::Action action, double amount);
     Result<> stall_fills(const std::string& node, Duration stall);
-    void record(const std::string& node, workload::Action action, Instant when);
 
     cluster::LocalCluster& cluster_;
     history::Log<history::FaultRecord> log_;

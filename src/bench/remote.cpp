@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "bench/facts.h"
+#include "bench/injector.h"
 #include "bench/players.h"
 #include "bench/settle.h"
 #include "cluster/probes.h"
@@ -26,6 +27,20 @@ Result<config::ClusterFile> load_cluster(RemoteOptions& options) {
     });
 }
 
+Result<> record_faults(const Path& file, Instant start, history::Recorder& recorder) {
+    if (file.empty()) return {};
+    const auto faults = workload::read_faults(file);
+    if (!faults) return tl::unexpected(faults.error());
+    auto log = recorder.open<history::FaultRecord>(NodeId{Role::tool});
+    for (const workload::Fault& fault : *faults) {
+        if (fault.node.ends_with(":leader")) {
+            return failure("{}: name the ledger node that was hit by its number", file.string());
+        }
+        log.append(fault_record(fault.node, fault.action, start + Duration(fault.time_us * 1000)));
+    }
+    return {};
+}
+
 }  // namespace
 
 Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waiting waiting,
@@ -47,11 +62,11 @@ Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waitin
                               : prepared->orders();
         board.length_us = prepared->length_us;
         board.start_ns = nanos(start_of(options));
-    } else {
-        // After a reboot the elapsed clock has started again.
-        if (std::chrono::abs(start_of(options) - Instant{Duration(board.start_ns)}) > 1s) {
-            return failure("{} is from before a reboot; move it away", stage.folder().string());
-        }
+    } else if (std::chrono::abs(start_of(options) - Instant{Duration(board.start_ns)}) > 1s) {
+        // The elapsed clock has started again, and the board may have lost its last writes.
+        return failure("{} is from before a reboot; move it away", stage.folder().string());
+    } else if (node.role == Role::gateway) {
+        board.seats[node.index].ready.set(1);  // It was here before, so this is a restart.
     }
     board.waiting = waiting;
     if (node.role == Role::gateway) board.seats[node.index].cpu = cpu;
@@ -75,8 +90,11 @@ Result<> settle_remote(RemoteOptions options) {
 
     const Instant start = start_of(options);
     history::Recorder recorder(options.history);
-    recorder.write(setup_of(*file, *prepared, start));
     std::this_thread::sleep_for(start + Duration(prepared->length_us * 1000) + 1s - runtime::now());
+    if (auto recorded = record_faults(options.applied_faults, start, recorder); !recorded) {
+        return recorded;
+    }
+    recorder.write(setup_of(*file, *prepared, start));
     if (const auto settled = settle(*file, *client, 30s); !settled) {
         fmt::print(stderr, "The cluster did not settle: {}\n", settled.error());
     }

@@ -11,6 +11,7 @@ struct RemoteOptions {
     Path cluster_file;
     Path history;
     double start_unix_s = 0;
+    Path applied_faults;  // For settling: a faults.csv of what was done to the cluster meanwhile.
 };
 
 // Plays one gateway's, exchange's or the feed's part, and stays for `linger` after the workload's

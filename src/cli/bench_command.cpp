@@ -202,10 +202,12 @@ void add_play(Commands& commands) {
 
 void add_settle(Commands& commands) {
     auto flags = std::make_shared<Flags<bench::RemoteOptions>>();
-    add_remote_flags(
+    CLI::App& command =
         commands.add("settle", "After a played workload, cancel all orders and record the books",
-                     [=] { return flags->parsed().and_then(bench::settle_remote).map(success); }),
-        *flags);
+                     [=] { return flags->parsed().and_then(bench::settle_remote).map(success); });
+    add_remote_flags(command, *flags);
+    command.add_option("--faults", flags->options.applied_faults,
+                       "A faults.csv of what was done to the cluster; read at the end");
 }
 
 // What `bench` starts for each gateway, each exchange and the feed.
