@@ -82,6 +82,11 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
             closings_.withdraw(account);
     }
     market.guard().end_rebase(update.shard);
+    if (update.sequence == 0) {
+        // Between sessions a run may have completed without waiting for us, and may no longer
+        // certify what we were granted.
+        for (const AccountTerms& each : update.terms) closings_.withdraw(each.account);
+    }
     for (const Budget& budget : update.budgets) {
         if (is_known(budget.account)) purses_.on_budget(budget);
     }
