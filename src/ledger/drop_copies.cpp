@@ -1,5 +1,6 @@
 #include "ledger/drop_copies.h"
 
+#include "ledger/detour.h"
 #include "protocol/stream.h"
 
 namespace headroom::ledger {
@@ -7,15 +8,19 @@ namespace {
 
 constexpr Duration confirm_interval_min = 5ms;
 constexpr Duration confirm_interval_max = 50ms;
+// Exchanges send at least every 100 ms. All three routes are tried well within a fill's 2 s.
+constexpr Duration silence_max = 400ms;
+constexpr Duration detour_time_max = 10s;
 
 }  // namespace
 
-void DropCopies::on_batch(Instant now, NodeId from, const DropBatch& batch) {
+void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch) {
     const Books& books = office_.books;
-    if (from.index >= confirmed_.size()) return;
-    const auto fresh = fresh_part(books.cursor(from.index).position, batch.first, batch.events);
+    if (exchange >= streams_.size()) return;
+    streams_[exchange].heard_at = now;
+    const auto fresh = fresh_part(books.cursor(exchange).position, batch.first, batch.events);
     if (fresh.empty()) return;
-    records::Dropped record{from.index, {fresh.begin(), fresh.end()}};
+    records::Dropped record{exchange, {fresh.begin(), fresh.end()}};
     std::vector<std::pair<Incarnation, Seat>> closing;
     for (DropEvent& event : record.events) {
         if (event.kind == DropKind::fill) charge_if_tokenless(event);
@@ -54,17 +59,36 @@ void DropCopies::charge_if_tokenless(DropEvent& event) {
                                                                          event.side, event.price)};
 }
 
+void DropCopies::choose_route(Instant now, Stream& stream) const {
+    const Topology& topology = office_.settings.topology;
+    if (now - std::max(stream.heard_at, stream.via_since) > silence_max) {
+        std::uint32_t rank = 0;
+        while (topology.ledger_of(office_.shard, rank) != stream.via) ++rank;
+        stream.via = topology.ledger_of(office_.shard, (rank + 1) % topology.replicas());
+        stream.via_since = now;
+    } else if (stream.via != node_ && now - stream.via_since > detour_time_max) {
+        stream.via = node_;
+        stream.via_since = now;
+    }
+}
+
 void DropCopies::confirm(Instant now) {
-    for (std::uint32_t exchange = 0; exchange < confirmed_.size(); ++exchange) {
-        Confirmed& last = confirmed_[exchange];
+    for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
+        Stream& stream = streams_[exchange];
         const std::uint64_t position = office_.books.cursor(exchange).position;
-        if (now - last.at <
-            (position == last.position ? confirm_interval_max : confirm_interval_min))
-            continue;
-        last = {position, now};
-        office_.send(
-            {Role::exchange, exchange},
-            DropConfirm{.shard = office_.shard, .epoch = office_.epoch, .saved = position});
+        const Duration interval =
+            position == stream.confirmed ? confirm_interval_max : confirm_interval_min;
+        if (now - stream.confirmed_at < interval) continue;
+        stream.confirmed = position;
+        stream.confirmed_at = now;
+        choose_route(now, stream);
+        const DropConfirm confirm{
+            .shard = office_.shard, .epoch = office_.epoch, .saved = position};
+        if (stream.via == node_) {
+            office_.send({Role::exchange, exchange}, confirm);
+        } else {
+            office_.send({Role::ledger, stream.via}, DetouredConfirm{exchange, confirm});
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 #include "ledger/leader.h"
 
+#include "ledger/detour.h"
+
 namespace headroom::ledger {
 
 Leader::Leader(Office office, const Policies& policies, prices::Client& prices, std::uint32_t node,
@@ -10,7 +12,7 @@ Leader::Leader(Office office, const Policies& policies, prices::Client& prices, 
       recovery_(office_, sessions_),
       budgets_(office_, sessions_, policies, prices, now),
       runs_(office_, budgets_, policies),
-      drop_copies_(office_, budgets_),
+      drop_copies_(office_, budgets_, node, now),
       commands_(office_, sessions_, budgets_),
       views_(office_, budgets_, recovery_),
       unannounced_node_(node) {}
@@ -41,8 +43,12 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
     office_.host.dispatch<RunReply>(frame,
                                     [&](const RunReply& reply) { runs_.on_reply(now, reply); });
     return take<BudgetReport>(frame, [&](const auto& report) { on_report(now, from, report); }) ||
-           take<DropBatch>(frame,
-                           [&](const auto& batch) { drop_copies_.on_batch(now, from, batch); }) ||
+           take<DropBatch>(
+               frame, [&](const auto& batch) { drop_copies_.on_batch(now, from.index, batch); }) ||
+           take<DetouredBatch>(frame,
+                               [&](const auto& detoured) {
+                                   drop_copies_.on_batch(now, detoured.exchange, detoured.batch);
+                               }) ||
            take<LeaderProbe>(frame,
                              [&](const auto& probe) {
                                  if (runs_.opened()) sessions_.on_probe(from, probe);

@@ -1,6 +1,7 @@
 #include "ledger/node.h"
 
 #include "base/invariant.h"
+#include "ledger/detour.h"
 #include "ledger/leader.h"
 
 namespace headroom::ledger {
@@ -93,7 +94,8 @@ public:
                     policies,
                     index,
                     prices::Client(host, settings,
-                                   premises_.founding.opening_prices(settings.additions_max))} {
+                                   premises_.founding.opening_prices(settings.additions_max))},
+          detour_(host, settings.topology) {
         const Topology& topology = settings.topology;
         for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
             for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
@@ -108,6 +110,7 @@ public:
         for (Shard& shard : shards_) {
             if (shard.on_message(now, from, frame)) return;
         }
+        detour_.on_message(from, frame);
     }
 
     Instant on_tick(Instant now) override {
@@ -119,6 +122,7 @@ public:
 
 private:
     Premises premises_;
+    Detour detour_;
     std::deque<Shard> shards_;
     std::vector<InstrumentId> changed_prices_;
 };

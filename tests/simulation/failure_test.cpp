@@ -99,6 +99,20 @@ TEST_F(Failure, AStandbyTakesOverWithNoLapsedLease) {
     EXPECT_EQ(denials_during(2s), 0U);
 }
 
+TEST_F(Failure, FillsReachALeaderThatCannotHearTheExchange) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    const NodeId exchange{Role::exchange, blueprint.settings.topology.exchange_of(alfa)};
+    const Duration cut_at = world().now();
+    world().cut(exchange, leader);
+    world().cut(leader, exchange);
+    cluster().record(Fault::cut, leader);
+    // The audit requires each of these fills to be booked within 2 s.
+    EXPECT_EQ(denials_during(12s), 0U);
+    EXPECT_TRUE(traced(TraceKind::leading, cut_at).empty());
+    cluster().apply(Fault::heal, leader);
+}
+
 TEST_F(Failure, LosingAKeeperARelayOrAWorkerDeniesNothing) {
     start();
     for (const Role role : {Role::keeper, Role::prices, Role::risk}) {
