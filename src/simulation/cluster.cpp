@@ -87,8 +87,10 @@ Cluster::Cluster(std::uint64_t seed, Blueprint blueprint)
       venues_(std::make_unique<Venues>(*this, recorder_)) {
     world_->narrate_to(blueprint_.log);
     world_->on_trace = [this](NodeId node, const Trace& trace) { on_trace(node, trace); };
-    world_->on_log = [this](NodeId /*node*/, Severity severity, std::string_view text) {
+    world_->on_log = [this](NodeId node, Severity severity, std::string_view text) {
         if (severity == Severity::alert) alerts_.emplace_back(text);
+        if (text.ends_with("now counting") && rejoining_.erase(node) != 0)
+            record(Fault::start, node, "(rejoined)");
     };
     if (blueprint_.log != nullptr) {
         world_->on_send = [this](NodeId from, NodeId to, Frame frame) {
@@ -212,7 +214,13 @@ void Cluster::stop(Fault fault, NodeId node) {
 }
 
 void Cluster::apply(Fault fault, NodeId node) {
-    record(fault, node);
+    // A restarted keeper counts only once it has heard from all the others. Until it says so, it is
+    // still a faulty machine.
+    if (fault == Fault::start && node.role == Role::keeper) {
+        rejoining_.insert(node);
+    } else {
+        record(fault, node);
+    }
     switch (fault) {
         case Fault::start:
             return world_->start(node);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdio>
+#include <set>
 
 #include "audit/findings.h"
 #include "journal/keeper.h"
@@ -85,6 +86,7 @@ private:
     std::vector<Traced> traces_;
     std::vector<std::string> alerts_;
     std::vector<NodeId> leaders_;
+    std::set<NodeId> rejoining_;
     std::map<NodeId, journal::MemoryDisk> disks_;
     std::map<NodeId, journal::MemoryDisk::Snapshot> disk_copies_;
     std::unique_ptr<World> world_;

@@ -33,7 +33,7 @@ void Traders::act() {
     if (!earlier.answer) return;
     if (choice < 0.74) {
         terminal.retry(earlier);
-    } else if (choice < 0.88 && may_amend(earlier)) {
+    } else if (earlier.approved() && choice < 0.88) {
         send_amend(terminal, earlier);
     } else if (earlier.approved()) {
         terminal.cancel(earlier.answer->token);
@@ -99,24 +99,12 @@ void Traders::send_closing(Terminal& terminal) {
     terminal.send(order, 50ms);
 }
 
-// The token must be in force, with no amend pending. The order may have ended meanwhile.
-bool Traders::may_amend(const Ticket& ticket) const {
-    const auto failed = [](const Ticket& amend) {
-        return (amend.answer && !amend.approved()) ||
-               amend.last_report == ReportKind::amend_rejected;
-    };
-    if (!ticket.answer || !ticket.approved() || ticket.answer->repeated) return false;
-    if (ticket.order.replaces.token != Token{} && (!ticket.last_report || failed(ticket)))
-        return false;
-    const auto later = amends_.find(&ticket);
-    return later == amends_.end() || failed(*later->second);
-}
-
+// The token may well be out of date, or have an amend pending.
 void Traders::send_amend(Terminal& terminal, const Ticket& original) {
     Order amend =
         random_order(original.order.account, original.order.instrument, original.order.side);
-    amend.replaces = {original.answer->token, original.order.quantity};
-    amends_[&original] = &terminal.send(amend);
+    amend.replaces = {original.answer.value_or(Answer{}).token, original.order.quantity};
+    terminal.send(amend);
 }
 
 void Traders::command(Duration lasting) {

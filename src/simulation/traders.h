@@ -25,7 +25,6 @@ private:
     void undo_later(std::uint64_t command, const Command& undo, Duration delay);
     void send_new(Terminal& terminal);
     void send_closing(Terminal& terminal);
-    [[nodiscard]] bool may_amend(const Ticket& ticket) const;
     void send_amend(Terminal& terminal, const Ticket& original);
     [[nodiscard]] Order random_order(AccountId account, InstrumentId instrument, Side side);
     [[nodiscard]] std::uint64_t random_fate(Quantity quantity);
@@ -36,7 +35,6 @@ private:
     Random random_;
     std::uint32_t spared_accounts_;
     AccountId hot_account_;
-    std::map<const Ticket*, const Ticket*> amends_;  // Each order's latest.
     std::uint32_t undos_due_ = 0;
 };
 
