@@ -13,6 +13,7 @@ struct Premises {
     const Settings& settings;
     const Reference founding;
     const Policies policies;
+    const journal::ReplicaSizes sizes;
     const std::uint32_t node;
     prices::Client prices;
 };
@@ -24,7 +25,7 @@ public:
           shard_(shard),
           books_(std::make_unique<Books>(premises.settings, shard, premises.founding)),
           replica_(journal::make_replica(premises.host, disk, premises.settings, premises.node,
-                                         shard, *this)) {}
+                                         shard, *this, premises.sizes)) {}
 
     void apply(Instant /*now*/, journal::Index index, Bytes entry) override {
         require(
@@ -87,11 +88,12 @@ private:
 class LedgerNode final : public Node {
 public:
     LedgerNode(Host& host, journal::Disk& disk, const Settings& settings, Reference reference,
-               std::uint32_t index, Policies policies)
+               std::uint32_t index, Policies policies, journal::ReplicaSizes sizes)
         : premises_{host,
                     settings,
                     std::move(reference),
                     policies,
+                    sizes,
                     index,
                     prices::Client(host, settings,
                                    premises_.founding.opening_prices(settings.additions_max))},
@@ -130,9 +132,10 @@ private:
 }  // namespace
 
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
-                                Reference reference, std::uint32_t index, Policies policies) {
-    return std::make_unique<LedgerNode>(host, disk, settings, std::move(reference), index,
-                                        policies);
+                                Reference reference, std::uint32_t index, Policies policies,
+                                journal::ReplicaSizes sizes) {
+    return std::make_unique<LedgerNode>(host, disk, settings, std::move(reference), index, policies,
+                                        sizes);
 }
 
 }  // namespace headroom::ledger

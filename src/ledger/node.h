@@ -1,7 +1,7 @@
 // A ledger node: a replica of each of its shards, and the leader of those that it has won.
 #pragma once
 
-#include "journal/journal.h"
+#include "journal/replica.h"
 #include "ledger/policies.h"
 #include "protocol/reference.h"
 
@@ -10,6 +10,7 @@ namespace headroom::ledger {
 // `settings` must outlive the node.
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
                                 Reference reference, std::uint32_t index,
-                                Policies policies = best_policies);
+                                Policies policies = best_policies,
+                                journal::ReplicaSizes sizes = {});
 
 }  // namespace headroom::ledger

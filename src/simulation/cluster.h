@@ -7,6 +7,7 @@
 #include "audit/findings.h"
 #include "journal/keeper.h"
 #include "journal/memory_disk.h"
+#include "journal/replica.h"
 #include "simulation/market.h"
 #include "simulation/operator.h"
 #include "simulation/terminal.h"
@@ -20,7 +21,8 @@ struct Blueprint {
     Reference firm;
     Settings settings = small_settings();
     Network network;
-    journal::KeeperSizes keeper_sizes{256 << 10, 32 << 10};
+    journal::KeeperSizes keeper_sizes{256 << 10};
+    journal::ReplicaSizes replica_sizes{8 << 10};
     Duration run_time = 200ms;  // Of a risk run with no holdings.
     Duration run_time_per_holding = 20ms;
     std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
@@ -75,9 +77,9 @@ private:
     void stop(Fault fault, NodeId node);
     void on_trace(NodeId node, Trace trace);
     [[nodiscard]] Result<> settled();
+    [[nodiscard]] Result<> settle();
     [[nodiscard]] Result<> record_books();
     [[nodiscard]] Result<> record_journals();
-    [[nodiscard]] Result<> check_reclaims() const;
 
     Blueprint blueprint_;
     history::Recorder recorder_;

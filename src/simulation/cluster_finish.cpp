@@ -1,7 +1,7 @@
 // The end of a run: what must come true once the faults have stopped, and then the audit.
 #include "audit/audit.h"
 #include "audit/collect.h"
-#include "simulation/cluster.h"
+#include "simulation/checks.h"
 #include "simulation/true_time.h"
 
 namespace headroom::sim {
@@ -91,40 +91,24 @@ Result<> Cluster::record_journals() {
     return collector->outcome();
 }
 
-// The audit sees this only if the freed budget is also spent again, which takes more luck.
-Result<> Cluster::check_reclaims() const {
-    for (const auto& [time, node, trace] : traces_) {
-        if (trace.kind != TraceKind::reclaimed) continue;
-        const auto incarnation = static_cast<Incarnation>(trace.values[0]);
-        for (const Ticket& ticket : terminals_.at(gateway_of(incarnation)).tickets()) {
-            if (ticket.decided_at > time && ticket.approved() &&
-                ticket.order.id.connection.incarnation == incarnation &&
-                settings().topology.shard_of(ticket.order.account) == trace.subject) {
-                return failure(
-                    "early_reclaim: {:x} approved at {:.6f} s, but was reclaimed at {:.6f} s",
-                    raw(incarnation), seconds_in(ticket.decided_at), seconds_in(time));
-            }
-        }
-    }
-    return {};
-}
-
-Result<audit::Findings> Cluster::finish() {
+Result<> Cluster::settle() {
     const Duration end = world_->now();
     world_->narrate("settling");
     // Twice in a row, as the first round's cancels still have to reach the ledger's books.
     for (int calm_rounds = 0; calm_rounds < 2;) {
-        const Result<> state = settled();
-        if (!state && world_->now() > end + settle_time_max) {
-            return failure("no progress: {}", state.error());
-        }
+        Result<> state = settled();
+        if (!state && world_->now() > end + settle_time_max) return state;
         calm_rounds = state ? calm_rounds + 1 : 0;
         world_->run_for(poll_interval);
     }
-    const auto read = record_books().and_then([this] { return record_journals(); });
-    if (!read) return failure("no progress: {}", read.error());
-    if (world_->frames_rejected() != 0) return failure("a node rejected a frame as malformed");
-    if (const auto safe = check_reclaims(); !safe) return tl::unexpected(safe.error());
+    return record_books().and_then([this] { return record_journals(); });
+}
+
+Result<audit::Findings> Cluster::finish() {
+    const Duration end = world_->now();
+    const Result<> progress = settle();
+    if (const auto safe = check_inner_rules(*this); !safe) return tl::unexpected(safe.error());
+    if (!progress) return failure("no progress: {}", progress.error());
 
     history::Setup setup{settings(), firm().instruments(), firm().accounts(), history_ns(ready_at_),
                          history_ns(end)};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulation/checks.h"
 #include "simulation/faults.h"
 #include "simulation/firm.h"
 #include "simulation/traders.h"
@@ -30,6 +31,7 @@ Blueprint draw_blueprint(Random& random) {
     blueprint.network.delay_max = random.spread(100us, 5ms);
     if (random.chance(0.3)) blueprint.network.loss_chance = random.between(0.0, 0.005);
     if (random.chance(0.5)) blueprint.keeper_sizes = {64 << 10, 4 << 10};
+    if (random.chance(0.5)) blueprint.replica_sizes = {2 << 10, 1 << 10, 50};
     blueprint.run_time_per_holding = random.spread(1ms, 300ms);
     return blueprint;
 }
@@ -95,7 +97,8 @@ Result<> play(Cluster& cluster, Random& random, Outcome& outcome) {
     outcome.faults = faults.injected();
 
     cluster.world().narrate("all faults are repaired");
-    return require_approvals(cluster, traders)
+    return check_inner_rules(cluster)
+        .and_then([&] { return require_approvals(cluster, traders); })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge);
 }

@@ -108,9 +108,10 @@ void Traders::send_amend(Terminal& terminal, const Ticket& original) {
 }
 
 void Traders::command(Duration lasting) {
-    constexpr std::array kinds{CommandKind::kill,     CommandKind::kill,      CommandKind::transfer,
-                               CommandKind::transfer, CommandKind::cap_limit, CommandKind::restrict,
-                               CommandKind::close_day};
+    constexpr std::array kinds{CommandKind::kill,      CommandKind::kill,
+                               CommandKind::transfer,  CommandKind::transfer,
+                               CommandKind::cap_limit, CommandKind::restrict,
+                               CommandKind::close_day, CommandKind::set_controls};
     Command command{.kind = random_.pick(kinds), .target = raw(unspared_account())};
     Command undo = command;
     switch (command.kind) {
@@ -134,6 +135,9 @@ void Traders::command(Duration lasting) {
         case CommandKind::restrict:
             undo.target = command.target = random_.below(cluster_.firm().instruments().size());
             command.flag = 1;
+            break;
+        case CommandKind::set_controls:
+            command.controls = {.quantity_max = 10, .price_collar = 0.005, .orders_per_s_max = 20};
             break;
         default:
             undo.kind = CommandKind::open_day;

@@ -1,0 +1,54 @@
+#include "simulation/checks.h"
+
+namespace headroom::sim {
+namespace {
+
+Result<> check_reclaims(Cluster& cluster) {
+    for (const auto& [time, node, trace] : cluster.traces()) {
+        if (trace.kind != TraceKind::reclaimed) continue;
+        const auto incarnation = static_cast<Incarnation>(trace.values[0]);
+        for (const Ticket& ticket : cluster.gateway(gateway_of(incarnation)).tickets()) {
+            if (ticket.decided_at > time && ticket.approved() &&
+                ticket.order.id.connection.incarnation == incarnation &&
+                cluster.settings().topology.shard_of(ticket.order.account) == trace.subject) {
+                return failure(
+                    "early_reclaim: {:x} approved at {:.6f} s, but was reclaimed at {:.6f} s",
+                    raw(incarnation), seconds_in(ticket.decided_at), seconds_in(time));
+            }
+        }
+    }
+    return {};
+}
+
+bool comes_from_entry(TraceKind kind) {
+    using enum TraceKind;
+    return kind != run_computed && kind != lease_renewed && kind != leading &&
+           kind != update_applied && kind != entry_applied;
+}
+
+// An entry's events are traced straight after it, with nothing in between.
+Result<> check_replicas_agree(const std::vector<Traced>& traces) {
+    std::map<std::pair<std::uint32_t, std::int64_t>, Buffer> entries;  // By shard and index.
+    for (auto next = traces.begin(); next != traces.end();) {
+        const auto& [time, node, entry] = *next++;
+        if (entry.kind != TraceKind::entry_applied) continue;
+        Buffer events;
+        for (; next != traces.end() && comes_from_entry(next->trace.kind); ++next) {
+            wire::put(events, next->trace);
+        }
+        if (entries.try_emplace({entry.subject, entry.values[0]}, events).first->second != events) {
+            return failure("replicas_differ: {} has another entry {} of shard {}, at {:.6f} s",
+                           label_of(node), entry.values[0], entry.subject, seconds_in(time));
+        }
+    }
+    return {};
+}
+
+}  // namespace
+
+Result<> check_inner_rules(Cluster& cluster) {
+    if (cluster.world().frames_rejected() != 0) return failure("a node rejected a frame");
+    return check_reclaims(cluster).and_then([&] { return check_replicas_agree(cluster.traces()); });
+}
+
+}  // namespace headroom::sim
