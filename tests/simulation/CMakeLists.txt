@@ -1,2 +1,2 @@
 headroom_test(simulation hr_simulation)
-add_test(NAME simulation_seeds COMMAND headroom simulate --seeds 400 --jobs 2)
+add_test(NAME simulation_seeds COMMAND headroom simulate --seeds 600 --jobs 2)

@@ -1,0 +1,34 @@
+# Each NAME.patch plants one bug in a copy of one shipped source file. That copy is linked ahead of
+# the libraries, so it takes the original's place, and the simulator must then report the problem
+# named on the patch's "Caught as:" line. A patch that no longer applies fails the build.
+find_program(PATCH patch REQUIRED)
+add_library(planted_main OBJECT main.cpp)
+target_link_libraries(planted_main PUBLIC hr_simulation)
+add_custom_target(planted)
+
+file(GLOB patches CONFIGURE_DEPENDS *.patch)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patches})
+foreach(patch ${patches})
+    get_filename_component(name ${patch} NAME_WE)
+    file(READ ${patch} text)
+    string(REGEX MATCH "Caught as: ([^\n]+)\n.*\n--- a/([^\n]+)" header "${text}")
+    set(expected "${CMAKE_MATCH_1}")
+    set(source ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_2})
+
+    add_custom_command(
+        OUTPUT ${name}.cpp
+        COMMAND ${PATCH} --quiet --forward --ignore-whitespace --reject-file=-
+                --output=${name}.patched ${source} ${patch}
+        COMMAND ${CMAKE_COMMAND} -E rename ${name}.patched ${name}.cpp
+        DEPENDS ${source} ${patch}
+        COMMENT "Planting tests/planted/${name}.patch (if it fails, adapt it to the changed source)"
+        VERBATIM)
+    add_executable(planted_${name} ${name}.cpp)
+    target_link_libraries(planted_${name} PRIVATE planted_main)
+    target_compile_options(planted_${name} PRIVATE -Wno-unused)
+    set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+    add_dependencies(planted planted_${name})
+    add_test(NAME planted_${name} COMMAND planted_${name})
+    set_tests_properties(planted_${name} PROPERTIES
+                         PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: [^\n]*(${expected})")
+endforeach()
