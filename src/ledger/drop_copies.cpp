@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration confirm_interval_min = 5ms;
 constexpr Duration confirm_interval_max = 50ms;
-// Exchanges send at least every 100 ms. All three routes are tried well within a fill's 2 s.
-constexpr Duration silence_max = 400ms;
+// All three routes are tried well within a fill's 2 s.
+constexpr Duration silence_max = 4 * drop_heartbeat;
 constexpr Duration detour_time_max = 10s;
 
 }  // namespace

@@ -80,6 +80,8 @@ struct DropConfirm {
     std::uint64_t epoch = 0;
     std::uint64_t saved = 0;
 };
+// Sent at least this often, empty if need be, so that a leader can tell a quiet stream from a cut.
+inline constexpr Duration drop_heartbeat = 100ms;
 struct DropBatch {
     static constexpr MessageType type = 403;
     std::uint32_t shard = 0;

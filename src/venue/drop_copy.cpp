@@ -21,7 +21,9 @@ void DropCopy::flush(Instant now, Host& host) {
     release_held(now);
     if (!leader_) return;
     batch_.first = stream_.take_batch(now, batch_.events);
-    if (!batch_.events.empty()) host.send(*leader_, batch_);
+    if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
+    host.send(*leader_, batch_);
+    sent_at_ = now;
 }
 
 DropCopy::Saved DropCopy::save() const {

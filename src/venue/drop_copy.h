@@ -44,6 +44,7 @@ private:
     std::uint64_t epoch_ = 0;
     std::uint64_t fills_ = 0;
     DropBatch batch_;
+    Instant sent_at_;
 };
 
 }  // namespace headroom::venue
