@@ -4,12 +4,37 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::size_t note_bytes_max = 1024;
-constexpr Duration cancel_interval = 200ms;
+constexpr Duration cancel_interval_at_first = 200ms;
+constexpr Duration cancel_interval = 2s;
 
 Result<> check_controls(const Controls& controls) {
     if (controls.quantity_max < 0 || controls.value_max < Money{} ||
         !(controls.price_collar >= 0)) {
         return failure("a control can't be negative");
+    }
+    return {};
+}
+
+bool has_control_character(std::string_view text) {
+    return std::any_of(text.begin(), text.end(),
+                       [](unsigned char c) { return c < ' ' || c == 127; });
+}
+
+bool is_addition(const Command& command) {
+    return command.kind == CommandKind::add_accounts ||
+           command.kind == CommandKind::add_instruments;
+}
+
+// A person who repeats a command does so at another time, and may word it differently.
+bool does_the_same(const Command& a, const Command& b) {
+    return std::tie(a.kind, a.scope, a.flag, a.target, a.desk, a.amount) ==
+           std::tie(b.kind, b.scope, b.flag, b.target, b.desk, b.amount);
+}
+
+template <class Item>
+Result<> try_adding(Reference& trial, const std::vector<Item>& items) {
+    for (const Item& item : items) {
+        if (const auto id = trial.add(item); !id) return tl::unexpected(id.error());
     }
     return {};
 }
@@ -21,18 +46,18 @@ Commands::Commands(Office& office, const Sessions& sessions, Budgets& budgets)
       sessions_(sessions),
       budgets_(budgets),
       cancel_version_(sessions.next_version()) {
-    for (const Command& command : office.books.commands())
-        versions_[command.id] = sessions.next_version();
+    const std::vector<Command>& commands = office.books.commands();
+    for (std::size_t place = 0; place < commands.size(); ++place)
+        known_[commands[place].id] = {place, sessions.next_version()};
 }
 
-Result<> Commands::check_additions(const Command& command) const {
-    const Books& books = office_.books;
-    const Rules& rules = books.standing().rules;
+Result<> Commands::check_additions(const Command& command, Reference& trial) const {
+    const Rules& rules = office_.books.standing().rules;
     const bool accounts = command.kind == CommandKind::add_accounts;
-    const std::size_t next =
-        accounts ? books.reference().accounts().size() : books.reference().instruments().size();
+    const std::size_t next = accounts ? trial.accounts().size() : trial.instruments().size();
     if (command.target != next)
-        return failure("the next free id is {}, not {}", next, command.target);
+        return failure("another import came first: the next free id is {}, not {}", next,
+                       command.target);
     const std::size_t added = accounts
                                   ? rules.added_accounts.size() + command.accounts.size()
                                   : rules.added_instruments.size() + command.instruments.size();
@@ -40,21 +65,10 @@ Result<> Commands::check_additions(const Command& command) const {
         return failure("at most {} may be added while trading (additions_max)",
                        office_.settings.additions_max);
     }
-    if (wire::encode(command).size() > journal::entry_bytes_max / 2) {
-        return failure("one command may hold at most {} bytes", journal::entry_bytes_max / 2);
-    }
-    Reference trial = books.reference();
-    for (const Account& account : accounts ? command.accounts : std::vector<Account>{}) {
-        if (const auto id = trial.add(account); !id) return tl::unexpected(id.error());
-    }
-    for (const Instrument& instrument :
-         accounts ? std::vector<Instrument>{} : command.instruments) {
-        if (const auto id = trial.add(instrument); !id) return tl::unexpected(id.error());
-    }
-    return {};
+    return accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
 }
 
-Result<> Commands::check(const Command& command) const {
+Result<> Commands::check_one(const Command& command) const {
     const Books& books = office_.books;
     if (command.kind > CommandKind::open_day || command.scope > Scope::firm)
         return failure("the command is unknown");
@@ -63,6 +77,8 @@ Result<> Commands::check(const Command& command) const {
     if (command.who.size() + command.why.size() > note_bytes_max) {
         return failure("who and why may hold at most {} bytes", note_bytes_max);
     }
+    if (has_control_character(command.who + command.why))
+        return failure("who and why must each be one line of text");
     if (names_one_account(command) && !books.owns(AccountId{command.target})) {
         return failure("shard {} has no account {}", office_.shard, command.target);
     }
@@ -99,35 +115,62 @@ Result<> Commands::check(const Command& command) const {
             return {};
         case CommandKind::set_controls:
             return check_controls(command.controls);
-        case CommandKind::add_accounts:
-        case CommandKind::add_instruments:
-            return check_additions(command);
         default:
             return {};
     }
 }
 
-bool Commands::is_in_force(const Command& command) const {
-    if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit) {
-        const AccountId id{command.target};
-        return office_.books.owns(id) && !budgets_.state(id).pending_ceiling;
+Result<> Commands::check(const CommandRequest& request) const {
+    const Command& command = request.command;
+    if (const auto known = known_.find(command.id); known != known_.end()) {
+        if (does_the_same(command, office_.books.commands()[known->second.place])) return {};
+        return failure("the id {:016x} belongs to another command", command.id);
     }
-    return versions_.at(command.id) <= sessions_.confirmed_version();
+    if (wire::encode(request).size() > journal::entry_bytes_max / 2)
+        return failure("one command may hold at most {} bytes", journal::entry_bytes_max / 2);
+    if (auto valid = check_one(command); !valid) return valid;
+    if (!is_addition(command) && request.before.empty()) return {};
+
+    Reference trial = office_.books.reference();
+    for (const Command& first : request.before) {
+        if (request.before.size() > 1 || first.kind != CommandKind::add_instruments ||
+            command.kind != CommandKind::add_accounts || first.id == command.id ||
+            known_.contains(first.id)) {
+            return failure("only new instruments may come with a command, and only with accounts");
+        }
+        auto valid = check_one(first).and_then([&] { return check_additions(first, trial); });
+        if (!valid) return valid;
+    }
+    return check_additions(command, trial);
 }
 
-void Commands::on_request(Instant now, NodeId from, const Command& command) {
+bool Commands::is_in_force(const Command& command) const {
+    if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit)
+        return !budgets_.state(AccountId{command.target}).pending_ceiling;
+    return known_.at(command.id).version <= sessions_.confirmed_version();
+}
+
+void Commands::carry_out(Instant now, const Command& command) {
+    known_[command.id] = {office_.books.commands().size(), sessions_.next_version()};
+    office_.commit(command);
+    if ((command.kind == CommandKind::kill && command.flag != 0) ||
+        command.kind == CommandKind::close_day) {
+        cancel_version_ = sessions_.next_version();
+        cancel_due_ = now;
+    }
+}
+
+void Commands::on_request(Instant now, NodeId from, const CommandRequest& request) {
+    const Command& command = request.command;
     CommandReply reply{.shard = office_.shard, .id = command.id};
-    if (!versions_.contains(command.id)) {
-        if (const Result<> valid = check(command); !valid) {
-            reply.error = valid.error();
-            return office_.send(from, reply);
-        }
-        office_.commit(command);
-        versions_[command.id] = sessions_.next_version();
-        if (command.flag != 0 || command.kind == CommandKind::close_day) {
-            cancel_version_ = sessions_.next_version();
-            cancelled_at_ = {};
-        }
+    if (const Result<> valid = check(request); !valid) {
+        reply.error = valid.error();
+        return office_.send(from, reply);
+    }
+    if (!known_.contains(command.id)) {
+        // Nothing is appended in between, so these share one journal entry.
+        for (const Command& first : request.before) carry_out(now, first);
+        carry_out(now, command);
         budgets_.on_standing_changed(now);
         if (names_one_account(command)) budgets_.touch(AccountId{command.target});
     }
@@ -135,13 +178,17 @@ void Commands::on_request(Instant now, NodeId from, const Command& command) {
     office_.send(from, reply);
 }
 
-// Orders approved before the halt was in force may still be on their way, so this goes on for a
-// lease term after it.
+// Orders approved before the halt was in force may still be on their way, and an exchange may be
+// out of reach for any length of time. So this repeats for as long as such a halt stands.
 void Commands::on_tick(Instant now) {
-    if (cancel_version_ > sessions_.confirmed_version())
-        cancel_until_ = now + office_.settings.lease_term;
-    if (now >= cancel_until_ || now - cancelled_at_ < cancel_interval) return;
-    cancelled_at_ = now;
+    if (cancel_version_ != 0) {
+        hurry_until_ = now + office_.settings.lease_term;
+        if (cancel_version_ <= sessions_.confirmed_version()) {
+            cancel_version_ = 0;
+            cancel_due_ = now;
+        }
+    }
+    if (now < cancel_due_) return;
     const Books& books = office_.books;
     MassCancel cancel;
     for (std::size_t place = 0; place < books.size(); ++place) {
@@ -152,7 +199,12 @@ void Commands::on_tick(Instant now) {
     for (const auto& [gateway, halt] : books.standing().gateways) {
         if (halt == Halt::stop_and_cancel) cancel.gateways.push_back(gateway);
     }
-    if (!cancel.accounts.empty() || !cancel.gateways.empty()) office_.send_to_exchanges(cancel);
+    if (cancel.accounts.empty() && cancel.gateways.empty()) {
+        cancel_due_ = Instant::max();
+        return;
+    }
+    cancel_due_ = now + (now < hurry_until_ ? cancel_interval_at_first : cancel_interval);
+    office_.send_to_exchanges(cancel);
 }
 
 }  // namespace headroom::ledger

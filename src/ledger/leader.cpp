@@ -56,7 +56,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take<CommandRequest>(frame,
                                 [&](const auto& request) {
                                     if (runs_.opened())
-                                        commands_.on_request(now, from, request.command);
+                                        commands_.on_request(now, from, request);
                                 }) ||
            take<ShardQuery>(frame, on_shard_query) ||
            take<AccountQuery>(

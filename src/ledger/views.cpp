@@ -9,6 +9,18 @@ void drop_vacant(std::vector<HolderRow>& rows) {
     });
 }
 
+std::vector<HaltRow> halts_of(const Standing& standing) {
+    std::vector<HaltRow> rows;
+    const auto add = [&](Halt halt, Scope scope, std::uint32_t target, const std::string& desk) {
+        if (halt != Halt::none)
+            rows.push_back({scope, halt == Halt::stop_and_cancel, target, desk});
+    };
+    add(standing.firm, Scope::firm, 0, {});
+    for (const auto& [desk, halt] : standing.desks) add(halt, Scope::desk, 0, desk);
+    for (const auto& [gateway, halt] : standing.gateways) add(halt, Scope::gateway, gateway, {});
+    return rows;
+}
+
 }  // namespace
 
 AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
@@ -59,7 +71,14 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .fills = books.fills(),
                    .runs = books.runs(),
                    .controls = books.standing().rules.controls,
-                   .holders = empty_holders(now)};
+                   .halts = halts_of(books.standing()),
+                   .restricted = books.standing().rules.restricted,
+                   .query = query};
+    if (query.with_commands != 0 && query.first_command < books.commands().size())
+        view.commands.assign(books.commands().begin() + query.first_command,
+                             books.commands().end());
+    if (query.brief != 0) return view;
+    view.holders = empty_holders(now);
     const std::int64_t wall_ns = office_.host.wall_ns();
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountRow row = row_of(books.account_at(place), wall_ns);
@@ -67,9 +86,10 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
         view.accounts_in_deficit += row.deficit;
         if (query.with_accounts != 0) view.accounts.push_back(row);
         add_to_holders(row.account, view.holders);
+        if (const Halt halt = books.account(row.account).halt; halt != Halt::none)
+            view.halts.push_back({Scope::account, halt == Halt::stop_and_cancel, raw(row.account)});
     }
     drop_vacant(view.holders);
-    if (query.with_commands != 0) view.commands = books.commands();
     return view;
 }
 

@@ -1,5 +1,6 @@
 headroom_module(node
     hr_cluster
+    hr_console
     hr_disk
     hr_journal
     hr_ledger

@@ -54,6 +54,8 @@ struct CommandRequest {
     static constexpr MessageType type = 600;
     std::uint32_t shard = 0;
     Command command;
+    // Only with add_accounts: an add_instruments, so that both are saved or neither is.
+    std::vector<Command> before;
 };
 
 enum class CommandState : std::uint8_t {
@@ -100,11 +102,24 @@ struct HolderRow {
     Money free;  // As last reported.
 };
 
+// A kill switch that is on.
+struct HaltRow {
+    Scope scope = Scope::account;
+    std::uint8_t cancels = 0;
+    std::uint32_t target = 0;
+    std::string desk;
+};
+
 struct ShardQuery {
     static constexpr MessageType type = 602;
     std::uint32_t shard = 0;
     std::uint8_t with_accounts = 0;
     std::uint8_t with_commands = 0;
+    std::uint8_t brief = 0;  // Leave out all that takes a pass over the accounts.
+    std::uint8_t padding = 0;
+    std::uint32_t first_command = 0;  // Leave out so many of the oldest.
+
+    friend bool operator==(const ShardQuery&, const ShardQuery&) = default;
 };
 struct ShardView {
     static constexpr MessageType type = 603;
@@ -122,7 +137,10 @@ struct ShardView {
     Controls controls;
     std::vector<HolderRow> holders;
     std::vector<AccountRow> accounts;
-    std::vector<Command> commands;  // Every one so far, oldest first.
+    std::vector<Command> commands;  // Oldest first.
+    std::vector<HaltRow> halts;
+    std::vector<InstrumentId> restricted;
+    ShardQuery query;  // What this answers.
 };
 
 // Answered for each of the accounts that belongs to the shard.

@@ -1,0 +1,252 @@
+// The risk desk's commands.
+#include <pwd.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+#include "client/names.h"
+#include "console/tokens.h"
+#include "operate/explain.h"
+#include "operate/export.h"
+#include "operate/request.h"
+#include "operate/words.h"
+
+namespace headroom::cli {
+namespace {
+
+using operate::Receipt;
+using operate::Session;
+
+constexpr int exit_not_in_force = 3;
+constexpr int exit_unknown = 4;
+
+struct Arguments {
+    std::string cluster = "cluster.toml";
+    int timeout_s = 10;
+    std::map<std::string, std::string> fields;
+    csv::ReferenceFiles files;
+    std::string subject;
+    bool as_operator = false;
+
+    [[nodiscard]] Duration timeout() const { return timeout_s * 1s; }
+};
+
+using Run = std::function<Result<int>(Session&, Arguments&)>;
+
+std::string user_name() {
+    const passwd* user = getpwuid(getuid());
+    return user != nullptr ? user->pw_name : fmt::format("user {}", getuid());
+}
+
+Result<int> report(const Receipt& receipt) {
+    if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);
+    fmt::print("{}\n", operate::describe(receipt));
+    if (!receipt.state) return exit_unknown;
+    return receipt.state == CommandState::in_force ? 0 : exit_not_in_force;
+}
+
+int print(const std::string& text) {
+    fmt::print("{}", text);
+    return 0;
+}
+
+// Adds subcommands that talk to a cluster. They share one Arguments, as only one of them runs.
+class Builder {
+public:
+    explicit Builder(Commands& commands) : commands_(commands) {}
+
+    Arguments& arguments() { return *arguments_; }
+
+    CLI::App& add(const std::string& name, const std::string& help, const Run& run,
+                  CLI::App* parent = nullptr) {
+        const auto action = [arguments = arguments_, run] {
+            return config::load(arguments->cluster)
+                .and_then([](const config::ClusterFile& file) { return Session::open(file); })
+                .and_then([&](Session session) { return run(session, *arguments); });
+        };
+        CLI::App& command = parent != nullptr ? commands_.add(*parent, name, help, action)
+                                              : commands_.add(name, help, action);
+        command.add_option("--cluster", arguments_->cluster, "The cluster file")
+            ->capture_default_str();
+        command.add_option("--timeout", arguments_->timeout_s, "Seconds to wait for the ledger")
+            ->check(CLI::Range(1, 3600))
+            ->capture_default_str();
+        return command;
+    }
+
+    // A subcommand that is the operate::Request of the same name, with these positional fields.
+    CLI::App& add_action(const std::string& name, const std::string& help,
+                         const std::vector<std::pair<std::string, std::string>>& positionals) {
+        CLI::App& command = add(name, help, [name](Session& session, Arguments& arguments) {
+            arguments.fields.try_emplace("who", user_name());
+            return perform(session, {name, arguments.fields}, arguments.timeout()).and_then(report);
+        });
+        for (const auto& [field, about] : positionals) add_field(command, field, about)->required();
+        add_notes(command);
+        add_field(command, "--id", "Repeat the command with this id; it takes effect once");
+        return command;
+    }
+
+    void add_notes(CLI::App& command) {
+        add_field(command, "--why", "The reason, for the record")->required();
+        add_field(command, "--who", "Who decided it; by default, your login name");
+    }
+
+    CLI::Option* add_field(CLI::App& command, const std::string& option, const std::string& help) {
+        std::string field = option.substr(option.find_first_not_of('-'));
+        std::replace(field.begin(), field.end(), '-', '_');
+        const auto set = [arguments = arguments_, field](const std::string& value) {
+            arguments->fields[field] = value;
+        };
+        return command.add_option_function<std::string>(option, set, help);
+    }
+
+private:
+    Commands& commands_;
+    std::shared_ptr<Arguments> arguments_ = std::make_shared<Arguments>();
+};
+
+Result<int> run_import(Session& session, Arguments& arguments) {
+    arguments.fields.try_emplace("who", user_name());
+    return import_files(session, arguments.files, arguments.fields["who"], arguments.fields["why"],
+                        arguments.timeout())
+        .and_then(report);
+}
+
+Result<int> run_account(Session& session, Arguments& arguments) {
+    return account_named(session, arguments.subject, arguments.timeout())
+        .map([&](const auto& detail) {
+            return print(operate::describe(detail, *session.reference()));
+        });
+}
+
+Result<int> run_actions(Session& session, Arguments& arguments) {
+    return session.refresh_every_shard(arguments.timeout()).map([&] {
+        constexpr std::string_view row = "{:<27}  {:<16}  {:<12}  {:<40}  {}\n";
+        fmt::print(row, "WHEN", "ID", "WHO", "WHAT", "WHY");
+        for (const Command* command : session.actions()) {
+            fmt::print(row, operate::time_text(command->wall_ns), operate::id_text(command->id),
+                       command->who, operate::describe(*command, *session.reference()),
+                       command->why);
+        }
+        return 0;
+    });
+}
+
+Result<int> run_rules(Session& session, Arguments& arguments) {
+    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        const auto reply = session.look({.shard = shard}, arguments.timeout());
+        if (!reply) return tl::unexpected(reply.error());
+        const ShardView& view = reply->message;
+        const Reference& reference = *session.reference();
+        if (shard == 0) {
+            fmt::print("day         {}, {}\n", view.day, view.day_closed != 0 ? "closed" : "open");
+            fmt::print("controls    {}\n", operate::describe(view.controls));
+            for (const InstrumentId id : view.restricted)
+                fmt::print("restricted  {}\n", operate::symbol_of(reference, id));
+        }
+        for (const HaltRow& halt : view.halts) {
+            if (shard == 0 || halt.scope == Scope::account)
+                fmt::print("killed      {}\n", operate::describe(halt, reference));
+        }
+    }
+    return 0;
+}
+
+Result<int> run_explain(Session& session, Arguments& arguments) {
+    const auto id = client::parse_order_id(arguments.subject);
+    if (!id)
+        return failure("an order id is INCARNATION-CONNECTION-SEQUENCE, not '{}'",
+                       arguments.subject);
+    return operate::explain(session, *id).map(print);
+}
+
+Result<int> run_archive(Session& session, Arguments& arguments) {
+    return archive_journals(session, arguments.subject).map([&](std::uint64_t files) {
+        return print(fmt::format("wrote {} new files to {}\n", files, arguments.subject));
+    });
+}
+
+Result<int> run_console(Session& session, Arguments& arguments) {
+    const auto access = arguments.as_operator ? console::Access::operate : console::Access::read;
+    return console::sign_in_link(session.file(), access).map([](const std::string& link) {
+        return print(link + "\n");
+    });
+}
+
+void add_actions(Builder& builder) {
+    const std::pair<std::string, std::string> account{"account", "The account's name"};
+    const std::pair<std::string, std::string> scope{"scope", "account, desk, gateway or firm"};
+    CLI::App& kill = builder.add_action(
+        "kill", "Stop the orders of an account, a desk, a gateway or the firm", {scope});
+    CLI::App& revive = builder.add_action("revive", "Undo a kill of the same scope", {scope});
+    for (CLI::App* command : {&kill, &revive})
+        builder.add_field(*command, "target", "Its name or number; none for the firm");
+    kill.add_flag_callback(
+        "--cancel", [&fields = builder.arguments().fields] { fields["cancel"] = "true"; },
+        "Also cancel its open orders");
+    builder.add_action("deposit", "Add cash to an account",
+                       {account, {"amount", "Such as 2500.50"}});
+    builder.add_action("withdraw", "Take cash from an account",
+                       {account, {"amount", "Such as 2500.50"}});
+    builder.add_action("cap", "Cap an account's limit", {account, {"amount", "The cap, or none"}});
+    builder.add_action("restrict", "Block all orders in a symbol", {{"symbol", "The symbol"}});
+    builder.add_action("unrestrict", "Allow a symbol again", {{"symbol", "The symbol"}});
+    CLI::App& controls =
+        builder.add_action("controls", "Change the controls named; 0 turns one off", {});
+    builder.add_field(controls, "--quantity-max", "The greatest quantity of an order");
+    builder.add_field(controls, "--value-max", "The greatest value of an order");
+    builder.add_field(controls, "--price-collar", "How far through the market, such as 0.05");
+    builder.add_field(controls, "--duplicates-max", "Identical orders in a row");
+    builder.add_field(controls, "--orders-per-s-max", "For one account on one gateway");
+    builder.add_action("close-day", "Stop trading and cancel every open order", {});
+    builder.add_action("open-day", "Start the next trading day", {});
+
+    csv::ReferenceFiles& files = builder.arguments().files;
+    CLI::App& import =
+        builder.add("import", "Add instruments and accounts, all or nothing", run_import);
+    import.add_option("--instruments", files.instruments, "A CSV file of new instruments");
+    import.add_option("--accounts", files.accounts, "A CSV file of new accounts");
+    import.add_option("--positions", files.positions, "A CSV file of those accounts' positions");
+    builder.add_notes(import);
+}
+
+}  // namespace
+
+void add_operate_commands(Commands& commands) {
+    Builder builder(commands);
+    add_actions(builder);
+    std::string& subject = builder.arguments().subject;
+    builder.add("account", "Show an account's limit, exposure, budgets and positions", run_account)
+        .add_option("name", subject)
+        ->required();
+    builder.add("rules", "Show the day, controls, restrictions and kill switches", run_rules);
+    builder.add("actions", "List every operator action, with who, when and why", run_actions);
+    builder.add("explain", "Say why an order was approved or denied", run_explain)
+        .add_option("order", subject, "INCARNATION-CONNECTION-SEQUENCE")
+        ->required();
+
+    CLI::App& exports = commands.add("export", "Write records to a CSV file", {});
+    const auto add_export = [&](const char* name, const char* help, auto* write) {
+        const auto run = [write](Session& session, Arguments& arguments) {
+            return write(session, arguments.subject).map([&](std::uint64_t rows) {
+                return print(fmt::format("wrote {} rows to {}\n", rows, arguments.subject));
+            });
+        };
+        builder.add(name, help, run, &exports)
+            .add_option("file", subject, "Compressed if it ends in .zst")
+            ->required();
+    };
+    add_export("approvals", "Every approval, once for each token", operate::export_approvals);
+    add_export("fills", "Every fill, once", operate::export_fills);
+    add_export("positions", "Every account's present positions", operate::export_positions);
+    builder.add("archive", "Copy the journals of ended gateways to a folder", run_archive)
+        .add_option("folder", subject)
+        ->required();
+    builder.add("console", "Print a link that signs in to the web console", run_console)
+        .add_flag("--operator", builder.arguments().as_operator,
+                  "With the right to act, not only to look");
+}
+
+}  // namespace headroom::cli

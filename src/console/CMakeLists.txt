@@ -1,0 +1,1 @@
+headroom_module(console hr_operate)

@@ -1,0 +1,1 @@
+headroom_module(operate hr_cluster hr_client hr_ledger hr_lookup)

@@ -1,0 +1,187 @@
+#include "operate/explain.h"
+
+#include "client/names.h"
+#include "lookup/aftermath.h"
+#include "operate/journals.h"
+#include "operate/words.h"
+
+namespace headroom::operate {
+namespace {
+
+using records::Kind;
+using records::Record;
+
+constexpr Duration patience = 10s;
+
+struct Story {
+    std::optional<Record> answer;
+    std::string source;
+    std::vector<Record> reports;
+};
+
+Result<> search_journal(Session& session, Incarnation writer, const OrderId& id, Story& story) {
+    return read_gateway_records(session, writer, [&](const Record& record) {
+        if (record.token.incarnation != id.connection.incarnation) return;
+        if (record.kind == Kind::approval || record.kind == Kind::denial) {
+            if (story.answer || order_id_of(record) != id) return;
+            story.answer = record;
+            story.source = "saved in journal " + id_text(raw(writer));
+        } else if (story.answer && record.token.serial == story.answer->token.serial) {
+            if (record.kind == Kind::voided) story.answer->reason = Reason::deadline_passed;
+            if (record.kind == Kind::report) story.reports.push_back(record);
+        }
+    });
+}
+
+// For an order that its own journal did not have. The shards are read first and that journal
+// again afterwards, since only then does finding nothing prove that there is nothing.
+Result<> search_further(Session& session, const OrderId& id, Story& story) {
+    const Incarnation incarnation = id.connection.incarnation;
+    std::set<Incarnation> writers{incarnation};
+    std::optional<Record> at_exchange;
+    bool reclaimed = true;
+    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        lookup::Aftermath aftermath(incarnation, session.file().settings.topology.exchanges);
+        auto read = read_entries(session, journal::journal_of_shard(shard),
+                                 [&](Bytes entry) { return aftermath.apply(entry); });
+        if (!read) return read;
+        reclaimed = reclaimed && aftermath.reclaimed();
+        writers.insert(aftermath.successors().begin(), aftermath.successors().end());
+        if (const DropEvent* event = aftermath.unsaved(id)) at_exchange = approval_of(*event);
+    }
+    for (const Incarnation writer : writers) {
+        if (auto read = search_journal(session, writer, id, story); !read || story.answer)
+            return read;
+    }
+    if (!at_exchange) {
+        return failure("there is no record of order {}: {}", client::text_of(id),
+                       reclaimed ? "its gateway has ended, and it never reached an exchange"
+                                 : "it was not checked, or its record is not saved yet");
+    }
+    story = {at_exchange, "never saved by its gateway, but recovered from the exchange"};
+    return {};
+}
+
+bool halts(const Command& command, const Record& answer, const Reference& reference) {
+    if (command.scope == Scope::account) return command.target == raw(answer.account);
+    if (command.scope == Scope::gateway)
+        return command.target == gateway_of(answer.token.incarnation);
+    return command.scope == Scope::firm || (raw(answer.account) < reference.accounts().size() &&
+                                            command.desk == reference.account(answer.account).desk);
+}
+
+bool bears_on(const Command& command, const Record& answer, const Reference& reference) {
+    const CommandKind kind = command.kind;
+    switch (answer.reason) {
+        case Reason::kill_switch:
+            return kind == CommandKind::close_day || kind == CommandKind::open_day ||
+                   ((kind == CommandKind::kill || kind == CommandKind::revive) &&
+                    halts(command, answer, reference));
+        case Reason::restricted:
+            return kind == CommandKind::restrict && command.target == raw(answer.instrument);
+        case Reason::order_too_large:
+        case Reason::price_collar:
+        case Reason::duplicate_order:
+        case Reason::message_rate:
+            return kind == CommandKind::set_controls;
+        default:
+            return (kind == CommandKind::transfer || kind == CommandKind::cap_limit) &&
+                   command.target == raw(answer.account);
+    }
+}
+
+// The last few operator actions before the order that have to do with its answer.
+std::string describe_actions(const Session& session, const Record& answer) {
+    constexpr std::ptrdiff_t listed_max = 3;
+    const Reference& reference = *session.reference();
+    auto actions = session.actions();
+    std::erase_if(actions, [&](const Command* command) {
+        return command->wall_ns > answer.wall_us * 1000 || !bears_on(*command, answer, reference);
+    });
+    actions.erase(actions.begin(), actions.end() - std::min(listed_max, std::ssize(actions)));
+    std::string text;
+    for (const Command* command : actions) {
+        text += fmt::format("operator  {} {}: {} ({})\n", time_text(command->wall_ns), command->who,
+                            describe(*command, reference), command->why);
+    }
+    return text;
+}
+
+// What the account's shard adds: the run before the order, and the fills that it booked.
+Result<std::string> describe_books(Session& session, const Record& answer) {
+    const Topology& topology = session.file().settings.topology;
+    lookup::Aftermath aftermath(answer.token.incarnation, topology.exchanges);
+    std::string text;
+    const auto on_run = [&](const records::RunCompleted& run) {
+        if (run.account != answer.account || run.snapshot_wall_ns > answer.wall_us * 1000) return;
+        text = fmt::format("limit     {}, from the last run begun before it, at {}\n",
+                           money_text(run.limit), time_text(run.snapshot_wall_ns));
+    };
+    const auto shard = journal::journal_of_shard(topology.shard_of(answer.account));
+    const auto read = read_entries(session, shard, [&](Bytes entry) {
+        return aftermath.apply(entry).and_then(
+            [&] { return for_each<records::RunCompleted>(entry, on_run); });
+    });
+    if (!read || answer.reason != Reason::none) return read.map([&] { return text; });
+    Outcome outcome{.answer = {.token = answer.token}};
+    aftermath.add_trading(outcome);
+    if (outcome.filled != 0) {
+        text += fmt::format("booked    {} filled, at {} on average\n", outcome.filled,
+                            client::decimal_of(outcome.average_price.micros));
+    }
+    if (aftermath.reclaimed())
+        text +=
+            fmt::format("adopted   its gateway has ended, and {} still rest\n", outcome.resting);
+    return text;
+}
+
+std::string describe_story(const Story& story, const Record& answer, const Reference& reference) {
+    const bool approved = answer.reason == Reason::none;
+    std::string text = fmt::format(
+        "order     {}: {} {} {} at {}{} for {}\n", client::text_of(order_id_of(answer)),
+        side_name(answer.side), answer.quantity, symbol_of(reference, answer.instrument),
+        answer.is_market ? "market, collared at " : "", client::decimal_of(answer.price.micros),
+        account_name(reference, answer.account));
+    if (answer.replaces != 0) text += fmt::format("amends    serial {}\n", answer.replaces);
+    text += fmt::format("answer    {}{}{}, from gateway:{}{}\n", name_of(verdict_of(answer.reason)),
+                        approved ? "" : " ", approved ? "" : name_of(answer.reason),
+                        gateway_of(answer.token.incarnation),
+                        answer.wall_us == 0 ? "" : " at " + time_text(answer.wall_us * 1000));
+    const bool uncharged = approved && answer.token.unit_charge == Money{};
+    text +=
+        fmt::format("why       {}\n", uncharged ? "It passed every control, and added no margin."
+                                                : meaning_of(answer.reason));
+    text += fmt::format("charge    {}, at {} a lot\n", money_text(answer.charge),
+                        client::decimal_of(answer.token.unit_charge.micros));
+    if (approved) text += fmt::format("token     {}\n", client::text_of(answer.token));
+    text += fmt::format("record    {}\n", story.source);
+    for (const Record& report : story.reports) {
+        text += fmt::format("exchange  {}", report_name(report.report));
+        if (report.report == ReportKind::fill)
+            text +=
+                fmt::format(" {} at {}", report.quantity, client::decimal_of(report.price.micros));
+        text += "\n";
+    }
+    return text;
+}
+
+}  // namespace
+
+Result<std::string> explain(Session& session, const OrderId& id) {
+    const Incarnation incarnation = id.connection.incarnation;
+    const std::uint32_t keepers = keepers_of(incarnation);
+    if (keepers < journal::copy_count || keepers > session.file().settings.topology.keepers)
+        return failure("{} is not an order id of this cluster", client::text_of(id));
+    Story story;
+    auto found = session.refresh_every_shard(patience).and_then(
+        [&] { return search_journal(session, incarnation, id, story); });
+    if (found && !story.answer) found = search_further(session, id, story);
+    if (!found) return tl::unexpected(found.error());
+    const Record answer = story.answer.value_or(Record{});
+    return describe_books(session, answer).map([&](const std::string& books) {
+        return describe_story(story, answer, *session.reference()) + books +
+               describe_actions(session, answer);
+    });
+}
+
+}  // namespace headroom::operate

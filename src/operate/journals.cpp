@@ -1,0 +1,85 @@
+#include "operate/journals.h"
+
+#include "runtime/clock.h"
+
+namespace headroom::operate {
+namespace {
+
+constexpr Duration silence_max = 15s;
+constexpr Duration tick_every = 5ms;
+
+// Runs a Lister or a Reader as a node of its own.
+template <class Part>
+struct Alone final : Node {
+    explicit Alone(std::unique_ptr<Part> part) : part(std::move(part)) {}
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        part->on_message(now, from, frame);
+    }
+    Instant on_tick(Instant now) override {
+        part->on_tick(now);
+        return now + tick_every;
+    }
+    std::unique_ptr<Part> part;
+};
+
+}  // namespace
+
+Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session) {
+    runtime::Loop& loop = session.client().loop();
+    Alone lister(journal::make_lister(loop, session.file().settings));
+    const Instant deadline = runtime::now() + silence_max;
+    while (!lister.part->done()) {
+        if (runtime::now() > deadline)
+            return failure("too few keepers answer to list the journals");
+        loop.turn(lister, runtime::now() + tick_every);
+    }
+    auto journals = lister.part->journals();
+    std::erase_if(journals, [](const auto& each) { return journal::is_shard(each.journal); });
+    return journals;
+}
+
+Result<> read_entries(Session& session, journal::JournalId journal,
+                      const std::function<Result<>(Bytes)>& visit) {
+    runtime::Loop& loop = session.client().loop();
+    Alone reader(journal::make_reader(loop, session.file().settings, journal));
+    Instant deadline = runtime::now() + silence_max;
+    for (bool busy = true; !reader.part->at_end();) {
+        if (runtime::now() > deadline)
+            return failure("too few keepers answer to read journal {:016x}", raw(journal));
+        loop.turn(reader, busy ? Instant{} : runtime::now() + tick_every);
+        busy = false;
+        while (const auto entry = reader.part->next()) {
+            if (auto visited = visit(entry->bytes); !visited) return visited;
+            busy = true;
+        }
+        if (busy) deadline = runtime::now() + silence_max;
+    }
+    return {};
+}
+
+Result<> read_gateway_records(Session& session, Incarnation incarnation,
+                              const std::function<void(const records::Record&)>& visit) {
+    return read_entries(session, journal::journal_of(incarnation), [&](Bytes entry) {
+        return records::read_entry(entry).map([&](const std::vector<records::Record>& all) {
+            for (const records::Record& record : all) visit(record);
+        });
+    });
+}
+
+records::Record approval_of(const DropEvent& unsaved) {
+    return {.side = unsaved.side,
+            .token = unsaved.token,
+            .connection = unsaved.connection,
+            .sequence = unsaved.id,
+            .account = unsaved.account,
+            .instrument = unsaved.instrument,
+            .quantity = unsaved.quantity,
+            .price = unsaved.price,
+            .charge = times(unsaved.token.unit_charge, unsaved.quantity).value_or(money_max)};
+}
+
+OrderId order_id_of(const records::Record& record) {
+    return {{record.token.incarnation, record.connection}, record.sequence};
+}
+
+}  // namespace headroom::operate

@@ -1,0 +1,26 @@
+// Operators' requests in their own words. The command line and the HTTP API both come through here.
+#pragma once
+
+#include "csv/reference_files.h"
+#include "operate/session.h"
+
+namespace headroom::operate {
+
+// `action` is one of kill, revive, deposit, withdraw, cap, restrict, unrestrict, controls,
+// close-day and open-day; docs/http-api.md lists the fields of each.
+struct Request {
+    std::string action;
+    std::map<std::string, std::string> fields;
+};
+
+// Fails, naming the field, on one that is missing, unfit or not the action's.
+Result<Command> command_of(Request request, const Reference& reference, const Controls& controls);
+
+// An error means that nothing was sent.
+Result<Receipt> perform(Session& session, const Request& request, Duration timeout);
+Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
+                             const std::string& who, const std::string& why, Duration timeout);
+
+Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout);
+
+}  // namespace headroom::operate

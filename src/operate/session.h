@@ -1,0 +1,75 @@
+// An operator's connection to the ledger, and the way that commands get onto its shards.
+//
+// A command for every shard can't be saved on all of them at once, yet they must agree: ids of new
+// accounts depend on the order, and so does whether a kill or its undo came last. So shard 0
+// decides. Its list is copied to each other shard in order, one command only after the one before
+// is saved there. Repeats take effect once, so any number of sessions may copy at the same time,
+// and any of them finishes what one that died has left.
+#pragma once
+
+#include <set>
+
+#include "cluster/probes.h"
+
+namespace headroom::operate {
+
+struct Receipt {
+    std::uint64_t id = 0;
+    // Empty if the deciding shard never answered: the command may or may not have been saved.
+    std::optional<CommandState> state;
+    std::string error;                          // Why it was rejected.
+    std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
+    Duration elapsed{};
+};
+
+// One thread at a time.
+class Session {
+public:
+    // `founding` is what the cluster's reference files hold. Without it, they are read.
+    static Result<Session> open(const config::ClusterFile& file,
+                                std::shared_ptr<const Reference> founding = {});
+
+    // Asks a shard's leader, and learns the commands that it has saved since the last time.
+    Result<runtime::Reply<ShardView>> look(ShardQuery query, Duration timeout);
+    // Brings reference() and controls() up to date.
+    Result<> refresh(Duration timeout);
+    Result<> refresh_every_shard(Duration timeout);
+    Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
+                                               Duration timeout);
+
+    // Returns once the command is rejected or in force everywhere, or at the timeout.
+    Receipt submit(CommandRequest request, Duration timeout);
+    // Copies to each shard that answers what it lacks of shard 0's list. Gives how many it copied.
+    std::size_t repair();
+
+    [[nodiscard]] const config::ClusterFile& file() const { return file_; }
+    [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
+    runtime::Client& client() { return client_; }
+    // These four are as of the latest look at each shard.
+    [[nodiscard]] const std::shared_ptr<const Reference>& reference() const { return reference_; }
+    [[nodiscard]] const Controls& controls() const { return controls_; }
+    [[nodiscard]] std::vector<const Command*> actions()
+        const;  // Oldest first, until the next look.
+    [[nodiscard]] std::size_t commands_lacking(std::uint32_t shard) const;
+
+private:
+    struct List {
+        std::vector<Command> commands;
+        std::set<std::uint64_t> ids;
+    };
+
+    Session(const config::ClusterFile& file, runtime::Client client,
+            std::shared_ptr<const Reference> founding);
+    Result<> learn(std::uint32_t shard, Command command);
+    std::optional<CommandReply> send(const CommandRequest& request, Duration timeout);
+    Result<std::size_t> catch_up(std::uint32_t shard);
+    bool is_in_force(std::uint32_t shard, const Command& command);
+
+    config::ClusterFile file_;
+    runtime::Client client_;
+    std::shared_ptr<const Reference> reference_;
+    Controls controls_;
+    std::vector<List> lists_;  // By shard.
+};
+
+}  // namespace headroom::operate

@@ -1,0 +1,198 @@
+#include "operate/words.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "client/names.h"
+
+namespace headroom::operate {
+
+std::string money_text(Money money) {
+    const std::int64_t cents = (std::abs(money.micros) + 5'000) / 10'000;
+    return fmt::format("{}{}.{:02}", money < Money{} && cents != 0 ? "-" : "",
+                       fmt::group_digits(cents / 100), cents % 100);
+}
+
+std::string time_text(std::int64_t wall_ns) {
+    return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(wall_ns / 1'000'000'000),
+                       wall_ns / 1000 % 1'000'000);
+}
+
+std::string id_text(std::uint64_t id) { return fmt::format("{:016x}", id); }
+
+std::string_view side_name(Side side) { return side == Side::buy ? "buy" : "sell"; }
+
+std::string_view report_name(ReportKind kind) {
+    constexpr std::array names{"fill", "cancelled", "rejected", "amended", "amend_rejected"};
+    return names.at(raw(kind));
+}
+
+std::string account_name(const Reference& reference, AccountId id) {
+    if (raw(id) >= reference.accounts().size()) return fmt::format("#{}", raw(id));
+    return reference.account(id).name;
+}
+
+std::string symbol_of(const Reference& reference, InstrumentId id) {
+    if (raw(id) >= reference.instruments().size()) return fmt::format("#{}", raw(id));
+    return reference.instruments()[raw(id)].symbol;
+}
+
+std::string_view state_name(HolderState state) {
+    constexpr std::array names{"leased", "expired", "sealing", "closing_logins", "adopted"};
+    return names.at(raw(state));
+}
+
+std::string_view why_held(HolderState state) {
+    constexpr std::array causes{
+        "leased to a live gateway",
+        "its lease ran out, and the shard can't yet tell which of them is cut off",
+        "waiting for two keepers to seal its journal",
+        "waiting for every exchange to close its login",
+        "resting orders and recent fills that the ledger has taken over"};
+    return causes.at(raw(state));
+}
+
+std::vector<std::string_view> flags_of(const AccountRow& row) {
+    std::vector<std::string_view> flags;
+    if (row.deficit != 0) flags.emplace_back("deficit");
+    if (row.killed != 0) flags.emplace_back("killed");
+    if (row.shocked != 0) flags.emplace_back("shocked");
+    if (row.limit_pending != 0) flags.emplace_back("limit_pending");
+    return flags;
+}
+
+std::string_view meaning_of(Reason reason) {
+    // clang-format off
+    switch (reason) {
+        case Reason::none: return "It passed every control, and the gateway held budget for its charge.";
+        case Reason::unknown_account: return "The gateway knew no such account.";
+        case Reason::unknown_instrument: return "The gateway knew no such instrument.";
+        case Reason::invalid_order: return "Its quantity, price or replaced order was impossible.";
+        case Reason::no_headroom: return "Its charge was more than the account had left.";
+        case Reason::deficit: return "The account's exposure was already above its limit.";
+        case Reason::kill_switch: return "A kill switch was on, or the day was closed.";
+        case Reason::restricted: return "The symbol was restricted.";
+        case Reason::order_too_large: return "It was above the greatest quantity or value.";
+        case Reason::price_collar: return "Its price was too far through the market.";
+        case Reason::duplicate_order: return "It repeated the order before it too many times.";
+        case Reason::message_rate: return "The account was sending orders too fast.";
+        case Reason::not_permitted: return "The client may not trade this account.";
+        case Reason::no_price: return "There was no price to collar a market order with.";
+        case Reason::budget_elsewhere: return "The account had room, but this gateway held too little of it.";
+        case Reason::lease_expired: return "The gateway had no lease from the account's shard.";
+        case Reason::prices_stale: return "The gateway's prices were too old.";
+        case Reason::price_move: return "Prices had moved further than the account's budget was good for.";
+        case Reason::recalled: return "The account's budget was being recalled for a lower limit.";
+        case Reason::journal_behind: return "The gateway could not save its records fast enough.";
+        case Reason::too_many_orders: return "The gateway had as many open orders as it may.";
+        case Reason::stale_connection: return "Its connection belonged to an earlier life of the gateway.";
+        case Reason::id_too_old: return "Its id was older than the answers that the gateway remembers.";
+        case Reason::deadline_passed: return "Its record was not safe by the answer's deadline.";
+        case Reason::gateway_down: return "The gateway was not running.";
+    }
+    // clang-format on
+    return "The reason is unknown to this release.";
+}
+
+std::string describe(const Controls& controls) {
+    return fmt::format(
+        "quantity_max {}, value_max {}, price_collar {}, duplicates_max {}, orders_per_s_max {}",
+        controls.quantity_max, client::decimal_of(controls.value_max.micros), controls.price_collar,
+        controls.duplicates_max, controls.orders_per_s_max);
+}
+
+std::string target_of(const HaltRow& halt, const Reference& reference) {
+    if (halt.scope == Scope::account) return account_name(reference, AccountId{halt.target});
+    return halt.scope == Scope::gateway ? std::to_string(halt.target) : halt.desk;
+}
+
+std::string describe(const HaltRow& halt, const Reference& reference) {
+    const std::string_view cancels = halt.cancels != 0 ? ", cancelling open orders" : "";
+    if (halt.scope == Scope::firm) return fmt::format("the firm{}", cancels);
+    return fmt::format("{} {}{}", scope_names.at(raw(halt.scope)), target_of(halt, reference),
+                       cancels);
+}
+
+std::string describe(const Command& command, const Reference& reference) {
+    const std::string account = account_name(reference, AccountId{command.target});
+    const HaltRow halt{command.scope, command.flag, command.target, command.desk};
+    switch (command.kind) {
+        case CommandKind::kill:
+            return "kill " + describe(halt, reference);
+        case CommandKind::revive:
+            return "revive " + describe(halt, reference);
+        case CommandKind::transfer:
+            if (command.amount < Money{})
+                return fmt::format("withdraw {} from {}", money_text(Money{} - command.amount),
+                                   account);
+            return fmt::format("deposit {} to {}", money_text(command.amount), account);
+        case CommandKind::cap_limit:
+            if (command.amount == money_max) return "lift the cap of " + account;
+            return fmt::format("cap the limit of {} at {}", account, money_text(command.amount));
+        case CommandKind::restrict:
+            return (command.flag != 0 ? "restrict " : "unrestrict ") +
+                   symbol_of(reference, InstrumentId{command.target});
+        case CommandKind::set_controls:
+            return "set " + describe(command.controls);
+        case CommandKind::add_accounts:
+            return fmt::format("import accounts: {}, from {} on", command.accounts.size(), account);
+        case CommandKind::add_instruments:
+            return fmt::format("import instruments: {}, from {} on", command.instruments.size(),
+                               symbol_of(reference, InstrumentId{command.target}));
+        case CommandKind::close_day:
+            return "close the day";
+        case CommandKind::open_day:
+            return "open the next day";
+    }
+    return "a command unknown to this release";
+}
+
+std::string describe(const Receipt& receipt) {
+    if (!receipt.state) {
+        return fmt::format("no answer, so it may or may not be saved; repeat it with the id {}",
+                           id_text(receipt.id));
+    }
+    if (*receipt.state == CommandState::rejected) return receipt.error;
+    if (*receipt.state == CommandState::in_force)
+        return fmt::format("in force everywhere after {:.1f} ms",
+                           seconds_in(receipt.elapsed) * 1e3);
+    return fmt::format("saved as {}, but not yet in force on shard {}", id_text(receipt.id),
+                       fmt::join(receipt.shards_waiting, ", "));
+}
+
+std::string describe(const AccountDetail& detail, const Reference& reference) {
+    const AccountRow& row = detail.row;
+    const Account& account = reference.account(row.account);
+    const auto flags = flags_of(row);
+    std::string text =
+        fmt::format("account   {} on desk {}: {}\n", account.name, account.desk,
+                    flags.empty() ? "trading" : fmt::format("{}", fmt::join(flags, ", ")));
+    const auto line = [&](std::string_view name, Money amount, const std::string& note) {
+        text += fmt::format("{:<9} {:>18}  {}\n", name, money_text(amount), note);
+    };
+    line("limit", row.limit, fmt::format("from a run {:.1f} s old", seconds_in(row.run_age)));
+    line("capacity", row.capacity, "may be leased at present prices");
+    line("held", row.held, fmt::format("all budgets; good for a move of {:.1f}%", row.cover * 100));
+    line("exposure", row.exposure, money_text(row.unabsorbed) + " of it is fills since the run");
+    line("room", row.limit - row.exposure, "limit less exposure");
+    line("cash", row.cash, "after all fills and transfers");
+    constexpr std::string_view holder_row = "{:<12} {:<16} {:>18} {:>18}  {}\n";
+    text += "\n" + fmt::format(holder_row, "HOLDER", "INCARNATION", "HELD", "FREE", "STATE");
+    for (const HolderRow& holder : detail.holders) {
+        if (holder.held == Money{}) continue;
+        const bool adopted = holder.state == HolderState::adopted;
+        text += fmt::format(
+            holder_row,
+            adopted ? "ledger" : fmt::format("gateway:{}", gateway_of(holder.incarnation)),
+            adopted ? "" : id_text(raw(holder.incarnation)), money_text(holder.held),
+            money_text(holder.free), why_held(holder.state));
+    }
+    text += fmt::format("\n{:<29} {:>18}\n", "SYMBOL", "POSITION");
+    for (const Position& position : detail.positions) {
+        text += fmt::format("{:<29} {:>18}\n", symbol_of(reference, position.instrument),
+                            position.quantity);
+    }
+    return text;
+}
+
+}  // namespace headroom::operate

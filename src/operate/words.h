@@ -1,0 +1,34 @@
+// How commands, states and amounts are put to people.
+#pragma once
+
+#include "operate/session.h"
+
+namespace headroom::operate {
+
+// In the order of Scope.
+inline constexpr std::array<std::string_view, 4> scope_names{"account", "desk", "gateway", "firm"};
+
+std::string money_text(Money money);          // 1,234.50
+std::string time_text(std::int64_t wall_ns);  // 2027-01-05T12:00:00.000000Z
+std::string id_text(std::uint64_t id);
+std::string_view side_name(Side side);
+std::string_view report_name(ReportKind kind);
+// An id that the reference does not have is written as #12.
+std::string account_name(const Reference& reference, AccountId id);
+std::string symbol_of(const Reference& reference, InstrumentId id);
+
+std::string_view state_name(HolderState state);
+std::string_view why_held(HolderState state);
+std::vector<std::string_view> flags_of(const AccountRow& row);
+std::string_view meaning_of(Reason reason);
+
+std::string describe(const Controls& controls);
+std::string describe(const Command& command, const Reference& reference);
+std::string describe(const HaltRow& halt, const Reference& reference);
+std::string describe(const Receipt& receipt);
+// The name, number or nothing that a request gives as its `target`.
+std::string target_of(const HaltRow& halt, const Reference& reference);
+// Several lines: the limit, the run's age, the exposure, the holders and the positions.
+std::string describe(const AccountDetail& detail, const Reference& reference);
+
+}  // namespace headroom::operate
