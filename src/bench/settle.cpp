@@ -146,10 +146,10 @@ Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Cli
     history::Books books{.asked_ns = nanos(runtime::now())};
     // Before the shards and after, since budget may move either way in between.
     const auto take_gateway_books = [&] {
-    for (auto& [gateway, view] : client.ask_each<GatewayView>(
-             file.nodes(Role::gateway), GatewayQuery{.with_accounts = 1}, answer_patience)) {
-        books.gateways.push_back(std::move(view));
-    }
+        for (auto& [gateway, view] : client.ask_each<GatewayView>(
+                 file.nodes(Role::gateway), GatewayQuery{.with_accounts = 1}, answer_patience)) {
+            books.gateways.push_back(std::move(view));
+        }
     };
     take_gateway_books();
     for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
