@@ -15,6 +15,8 @@ namespace {
 // Longer than the pause between any writer's heartbeats.
 constexpr Duration writer_absent_after = 150ms;
 constexpr Duration loading_tick = 100ms;
+// Each wakes another process, which is slow. The ledger's appends get their turn in between.
+constexpr int bulk_acknowledgements_per_tick = 8;
 
 struct Client {
     NodeId node;
@@ -26,6 +28,7 @@ struct Users {
     std::optional<Client> writer;
     std::optional<Client> candidate;  // It waits for its promise to be synced.
     Instant heard_at;                 // From either, if it holds the promise.
+    bool owed_acknowledgement = false;
     bool in_conflict = false;
 };
 
@@ -91,7 +94,9 @@ public:
         for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
         fetches_.on_tick();
         peers_.on_tick(now);
-        return repair_.on_tick(now);
+        const Instant next_repair = repair_.on_tick(now);
+        acknowledge_some();
+        return owed_.empty() ? next_repair : now;
     }
 
 private:
@@ -154,9 +159,23 @@ private:
 
     void on_synced(Instant now, const Copy& copy) {
         Users& users = users_[copy.journal];
-        if (users.writer) acknowledge(*users.writer, copy);
+        if (!is_shard(copy.journal)) {
+            if (!std::exchange(users.owed_acknowledgement, true)) owed_.push_back(&copy);
+        } else if (users.writer) {
+            acknowledge(*users.writer, copy);
+        }
         if (users.candidate && copy.fenced == copy.state.promised) {
             vote(now, *std::exchange(users.candidate, std::nullopt), copy);
+        }
+    }
+
+    void acknowledge_some() {
+        for (int count = 0; count < bulk_acknowledgements_per_tick && !owed_.empty(); ++count) {
+            const Copy& copy = *owed_.front();
+            owed_.pop_front();
+            Users& users = users_[copy.journal];
+            users.owed_acknowledgement = false;
+            if (users.writer) acknowledge(*users.writer, copy);
         }
     }
 
@@ -204,6 +223,7 @@ private:
     Peers peers_;
     Repair repair_;
     std::map<JournalId, Users> users_;
+    std::deque<const Copy*> owed_;
     Lineage source_;
 };
 
