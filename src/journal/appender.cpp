@@ -109,6 +109,7 @@ void Appender::send(Instant now, std::size_t copy, std::size_t bytes_wanted) {
     header_.saved = link.told_saved = saved_;
     header_.first = link.next = std::max(link.next, saved_ + 1);
     header_.pass = link.pass;
+    header_.deaf = unanswered_for() > busy_heartbeat_;
     header_.terms.clear();
     if (!link.knows_terms) header_.terms = lineage_.terms;
     const auto entry = [&](Index index) -> const Buffer& { return unsaved_[index - saved_ - 1]; };

@@ -70,6 +70,9 @@ public:
     // Only between on_elected and on_deposed. It never calls the state machine.
     virtual Index append(Instant now, Bytes entry) = 0;
     [[nodiscard]] virtual Index saved() const = 0;
+    // Invites each standby in turn to take over now. This node leads until one has, and then stands
+    // last for a few seconds. It never calls the state machine, and may be repeated.
+    virtual void resign(Instant now) = 0;
 };
 std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
                                       std::uint32_t node, std::uint32_t shard, StateMachine& state);

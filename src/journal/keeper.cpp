@@ -109,7 +109,7 @@ private:
 
         Users& users = users_[header.journal];
         users.writer = writer;
-        users.heard_at = now;
+        if (header.deaf == 0) users.heard_at = now;
         if (!peers_.may_acknowledge(header.journal) ||
             store_.backlogged(home_log(header.journal))) {
             // The writer learns of the gap once this keeper can take entries again.

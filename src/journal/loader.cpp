@@ -6,6 +6,10 @@
 
 namespace headroom::journal {
 
+namespace {
+constexpr std::string_view unknown_layout = "is intact, but not in a layout that this build knows";
+}
+
 Loader::Loader(Host& host, Disk& disk, Store& store)
     : host_(host), disk_(disk), store_(store), job_(disk.start({.action = DiskAction::list})) {}
 
@@ -66,9 +70,13 @@ void Loader::read_next() {
 bool Loader::load_summary(const Segment& segment, Bytes file) {
     const auto record = parse_record(file, 0);
     if (record && !check_version(*record)) return false;
-    auto summary = record ? wire::decode<SegmentSummary>(record->payload) : std::nullopt;
-    if (!summary || record->header.index != segment.number) {
+    if (!record || record->header.index != segment.number) {
         host_.log(Severity::warning, fmt::format("{} is damaged; rebuilding it", job_->file));
+        return false;
+    }
+    auto summary = wire::decode<SegmentSummary>(record->payload);
+    if (!summary || !summary->valid()) {
+        refuse(unknown_layout);
         return false;
     }
     for (const auto& row : summary->rows) {
@@ -95,6 +103,7 @@ void Loader::scan(const Segment& segment, Buffer file) {
                           static_cast<std::uint32_t>(record->size())};
         if (const auto run = image.note(record->header, place)) copy.runs.add(*run);
         replay(*record);
+        if (refused_) return;
     }
     if (skipped > 0) {
         host_.log(Severity::warning,
@@ -114,7 +123,10 @@ void Loader::replay(const Record& record) {
     CopyState& state = store_.copy(header.journal).state;
     if (header.kind == RecordKind::state) {
         auto newer = wire::decode<CopyState>(record.payload);
-        if (newer && newer->valid()) state = std::move(*newer);
+        if (!newer || !newer->valid()) {
+            return refuse(unknown_layout);
+        }
+        state = std::move(*newer);
     } else if (header.kind == RecordKind::entry && header.epoch == state.lineage.end().epoch) {
         state.lineage.last = std::max(state.lineage.last, header.index);
         state.saved = std::max(state.saved, header.saved);
@@ -123,11 +135,14 @@ void Loader::replay(const Record& record) {
 
 bool Loader::check_version(const Record& record) {
     if (record.header.version == format_version) return true;
-    refused_ = true;
-    host_.log(Severity::alert,
-              fmt::format("Can't start: {} has format version {}, and this build reads only {}",
-                          job_->file, record.header.version, format_version));
+    refuse(fmt::format("has format version {}, and this build reads only {}", record.header.version,
+                       format_version));
     return false;
+}
+
+void Loader::refuse(std::string_view reason) {
+    refused_ = true;
+    host_.log(Severity::alert, fmt::format("Can't start: {} {}", job_->file, reason));
 }
 
 void Loader::finish() {

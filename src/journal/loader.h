@@ -29,6 +29,7 @@ private:
     void scan(const Segment& segment, Buffer file);
     void replay(const Record& record);
     bool check_version(const Record& record);
+    void refuse(std::string_view reason);
     void finish();
 
     Host& host_;

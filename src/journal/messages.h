@@ -29,6 +29,7 @@ struct AppendHeader {
     Index saved = 0;
     Index first = 0;
     std::uint32_t pass = 1;  // One more each time that the writer goes back for this keeper.
+    std::uint8_t deaf = 0;   // Two keepers have gone quiet, so this is no sign of a working writer.
     std::uint8_t wants_receipt = 0;  // Answer on arrival too, and not only once synced.
     std::vector<Term> terms;         // Left out once the keeper's copy ends in this epoch.
 };
@@ -119,6 +120,13 @@ struct Drop {
     ClientId client = 0;
     JournalId journal{};
     Index last = 0;
+};
+
+// From a shard's leader to a standby: take over without waiting for silence.
+struct Invitation {
+    static constexpr MessageType type = 213;
+    JournalId journal{};
+    Epoch epoch = 0;
 };
 
 // Between the replicas of a shard. With index zero it only asks which checkpoint there is.

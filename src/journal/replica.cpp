@@ -18,6 +18,8 @@ namespace {
 // In leader timeouts: how long each rank of a new cluster waits for the one before it to start.
 constexpr int founding_patience = 10;
 constexpr Duration search_interval = 10s;
+constexpr Index warm_lag_entries = 200;
+constexpr Duration resigned_for = 5s;
 
 std::uint32_t rank_of(const Topology& topology, std::uint32_t node, std::uint32_t shard) {
     std::uint32_t rank = 0;
@@ -42,12 +44,13 @@ public:
         return (takeover_ && takeover_->on_message(now, from, frame)) ||
                (cursor_ && cursor_->on_message(now, from, frame)) ||
                (ballot_ && ballot_->on_message(now, from, frame)) ||
-               checkpoints_.on_message(now, from, frame);
+               checkpoints_.on_message(now, from, frame) || on_invitation(now, frame);
     }
 
     void on_tick(Instant now) override {
         checkpoints_.on_tick(now);
         if (takeover_) run_takeover(now);
+        if (leading_) invite_standby(now);
         if (leading_ || checkpoints_.searching()) return;
         if (!cursor_ || checkpoints_.index() > applied_) restore(now);
         follow(now);
@@ -65,7 +68,41 @@ public:
 
     [[nodiscard]] Index saved() const override { return leading_ ? takeover_->saved() : applied_; }
 
+    void resign(Instant now) override {
+        if (!leading_) return;
+        resigned_until_ = now + resigned_for;
+        if (uninvited_ == 0) uninvited_ = settings_.topology.replicas() - 1;
+    }
+
 private:
+    void invite_standby(Instant now) {
+        if (uninvited_ == 0 || now < invite_at_) return;
+        invite_at_ = now + settings_.leader_timeout / 2;
+        const Topology& topology = settings_.topology;
+        const std::uint32_t rank =
+            (rank_ + topology.replicas() - uninvited_--) % topology.replicas();
+        host_.send({Role::ledger, topology.ledger_of(raw(journal_), rank)},
+                   Invitation{journal_, takeover_->appender().lineage().end().epoch});
+    }
+
+    bool on_invitation(Instant now, Frame frame) {
+        if (frame.type != Invitation::type) return false;
+        const auto invitation = wire::decode<Invitation>(frame.body);
+        if (!invitation || invitation->journal != journal_) return false;
+        // It must be warm, in touch with the keepers, and invited by the present leader.
+        if (ballot_ && !checkpoints_.searching() && now >= resigned_until_ &&
+            applied_ + warm_lag_entries >= ballot_->highest_saved() && ballot_->silent_for({}) &&
+            ballot_->highest_promise() == invitation->epoch) {
+            bid(now);
+        }
+        return true;
+    }
+
+    void bid(Instant now) {
+        takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
+        ballot_.reset();
+    }
+
     void restore(Instant now) {
         state_.restore(now, checkpoints_.state());
         applied_ = checkpoints_.index();
@@ -92,10 +129,8 @@ private:
         ballot_->on_tick(now);
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
-        if (applied_ >= saved && ballot_->silent_for(patience(promised))) {
-            if (ahead_of_keepers()) return;
-            ballot_.reset();
-            takeover_.emplace(host_, settings_, journal_, promised, now);
+        if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
+            if (!ahead_of_keepers()) bid(now);
         } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
@@ -119,9 +154,11 @@ private:
         return true;
     }
 
-    [[nodiscard]] Duration patience(Epoch promised) const {
+    [[nodiscard]] Duration patience(Instant now, Epoch promised) const {
         if (promised == 0) return rank_ * founding_patience * settings_.leader_timeout;
-        return settings_.leader_timeout + rank_ * settings_.leader_heartbeat;
+        const std::uint32_t place =
+            now < resigned_until_ ? settings_.topology.replicas() + 1 : rank_;
+        return settings_.leader_timeout + place * settings_.leader_heartbeat;
     }
 
     // Ranks differ, so that both standbys are never busy with one at the same moment.
@@ -155,6 +192,7 @@ private:
         if (leading_) {
             applied_ = takeover_->saved();
             leading_ = false;
+            uninvited_ = 0;
             host_.log(Severity::warning,
                       fmt::format("No longer leading shard {}: {}", raw(journal_),
                                   takeover_->appender().sealed() ? "another node has taken over"
@@ -178,6 +216,9 @@ private:
     Index applied_ = 0;
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant search_at_;
+    Instant resigned_until_;
+    Instant invite_at_;
+    std::uint32_t uninvited_ = 0;
     bool leading_ = false;
     bool alerted_ = false;
 };

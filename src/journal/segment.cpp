@@ -2,6 +2,13 @@
 
 namespace headroom::journal {
 
+bool SegmentSummary::valid() const {
+    return std::all_of(states.begin(), states.end(), [&](const auto& entry) {
+        const auto same = [&](const Row& row) { return row.journal == entry.first; };
+        return entry.second.valid() && std::any_of(rows.begin(), rows.end(), same);
+    });
+}
+
 std::optional<Run> SegmentImage::note(const RecordHeader& header, Range place) {
     Table& table = tables[header.journal];
     table.bytes += place.size;

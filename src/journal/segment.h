@@ -24,6 +24,8 @@ struct SegmentSummary {
     };
     std::vector<Row> rows;
     std::vector<std::pair<JournalId, CopyState>> states;  // As the segment left them.
+
+    [[nodiscard]] bool valid() const;
 };
 
 // A segment that is in memory, because it is being written or has just been.

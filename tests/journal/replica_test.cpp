@@ -57,9 +57,28 @@ TEST_F(Replicas, AStandbyThatComesBackLeavesTheLeaderAlone) {
 
 TEST_F(Replicas, ALeaderThatHearsNoKeeperStepsDown) {
     for (std::uint32_t index = 0; index < 3; ++index) world.cut(keeper(index), ledger(0));
-    EXPECT_TRUE(leader_becomes(1, 700ms));
+    EXPECT_TRUE(leader_becomes(1, 300ms));
+    world.run_for(200ms);
     EXPECT_FALSE(site.ledger_node(0)->shard(0).leading());
     world.heal_all();
+    expect_all_agree();
+}
+
+TEST_F(Replicas, AResigningLeaderHandsOverToWhicheverStandbyIsThere) {
+    const auto resign = [&](std::uint32_t node) {
+        site.ledger_node(node)->shard(0).replica().resign(world.clock(ledger(node)));
+    };
+    resign(0);
+    EXPECT_TRUE(leader_becomes(1, 30ms));
+    site.crash(ledger(2));
+    world.run_for(1s);
+    resign(1);
+    world.run_for(1s);
+    EXPECT_EQ(site.leader(0), 1U) << "node 0 has only just resigned";
+    world.run_for(4s);
+    resign(1);
+    EXPECT_TRUE(leader_becomes(0, 130ms));
+    world.start(ledger(2));
     expect_all_agree();
 }
 
