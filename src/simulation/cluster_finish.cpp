@@ -94,6 +94,9 @@ Result<> Cluster::record_journals() {
 Result<> Cluster::settle() {
     const Duration end = world_->now();
     world_->narrate("settling");
+    Network lossless = blueprint_.network;
+    lossless.loss_chance = 0;
+    world_->set_network(lossless);
     // Twice in a row, as the first round's cancels still have to reach the ledger's books.
     for (int calm_rounds = 0; calm_rounds < 2;) {
         Result<> state = settled();
