@@ -65,6 +65,11 @@ bool Peers::all_reported() const {
 }
 
 void Peers::on_tick(Instant now) {
+    if (tails_lost_ != store_.tails_lost()) {
+        tails_lost_ = store_.tails_lost();
+        boot_ = host_.random() | 1;
+        for (auto& [index, other] : peers_) other = {.nonce = other.nonce + 1};
+    }
     for (auto& [index, other] : peers_) {
         if (now < other.ask_at) continue;
         other.ask_at = now + (other.reported ? survey_interval : first_survey_interval);

@@ -23,6 +23,7 @@ public:
     Peers(Host& host, Store& store, const Topology& topology, std::uint32_t index);
 
     bool on_message(Instant now, NodeId from, Frame frame);
+    // Call it straight after anything that may make the store forget an entry.
     void on_tick(Instant now);
 
     // The ids for a Standing: zero for a peer that has not yet reported.
@@ -59,6 +60,7 @@ private:
     std::map<std::uint32_t, Peer> peers_;
     std::map<JournalId, Views> views_;
     Instant joined_at_;
+    std::uint64_t tails_lost_ = 0;
 };
 
 }  // namespace headroom::journal

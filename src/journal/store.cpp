@@ -55,6 +55,7 @@ void Store::mark_saved(Copy& copy, Index saved) {
 Merged Store::merge(Copy& copy, const Lineage& source, Index saved,
                     std::span<const Buffer> entries) {
     CopyState& state = copy.state;
+    saved = std::max(saved, state.dropped);
     const Index first = source.last + 1 - entries.size();
     const Index common = common_prefix(state.lineage, source);
     if (source.last == common || first - 1 > std::max(common, saved)) {
@@ -94,12 +95,23 @@ void Store::fill(Copy& copy, Index index, Bytes entry) {
 void Store::forget(Copy& copy, Stamp first, std::uint32_t count) {
     copy.runs.erase(first, count);
     copy.whole = std::min(copy.whole, first.index - 1);
+    const auto hole = find_hole(copy, copy.state.saved + 1);
+    if (!hole) return;
+    // Perhaps no other copy has this entry, and then all would wait for it for ever.
+    copy.state.lineage.truncate(hole->first - 1);
+    copy.synced = {};
+    for (Writing& writing : writing_[home_log(copy.journal)]) {
+        if (writing.copy == &copy) writing.end = {};
+    }
+    put_state(copy);
+    ++tails_lost_;
 }
 
 void Store::drop(Copy& copy, Index last) {
     if (last == 0 || is_shard(copy.journal)) return;
     copy.runs.erase({first_epoch, 1}, last);
     dropped_ = true;
+    mark_saved(copy, std::min(last, copy.state.lineage.last));  // Only saved entries are dropped.
     if (last <= copy.state.dropped) return;
     copy.state.dropped = last;
     put_state(copy);

@@ -44,6 +44,8 @@ public:
     [[nodiscard]] std::map<JournalId, Copy>& copies() { return copies_; }
     [[nodiscard]] Log& log(std::uint32_t id) { return logs_.at(id); }
     [[nodiscard]] std::uint64_t changes() const { return changes_; }
+    // How often forget() has shortened a copy, which is as bad as a restart from an older disk.
+    [[nodiscard]] std::uint64_t tails_lost() const { return tails_lost_; }
     [[nodiscard]] bool backlogged(std::uint32_t log) const;
 
     void promise(Copy& copy, Epoch epoch);
@@ -53,7 +55,7 @@ public:
     Merged merge(Copy& copy, const Lineage& source, Index saved, std::span<const Buffer> entries);
     // Stores an entry of the copy's lineage that was missing.
     void fill(Copy& copy, Index index, Bytes entry);
-    // These entries can't be read back.
+    // These entries can't be read back. If they may be unsaved, the copy now ends before them.
     void forget(Copy& copy, Stamp first, std::uint32_t count);
 
     // Gives up an incarnation's entries up to `last`, and any segment that this leaves unused.
@@ -84,6 +86,7 @@ private:
     std::array<std::vector<Writing>, log_count> writing_;
     std::vector<Copy*> synced_;
     std::uint64_t changes_ = 1;
+    std::uint64_t tails_lost_ = 0;
     bool dropped_ = false;
 };
 

@@ -54,7 +54,7 @@ private:
     void strike() {
         const NodeId node = any_node();
         const NodeId other = any_node();
-        const std::uint32_t fault = below(15);
+        const std::uint32_t fault = below(16);
         world_.narrate("fault {} on {} and {}", fault, sim::label_of(node), sim::label_of(other));
         switch (fault) {
             case 0:
@@ -87,6 +87,8 @@ private:
                 return lose_disk(ledger(below(3)));
             case 12:
                 return drop_half(site_.incarnations[below(site_.incarnations.size())]);
+            case 13:
+                return resign(below(3), below(2));
             default:
                 return lose_disk(unlucky_);
         }
@@ -100,6 +102,11 @@ private:
         }
         const NodeId writer = gateway(gateway_of(incarnation_of(journal)));
         later([this, writer] { site_.restart(writer); });
+    }
+
+    void resign(std::uint32_t index, std::uint32_t shard) {
+        if (!world_.running(ledger(index))) return;
+        site_.ledger_node(index)->shard(shard).replica().resign(world_.clock(ledger(index)));
     }
 
     void drop_half(JournalId journal) {

@@ -152,6 +152,23 @@ TEST_F(Keepers, DamageOnEveryDiskIsRepairedFromTheOthers) {
     EXPECT_TRUE(site.logged("must come from another copy"));
 }
 
+TEST_F(Keepers, DamageToTheOnlyCopyOfAnUnsavedEntryHoldsNobodyUp) {
+    site.load.entry_bytes_max = 4000;
+    for (const std::uint32_t index : {1, 2}) site.crash(keeper(index));
+    world.run_for(1s);
+    world.kill(gateway(0));
+    site.crash(keeper(0));
+    MemoryDisk::Snapshot files = site.disk(keeper(0)).snapshot();
+    const auto is_summary = [](const auto& file) { return file.first.ends_with(".summary"); };
+    std::next(std::find_if(files.rbegin(), files.rend(), is_summary))->second.written[100] ^= 1;
+    site.disk(keeper(0)).rollback(files);
+    for (const std::uint32_t index : {0, 1, 2}) world.start(keeper(index));
+    world.run_for(100ms);
+    EXPECT_TRUE(seals(1s));
+    EXPECT_TRUE(site.logged("must come from another copy"));
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
 TEST_F(Keepers, AnIdleWriterLearnsOfTheSeal) {
     site.load.running = false;
     ASSERT_TRUE(seals(100ms));
