@@ -10,6 +10,7 @@
 #include "bench/progress.h"
 #include "bench/settle.h"
 #include "bench/verdict.h"
+#include "console/tokens.h"
 #include "csv/reference_files.h"
 #include "runtime/clock.h"
 
@@ -82,7 +83,8 @@ private:
         std::optional<Progress> progress;
         if (options_.live) {
             if (cluster_.file().consoles != 0) {
-                say("Console: http://{}/", cluster_.file().console_address().text());
+                const auto link = console::sign_in_link(cluster_.file(), console::Access::read);
+                say("Console, while this runs: {}", link ? *link : link.error());
             }
             progress.emplace(cluster_, stage_, prepared_.reference);
         }
