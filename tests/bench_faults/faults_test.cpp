@@ -26,7 +26,8 @@ TEST_F(Bench, LeavesNothingBehindWhenItIsKilled) {
 
 TEST_F(Bench, PlaysInSeparatePartsThroughAGatewaysRestart) {
     write("cluster.toml",
-          "[cluster]\nhistory_folder = 'history/centre'\n[topology]\ngateways = 2\nconsoles = 0\n");
+          "[cluster]\nhistory_folder = 'history/centre'\nring_folder = "
+          "'rings'\n[topology]\ngateways = 2\nconsoles = 0\n");
     write("script", R"sh(
         W="peak --accounts 100 --rate 2000 --tick-rate 2000 --seconds 4"
         headroom generate $W reference --gateways 2 || exit
