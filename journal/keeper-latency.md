@@ -1,0 +1,49 @@
+# Where a keeper's time goes
+
+Grants wait for a shard's entry to be saved, on the same keepers that take 60 MB/s from gateways. We
+expected the disk to be what they fight over. It was mostly the keeper's thread. All figures are
+from one virtual disk (ext4) and a 32-core AMD EPYC virtual machine that was busy with other work.
+
+## How to sync
+
+`experiment_disk_sync` times a write and an `fdatasync`. Medians of 1,000, in microseconds:
+
+| File | Buffered, 4 KiB | Direct, 4 KiB | Buffered, 64 KiB | Direct, 64 KiB |
+| --- | --- | --- | --- | --- |
+| Growing | 523 | 417 | 674 | 444 |
+| `fallocate` | 409 | 307 | 526 | 440 |
+| Zeros written first | 265 | 258 | 370 | 380 |
+
+Keepers write directly into files made with `fallocate`. Zeros would save another 50 to 60 us, but
+double the bytes written, and bandwidth runs out first: three keepers on one disk already write
+240 MB/s.
+
+## A log of its own for the ledger: no gain by itself
+
+With 60 writers and small shard entries, the shard's median was 2.11 and 2.20 ms with its own log,
+and 2.46 and 2.06 ms with `home_log` changed to put everything in one. That is no difference. And
+with 120 writers it rose to 4.56 ms, though fewer bytes were written. A profile of an overloaded
+keeper put our own functions under 2% each; the largest item, at 20%, was the kernel unlocking, as
+it does when it wakes a writer. After each sync the keeper sent all its acknowledgements in one go,
+and the ledger's append waited behind them.
+
+It now sends eight in each turn, and the ledger's at once. In five pairs of runs with 60 writers:
+
+| Median, ms | All at once | Eight in a turn |
+| --- | --- | --- |
+| Shard | 7.74, 4.02, 2.70, 16.7, 2.08 | 2.18, 2.84, 2.36, 2.79, 1.52 |
+| Gateways | 8.37, 4.31, 2.79, 17.0, 2.19 | 3.86, 5.90, 4.24, 4.96, 2.26 |
+
+The runs are noisy, but the shard gained in each, at some cost to the gateways. We kept the second
+log, which lets a keeper refuse gateways when its disk falls behind and still take the ledger's entries.
+
+## A resend that fed itself
+
+A keeper answers every append after a lost one with "gap". Writers at first went back on such an
+answer at most once in 20 ms. That looks safe until a keeper is more than 20 ms behind: stale answers
+then make each writer resend its whole tail fifty times a second. An answer now names the pass in
+which the gap was seen, and only the current pass counts.
+
+We found this while looking into why 240 writers bury three keepers, but it was not the whole cause.
+They still do on this machine, where the keepers' threads compete for cores with the 240 that load
+them. A cluster of that size needs more keepers.
