@@ -5,6 +5,9 @@
 namespace headroom::risk {
 namespace {
 
+// As in the real model, further holdings add next to nothing to the cost.
+constexpr std::ptrdiff_t costly_holdings_max = 200;
+
 class SimulatedExecutor final : public Executor {
 public:
     SimulatedExecutor(std::uint32_t slots, Duration base, Duration per_holding)
@@ -13,7 +16,7 @@ public:
     [[nodiscard]] std::uint32_t slots() const override { return slots_; }
 
     void start(Instant now, std::uint64_t ticket, model::Portfolio portfolio) override {
-        const Duration cpu = base_ + per_holding_ * std::ssize(portfolio.holdings);
+        const Duration cpu = base_ + per_holding_ * std::min(std::ssize(portfolio.holdings), costly_holdings_max);
         by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, model::run_from_tables(portfolio)});
     }
 

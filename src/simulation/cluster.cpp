@@ -131,8 +131,10 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
         add_with_disk({Role::ledger, index}, [this, index](Host& host, journal::Disk& disk) {
-            return ledger::make_node(host, disk, settings(), firm(), index, ledger::best_policies,
-                                     blueprint_.replica_sizes);
+            auto node = ledger::make_node(host, disk, settings(), firm(), index,
+                                          blueprint_.policies, blueprint_.replica_sizes);
+            if (blueprint_.wrap_ledger) node = blueprint_.wrap_ledger(std::move(node));
+            return node;
         });
     }
     for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);

@@ -8,6 +8,7 @@
 #include "journal/keeper.h"
 #include "journal/memory_disk.h"
 #include "journal/replica.h"
+#include "ledger/policies.h"
 #include "simulation/market.h"
 #include "simulation/operator.h"
 #include "simulation/terminal.h"
@@ -25,6 +26,9 @@ struct Blueprint {
     journal::ReplicaSizes replica_sizes{8 << 10};
     Duration run_time = 200ms;  // Of a risk run with no holdings.
     Duration run_time_per_holding = 20ms;
+    ledger::Policies policies = ledger::best_policies;
+    // If set, each ledger node runs inside what this returns, such as a stopwatch.
+    std::function<std::unique_ptr<Node>(std::unique_ptr<Node>)> wrap_ledger;
     std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
 };
 

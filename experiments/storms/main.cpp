@@ -1,0 +1,124 @@
+// Compares answers to a price shock, and orders of risk runs, on simulated time.
+#include <CLI/CLI.hpp>
+
+#include "rivals.h"
+#include "trial.h"
+
+namespace headroom::storms {
+namespace {
+
+using audit::Count;
+
+double millis(std::int64_t nanoseconds) { return static_cast<double>(nanoseconds) * 1e-6; }
+double part(std::uint64_t some, std::uint64_t all) {
+    return static_cast<double>(some) / static_cast<double>(std::max<std::uint64_t>(all, 1));
+}
+
+void print_yields(const audit::Findings& found) {
+    const audit::Flow total = found.total();
+    double worst = 1;
+    for (const audit::Flow& window : found.timeline)
+        worst = std::min(worst, window.yield().value_or(1));
+    fmt::print("yield {:.4f}  shock_yield_1s {:.4f}  worst_100ms {:.4f}  missed_ppm {:.0f}\n",
+               total.yield().value_or(NAN), found.shock_second.yield().value_or(NAN), worst,
+               1e6 * part(total.denied_valid, total.had_room));
+    fmt::print("orders {}  approved {:.4f}  missed by the busiest 1% {}, by the rest {}\nmissed:",
+               found.orders, part(found.approved, found.orders), found.hot.denied_valid,
+               found.cold.denied_valid);
+    for (std::size_t reason = 0; reason < found.denied_valid.size(); ++reason) {
+        if (found.denied_valid[reason] == 0) continue;
+        fmt::print("  {} {}", name_of(static_cast<Reason>(reason)), found.denied_valid[reason]);
+    }
+    fmt::print("\n");
+}
+
+void print_safety(const audit::Findings& found) {
+    fmt::print("violations {}  over_true_limit {}  after_reaction {}  reaction_ms {:.2f}  {}\n",
+               std::accumulate(found.violations.begin(), found.violations.end(), 0UL),
+               found.count(Count::over_true_limit),
+               found.count(Count::over_true_limit_after_reaction), millis(found.reaction_ns.max()),
+               found.slowest_reaction);
+    for (const std::string& example : found.examples) fmt::print("  {}\n", example);
+}
+
+void print_work(const Observed& observed) {
+    const audit::Findings& found = observed.findings;
+    fmt::print("runs {}  run_age_s p50 {:.2f}  shocked {}  recomputed {}, the last after {:.1f} s\n",
+               found.run_cpu_ns.count(), millis(found.run_age_ns.quantile(0.5)) / 1000,
+               found.count(Count::accounts_shocked), found.count(Count::accounts_recomputed),
+               millis(found.recomputed_ns.max()) / 1000);
+    const auto& turns = observed.storm_turns;
+    if (turns.size() < 30) return;
+    fmt::print("ledger CPU in the fall, ms: longest turn {:.2f}, 30th longest {:.2f}, a node {:.0f}\n",
+               millis(turns.back().count()), millis(turns[turns.size() - 30].count()),
+               millis(std::accumulate(turns.begin(), turns.end(), Duration{}).count()) / 3);
+}
+
+void print_timeline(const audit::Findings& found) {
+    fmt::print("yield by 100 ms:");
+    for (const audit::Flow& window : found.timeline)
+        fmt::print(" {:.3f}", window.yield().value_or(NAN));
+    fmt::print("\nmissed per 1000:");
+    for (const audit::Flow& window : found.timeline)
+        fmt::print(" {:.1f}", 1000 * part(window.denied_valid, window.had_room));
+    fmt::print("\n");
+}
+
+int run(int count, char** words) {
+    const std::map<std::string, decltype(ledger::Policies::choose_cover)> covers{
+        {"bounds", ledger::cover_from_bounds},
+        {"revoke", revoke_all},
+        {"keep-50", keep_flat_part<50>},
+        {"keep-10", keep_flat_part<10>}};
+    const std::map<std::string, decltype(ledger::Policies::run_priority)> schedules{
+        {"need", ledger::best_policies.run_priority}, {"first-come", first_come}};
+    Trial trial{.recipe = {.seconds = 4.5, .orders_per_s = 300'000, .gateways = 12}};
+    std::string kind = "shock";
+    std::string shape = "market";
+    std::string cover = "bounds";
+    std::string schedule = "need";
+    int round_trip_us = 400;
+    int tick_us = 500;
+    bool timeline = false;
+
+    CLI::App app("Plays a workload through the shipped nodes on simulated time");
+    app.add_option("--workload", kind)->check(CLI::IsMember(workload::kinds_by_name()));
+    app.add_option("--shape", shape)->check(CLI::IsMember(workload::shock_shapes_by_name()));
+    app.add_option("--cover", cover)->check(CLI::IsMember(covers));
+    app.add_option("--schedule", schedule)->check(CLI::IsMember(schedules));
+    app.add_option("--fall", trial.recipe.shock_fall);
+    app.add_option("--rate", trial.recipe.orders_per_s);
+    app.add_option("--tick-rate", trial.recipe.ticks_per_s);
+    app.add_option("--seconds", trial.recipe.seconds);
+    app.add_option("--seed", trial.recipe.seed);
+    app.add_option("--gateways", trial.recipe.gateways);
+    app.add_option("--accounts", trial.recipe.accounts);
+    app.add_option("--risk-cores", trial.risk_cores)->check(CLI::Range(1, 1024));
+    app.add_option("--round-trip-us", round_trip_us)->check(CLI::PositiveNumber);
+    app.add_option("--tick-us", tick_us)->check(CLI::PositiveNumber);
+    app.add_flag("--faults", trial.faults);
+    app.add_flag("--timeline", timeline);
+    CLI11_PARSE(app, count, words);
+
+    trial.recipe.kind = workload::kinds_by_name().at(kind);
+    trial.recipe.shock_shape = workload::shock_shapes_by_name().at(shape);
+    trial.policies.choose_cover = covers.at(cover);
+    trial.policies.run_priority = schedules.at(schedule);
+    trial.round_trip = round_trip_us * 1us;
+    trial.tick = tick_us * 1us;
+    const auto observed = validate(trial.recipe).and_then([&] { return play(trial); });
+    if (!observed) {
+        fmt::print(stderr, "{}\n", observed.error());
+        return 1;
+    }
+    print_yields(observed->findings);
+    print_safety(observed->findings);
+    print_work(*observed);
+    if (timeline) print_timeline(observed->findings);
+    return 0;
+}
+
+}  // namespace
+}  // namespace headroom::storms
+
+int main(int count, char** words) { return headroom::storms::run(count, words); }

@@ -1,0 +1,127 @@
+#include "trial.h"
+
+#include <ctime>
+
+#include "simulation/cluster.h"
+#include "workload/generator.h"
+
+namespace headroom::storms {
+namespace {
+
+constexpr std::int64_t step_us = 50;
+
+Duration thread_cpu() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+struct Stopwatch {
+    bool running = false;
+    std::vector<Duration> turns;
+};
+
+class TimedNode final : public Node {
+public:
+    TimedNode(std::unique_ptr<Node> inner, Stopwatch& stopwatch)
+        : inner_(std::move(inner)), stopwatch_(stopwatch) {}
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        inner_->on_message(now, from, frame);
+    }
+    Instant on_tick(Instant now) override {
+        if (!stopwatch_.running) return inner_->on_tick(now);
+        const Duration began = thread_cpu();
+        const Instant next = inner_->on_tick(now);
+        stopwatch_.turns.push_back(thread_cpu() - began);
+        return next;
+    }
+
+private:
+    std::unique_ptr<Node> inner_;
+    Stopwatch& stopwatch_;
+};
+
+// Run times are fitted to the table in docs/risk-model.md.
+sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatch& stopwatch) {
+    sim::Blueprint blueprint{.firm = firm,
+                             .settings = {},
+                             .network = {trial.round_trip / 4, trial.round_trip * 3 / 4},
+                             .keeper_sizes = {},
+                             .replica_sizes = {},
+                             .run_time = 260ms,
+                             .run_time_per_holding = 7400us,
+                             .policies = trial.policies};
+    blueprint.settings.topology.gateways = trial.recipe.gateways;
+    blueprint.settings.topology.risk_workers = trial.risk_cores;
+    blueprint.settings.tick = trial.tick;
+    blueprint.settings.ring_records = 1U << 17;
+    blueprint.settings.connections_max = 4;
+    blueprint.wrap_ledger = [&stopwatch](std::unique_ptr<Node> node) {
+        return std::make_unique<TimedNode>(std::move(node), stopwatch);
+    };
+    return blueprint;
+}
+
+void plan_faults(sim::Cluster& cluster, Duration shock) {
+    using Fault = sim::Cluster::Fault;
+    const auto plan = [&](Duration time, Fault fault, Fault repair, NodeId node) {
+        cluster.world().after(time, [&cluster, fault, node] { cluster.apply(fault, node); });
+        cluster.world().after(time + 2s, [&cluster, repair, node] { cluster.apply(repair, node); });
+    };
+    plan(shock - 50ms, Fault::cut, Fault::heal, {Role::gateway, 1});
+    plan(shock + 50ms, Fault::kill, Fault::start, cluster.leader(0));
+}
+
+template <class Row>
+std::span<const Row> take_due(std::span<const Row>& rows, std::int64_t time_us) {
+    const auto end = std::find_if(rows.begin(), rows.end(),
+                                  [&](const Row& row) { return row.time_us > time_us; });
+    const std::span<const Row> due(rows.begin(), end);
+    rows = rows.subspan(due.size());
+    return due;
+}
+
+}  // namespace
+
+Result<Observed> play(const Trial& trial) {
+    const workload::Recipe& recipe = trial.recipe;
+    const workload::Generator generator(recipe);
+    std::vector<workload::ScheduledTick> ticks;
+    generator.ticks([&](const auto& tick) { ticks.push_back(tick); });
+    std::vector<std::vector<workload::ScheduledOrder>> orders(recipe.gateways);
+    for (std::uint32_t index = 0; index < recipe.gateways; ++index) {
+        generator.orders(index, [&](auto, const auto& order) { orders[index].push_back(order); });
+    }
+
+    Stopwatch stopwatch;
+    sim::Cluster cluster(recipe.seed, blueprint_for(trial, generator.reference(), stopwatch));
+    if (const auto ready = cluster.wait_until_ready(); !ready) return tl::unexpected(ready.error());
+    if (trial.faults) plan_faults(cluster, recipe.shock_us() * 1us);
+
+    std::span<const workload::ScheduledTick> ticks_left(ticks);
+    std::vector<std::span<const workload::ScheduledOrder>> left(orders.begin(), orders.end());
+    for (std::int64_t time_us = step_us; time_us <= recipe.length_us(); time_us += step_us) {
+        stopwatch.running = time_us >= recipe.shock_us() && time_us < recipe.shock_us() + 100'000;
+        cluster.world().run_for(step_us * 1us);
+        const auto due = take_due(ticks_left, time_us);
+        for (const auto& tick : due) cluster.market().set(tick.underlying, tick.price);
+        if (!due.empty()) cluster.world().wake(sim::Market::feed);
+        for (std::uint32_t index = 0; index < recipe.gateways; ++index) {
+            for (const auto& order : take_due(left[index], time_us)) {
+                cluster.gateway(index).send({.account = order.account,
+                                             .instrument = order.instrument,
+                                             .side = order.side,
+                                             .quantity = order.quantity,
+                                             .price = order.price,
+                                             .venue_data = order.venue_data});
+            }
+        }
+    }
+    std::sort(stopwatch.turns.begin(), stopwatch.turns.end());
+    return cluster.finish().map([&](audit::Findings findings) {
+        return Observed{std::move(findings), std::move(stopwatch.turns)};
+    });
+}
+
+}  // namespace headroom::storms

@@ -1,0 +1,28 @@
+// Plays a generated workload through the shipped nodes on simulated time, and audits it.
+#pragma once
+
+#include "audit/findings.h"
+#include "ledger/policies.h"
+#include "workload/recipe.h"
+
+namespace headroom::storms {
+
+struct Trial {
+    workload::Recipe recipe;
+    ledger::Policies policies = ledger::best_policies;
+    std::uint32_t risk_cores = 8;
+    Duration round_trip = 400us;  // Of the network alone.
+    Duration tick = Settings{}.tick;
+    // Cuts a gateway off 50 ms before the shock, and kills a leader 50 ms into it, each for 2 s.
+    bool faults = false;
+};
+
+struct Observed {
+    audit::Findings findings;
+    // The CPU time of a ledger node's turns in the 100 ms of the fall, ascending.
+    std::vector<Duration> storm_turns;
+};
+
+Result<Observed> play(const Trial& trial);
+
+}  // namespace headroom::storms
