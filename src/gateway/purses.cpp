@@ -1,13 +1,6 @@
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
-namespace {
-
-// Posting a release takes the account's cache line from the check thread, so small ones wait until
-// they make up this part of the free budget.
-constexpr std::int64_t unposted_one_in = 32;
-
-}  // namespace
 
 Purses::Purses(Board& board)
     : board_(board), purses_(board.accounts.size()), due_(board.shards.size()) {}
@@ -38,15 +31,17 @@ void Purses::on_order(const RingRecord& record) {
     if (record.entry == Entry::wish || record.reason == Reason::budget_elsewhere) {
         purse.wanted = std::max(purse.wanted, charge);
     }
+    purse.waiting = purse.waiting || record.entry == Entry::wish;
     ++purse.orders;
     purse.demand += charge;
-    purse.largest = std::max(purse.largest, charge);
+    purse.demand_squares += charge * charge;
 }
 
 void Purses::release(AccountId account, Money amount) {
     Purse& purse = touch(account);
     purse.used += Money{} - amount;
     purse.unposted += amount;
+    if (purse.worth_posting()) post(account);
 }
 
 void Purses::post(AccountId account) {
@@ -65,11 +60,12 @@ void Purses::on_budget(const Budget& budget) {
     Purse& purse = purses_[raw(budget.account)];
     purse.unposted += budget.granted - purse.granted;
     purse.granted = budget.granted;
-    purse.target = budget.target;
+    purse.band = budget.band;
     post(budget.account);
     publish(board_.accounts[raw(budget.account)].room, budget.room);
-    if (budget.recall == 0) return;
-    purse.returned += take_from_board(budget.account, money_below(budget.target));
+    if (budget.keep < 0) return;
+    purse.returned += take_from_board(budget.account, money_above(budget.keep));
+    purse.recalled = true;
     make_due(budget.account);
 }
 
@@ -77,16 +73,12 @@ void Purses::settle() {
     for (const AccountId account : touched_) {
         Purse& purse = purses_[raw(account)];
         purse.touched = false;
-        if (purse.unposted < Money{} || purse.wanted > 0 ||
-            purse.unposted.micros > purse.free().micros / unposted_one_in) {
-            post(account);
-        }
+        if (purse.unposted < Money{} || purse.wanted > 0 || purse.worth_posting()) post(account);
         const double strayed = std::abs(to_double(purse.used - purse.used_reported));
         // Orders that were blocked change nothing, but the ledger hears of them now and then, so
         // that it knows where the demand is and which runs would help.
-        const bool unheard_demand = purse.orders >= 64 && purse.demand > 64 * purse.target;
-        if (!purse.known || purse.wanted > 0 || strayed > report_band * purse.target ||
-            unheard_demand) {
+        const bool unheard_demand = purse.orders >= 64 && purse.demand > 256 * purse.band;
+        if (!purse.known || purse.wanted > 0 || strayed > purse.band || unheard_demand) {
             purse.known = true;
             make_due(account);
         }
@@ -114,10 +106,12 @@ void Purses::take_usage(std::uint32_t shard, std::vector<Usage>& usage) {
                          .returned = purse.returned,
                          .used = purse.used,
                          .demand = std::exchange(purse.demand, 0.0F),
-                         .largest = std::exchange(purse.largest, 0.0F),
-                         .wanted = std::exchange(purse.wanted, 0.0F)});
+                         .demand_squares = std::exchange(purse.demand_squares, 0.0F),
+                         .wanted = std::exchange(purse.wanted, 0.0F),
+                         .waiting = purse.waiting,
+                         .recalled = purse.recalled});
         purse.used_reported = purse.used;
-        purse.due = false;
+        purse.due = purse.waiting = purse.recalled = false;
     }
     due_[shard].clear();
 }

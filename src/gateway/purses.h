@@ -45,16 +45,20 @@ private:
         Total used;
         Total used_reported;
         Money unposted;  // Free, but not on the Board yet.
-        float target = 0;
+        float band = 0;
         float demand = 0;
-        float largest = 0;
+        float demand_squares = 0;
         float wanted = 0;
         std::uint32_t orders = 0;
         bool touched = false;
         bool due = false;
         bool known = false;  // The ledger has heard that this account trades here.
+        bool waiting : 1 = false;
+        bool recalled : 1 = false;
 
         [[nodiscard]] Money free() const { return free_of(granted, returned, used); }
+        // Posting takes the account's cache line from the check thread, so small releases wait.
+        [[nodiscard]] bool worth_posting() const { return unposted.micros > free().micros / 32; }
     };
     static_assert(sizeof(Purse) == 64);
 

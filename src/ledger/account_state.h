@@ -3,20 +3,31 @@
 #pragma once
 
 #include "ledger/policies.h"
+#include "ledger/wants.h"
 
 namespace headroom::ledger {
 
 struct SeatState {
-    Total used;  // As last reported.
-    float target = 0;
-    float room = -1;  // As last sent.
+    Total used;       // As last reported.
+    float keep = -1;  // These three go out as a Budget, and are negative until set.
+    float band = -1;
+    float room = -1;
+    float low = 0;  // With more free than this, a report needs no answer.
     float weight = 0;
-    float wanted = 0;
-    Instant wanted_until;
-    bool reported = false;  // `used` is known.
-    bool changed = false;   // Its budget goes out with the next update.
-    bool recall_due = false;
-    bool recalling = false;  // A recall has not been answered yet.
+    bool reported = false;    // `used` is known.
+    bool changed = false;     // Its budget goes out with the next update.
+    bool knows_room = false;  // Its `room` is below the limit.
+    bool recalling = false;   // A recall has not been answered yet.
+};
+
+// The last split of an account, which stands until something has changed enough.
+struct LastSplit {
+    bool settled = false;  // Nobody was short, and nobody has reported being so.
+    std::uint64_t roster = 0;
+    double spare = 0;
+    Money pool;
+    Money limit;
+    Instant again_at;
 };
 
 struct AccountState {
@@ -26,9 +37,12 @@ struct AccountState {
 
     Flow flow;
     Instant flow_at;
-    double new_orders = 0;
-    double new_demand = 0;
-    bool queued = false;  // These three say which of the leader's lists it is on.
+    Sample unlearned;
+    LastSplit split;
+    Wants wants;
+    bool told_of_room = false;  // Some seat knows how little room there is,
+    Instant scarce_until;       // and is left to block by it until then.
+    bool queued = false;        // These three say which of the leader's lists it is on.
     bool shrunk = false;
     bool waiting = false;
 
@@ -55,6 +69,15 @@ struct AccountState {
     bool running = false;
 
     [[nodiscard]] Money exposure(const AccountBook& book) const { return book.held() - free; }
+    // What gateways that this leader has never heard from hold may well be unspent.
+    [[nodiscard]] Money known_exposure(const AccountBook& book) const {
+        Money known = exposure(book);
+        for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
+            if (seat < seats.size() && seats[seat].reported) continue;
+            known -= book.stakes[seat].held - book.stakes[seat].spent.total();
+        }
+        return known;
+    }
 };
 
 }  // namespace headroom::ledger

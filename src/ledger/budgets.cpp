@@ -147,6 +147,7 @@ bool Budgets::work(Instant now) {
         }
         return !account.waiting;
     });
+    while (const auto id = leveller_.take_due(now)) touch(*id);
     for (std::size_t left = asked_per_call; left > 0 && !asked_.empty();
          --left, asked_.pop_front()) {
         state(asked_.front()).queued = false;
@@ -190,11 +191,6 @@ void Budgets::fill_first_update(Seat seat, BudgetUpdate& update) {
     for (std::size_t place = 0; place < states_.size(); ++place) {
         const AccountId id = office_.books.account_at(place);
         const AccountBook& book = office_.books.account(id);
-        SeatState& seated = states_[place].seats[seat];
-        if (seated.target == 0) {
-            seated.target = static_cast<float>(
-                std::max(0.0, to_double(Leveller::free_of(book, states_[place], seat))));
-        }
         update.terms.push_back({.account = id, .terms = states_[place].terms});
         update.budgets.push_back(leveller_.take_budget(seat, id, states_[place]));
         for (const ClosingStake& stake : book.closings) {

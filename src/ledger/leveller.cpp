@@ -3,19 +3,27 @@
 namespace headroom::ledger {
 namespace {
 
-// Demand is remembered by count, so a quiet account's history lasts and a busy one's is fresh.
-constexpr double remembered_orders_min = 256;
-constexpr double remembered_s = 0.02;
-constexpr double large_remembered_orders = 4096;
-constexpr double rate_remembered_s = 1;
-// A refused order's budget is kept at its gateway for so many round trips.
+// A refused order's budget is kept at its gateway for at least so many round trips.
 constexpr int wanted_round_trips = 8;
-// Room is advice for telling `block` from `refuse-unavailable`. It errs on the high side.
-constexpr double room_slack = 1.5;
+// A gateway reports once its use has changed by this part of its free budget.
+constexpr double report_band = 0.25;
+// A split stands until the spare, or the number of orders that it rests on, changes by this part.
+constexpr double stale_part = 0.1;
+constexpr Duration stale_after = 1s;
+// A move of less than this part of a target is not worth its messages.
+constexpr double move_part_min = 0.1;
+constexpr Duration scarce_for = 1s;
+// For each gateway.
+constexpr double visits_prior = 4;
+constexpr double visits_remembered = 1000;
 
-bool is_low(const Share& share) {
-    return share.free < share.target &&
-           (share.free < (1 - report_band) * share.target || share.free < share.wanted);
+double low_of(const Share& share) { return std::min(share.low, share.target); }
+bool is_low(const Share& share) { return share.free < low_of(share); }
+
+// The split has room for its wanted order, which can't pass yet.
+bool awaits_budget(const Share& share) {
+    return share.target >= share.wanted * (1 - float_error) &&
+           share.free < std::min(share.target, share.wanted * (1 + float_error));
 }
 
 }  // namespace
@@ -28,20 +36,39 @@ Money Leveller::free_of(const AccountBook& book, const AccountState& state, Seat
 }
 
 void Leveller::begin_round(Instant now) {
-    seats_.clear();
+    std::vector<Seat> seats;
     std::size_t seated = 0;
+    visits_.resize(sessions_.all().size());
+    double visits = 0;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         if (office_.books.holders()[seat].stage == Stage::live) ++seated;
-        if (sessions_.is_responsive(now, sessions_.all()[seat])) seats_.push_back(seat);
+        if (!sessions_.is_responsive(now, sessions_.all()[seat])) continue;
+        seats.push_back(seat);
+        visits += visits_[seat];
     }
-    expected_ = std::max<std::size_t>(office_.settings.topology.gateways, seated) - seated;
+    const std::size_t expected =
+        std::max<std::size_t>(office_.settings.topology.gateways, seated) - seated;
+    if (seats != seats_ || expected != expected_) ++roster_;
+    seats_.swap(seats);
+    expected_ = expected;
+
+    const std::size_t places = seats_.size() + expected_;
+    const double all_visits = visits + visits_prior * static_cast<double>(places);
+    blank_shares_.assign(places, {.popularity = visits_prior / all_visits});
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        blank_shares_[place].popularity += visits_[seats_[place]] / all_visits;
+    }
+    if (visits < visits_remembered * static_cast<double>(places)) return;
+    for (double& each : visits_) each /= 2;
 }
 
 void Leveller::on_session(Seat seat, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     state.seats.resize(sessions_.all().size());
+    state.split.settled = false;
     SeatState& seated = state.seats[seat];
-    seated.recalling = seated.recall_due = false;
+    seated.keep = -1;
+    seated.recalling = false;
     if (std::exchange(seated.reported, true)) return;
     state.free += free_of(book, state, seat);
 }
@@ -53,18 +80,23 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, AccountState
     const Money returned =
         usage.returned - (seat < book.stakes.size() ? book.stakes[seat].returned : Total{});
     if (returned > Money{}) office_.commit(records::Returned{usage.account, seat, returned});
-    if (to_double(usage.used - seated.used) >= 0.9 * seated.wanted) seated.wanted = 0;
+    state.wants.on_spent(seat, to_double(usage.used - seated.used));
     seated.used = usage.used;
-    seated.recalling = seated.recall_due;
-    state.free += free_of(book, state, seat);
+    if (usage.recalled != 0) seated.recalling = seated.keep >= 0;
+    const Money free = free_of(book, state, seat);
+    state.free += free;
+    if (to_double(free) < seated.low || usage.wanted > 0) state.split.settled = false;
 
+    if (usage.orders > 0 && seated.weight < 0.5 && seat < visits_.size()) ++visits_[seat];
     seated.weight += static_cast<float>(usage.orders);
-    state.new_orders += usage.orders;
-    state.new_demand += usage.demand;
-    state.flow.large = std::max<double>(state.flow.large, usage.largest);
-    if (usage.wanted <= 0) return;
-    seated.wanted = std::max(seated.wanted, usage.wanted * 1.00001F);
-    seated.wanted_until = now + wanted_round_trips * sessions_.round_trip();
+    state.flow.gather(state.unlearned, usage.orders, usage.demand, usage.demand_squares);
+    if (!(usage.wanted > 0)) return;
+    state.wants.on_refusal(now, {seat, usage.wanted, usage.waiting != 0}, state.flow,
+                           to_double(state.choice.most - state.exposure(book)),
+                           wanted_round_trips * sessions_.round_trip());
+    // The cover must make way for it in the next review, which comes before learn_flow().
+    state.unlearned.largest = std::max<double>(state.unlearned.largest, usage.wanted);
+    state.flow.large = std::max(state.flow.large, state.unlearned.largest);
 }
 
 void Leveller::on_closing_usage(Seat seat, const ClosingUsage& usage, const AccountState& state) {
@@ -89,112 +121,208 @@ void Leveller::on_closing_usage(Seat seat, const ClosingUsage& usage, const Acco
 }
 
 void Leveller::learn_flow(Instant now, AccountState& state) {
-    Flow& flow = state.flow;
-    const double orders = std::exchange(state.new_orders, 0);
     const double elapsed_s = seconds_in(now - std::exchange(state.flow_at, now));
-    flow.orders_per_s = (flow.orders_per_s * rate_remembered_s + orders) /
-                        (rate_remembered_s + std::min(elapsed_s, 1.0));
-    if (orders == 0) return;
-    const double remembered = std::max(remembered_orders_min, flow.orders_per_s * remembered_s);
-    const double kept = remembered / (remembered + orders);
-    flow.mean = (flow.mean * flow.orders_seen + std::exchange(state.new_demand, 0)) /
-                (flow.orders_seen + orders);
-    flow.large *= large_remembered_orders / (large_remembered_orders + orders);
-    flow.orders_seen = (flow.orders_seen + orders) * kept;
-    for (SeatState& seated : state.seats) seated.weight *= static_cast<float>(kept);
+    const auto kept =
+        static_cast<float>(state.flow.learn(std::exchange(state.unlearned, {}), elapsed_s));
+    // Denormal floats are slow.
+    for (SeatState& seated : state.seats)
+        seated.weight = seated.weight > 1e-3 ? seated.weight * kept : 0;
+}
+
+// Most reports are from accounts with room, and end here, before any pass over the gateways.
+bool Leveller::split_stands(Instant now, const AccountBook& book, const AccountState& state,
+                            Money pool) const {
+    const LastSplit& last = state.split;
+    return last.settled && last.roster == roster_ && last.limit == book.limit &&
+           now - state.flow_at < stale_after && pool >= Money{} &&
+           std::abs(to_double(pool + state.free) - last.spare) <= stale_part * last.spare &&
+           to_double(pool - last.pool) <= stale_part / 4 * last.spare &&
+           state.unlearned.orders <= 2 * stale_part * state.flow.orders_seen;
+}
+
+// Returns the shares' free budget.
+double Leveller::fill_shares(const AccountBook& book, const AccountState& state) {
+    shares_ = blank_shares_;
+    double all_free = 0;
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const Seat seat = seats_[place];
+        Share& share = shares_[place];
+        share.weight = state.seats[seat].weight;
+        if (seat >= book.stakes.size()) continue;
+        all_free += share.free = to_double(free_of(book, state, seat));
+        share.spent = to_double(book.stakes[seat].held) - share.free;
+    }
+    for (const Want& want : state.wants.all()) {
+        const auto found = std::lower_bound(seats_.begin(), seats_.end(), want.seat);
+        if (want.served && found != seats_.end() && *found == want.seat)
+            shares_[found - seats_.begin()].wanted = want.charge;
+    }
+    return all_free;
 }
 
 void Leveller::level(Instant now, AccountId id, AccountState& state, Money ceiling) {
+    const AccountBook& book = office_.books.account(id);
+    Money pool = ceiling - book.held();
+    if (split_stands(now, book, state, pool)) return;
     learn_flow(now, state);
     if (seats_.empty()) return;
-    const AccountBook& book = office_.books.account(id);
-    const Money pool = ceiling - book.held();
-    double spare = to_double(pool);
-    shares_.assign(seats_.size() + expected_, Share{});
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
-        SeatState& seated = state.seats[seats_[place]];
-        if (now >= seated.wanted_until) seated.wanted = 0;
-        const Money free = free_of(book, state, seats_[place]);
-        const Money held =
-            seats_[place] < book.stakes.size() ? book.stakes[seats_[place]].held : Money{};
-        shares_[place] = {to_double(free), to_double(held - free), seated.weight, seated.wanted};
-        spare += to_double(free);
-    }
-    const Pot pot{std::max(spare, 0.0), seconds_in(sessions_.round_trip()), state.flow};
+    state.wants.expire(now);
+    double spare = std::max(to_double(pool) + fill_shares(book, state), 0.0);
+    // An account that holds a hair too much must not be left so by rounding.
+    if (pool < Money{}) spare *= 1 - 100 * float_error;
+    const Pot pot{spare, seconds_in(sessions_.round_trip()), state.flow};
     policies_.split(pot, shares_);
 
-    double needed = 0;
     double reserve = pot.spare;
     for (const Share& share : shares_) reserve -= share.target;
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
-        if (is_low(shares_[place])) needed += shares_[place].target - shares_[place].free;
+    double urgent = 0;
+    double needed = 0;
+    for (const Share& share : std::span(shares_).first(seats_.size())) {
+        if (!is_low(share)) continue;
+        urgent += low_of(share) - share.free;
+        needed += share.target - share.free;
     }
-    // Recalling the whole reserve once it has run low keeps recalls rare.
-    const double left = to_double(pool) - needed;
-    if (left < reserve / 4) recall(id, state, reserve - left);
-    if (pool > Money{} && needed > 0 && state.terms.stop == Reason::none)
-        grant(id, state, pool, needed);
-    advise(id, state);
+    // Once the pool can't do, the whole reserve is recalled too, which keeps recalls rare.
+    const bool short_of_budget = urgent > to_double(pool);
+    if (short_of_budget) recall(id, state, needed + reserve - to_double(pool), pool < Money{});
+    const bool may_grant = state.terms.stop == Reason::none;
+    if (pool > Money{} && may_grant) pool = grant(id, state, pool, reserve);
+    advise_of_room(now, id, state);
+    advise_of_bands(id, state);
+
+    LastSplit& split = state.split;
+    split.settled =
+        !short_of_budget && may_grant && state.wants.all().empty() && !state.told_of_room;
+    split.roster = roster_;
+    split.spare = to_double(pool + state.free);
+    split.pool = pool;
+    split.limit = book.limit;
+    // Budget that was gathered in vain must go back before the next order needs it.
+    const std::optional<Instant> end = state.wants.next_end();
+    if (!end || (split.again_at > now && split.again_at <= *end)) return;
+    split.again_at = *end;
+    alarms_.emplace(*end, id);
 }
 
-void Leveller::recall(AccountId id, AccountState& state, double amount) {
-    surpluses_.clear();
+std::optional<AccountId> Leveller::take_due(Instant now) {
+    if (alarms_.empty() || alarms_.top().first > now) return std::nullopt;
+    const AccountId id = alarms_.top().second;
+    alarms_.pop();
+    return id;
+}
+
+// The largest surpluses go first, so that few gateways are troubled.
+void Leveller::recall(AccountId id, AccountState& state, double amount, bool overdrawn) {
+    const bool small_ones_too =
+        overdrawn || std::any_of(shares_.begin(), shares_.end(), [](const Share& share) {
+            return share.wanted > 0 && awaits_budget(share);
+        });
+    gaps_.clear();
     for (std::size_t place = 0; place < seats_.size(); ++place) {
-        const double surplus = shares_[place].free - shares_[place].target;
-        if (surplus <= 1e-6 * shares_[place].free) continue;
+        const Share& share = shares_[place];
+        const double surplus = share.free - share.target;
+        const double least = small_ones_too
+                                 ? float_error * share.free
+                                 : move_part_min * std::max(share.target, state.flow.mean);
+        if (surplus <= least) continue;
         if (state.seats[seats_[place]].recalling) {
             amount -= surplus;
         } else {
-            surpluses_.emplace_back(surplus, place);
+            gaps_.push_back({.amount = surplus, .place = place});
         }
     }
     if (amount <= 0) return;
-    std::sort(surpluses_.begin(), surpluses_.end(), std::greater<>());
-    for (const auto& [surplus, place] : surpluses_) {
+    std::sort(gaps_.begin(), gaps_.end(), std::greater<>());
+    for (const Gap& gap : gaps_) {
         if (amount <= 0) break;
-        amount -= surplus;
-        SeatState& seated = state.seats[seats_[place]];
-        seated.target = static_cast<float>(shares_[place].target * (1 - 1e-5));
-        seated.recalling = seated.recall_due = true;
-        mark_changed(seats_[place], id, seated);
+        amount -= gap.amount;
+        SeatState& seated = state.seats[seats_[gap.place]];
+        seated.keep = static_cast<float>(shares_[gap.place].target * (1 - 10 * float_error));
+        seated.recalling = true;
+        mark_changed(seats_[gap.place], id, seated);
     }
 }
 
-// When the pool can't meet every need, each gets the same part of its need.
-void Leveller::grant(AccountId id, AccountState& state, Money pool, double needed) {
-    const double part = std::min(1.0, to_double(pool) / needed);
+// Serves wanted orders, then the low shares, then the others while the pool is well over its
+// reserve. Returns what is left of the pool.
+Money Leveller::grant(AccountId id, AccountState& state, Money pool, double reserve) {
+    gaps_.clear();
+    double needed = 0;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const Share& share = shares_[place];
-        if (!is_low(share)) continue;
-        const Money amount = std::min(pool, money_below((share.target - share.free) * part));
-        const bool completes_wanted = share.free < share.wanted && part == 1;
-        if (amount <= Money{} || (to_double(amount) < share.target / 16 && !completes_wanted))
-            continue;
+        const double gap = share.target - share.free;
+        if (is_low(share)) {
+            needed += gap;
+            gaps_.push_back({share.wanted > 0 && awaits_budget(share) ? 2 : 1, gap, place});
+        } else if (gap > 2 * move_part_min * share.target) {
+            gaps_.push_back({0, gap, place});
+        }
+    }
+    std::sort(gaps_.begin(), gaps_.end(), std::greater<>());
+    for (const auto& [urgency, gap, place] : gaps_) {
+        Share& share = shares_[place];
+        if (urgency == 0 && to_double(pool) - gap < 2 * reserve) break;
+        // When the pool can't meet every need, each gets to its low mark or a like part of its gap.
+        const double part = needed > to_double(pool) ? to_double(pool) / needed : 1;
+        needed -= gap;
+        const Money due = money_above(std::max(low_of(share) - share.free, gap * part));
+        const Money amount = std::min(due, pool);
+        const bool crumb = amount < due && to_double(amount) < move_part_min * share.target;
+        if (amount <= Money{} || (crumb && urgency < 2)) break;
         office_.commit(records::Granted{id, seats_[place], amount});
         pool -= amount;
         state.free += amount;
-        SeatState& seated = state.seats[seats_[place]];
-        seated.target = static_cast<float>(share.target);
-        mark_changed(seats_[place], id, seated);
+        share.free += to_double(amount);
+        mark_changed(seats_[place], id, state.seats[seats_[place]]);
+    }
+    return pool;
+}
+
+// A gateway blocks only an order that is larger than its `room`, which is normally the limit. One
+// that has refused an order for which there is no room is told a figure between the two. It then
+// blocks such orders without asking, until the room passes that figure.
+void Leveller::advise_of_room(Instant now, AccountId id, AccountState& state) {
+    const AccountBook& book = office_.books.account(id);
+    const double room = std::max(0.0, to_double(state.choice.most - state.known_exposure(book)));
+    const auto limit =
+        static_cast<float>(std::max(room, to_double(book.limit)) * (1 + float_error));
+    const bool exhausted = room < state.flow.size_at(3);
+    const bool told = std::exchange(state.told_of_room, false);
+    if (told && exhausted) state.scarce_until = now + scarce_for;
+    const bool lapsed = told && now >= state.scarce_until;
+    for (const Seat seat : seats_) {
+        SeatState& seated = state.seats[seat];
+        if (seated.room < room || (lapsed && seated.knows_room)) {
+            seated.room = limit;
+            seated.knows_room = false;
+            mark_changed(seat, id, seated);
+        }
+        state.told_of_room = state.told_of_room || seated.knows_room;
+    }
+    for (const Want& want : state.wants.all()) {
+        SeatState& seated = state.seats[want.seat];
+        if (want.charge <= room * (1 + float_error) || seated.room < want.charge) continue;
+        seated.room = std::min(limit, static_cast<float>((room + want.charge) / 2));
+        seated.knows_room = seated.room < limit;
+        mark_changed(want.seat, id, seated);
+        if (!seated.knows_room) continue;
+        state.told_of_room = true;
+        state.scarce_until = now + scarce_for;
     }
 }
 
-// Tells gateways of targets and room that are far from what they last heard.
-void Leveller::advise(AccountId id, AccountState& state) {
-    const AccountBook& book = office_.books.account(id);
-    const double room = std::max(0.0, to_double(state.choice.most - state.exposure(book)));
+// While any gateway blocks by the room, the ledger must hear of every release.
+void Leveller::advise_of_bands(AccountId id, AccountState& state) {
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         SeatState& seated = state.seats[seats_[place]];
         const Share& share = shares_[place];
-        const bool target_stale = seated.target > 3 * std::max(share.target, share.free) ||
-                                  3 * seated.target < std::min(share.target, share.free);
-        const bool room_too_low = seated.room < static_cast<float>(room);
-        const bool room_too_high =
-            share.wanted > room * room_slack && seated.room >= share.wanted / 1.001;
-        if (target_stale && !seated.recall_due) seated.target = static_cast<float>(share.target);
-        if (room_too_low) seated.room = static_cast<float>(std::max(room, to_double(book.limit)));
-        if (room_too_high) seated.room = static_cast<float>(room * room_slack);
-        if (target_stale || room_too_low || room_too_high) mark_changed(seats_[place], id, seated);
+        seated.low = static_cast<float>(low_of(share));
+        const double free = seated.recalling ? std::min(share.free, share.target) : share.free;
+        const bool exact = state.told_of_room && share.spent > 0;
+        const auto band = static_cast<float>(exact ? 0 : report_band * std::max(0.0, free));
+        if (seated.band > 3 * band || (8 * seated.band < band && share.weight > 2))
+            mark_changed(seats_[place], id, seated);
+        if (seated.changed) seated.band = band;
     }
 }
 
@@ -206,10 +334,14 @@ Budget Leveller::take_budget(Seat seat, AccountId id, AccountState& state) const
     const AccountBook& book = office_.books.account(id);
     SeatState& seated = state.seats[seat];
     seated.changed = false;
+    if (seated.band < 0) {
+        seated.band =
+            static_cast<float>(report_band * std::max(0.0, to_double(free_of(book, state, seat))));
+    }
     return {.account = id,
-            .recall = std::exchange(seated.recall_due, false),
+            .keep = std::exchange(seated.keep, -1.0F),
             .granted = seat < book.stakes.size() ? book.stakes[seat].granted : Total{},
-            .target = seated.target,
+            .band = seated.band,
             .room = seated.room < 0 ? std::numeric_limits<float>::max() : seated.room};
 }
 

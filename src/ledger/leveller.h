@@ -2,6 +2,8 @@
 // targets. Budget always goes through the pool: the giver has returned it before the taker gets it.
 #pragma once
 
+#include <queue>
+
 #include "ledger/account_state.h"
 #include "ledger/sessions.h"
 
@@ -19,25 +21,44 @@ public:
     // A new session starts from what the gateway has reported, with no recall under way.
     void on_session(Seat seat, AccountId id, AccountState& state);
     void level(Instant now, AccountId id, AccountState& state, Money ceiling);
+    // The next account that must be levelled although nobody has reported on it.
+    std::optional<AccountId> take_due(Instant now);
 
     [[nodiscard]] Budget take_budget(Seat seat, AccountId id, AccountState& state) const;
     [[nodiscard]] static Money free_of(const AccountBook& book, const AccountState& state,
                                        Seat seat);
 
 private:
+    using Alarm = std::pair<Instant, AccountId>;
+    struct Gap {  // Between a share and its target.
+        int urgency = 0;
+        double amount = 0;
+        std::size_t place = 0;
+
+        friend auto operator<=>(const Gap&, const Gap&) = default;
+    };
+
     void learn_flow(Instant now, AccountState& state);
-    void recall(AccountId id, AccountState& state, double amount);
-    void grant(AccountId id, AccountState& state, Money pool, double needed);
-    void advise(AccountId id, AccountState& state);
+    [[nodiscard]] bool split_stands(Instant now, const AccountBook& book, const AccountState& state,
+                                    Money pool) const;
+    double fill_shares(const AccountBook& book, const AccountState& state);
+    void recall(AccountId id, AccountState& state, double amount, bool overdrawn);
+    Money grant(AccountId id, AccountState& state, Money pool, double reserve);
+    void advise_of_room(Instant now, AccountId id, AccountState& state);
+    void advise_of_bands(AccountId id, AccountState& state);
     void mark_changed(Seat seat, AccountId id, SeatState& state);
 
     Office& office_;
     Sessions& sessions_;
     const Policies& policies_;
-    std::vector<Seat> seats_;    // The responsive ones.
-    std::size_t expected_ = 0;   // Gateways that have no seat yet, for which room is kept.
+    std::vector<Seat> seats_;     // The responsive ones.
+    std::size_t expected_ = 0;    // Gateways that have no seat yet, for which room is kept.
+    std::uint64_t roster_ = 0;    // It grows when those two change.
+    std::vector<double> visits_;  // By seat: how often an account has turned up there afresh.
+    std::vector<Share> blank_shares_;
     std::vector<Share> shares_;  // As seats_, and then the expected.
-    std::vector<std::pair<double, std::size_t>> surpluses_;
+    std::vector<Gap> gaps_;
+    std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
 };
 
 }  // namespace headroom::ledger

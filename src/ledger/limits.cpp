@@ -16,16 +16,6 @@ bool closings_fit(const AccountBook& book, const model::Outcome& outcome) {
     });
 }
 
-// What gateways that this leader has never heard from hold may well be unspent.
-Money known_exposure(const AccountBook& book, const AccountState& state) {
-    Money exposure = state.exposure(book);
-    for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
-        if (seat < state.seats.size() && state.seats[seat].reported) continue;
-        exposure -= book.stakes[seat].held - book.stakes[seat].spent.total();
-    }
-    return exposure;
-}
-
 }  // namespace
 
 std::uint64_t price_groups_of(const model::Outcome& outcome) {
@@ -126,7 +116,7 @@ Reason Limits::stop_of(AccountId id, const AccountState& state) const {
     if (state.frozen) return Reason::recalled;
     if (book.held() <= state.choice.capacity) return Reason::none;
     const Money exposure = state.exposure(book);
-    if (exposure > book.limit && known_exposure(book, state) > book.limit) return Reason::deficit;
+    if (exposure > book.limit && state.known_exposure(book) > book.limit) return Reason::deficit;
     if (exposure > state.choice.capacity && exposure <= book.limit) return Reason::no_headroom;
     return state.shocked ? Reason::price_move : Reason::recalled;
 }
@@ -134,7 +124,7 @@ Reason Limits::stop_of(AccountId id, const AccountState& state) const {
 void Limits::watch_deficit(Instant now, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     const Money excess =
-        state.exposure(book) > book.limit ? known_exposure(book, state) - book.limit : Money{};
+        state.exposure(book) > book.limit ? state.known_exposure(book) - book.limit : Money{};
     if (excess <= Money{}) {
         state.deficit_since = {};
         return;

@@ -5,24 +5,20 @@
 #include <span>
 
 #include "ledger/bounds.h"
+#include "ledger/flow.h"
 
 namespace headroom::ledger {
-
-// What is known of an account's orders. Sizes are charges, and zero until an order is seen.
-struct Flow {
-    double orders_per_s = 0;
-    double orders_seen = 0;  // The sum of the shares' weights.
-    double mean = 0;
-    double large = 0;  // About the largest of the last few thousand.
-};
 
 // One gateway's part in the split of one account.
 struct Share {
     double free = 0;
     double spent = 0;
-    double weight = 0;  // Its recent orders.
-    double wanted = 0;  // An order that it had to refuse, and that may come again.
-    double target = 0;  // The answer: the free budget that it should hold.
+    double weight = 0;      // The account's recent orders here.
+    double popularity = 0;  // The chance that an account which tries a new gateway tries this one.
+    double wanted = 0;      // An order that it had to refuse, and that is expected again.
+
+    double target = 0;      // The answer: the free budget that it should hold,
+    double low = HUGE_VAL;  // and how low that may run before a refill is worth its messages.
 };
 
 struct Pot {

@@ -1,59 +1,181 @@
 // Splits an account's spare budget so that the next order, wherever it comes, most likely fits.
-#include <algorithm>
+//
+// Shares in proportion to demand fail, because a gateway with a hundredth of the orders still gets
+// whole ones. The best split gives the last unit of budget the same chance of being needed on every
+// gateway: the chance that the next order comes there, times the density of sizes at its share.
+// With log-normal sizes, that puts a share z = sqrt(2 ln(chance / price)) deviations above the
+// commonest size, for the one price at which the shares add up. A gateway whose chance is too near
+// the price would get a sliver that fits almost nothing, and gets none.
+//
+// journal/fragmentation.md has the measurements behind the constants.
+#include <array>
 #include <boost/container/small_vector.hpp>
+#include <numbers>
+#include <numeric>
 
 #include "ledger/policies.h"
 
 namespace headroom::ledger {
 namespace {
 
-using Order = boost::container::small_vector<Share*, 256>;
+// Covers a small move in the price before a refused order comes again.
+constexpr double wanted_margin = 1.002;
+// So much of each gateway's count of orders is put down to luck, and shared out by popularity.
+constexpr double luck_orders = 0.6;
+// A gateway that holds budget counts as this much likelier, or it would bounce between equals.
+constexpr double holder_advantage = 1.3;
+// A gateway is on its own for so many round trips, while orders and releases push its budget about.
+constexpr double alone_round_trips = 2;
+constexpr double walk_weight = 0.25;
+// More than this many deviations is no use against single orders.
+constexpr double deviations_max = 5.5;
+// What is left over goes in these parts to all alike and to the busy, against bursts. The rest
+// stays at the ledger, where a refill needs no recall.
+constexpr double leftover_even_part = 0.45;
+constexpr double leftover_busy_part = 0.25;
+// A little stays there even with nothing left over, and more before the first order shows where.
+constexpr double reserve_part = 0.03;
+constexpr double reserve_from_orders = 30;
+constexpr double blind_reserve_part = 0.1;
+// A refill is due at these parts of a need, and of a part of the leftover.
+constexpr double low_busy = 0.75;
+constexpr double low_idle = 0.6;
+constexpr double low_leftover = 0.3;
 
-// A roomy account keeps this part at the ledger, so that a refill needs no recall.
-constexpr double reserve_part = 0.1;
-// A share of less than so many mean orders is a sliver, and does more good elsewhere.
-constexpr double sliver_orders = 1.0;
+// Gateways whose chances are within half a power of two are worked out together, so the search for
+// the price costs the same for any number of them.
+constexpr int grades = 48;
+constexpr double grade_log_step = std::numbers::ln2 / 2;
+constexpr int price_halvings = 10;
 
-// The largest refused order comes first, so small ones can't starve it. The others together get at
-// most half, since most refused orders never come again.
-double serve_wanted(double spare, std::span<Share> shares, Order& served) {
+struct Grade {
+    int index = 0;  // It grows as the chance falls.
+    double members = 0;
+    double walk = 0;  // What one more deviation needs for the orders and releases of a busy moment.
+    double need = 0;  // Of each member.
+};
+using Grades = boost::container::small_vector<Grade, grades>;
+template <class Value>
+using PerShare = boost::container::small_vector<Value, 256>;
+
+int grade_of(double chance) {
+    return std::clamp(1 - std::ilogb(chance * chance + 1e-30), 0, grades - 1);
+}
+
+// The largest refused order comes first, so small ones can't starve it. The others get at most half
+// of the rest. Each target starts at what is served, and the result is their sum.
+double serve_wanted(double spare, std::span<Share> shares) {
+    PerShare<Share*> asking;
     for (Share& share : shares) {
-        if (share.wanted > 0 && share.wanted <= spare) served.push_back(&share);
+        share.target = 0;
+        if (share.wanted > 0 && share.wanted <= spare * (1 + float_error)) asking.push_back(&share);
     }
-    std::sort(served.begin(), served.end(),
-              [](Share* a, Share* b) { return a->wanted > b->wanted; });
+    std::sort(asking.begin(), asking.end(), [](Share* a, Share* b) {
+        return a->wanted != b->wanted ? a->wanted > b->wanted : a->free > b->free;
+    });
     double taken = 0;
-    const auto passed_over = [&](Share* share) {
-        if (taken > 0 && taken + share->wanted > spare / 2) return true;
-        taken += share->wanted;
-        return false;
-    };
-    served.erase(std::remove_if(served.begin(), served.end(), passed_over), served.end());
+    for (Share* share : asking) {
+        const double amount = std::min(share->wanted * wanted_margin, spare);
+        if (taken > 0 && taken + amount > (spare + asking[0]->target) / 2) continue;
+        share->target = amount;
+        taken += amount;
+    }
     return taken;
 }
 
-// A gateway needs room for one large order, which grows only slowly with its part of the flow, and
-// for the random walk of orders and releases over a round trip, which grows as the square root.
-double need_of(const Pot& pot, const Share& share, double gateways) {
-    const double part = (share.weight + 1 / gateways) / (pot.flow.orders_seen + 1);
-    const double root = std::sqrt(part);
-    return std::sqrt(root) + 0.5 * root * std::sqrt(pot.flow.orders_per_s * pot.round_trip_s);
+// The chance that the next order comes to each gateway.
+PerShare<double> chances_of(std::span<const Share> shares) {
+    double orders = 1e-9;
+    double luck = orders;
+    for (const Share& share : shares) {
+        orders += share.weight;
+        luck += std::min(share.weight, luck_orders);
+    }
+    PerShare<double> chances(shares.size());
+    std::transform(shares.begin(), shares.end(), chances.begin(), [&](const Share& share) {
+        return (std::max(share.weight - luck_orders, 0.0) + luck * share.popularity) / orders;
+    });
+    return chances;
 }
 
-// Leaves a need only on as many gateways as can hold a useful amount, and returns their sum. One
-// that holds budget already is preferred, or it would bounce between equals.
-double drop_slivers(double spare, double sliver, std::span<Share> shares) {
-    const auto rank = [&](const Share* share) {
-        return share->target * (1 + 0.3 * std::min(share->free / sliver, 1.0));
-    };
-    Order order;
-    for (Share& share : shares) order.push_back(&share);
-    std::sort(order.begin(), order.end(), [&](Share* a, Share* b) { return rank(a) > rank(b); });
-    double needs = 0;
-    for (Share* share : order) {
-        if (needs > 0 && spare * share->target / (needs + share->target) < sliver)
-            share->target = 0;
-        needs += share->target;
+Grades sort_into_grades(const Pot& pot, const PerShare<double>& chances,
+                        const PerShare<int>& graded) {
+    std::array<double, grades> members{};
+    std::array<double, grades> summed_chances{};
+    for (std::size_t place = 0; place < chances.size(); ++place) {
+        ++members[graded[place]];
+        summed_chances[graded[place]] += chances[place];
+    }
+    const Flow& flow = pot.flow;
+    const double root_mean_square = flow.mean * std::exp(flow.sigma * flow.sigma / 2);
+    Grades all;
+    for (int index = 0; index < grades; ++index) {
+        if (members[index] == 0) continue;
+        const double orders = flow.orders_per_s * alone_round_trips * pot.round_trip_s *
+                              summed_chances[index] / members[index];
+        // Each order has a release. With less than one order in the time, there is hardly a walk.
+        const double steps = 2 * orders * std::min(1.0, orders);
+        all.push_back({index, members[index], walk_weight * root_mean_square * std::sqrt(steps)});
+    }
+    return all;
+}
+
+// Sets the needs at a price, given as a grade, and returns their sum.
+double needs_at(const Flow& flow, double price, Grades& all) {
+    // About where a share passes the most orders for its size.
+    const double sliver = std::max(0.3, 1.5 - 1.2 * flow.sigma);
+    double sum = 0;
+    for (Grade& grade : all) {
+        const double square = 2 * grade_log_step * (price - grade.index);
+        const double z = std::min(std::sqrt(std::max(square, 0.0)), deviations_max);
+        grade.need = z < sliver ? 0 : flow.size_at(z - flow.sigma) + z * grade.walk;
+        sum += grade.need * grade.members;
+    }
+    return sum;
+}
+
+// Sets needs that add up to `spare` or just over, unless there is more than can be needed.
+double find_needs(const Flow& flow, double spare, Grades& all) {
+    double dear = all.front().index;
+    double cheap = all.back().index + deviations_max * deviations_max / (2 * grade_log_step);
+    const double most = needs_at(flow, cheap, all);
+    if (most <= spare) return most;
+    for (int halving = 0; halving < price_halvings; ++halving) {
+        const double price = (dear + cheap) / 2;
+        (needs_at(flow, price, all) < spare ? dear : cheap) = price;
+    }
+    return needs_at(flow, cheap, all);
+}
+
+PerShare<double> needs_of(const Pot& pot, double spare, std::span<const Share> shares,
+                          const PerShare<double>& chances) {
+    PerShare<int> graded(shares.size());
+    for (std::size_t place = 0; place < shares.size(); ++place) {
+        const bool holds = shares[place].free > pot.flow.mean / 8;
+        graded[place] = grade_of(chances[place] * (holds ? holder_advantage : 1));
+    }
+    Grades all = sort_into_grades(pot, chances, graded);
+    const double excess = find_needs(pot.flow, spare, all) - spare;
+    std::array<double, grades> need_of{};
+    Grade last = all.front();
+    for (const Grade& grade : all) {
+        need_of[grade.index] = grade.need;
+        if (grade.need > 0) last = grade;
+    }
+    PerShare<double> needs(shares.size());
+    std::transform(graded.begin(), graded.end(), needs.begin(),
+                   [&](int index) { return need_of[index]; });
+
+    // The last grade that gets anything may have more members than can be served.
+    double unserved = excess > 0 ? std::round(excess / last.need) : 0;
+    if (last.index == all.front().index) unserved = std::min(unserved, last.members - 1);
+    for (const double free_max : {last.need / 2, HUGE_VAL}) {
+        for (std::size_t place = 0; place < shares.size() && unserved > 0; ++place) {
+            if (graded[place] != last.index || needs[place] == 0 || shares[place].free > free_max)
+                continue;
+            needs[place] = 0;
+            --unserved;
+        }
     }
     return needs;
 }
@@ -61,21 +183,32 @@ double drop_slivers(double spare, double sliver, std::span<Share> shares) {
 }  // namespace
 
 void level_by_demand(const Pot& pot, std::span<Share> shares) {
-    Order served;
-    double spare = pot.spare - serve_wanted(pot.spare, shares, served);
-    if (spare > 8 * pot.flow.large) spare *= 1 - reserve_part;
-
-    double needs = 0;
-    double least = HUGE_VAL;
-    for (Share& share : shares) {
-        share.target = need_of(pot, share, static_cast<double>(shares.size()));
-        needs += share.target;
-        least = std::min(least, share.target);
+    double spare = std::max(0.0, pot.spare - serve_wanted(pot.spare, shares));
+    const double even = 1 / static_cast<double>(shares.size());
+    if (pot.flow.mean <= 0 || spare == 0) {
+        const double part = spare * (1 - blind_reserve_part) * even;
+        for (Share& share : shares) {
+            share.low = share.target + low_busy * part;
+            share.target += part;
+        }
+        return;
     }
-    const double sliver = sliver_orders * pot.flow.mean;
-    if (spare * least / needs < sliver) needs = drop_slivers(spare, sliver, shares);
-    for (Share& share : shares) share.target *= spare / needs;
-    for (Share* share : served) share->target += share->wanted;
+    if (spare > reserve_from_orders * pot.flow.mean) spare *= 1 - reserve_part;
+    const PerShare<double> chances = chances_of(shares);
+    const PerShare<double> needs = needs_of(pot, spare, shares, chances);
+    const double needed = std::accumulate(needs.begin(), needs.end(), 0.0);
+    const bool roomy = needed<0.9 * spare&& * std::min_element(needs.begin(), needs.end())> 0;
+    const double scale = roomy ? 1 : spare / needed;
+    const double leftover = roomy ? spare - needed : 0;
+    for (std::size_t place = 0; place < shares.size(); ++place) {
+        Share& share = shares[place];
+        const double need = needs[place] * scale;
+        const double extra =
+            leftover * (leftover_even_part * even + leftover_busy_part * chances[place]);
+        const double low = chances[place] > even / 2 ? low_busy : low_idle;
+        share.low = share.target + low * need + low_leftover * extra;
+        share.target += need + extra;
+    }
 }
 
 }  // namespace headroom::ledger

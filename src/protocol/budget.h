@@ -33,9 +33,6 @@ constexpr Money free_of(Total granted, Total returned, Total used) {
     return granted - Total{returned.micros + used.micros};
 }
 
-// A gateway reports once its use of a budget has changed by this much of the ledger's target.
-inline constexpr double report_band = 0.25;
-
 // A budget's cover is the price move, from the shard's reference prices, that it is good for.
 inline constexpr double cover_step = 0.0025;
 inline constexpr std::uint32_t cover_steps_max = 63;
@@ -62,24 +59,29 @@ struct AccountTerms {
     Terms terms;
 };
 
+// Amounts that are only advice travel as floats, and may be off by this part.
+inline constexpr double float_error = 1e-6;
+
 struct Budget {
     AccountId account{};
-    std::uint32_t recall = 0;  // If set, return at once what is free beyond the target.
+    float keep = -1;  // Unless it is negative, a recall: return at once what is free beyond this.
     Total granted;
-    float target = 0;  // The free budget that the ledger aims at. Report if it strays from it.
-    float room = 0;    // The whole account has no more room than this.
+    float band = 0;  // Report once its use has changed by more than this.
+    float room = 0;  // The whole account has no more room than this.
 };
 
-// The sums are over the orders since the last report, approved or not.
+// The sums are over the charges of the orders since the last report, approved or not.
 struct Usage {
     AccountId account{};
     std::uint32_t orders = 0;
     Total returned;
     Total used;  // Open and filled.
     float demand = 0;
-    float largest = 0;
-    float wanted = 0;  // The largest that was refused for want of budget.
-    float padding = 0;
+    float demand_squares = 0;
+    float wanted = 0;           // The largest that was refused for want of budget.
+    std::uint8_t waiting = 0;   // Some order is waiting for budget.
+    std::uint8_t recalled = 0;  // It answers a recall.
+    std::uint8_t padding[2]{};
 };
 
 // Closable quantity is escrowed like money, for one side of one instrument at a time.

@@ -86,7 +86,7 @@ TEST(Recall, NeverHandsBackMoneyThatACheckSpends) {
     std::thread agent([&] {
         while (!done) {
             purses.on_budget({.account = Desk::account, .granted = granted += dollars(25)});
-            purses.on_budget({.account = Desk::account, .recall = 1, .granted = granted});
+            purses.on_budget({.account = Desk::account, .keep = 0, .granted = granted});
         }
     });
     Money spent;

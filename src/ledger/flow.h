@@ -1,0 +1,32 @@
+// What a leader learns of an account's orders from the gateways' reports. Sizes are charges.
+#pragma once
+
+namespace headroom::ledger {
+
+// Sums over some orders.
+struct Sample {
+    double orders = 0;
+    double sizes = 0;
+    double squares = 0;
+    double largest = 0;
+};
+
+// Sizes are taken to be log-normal, and are zero until an order is seen.
+struct Flow {
+    double orders_per_s = 0;
+    double orders_seen = 0;  // The sum of the shares' weights.
+    double mean = 0;
+    double sigma = 1;
+    double large = 0;  // About the largest of a few thousand.
+    Sample remembered;
+
+    // Adds a report's orders to `sample`. A freak order is cut down, or it would set the scale.
+    void gather(Sample& sample, double orders, double sizes, double squares) const;
+    // Takes in the orders of the last `elapsed_s`, and returns the factor by which the weight of
+    // all orders so far, these too, has faded.
+    double learn(const Sample& sample, double elapsed_s);
+    // The size that is so many standard deviations above the median.
+    [[nodiscard]] double size_at(double deviations) const;
+};
+
+}  // namespace headroom::ledger
