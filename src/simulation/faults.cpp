@@ -29,6 +29,7 @@ Faults::Faults(Cluster& cluster)
 
 void Faults::inject(Duration length, std::uint32_t count) {
     end_ = world_.now() + length;
+    fault_length_max_ = length * 2 / 3;
     for (const NodeId node : world_.nodes()) {
         if (!has_disk(node)) continue;
         cluster_.copy_disk(node);
@@ -44,7 +45,7 @@ void Faults::inject(Duration length, std::uint32_t count) {
 
 void Faults::strike() {
     const Duration length =
-        random_.chance(0.5) ? random_.spread(1ms, 1s) : random_.between(800ms, 2500ms);
+        random_.chance(0.5) ? random_.spread(1ms, 1s) : random_.between(800ms, fault_length_max_);
     (this->*random_.pick(kinds_))(std::min(length, end_ - world_.now()));
 }
 

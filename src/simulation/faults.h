@@ -47,6 +47,7 @@ private:
     std::vector<void (Faults::*)(Duration)> kinds_;
     std::set<NodeId> faulty_;
     Duration end_{};
+    Duration fault_length_max_{};
     std::uint32_t injected_ = 0;
 };
 

@@ -10,7 +10,6 @@
 namespace headroom::sim {
 namespace {
 
-constexpr Duration stormy_time = 4s;
 constexpr Duration recovery_time_max = 10s;
 
 Blueprint draw_blueprint(Random& random) {
@@ -36,7 +35,7 @@ Blueprint draw_blueprint(Random& random) {
     return blueprint;
 }
 
-void schedule_shocks(Cluster& cluster, Random& random) {
+void schedule_shocks(Cluster& cluster, Random& random, Duration stormy_time) {
     cluster.market().wander(stormy_time);
     for (std::uint32_t left = random.below(3); left > 0; --left) {
         const auto shape = static_cast<Shape>(random.below(shape_names.size()));
@@ -85,13 +84,15 @@ Result<> play(Cluster& cluster, Random& random, Outcome& outcome) {
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     Traders traders(cluster, cluster.settings().topology.shards);
     Faults faults(cluster);
+    // A few runs are long enough for the slowest timeouts, such as that of a risk run.
+    const Duration stormy_time = random.chance(0.04) ? 24s : 4s;
     traders.trade(stormy_time, random.spread(3ms, 15ms));
     for (std::uint32_t left = random.below(4); left > 0; --left) {
         const Duration lasting = random.spread(10ms, 500ms);
         cluster.world().after(random.between(0s, stormy_time),
                               [&traders, lasting] { traders.command(lasting); });
     }
-    schedule_shocks(cluster, random);
+    schedule_shocks(cluster, random, stormy_time);
     faults.inject(stormy_time, 1 + random.below(12));
     cluster.world().run_for(stormy_time);
     outcome.faults = faults.injected();
