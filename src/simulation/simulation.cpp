@@ -23,7 +23,7 @@ Blueprint draw_blueprint(Random& random) {
     constexpr std::array answers{AnswerWhen::recorded, AnswerWhen::recorded, AnswerWhen::copied,
                                  AnswerWhen::saved};
     settings.answer_when = random.pick(answers);
-    settings.tick = random.between(4ms, 10ms);
+    settings.tick = random.chance(0.25) ? Settings{}.tick : random.between(4ms, 10ms);
     settings.ring_records = random.chance(0.2) ? 64 : 1024;
 
     blueprint.firm = make_firm(random, topology.shards);
