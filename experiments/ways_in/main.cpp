@@ -75,11 +75,14 @@ Result<> run(const config::ClusterFile& file, std::uint32_t free_gateway) {
 }  // namespace
 }  // namespace headroom::ways
 
-int main(int count, char** arguments) {
+int main(int count, char** arguments) try {
     if (count != 3) return 2;
     const auto done = headroom::config::load(arguments[1]).and_then([&](const auto& file) {
         return headroom::ways::run(file, std::stoul(arguments[2]));
     });
     if (!done) fmt::print(stderr, "{}\n", done.error());
     return done ? 0 : 1;
+} catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
 }

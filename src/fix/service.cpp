@@ -97,13 +97,10 @@ class FixService final : public frontend::Service {
 public:
     explicit FixService(std::string own_name) : own_name_(std::move(own_name)) {}
 
-    Result<> add(Router& router, Permit& permit, const std::filesystem::path& folder) {
-        const frontend::Credentials& client = permit.credentials();
-        return Store::open(folder / (client.name + ".fix")).map([&](std::unique_ptr<Store> store) {
-            clients_[client.name] = {
-                client.secret,
-                std::make_unique<Counterparty>(router, permit, own_name_, std::move(store))};
-        });
+    void add(Router& router, Permit& permit, std::unique_ptr<Store> store) {
+        clients_[permit.credentials().name] = {
+            permit.credentials().secret,
+            std::make_unique<Counterparty>(router, permit, own_name_, std::move(store))};
     }
 
     std::unique_ptr<Session> accept(Instant now) override;
@@ -192,17 +189,25 @@ std::unique_ptr<Session> FixService::accept(Instant /*now*/) {
 
 std::string comp_id_of(std::uint32_t gateway) { return fmt::format("HEADROOM{}", gateway); }
 
-Result<std::unique_ptr<frontend::Service>> make_service(Router& router, std::span<Permit> permits,
-                                                        std::uint32_t gateway,
-                                                        const std::filesystem::path& folder) {
+Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
+                           const std::filesystem::path& folder) {
     std::error_code error;
     std::filesystem::create_directories(folder, error);
     if (error) return failure("{}: {}", folder.string(), error.message());
+    Stores stores;
+    for (const frontend::Credentials& client : clients) {
+        auto store = Store::open(folder / (client.name + ".fix"));
+        if (!store) return tl::unexpected(store.error());
+        stores.push_back(std::move(*store));
+    }
+    return stores;
+}
+
+std::unique_ptr<frontend::Service> make_service(Router& router, std::span<Permit> permits,
+                                                Stores stores, std::uint32_t gateway) {
     auto service = std::make_unique<FixService>(comp_id_of(gateway));
-    for (Permit& permit : permits) {
-        if (auto added = service->add(router, permit, folder); !added) {
-            return tl::unexpected(added.error());
-        }
+    for (std::size_t index = 0; index < permits.size(); ++index) {
+        service->add(router, permits[index], std::move(stores.at(index)));
     }
     return service;
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "fix/store.h"
 #include "frontend/router.h"
 #include "frontend/service.h"
 
@@ -13,11 +14,15 @@ namespace headroom::fix {
 // Each gateway has a CompID of its own, because only it knows which of its orders it has seen.
 std::string comp_id_of(std::uint32_t gateway);
 
-// Keeps the sessions in `folder`. The router and the permits must outlive it, and it must outlive
-// its connections.
-Result<std::unique_ptr<frontend::Service>> make_service(frontend::Router& router,
-                                                        std::span<frontend::Permit> permits,
-                                                        std::uint32_t gateway,
-                                                        const std::filesystem::path& folder);
+using Stores = std::vector<std::unique_ptr<Store>>;
+
+// One for each client, in order. After a busy day it takes seconds, and any thread may call it.
+Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
+                           const std::filesystem::path& folder);
+
+// The router and the permits must outlive it, and it must outlive its connections.
+std::unique_ptr<frontend::Service> make_service(frontend::Router& router,
+                                                std::span<frontend::Permit> permits, Stores stores,
+                                                std::uint32_t gateway);
 
 }  // namespace headroom::fix

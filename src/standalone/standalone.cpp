@@ -1,5 +1,7 @@
 #include "standalone/standalone.h"
 
+#include <future>
+
 #include "fix/service.h"
 #include "frontend/binary_service.h"
 #include "frontend/server.h"
@@ -41,16 +43,20 @@ private:
 // Orders come in bursts, and acknowledgements follow them, so the naps start short.
 Duration nap_after(Duration idle) { return idle < 100us ? 0us : idle < 20ms ? 100us : 2ms; }
 
-void serve(frontend::Server& server, bool spin, const Descriptor& stop_signals) {
-    Instant worked_at;
-    for (Instant look_at;;) {
-        if (runtime::now() > look_at) {
+// Returns true once `done` is, or false after a stop signal.
+bool serve(frontend::Server& server, bool spin, const Descriptor& stop_signals,
+           const std::function<bool()>& done) {
+    for (Instant worked_at, look_at;;) {
+        const Instant now = runtime::now();
+        if (now > look_at) {
             signalfd_siginfo signal{};
-            if (::read(stop_signals.get(), &signal, sizeof signal) > 0) return;
-            look_at = runtime::now() + 50ms;
+            if (::read(stop_signals.get(), &signal, sizeof signal) > 0) return false;
+            if (done()) return true;
+            look_at = now + 10ms;
         }
-        const Duration wait = spin ? Duration{} : nap_after(runtime::now() - worked_at);
-        if (server.turn(wait) != 0) worked_at = runtime::now();
+        if (server.turn(spin ? Duration{} : nap_after(now - worked_at)) != 0) {
+            worked_at = runtime::now();
+        }
     }
 }
 
@@ -66,18 +72,28 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     if (!lookup) return tl::unexpected(lookup.error());
 
     ClusterBackend backend({.cluster_file = file.path, .index = index}, std::move(*lookup));
+    // Reading the FIX sessions can take seconds, and the binary protocol need not wait for it.
+    auto opening = std::async(std::launch::async, [&] {
+        return fix::open_stores(*clients, file.disk_folder(NodeId{Role::gateway, index}) / "fix");
+    });
     frontend::Router router(backend);
     std::vector<frontend::Permit> permits;
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
     const auto binary = frontend::make_binary_service(router, permits);
-    const auto fix = fix::make_service(router, permits, index,
-                                       file.disk_folder(NodeId{Role::gateway, index}) / "fix");
-    if (!fix) return tl::unexpected(fix.error());
-
+    std::unique_ptr<frontend::Service> fix;
     frontend::Server server(router);
-    return server.listen(file.binary_address(index), *binary)
-        .and_then([&](auto) { return server.listen(file.fix_address(index), **fix); })
-        .map([&](auto) { serve(server, file.gateway_spin, stop); });
+
+    if (auto port = server.listen(file.binary_address(index), *binary); !port) {
+        return tl::unexpected(port.error());
+    }
+    const auto opened = [&] { return opening.wait_for(0s) == std::future_status::ready; };
+    if (!serve(server, file.gateway_spin, stop, opened)) return {};
+    return opening.get()
+        .and_then([&](fix::Stores stores) {
+            fix = fix::make_service(router, permits, std::move(stores), index);
+            return server.listen(file.fix_address(index), *fix);
+        })
+        .map([&](auto) { serve(server, file.gateway_spin, stop, [] { return false; }); });
 }
 
 }  // namespace headroom::standalone

@@ -35,7 +35,8 @@ public:
         backend.emplace(incarnation);
         router_.emplace(*backend);
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
-        service = fix::make_service(*router_, permits_, 0, folder.path()).value();
+        service = fix::make_service(*router_, permits_,
+                                    fix::open_stores(test_clients, folder.path()).value(), 0);
     }
     void stop() {
         session.reset();

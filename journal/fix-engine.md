@@ -1,0 +1,55 @@
+# QuickFIX or our own FIX layer
+
+## The problem
+
+An order must be answered in 50 us from socket to socket. QuickFIX has a session layer that many engines
+have been tested against, but it builds each message as a list of strings, and its usual store makes
+several system calls for each. The rule was to keep it unless it measured too slow.
+
+Two things ruled out using it whole. Its acceptor can't be given a listen address, and it runs its own
+thread, while the check must be called from one thread that also serves the binary protocol. So we drive
+`FIX::Session` from our own sockets.
+
+## Measurements
+
+A shared 32-core AMD EPYC virtual machine, with a load average of 28 to 82 from other work.
+
+`build/fix_store FOLDER` times the session alone: one NewOrderSingle in, one Pending New out. Three runs
+of 100,000:
+
+| store | p50, us | p99, us | after a killed process |
+| --- | --- | --- | --- |
+| QuickFIX's MemoryStore | 3.6 to 6.1 | 6.0 to 9.7 | nothing is left |
+| QuickFIX's FileStore | 15.4 to 15.5 | 29 to 40 | messages and sequence numbers |
+| our mapped log | 3.5 to 6.0 | 9.9 to 12.0 | those and the orders, as of one moment |
+
+`build/ways_in` times the whole path against a live cluster, with a spinning gateway. Four runs:
+
+| | p50, us | p99, us | over 50 us |
+| --- | --- | --- | --- |
+| bare TCP echo | 8.7 to 17.1 | 14 to 67 | 0.05 to 2.9% |
+| binary protocol | 13.5 to 16.2 | 36 to 284 | 0.5 to 3.0% |
+| FIX | 21.0 to 36.5 | 65 to 142 | 2.8 to 14.1% |
+
+## The choice
+
+QuickFIX stays. Its median is inside 50 us in every run. Its p99 is not, but on this machine a bare
+echo's was over too in two runs of four, and the engine itself accounts for about 6 us. A hand-written
+layer could save at most that, and would have to get resends, gap fills and resets right again. We did not
+build one. The tail has not been measured on a quiet machine.
+
+The store is ours, for two reasons. FileStore adds about 10 us at the median and 20 to 30 at p99. More
+important, the gateway must also store which cluster id each ClOrdID got, *before* the check. With that in a
+second file, a crash between the two writes could leave a fill counted but never reported, or reported
+twice. One log with one commit point has no such gap.
+
+Framing is ours too, in 25 lines: QuickFIX's parser buffers whatever length a stranger announces.
+
+## What went wrong
+
+- The first version read the store before it listened on either port. With a 285 MB file the gateway took
+  1.8 s to trade again, for binary clients too. The store now loads on another thread.
+- Without spinning, the median was 63 to 65 us for FIX and 45 to 53 us for the binary protocol. Waking the
+  gateway costs more than the engine does.
+- Debian's QuickFIX has no dictionary, and without one it takes a repeating group for a repeated tag. The
+  Parties group is declared in code.

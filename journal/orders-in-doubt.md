@@ -1,0 +1,40 @@
+# Settling an order in doubt
+
+## The problem
+
+A client sends an order and the connection breaks. The order may be unread in a paused gateway's socket,
+approved but unsaved, or already filled. Sending it elsewhere can trade it twice, and calling it refused can
+hide a live order.
+
+## Options
+
+These were weighed by counter-example, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Retry on another gateway, which looks for a duplicate | Finding no record proves nothing while the first gateway may wake up. Making it proof needs a network hop in every check. |
+| Report a refusal after a timeout | The order leaves on the answer, so it can be live with no answer delivered. |
+| Read only the dead gateway's journal | An order can reach an exchange before its record is saved. |
+| Bind the id to one incarnation, and say "absent" only when that can no longer act | Chosen. The price is a wait of about one lease term, for the doubtful orders only. |
+
+## The order of reading matters
+
+"Absent" needs three facts: the shard has sealed the incarnation, every exchange has closed its login and not
+listed the id, and the id is not in the journal. The journal must be read *after* the first two are known.
+Otherwise an approval saved between the reading and the seal is in neither place: the reading was too early,
+and the exchanges list only what lies beyond the saved end. `AnApprovalSavedJustBeforeTheSealIsNotMissed` pins
+that.
+
+Three smaller traps:
+
+- A shard that never heard of an incarnation will never reclaim it, so a doubt would last for ever. A gateway
+  therefore takes no client until every shard has leased to it.
+- A living gateway that says "absent" must also refuse that id from then on, or a delayed copy could still be
+  checked.
+- A saved approval is not proof that the order was sent. So the outcome also gives what rests and what filled.
+
+## How it is checked
+
+`test_binary_live` and `test_fix_live` send orders that each fill one lot, and kill, wipe, pause or cut the
+gateway in mid-stream. The ledger's position must then equal the number of orders that the client was told are
+live, and no order that it was told is denied or lost may have traded.
