@@ -51,5 +51,3 @@ Framing is ours too, in 25 lines: QuickFIX's parser buffers whatever length a st
   1.8 s to trade again, for binary clients too. The store now loads on another thread.
 - Without spinning, the median was 63 to 65 us for FIX and 45 to 53 us for the binary protocol. Waking the
   gateway costs more than the engine does.
-- Debian's QuickFIX has no dictionary, and without one it takes a repeating group for a repeated tag. The
-  Parties group is declared in code.

@@ -38,3 +38,6 @@ Three smaller traps:
 `test_binary_live` and `test_fix_live` send orders that each fill one lot, and kill, wipe, pause or cut the
 gateway in mid-stream. The ledger's position must then equal the number of orders that the client was told are
 live, and no order that it was told is denied or lost may have traded.
+
+One such run failed because `Client::wait_until_connected` returned at the first login, so the first orders
+went to the second choice of gateway and the fault missed the flow. It now waits for the preferred one.

@@ -51,7 +51,8 @@ public:
     Client& operator=(const Client&) = delete;
 
     [[nodiscard]] bool connected() const;
-    // Polls until a gateway has taken the login. If none does in time, last_error() says why.
+    // Polls until the most preferred gateway that is up has taken the login. If none does in time,
+    // last_error() says why.
     [[nodiscard]] bool wait_until_connected(Duration timeout);
     [[nodiscard]] const std::string& last_error() const;
 

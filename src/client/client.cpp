@@ -43,6 +43,14 @@ public:
         return link == links_.end() ? nullptr : &*link;
     }
 
+    // A gateway is up, and each that is preferred to it has had its chance.
+    [[nodiscard]] bool has_chosen() const {
+        const auto link = std::find_if(links_.begin(), links_.end(), [](const Link& each) {
+            return each.up() || !each.has_failed();
+        });
+        return link != links_.end() && link->up();
+    }
+
     Link* link_to(Incarnation incarnation) {
         for (Link& link : links_) {
             if (link.up() && link.connection().incarnation == incarnation) return &link;
@@ -160,7 +168,7 @@ bool Client::connected() const { return parts_->preferred_link() != nullptr; }
 
 bool Client::wait_until_connected(Duration timeout) {
     const Instant deadline = runtime::now() + timeout;
-    while (!connected() && runtime::now() < deadline) poll(deadline - runtime::now());
+    while (!parts_->has_chosen() && runtime::now() < deadline) poll(deadline - runtime::now());
     return connected();
 }
 

@@ -30,6 +30,7 @@ public:
         : options_(options), name_(std::move(name)), address_(address), owner_(owner) {}
 
     [[nodiscard]] bool up() const { return up_; }
+    [[nodiscard]] bool has_failed() const { return connect_at_ != Instant{}; }  // Ever.
     [[nodiscard]] Connection connection() const { return connection_; }
     [[nodiscard]] int descriptor() const { return socket_ ? socket_->descriptor() : -1; }
     [[nodiscard]] bool has_output() const { return !output_.empty(); }
