@@ -34,7 +34,7 @@ three are an election, and etcd adds only a second thing that must be up.
 ## What we chose
 
 Keepers enforce epochs, and one procedure serves for sealing and for leading. The price is about
-2,500 lines that have to be right.
+4,000 lines that have to be right.
 
 **A restarted keeper waits for both peers.** We looked for a way to go on with one keeper dead and
 another freshly restarted, and there is none that is safe. The dead one and the restarted one may
