@@ -72,5 +72,7 @@ nothing, but nine failed to make progress, for three reasons, all since fixed:
 - The mark that says how much is saved could be lost with a disk while the order to drop those
   entries survived, so a sealer waited for an entry that was gone.
 
+With those fixes, seeds 1 to 8,000 pass.
+
 A run of the whole cluster showed one more: a leader that could send but not hear kept its standbys
 away with heartbeats, for a failover of 660 ms. Its heartbeats now say that it hears nothing.

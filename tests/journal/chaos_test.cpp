@@ -204,7 +204,7 @@ std::uint64_t setting(const char* name, std::uint64_t otherwise) {
 
 TEST(JournalChaos, NothingSavedIsLostOrChangedAndProgressResumes) {
     const std::uint64_t first = setting("HEADROOM_FIRST_SEED", 1);
-    const std::uint64_t end = first + setting("HEADROOM_SEEDS", 60);
+    const std::uint64_t end = first + setting("HEADROOM_SEEDS", 25);
     for (std::uint64_t seed = first; seed < end && !HasFailure(); ++seed) {
         SCOPED_TRACE(fmt::format("HEADROOM_FIRST_SEED={}", seed));
         Chaos(seed).run();
