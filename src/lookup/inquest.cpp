@@ -42,6 +42,7 @@ Outcome Inquest::ask(const Question& question) {
     if (!record && search.concluded) {
         if (!search.vouched && !shard.reclaimed()) return {};
         const DropEvent* event = shard.aftermath.unsaved(question.id);
+        if (event == nullptr && archived_) return {};
         if (event == nullptr) return {.fate = Fate::absent, .reclaimed = shard.reclaimed()};
         record = approval_of(*event);
     }
@@ -115,7 +116,9 @@ Result<std::size_t> Inquest::continue_scan() {
         const auto found = records::read_entry(entry->bytes);
         if (!found) return tl::unexpected(found.error());
         for (const records::Record& record : *found) note(record);
-        if (scanning_own_) scan_next_ = entry->index + 1;
+        if (!scanning_own_) continue;
+        archived_ = archived_ || entry->index != scan_next_;
+        scan_next_ = entry->index + 1;
     }
     if (!scan_->at_end()) return read;
     if (scan_later_.empty()) {

@@ -66,6 +66,7 @@ private:
 
     std::unique_ptr<journal::Reader> scan_;
     bool scanning_own_ = false;
+    bool archived_ = false;  // Entries have been deleted, so a missing record proves nothing.
     std::deque<Incarnation> scan_later_;
     journal::Index scan_next_ = 1;
     Instant scan_due_;

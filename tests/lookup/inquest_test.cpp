@@ -22,6 +22,7 @@ public:
     void on_tick(Instant /*now*/) override {}
     std::optional<journal::Entry> next() override {
         if (stalled_ || next_ > entries_.size()) return std::nullopt;
+        while (entries_[next_ - 1].empty()) ++next_;  // Deleted.
         ++next_;
         return journal::Entry{next_ - 1, entries_[next_ - 2]};
     }
@@ -137,6 +138,15 @@ TEST_F(Inquests, ASalvagedApprovalIsFoundInTheSuccessorsJournal) {
     reclaim();
     EXPECT_EQ(ask(1).fate, Fate::approved);
     EXPECT_EQ(ask(1).resting, 0);
+}
+
+TEST_F(Inquests, AnIdThatMayHaveBeenArchivedIsNotCalledAbsent) {
+    to_journal(dead, Kind::approval, 1);
+    to_journal(dead, Kind::approval, 2);
+    journals[journal::journal_of(dead)].front().clear();
+    reclaim();
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    EXPECT_EQ(ask(2).fate, Fate::approved);
 }
 
 TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {
