@@ -30,7 +30,7 @@ struct ClusterFile {
     Settings settings;
     std::uint32_t etcd_members = 3;    // Zero runs without a directory.
     std::uint32_t feeds = 1;           // Zero or one: the simulated price feed.
-    std::uint32_t consoles = 0;        // Zero or one.
+    std::uint32_t consoles = 1;        // Zero or one.
     std::uint32_t risk_slots = 1;      // Runs at once on each risk worker.
     std::uint32_t ticks_per_s = 1000;  // Of the simulated feed.
 

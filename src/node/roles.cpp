@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "console/node.h"
 #include "csv/reference_files.h"
 #include "directory/member.h"
 #include "disk/file_disk.h"
@@ -86,6 +87,10 @@ Result<> run_exchange(const Stage& stage) {
     return (*exchange)->checkpoint(runtime::now());
 }
 
+Result<> run_console(const Stage& stage) {
+    return console::make_node(stage.loop, stage.file).map([&](const auto& node) { stage.loop.run(*node); });
+}
+
 Result<> run_on_loop(const config::ClusterFile& file, NodeId self, Result<> (*role)(const Stage&)) {
     const Descriptor signals = runtime::catch_stop_signals();
     const auto member = directory::Member::join(file, self);
@@ -114,6 +119,8 @@ Result<> run_role(const config::ClusterFile& file, NodeId self) {
             return run_on_loop(file, self, run_relay);
         case Role::exchange:
             return run_on_loop(file, self, run_exchange);
+        case Role::console:
+            return run_on_loop(file, self, run_console);
         case Role::feed:
             return run_on_loop(file, self, run_feed);
         default:

@@ -64,6 +64,7 @@ Result<runtime::Reply<ShardView>> Session::look(ShardQuery query, Duration timeo
     query.first_command = static_cast<std::uint32_t>(lists_[query.shard].commands.size());
     auto reply = client_.ask<ShardView>(file_.replicas(query.shard), query, timeout,
                                         [&](const ShardView& view) { return view.query == query; });
+    cut_off_ = !reply;
     if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
     for (Command& command : std::exchange(reply->message.commands, {})) {
         if (auto learnt = learn(query.shard, std::move(command)); !learnt)

@@ -44,6 +44,8 @@ public:
 
     [[nodiscard]] const config::ClusterFile& file() const { return file_; }
     [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
+    // The latest look got no answer.
+    [[nodiscard]] bool is_cut_off() const { return cut_off_; }
     runtime::Client& client() { return client_; }
     // These four are as of the latest look at each shard.
     [[nodiscard]] const std::shared_ptr<const Reference>& reference() const { return reference_; }
@@ -70,6 +72,7 @@ private:
     std::shared_ptr<const Reference> reference_;
     Controls controls_;
     std::vector<List> lists_;  // By shard.
+    bool cut_off_ = false;
 };
 
 }  // namespace headroom::operate

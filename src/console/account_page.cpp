@@ -1,0 +1,77 @@
+#include "console/account_page.h"
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <charconv>
+
+#include "operate/words.h"
+
+namespace headroom::console {
+namespace {
+
+using Row = const AccountRow&;
+constexpr std::size_t rows_max = 1000;
+
+// Ties go by name, so a key that is always the same sorts by name.
+const std::map<std::string, double (*)(Row)> sort_keys{
+    {"name", [](Row) { return 0.0; }},
+    {"usage", usage_of},
+    {"limit", [](Row row) { return to_double(row.limit); }},
+    {"exposure", [](Row row) { return to_double(row.exposure); }},
+    {"held", [](Row row) { return to_double(row.held); }},
+    {"room", [](Row row) { return to_double(row.limit - row.exposure); }},
+    {"run_age_s", [](Row row) { return seconds_in(row.run_age); }}};
+
+std::optional<std::size_t> count_in(const std::string& text) {
+    std::size_t count = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+    if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+    return count;
+}
+
+bool has_flag(Row row, std::string_view flag) {
+    const auto flags = operate::flags_of(row);
+    return std::find(flags.begin(), flags.end(), flag) != flags.end();
+}
+
+}  // namespace
+
+double usage_of(const AccountRow& row) {
+    const double spent = to_double(row.exposure);
+    if (row.limit > Money{}) return spent / to_double(row.limit);
+    return row.exposure > row.limit ? 2 : 1;
+}
+
+Result<AccountPage> select_accounts(const Snapshot& snapshot, std::map<std::string, std::string> query) {
+    query.insert({{"sort", "usage"}, {"order", "desc"}, {"offset", "0"}, {"count", "100"}});
+    const auto key = sort_keys.find(query["sort"]);
+    const auto offset = count_in(query["offset"]);
+    const auto count = count_in(query["count"]);
+    const bool ascending = query["order"] == "asc";
+    const std::string &search = query["search"], &desk = query["desk"], &flag = query["flag"];
+    if (key == sort_keys.end()) return failure("accounts can't be sorted by '{}'", query["sort"]);
+    if (!ascending && query["order"] != "desc") return failure("'order' must be asc or desc");
+    if (!offset) return failure("'offset' must be a whole number");
+    if (!count || *count > rows_max) return failure("'count' must be from 0 to {}", rows_max);
+    if (!flag.empty() && !has_flag({{}, 1, 1, 1, 1}, flag)) return failure("there is no flag '{}'", flag);
+
+    const Reference& reference = *snapshot.reference;
+    std::vector<const AccountRow*> rows;
+    for (Row row : snapshot.accounts) {
+        const Account& account = reference.account(row.account);
+        if ((desk.empty() || account.desk == desk) && (flag.empty() || has_flag(row, flag)) &&
+            (search.empty() || boost::icontains(account.name, search))) {
+            rows.push_back(&row);
+        }
+    }
+    const auto rank = [&](const AccountRow* row) {
+        return std::pair<double, std::string_view>(key->second(*row), reference.account(row->account).name);
+    };
+    const auto first = rows.begin() + std::min(*offset, rows.size());
+    const auto last = first + std::min<std::size_t>(*count, rows.end() - first);
+    std::partial_sort(rows.begin(), last, rows.end(), [&](const auto* a, const auto* b) {
+        return ascending ? rank(a) < rank(b) : rank(b) < rank(a);
+    });
+    return AccountPage{rows.size(), {first, last}};
+}
+
+}  // namespace headroom::console

@@ -1,0 +1,214 @@
+#include "console/http.h"
+
+#include <httplib.h>
+#include <poll.h>
+
+#include <future>
+#include <list>
+#include <nlohmann/json.hpp>
+
+#include "runtime/clock.h"
+#include "runtime/socket.h"
+
+namespace headroom::console {
+namespace {
+
+constexpr Duration response_time_max = 5s;
+constexpr Duration linger_max = 200ms;
+constexpr Duration stop_check_every = 100ms;
+
+bool wait_for(int socket, short event, Instant deadline) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime::now());
+    pollfd watched{socket, event, 0};
+    return left > 0ms && poll(&watched, 1, static_cast<int>(left.count())) > 0;
+}
+
+void send_all(int socket, std::string_view bytes) {
+    const Instant deadline = runtime::now() + response_time_max;
+    while (!bytes.empty() && wait_for(socket, POLLOUT, deadline)) {
+        const ssize_t sent = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+        if (sent < 0 && errno != EAGAIN) return;
+        bytes.remove_prefix(std::max<ssize_t>(sent, 0));
+    }
+}
+
+// Closing a socket with input unread resets it, and the client may then never see the response.
+void linger(int socket) {
+    shutdown(socket, SHUT_WR);
+    const Instant deadline = runtime::now() + linger_max;
+    std::array<char, 4096> ignored{};
+    while (wait_for(socket, POLLIN, deadline) && recv(socket, ignored.data(), ignored.size(), 0) > 0) {
+    }
+}
+
+std::string refusal(int status, std::string_view phrase) {
+    const std::string body = error_response(status, phrase).body;
+    return fmt::format(
+        "HTTP/1.1 {} {}\r\nConnection: close\r\nContent-Type: application/json\r\n"
+        "Content-Length: {}\r\n\r\n{}",
+        status, phrase, body.size(), body);
+}
+
+// Reads one request within the limits, and collects the response.
+class BoundedStream final : public httplib::Stream {
+public:
+    explicit BoundedStream(int socket) : socket_(socket) {}
+
+    ssize_t read(char* out, size_t size) override {
+        if (next_ == filled_ && !fill()) return -1;
+        size = std::min(size, filled_ - next_);
+        std::copy_n(&input_[next_], size, out);
+        next_ += size;
+        return static_cast<ssize_t>(size);
+    }
+    ssize_t write(const char* bytes, size_t size) override {
+        response_.append(bytes, size);
+        return static_cast<ssize_t>(size);
+    }
+    [[nodiscard]] bool is_readable() const override { return true; }
+    [[nodiscard]] bool is_writable() const override { return true; }
+    void get_remote_ip_and_port(std::string& ip, int& port) const override {
+        sockaddr_in peer{};
+        socklen_t size = sizeof peer;
+        getpeername(socket_, reinterpret_cast<sockaddr*>(&peer), &size);
+        std::array<char, INET_ADDRSTRLEN> text{};
+        ip = inet_ntop(AF_INET, &peer.sin_addr, text.data(), text.size());
+        port = ntohs(peer.sin_port);
+    }
+    void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+    [[nodiscard]] socket_t socket() const override { return socket_; }
+
+    // Browsers open spare connections and leave them silent. Those get no response.
+    [[nodiscard]] std::string_view response() const {
+        return filled_ == 0 ? std::string_view() : refusal_.empty() ? response_ : refusal_;
+    }
+
+private:
+    bool refuse(int status, std::string_view phrase) {
+        refusal_ = refusal(status, phrase);
+        return false;
+    }
+
+    bool fill() {
+        if (!refusal_.empty()) return false;
+        if (filled_ == input_.size()) return refuse(413, "Content Too Large");
+        if (!wait_for(socket_, POLLIN, deadline_)) return refuse(408, "Request Timeout");
+        const ssize_t count = recv(socket_, &input_[filled_], input_.size() - filled_, 0);
+        if (count <= 0) return false;
+        // The library matches some lines with std::regex, which recurses once for each character.
+        for (const char c : std::string_view(&input_[filled_], count)) {
+            line_bytes_ = c == '\n' ? 0 : line_bytes_ + 1;
+            if (line_bytes_ > line_bytes_max) return refuse(413, "Content Too Large");
+        }
+        filled_ += count;
+        return true;
+    }
+
+    int socket_;
+    Instant deadline_ = runtime::now() + request_time_max;
+    std::array<char, request_bytes_max> input_{};
+    std::size_t filled_ = 0;
+    std::size_t next_ = 0;
+    std::size_t line_bytes_ = 0;
+    std::string response_;
+    std::string refusal_;
+};
+
+HttpRequest request_of(const httplib::Request& in) {
+    constexpr std::string_view scheme = "Bearer ";
+    const std::string authorization = in.get_header_value("Authorization");
+    return {.method = in.method == "HEAD" ? "GET" : in.method,
+            .path = in.path,
+            .query = {in.params.begin(), in.params.end()},
+            .token = authorization.starts_with(scheme) ? authorization.substr(scheme.size()) : "",
+            .body = in.body,
+            .peer = in.remote_addr};
+}
+
+void respond(httplib::Response& out, const HttpResponse& response) {
+    out.status = response.status;
+    if (response.status == 401) out.set_header("WWW-Authenticate", "Bearer");
+    out.set_content(response.body, response.type);
+}
+
+// What can be refused before the body is read.
+std::optional<HttpResponse> screen(const httplib::Request& in) {
+    if (in.method == "GET" || in.method == "HEAD") return std::nullopt;
+    if (in.method != "POST") return error_response(405, "only GET and POST are served");
+    if (!in.has_header("Content-Length") || in.has_header("Transfer-Encoding") ||
+        in.has_header("Content-Encoding")) {
+        return error_response(411, "send a plain body with a Content-Length");
+    }
+    if (in.get_header_value<std::uint64_t>("Content-Length") > body_bytes_max)
+        return error_response(413, fmt::format("a body may hold {} bytes", body_bytes_max));
+    return std::nullopt;
+}
+
+class ThreadedServer final : public HttpServer, private httplib::Server {
+public:
+    ThreadedServer(Descriptor listener, HttpServer::Handler handler)
+        : listener_(std::move(listener)), handler_(std::move(handler)) {
+        set_default_headers({{"Cache-Control", "no-store"},
+                             {"X-Content-Type-Options", "nosniff"},
+                             {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"}});
+        set_pre_routing_handler([](const httplib::Request& in, httplib::Response& out) {
+            const auto refused = screen(in);
+            if (refused) respond(out, *refused);
+            return refused ? HandlerResponse::Handled : HandlerResponse::Unhandled;
+        });
+        const auto handle = [this](const httplib::Request& in, httplib::Response& out) {
+            respond(out, handler_(request_of(in)));
+        };
+        Get(".*", handle);
+        Post(".*", handle);
+        acceptor_ = std::jthread([this](const std::stop_token& stop) { accept_until(stop); });
+    }
+
+private:
+    void accept_until(const std::stop_token& stop) {
+        std::list<std::future<void>> open;
+        while (!stop.stop_requested()) {
+            if (!wait_for(listener_.get(), POLLIN, runtime::now() + stop_check_every)) continue;
+            Descriptor socket = runtime::accept_from(listener_.get());
+            open.remove_if([](auto& each) { return each.wait_for(0s) == std::future_status::ready; });
+            if (!socket) {
+                std::this_thread::sleep_for(1ms);  // Out of descriptors, perhaps.
+            } else if (open.size() >= connections_max) {
+                send_all(socket.get(), refusal(503, "Service Unavailable"));
+            } else {
+                open.push_back(std::async(std::launch::async, &ThreadedServer::serve, this, std::move(socket)));
+            }
+        }
+    }
+
+    void serve(Descriptor socket) {
+        BoundedStream stream(socket.get());
+        bool closed = false;
+        process_request(stream, true, closed, [](httplib::Request& in) {
+            // The library's Brotli runs at its slowest level, and no response is large.
+            in.headers.erase("Accept-Encoding");
+            in.ranges.clear();
+        });
+        send_all(socket.get(), stream.response());
+        linger(socket.get());
+    }
+
+    Descriptor listener_;
+    HttpServer::Handler handler_;
+    std::jthread acceptor_;
+};
+
+}  // namespace
+
+HttpResponse error_response(int status, std::string_view cause) {
+    const nlohmann::json body{{"error", cause}};
+    return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+Result<std::unique_ptr<HttpServer>> HttpServer::start(const runtime::Address& address, Handler handler) {
+    auto listener = runtime::listen_on(address);
+    if (!listener) return tl::unexpected(listener.error());
+    return std::make_unique<ThreadedServer>(std::move(*listener), std::move(handler));
+}
+
+}  // namespace headroom::console

@@ -1,0 +1,50 @@
+// A small HTTP server in which no client can hold up another.
+//
+// cpp-httplib parses and writes the messages. Its own listener is not used: that has a fixed pool
+// of threads and a timeout for each read, so a few clients that trickle bytes would stall them all.
+// Here each connection has its own thread, one request, and a deadline for the whole of it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/result.h"
+#include "runtime/address.h"
+
+namespace headroom::console {
+
+inline constexpr std::size_t connections_max = 256;
+inline constexpr std::size_t line_bytes_max = 4 << 10;
+inline constexpr std::size_t body_bytes_max = 4 << 10;
+inline constexpr std::size_t request_bytes_max = 16 << 10;
+inline constexpr Duration request_time_max = 2s;
+
+struct HttpRequest {
+    std::string method;
+    std::string path;  // Decoded.
+    std::map<std::string, std::string> query;
+    std::string token;  // From "Authorization: Bearer".
+    std::string body;
+    std::string peer;
+};
+
+struct HttpResponse {
+    int status = 200;
+    std::string body;
+    std::string type = "application/json";
+};
+
+HttpResponse error_response(int status, std::string_view cause);
+
+class HttpServer {
+public:
+    // Called on many threads at once.
+    using Handler = std::function<HttpResponse(const HttpRequest&)>;
+
+    static Result<std::unique_ptr<HttpServer>> start(const runtime::Address& address, Handler handler);
+    // Waits for the requests in hand.
+    virtual ~HttpServer() = default;
+};
+
+}  // namespace headroom::console

@@ -1,0 +1,94 @@
+#include "console/monitor.h"
+
+#include "operate/words.h"
+#include "runtime/clock.h"
+#include "runtime/ping.h"
+
+namespace headroom::console {
+namespace {
+
+constexpr Duration fresh_for = 900ms;
+constexpr Duration patience = 400ms;
+constexpr Duration etcd_every = 5s;
+constexpr std::size_t actions_max = 200;
+
+}  // namespace
+
+Monitor::Monitor(operate::Session session)
+    : session_(std::move(session)), etcd_(session_.file().etcd_members) {
+    for (const std::string& name : session_.file().process_names()) {
+        if (const auto node = runtime::parse_node(name)) nodes_.insert(*node);
+    }
+}
+
+// etcd may take seconds to fail, so an answer that is not there yet waits for the next look.
+void Monitor::look_at_directory(Snapshot& snapshot) {
+    const Instant now = runtime::now();
+    const bool due = now >= etcd_due_;
+    if (due) etcd_due_ = now + etcd_every;
+    for (std::uint32_t index = 0; index < etcd_.size(); ++index) {
+        EtcdMember& member = etcd_[index];
+        if (due && !member.asking.valid()) {
+            member.asking = std::async(std::launch::async, [&file = session_.file(), index] {
+                return directory::Directory::open(file, index).and_then(&directory::Directory::list);
+            });
+        }
+        if (member.asking.valid() && member.asking.wait_for(20ms) == std::future_status::ready) {
+            const auto listing = member.asking.get();
+            member.up = listing.has_value();
+            for (const auto& [node, entry] : listing.value_or(directory::Listing{}).entries) {
+                if (nodes_.insert(node).second) session_.client().loop().set_address(node, entry.address);
+            }
+        }
+        if (member.up) snapshot.nodes.push_back({fmt::format("etcd:{}", index), *member.up});
+    }
+}
+
+void Monitor::look_at_nodes(Snapshot& snapshot) {
+    runtime::Client& client = session_.client();
+    const auto pongs =
+        client.ask_each<runtime::Pong>({nodes_.begin(), nodes_.end()}, runtime::Ping{}, patience);
+    std::vector<NodeId> gateways;
+    for (const NodeId node : nodes_) {
+        const auto pong = pongs.find(node);
+        const bool up = pong != pongs.end();
+        snapshot.nodes.push_back({runtime::node_name(node), up, up ? pong->second.uptime : 0s});
+        if (node.role != Role::gateway) continue;
+        snapshot.gateways[node.index] = std::nullopt;
+        if (up) gateways.push_back(node);
+    }
+    counted_at_ = runtime::now();
+    for (const auto& [node, view] : client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience))
+        snapshot.gateways[node.index] = view;
+}
+
+void Monitor::look_at_shards(Snapshot& snapshot) {
+    for (std::uint32_t index = 0; index < session_.shards(); ++index) {
+        Shard& shard = snapshot.shards.emplace_back();
+        if (auto reply = session_.look({.shard = index, .with_accounts = 1}, patience))
+            shard = {reply->from, std::move(reply->message), session_.commands_lacking(index)};
+    }
+    snapshot.reference = session_.reference();
+    const auto actions = session_.actions();
+    for (auto each = actions.rbegin(); each != actions.rend() && snapshot.actions.size() < actions_max; ++each) {
+        const Command& command = **each;
+        snapshot.actions.push_back({command.id, command.wall_ns, command.who,
+                                    operate::describe(command, *snapshot.reference), command.why});
+    }
+}
+
+std::shared_ptr<const Snapshot> Monitor::latest() {
+    const std::lock_guard lock(mutex_);
+    if (runtime::now() < fresh_until_.load()) return snapshot_;
+    const Instant counted_before = counted_at_;
+    auto snapshot = std::make_shared<Snapshot>(Snapshot{.wall_ns = runtime::wall_ns()});
+    look_at_directory(*snapshot);
+    look_at_nodes(*snapshot);
+    look_at_shards(*snapshot);
+    snapshot->derive(*snapshot_, counted_at_ - counted_before);
+    snapshot_ = std::move(snapshot);
+    fresh_until_ = runtime::now() + fresh_for;
+    return snapshot_;
+}
+
+}  // namespace headroom::console

@@ -1,0 +1,106 @@
+// What one look at the whole cluster found, and the sums that the API and the metrics share.
+#pragma once
+
+#include <deque>
+
+#include "operate/session.h"
+
+namespace headroom::console {
+
+using Histogram = decltype(GatewayView::check_ns);
+using Answers = decltype(GatewayView::answers);
+
+// What gateways did over some time.
+struct Traffic {
+    double seconds = 0;
+    Answers answers{};
+    Histogram check_ns{};
+    Histogram saved_ns{};
+
+    // Empty if a count went down, as after a restart.
+    static std::optional<Traffic> between(const GatewayView& before, const GatewayView& after);
+    void add_counts(const Traffic& other);
+    [[nodiscard]] std::uint64_t count(Verdict verdict) const;
+    [[nodiscard]] std::uint64_t orders() const;
+    [[nodiscard]] double per_s(std::uint64_t count) const;
+};
+
+// The top of the bucket that holds this share of the durations. Zero if there are none.
+Duration quantile(const Histogram& histogram, double share);
+
+// From one snapshot to the next.
+struct Sample {
+    std::int64_t wall_ns = 0;
+    Traffic traffic;
+    std::uint64_t fills = 0;
+    std::uint64_t runs = 0;
+    std::uint32_t shocked = 0;
+};
+
+struct NodeHealth {
+    std::string name;
+    bool up = false;
+    Duration uptime{};
+};
+
+struct Action {
+    std::uint64_t id = 0;
+    std::int64_t wall_ns = 0;
+    std::string who;
+    std::string what;
+    std::string why;
+};
+
+struct Shard {
+    std::optional<NodeId> leader;  // If none answered, the view is empty.
+    ShardView view;
+    std::size_t commands_lacking = 0;
+};
+
+// Doubles, since a sum over the firm may be beyond money_max.
+struct Totals {
+    std::uint32_t accounts = 0;
+    std::uint32_t deficits = 0;
+    std::uint32_t killed = 0;
+    std::uint32_t shocked = 0;
+    std::uint32_t limits_pending = 0;
+    double limit = 0;
+    double held = 0;
+    double exposure = 0;
+    double deficit = 0;
+    Duration oldest_run{};
+
+    void add(const AccountRow& row);
+};
+
+struct Holding {
+    double held = 0;
+    double free = 0;
+};
+
+struct Snapshot {
+    std::int64_t wall_ns = 0;
+    std::shared_ptr<const Reference> reference;
+    std::vector<NodeHealth> nodes;
+    std::vector<Shard> shards;
+    std::map<std::uint32_t, std::optional<GatewayView>> gateways;  // Empty if it did not answer.
+    std::vector<Action> actions;                                   // The latest, newest first.
+
+    // These follow from the above and from the snapshot before.
+    std::vector<AccountRow> accounts;
+    Totals firm;
+    std::map<std::string, Totals> desks;
+    std::map<std::pair<Incarnation, HolderState>, Holding> holdings;  // Summed over the shards.
+    std::vector<HaltRow> halts;
+    std::map<std::uint32_t, Traffic> gateway_traffic;
+    std::deque<Sample> trend;      // Oldest first.
+    std::uint32_t storm_peak = 0;  // The most accounts shocked since none was.
+
+    void derive(const Snapshot& before, Duration elapsed);
+    // What is the same on every shard, from the first that answered. Null if none did.
+    [[nodiscard]] const ShardView* standing() const;
+    // Every shard is open and some gateway is ready.
+    [[nodiscard]] bool can_trade() const;
+};
+
+}  // namespace headroom::console
