@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "client/names.h"
 #include "console/tokens.h"
+#include "operate/archive.h"
 #include "operate/explain.h"
 #include "operate/export.h"
 #include "operate/request.h"
@@ -28,6 +29,7 @@ struct Arguments {
     csv::ReferenceFiles files;
     std::string subject;
     bool as_operator = false;
+    bool deletes = false;
 
     [[nodiscard]] Duration timeout() const { return timeout_s * 1s; }
 };
@@ -163,9 +165,11 @@ Result<int> run_explain(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_archive(Session& session, Arguments& arguments) {
-    return archive_journals(session, arguments.subject).map([&](std::uint64_t files) {
-        return print(fmt::format("wrote {} new files to {}\n", files, arguments.subject));
-    });
+    using operate::Originals;
+    return archive(session, arguments.subject, arguments.deletes ? Originals::remove : Originals::keep)
+        .map([&](std::uint64_t records) {
+            return print(fmt::format("added {} records to {}\n", records, arguments.subject));
+        });
 }
 
 Result<int> run_console(Session& session, Arguments& arguments) {
@@ -241,9 +245,9 @@ void add_operate_commands(Commands& commands) {
     add_export("approvals", "Every approval, once for each token", operate::export_approvals);
     add_export("fills", "Every fill, once", operate::export_fills);
     add_export("positions", "Every account's present positions", operate::export_positions);
-    builder.add("archive", "Copy the journals of ended gateways to a folder", run_archive)
-        .add_option("folder", subject)
-        ->required();
+    CLI::App& archive = builder.add("archive", "Copy the gateways' records to a folder", run_archive);
+    archive.add_option("folder", subject)->required();
+    archive.add_flag("--delete", builder.arguments().deletes, "Then delete them from the keepers; the day must be closed");
     builder.add("console", "Print a link that signs in to the web console", run_console)
         .add_flag("--operator", builder.arguments().as_operator,
                   "With the right to act, not only to look");

@@ -41,7 +41,8 @@ double usage_of(const AccountRow& row) {
     return row.exposure > row.limit ? 2 : 1;
 }
 
-Result<AccountPage> select_accounts(const Snapshot& snapshot, std::map<std::string, std::string> query) {
+Result<AccountPage> select_accounts(const Snapshot& snapshot,
+                                    std::map<std::string, std::string> query) {
     query.insert({{"sort", "usage"}, {"order", "desc"}, {"offset", "0"}, {"count", "100"}});
     const auto key = sort_keys.find(query["sort"]);
     const auto offset = count_in(query["offset"]);
@@ -52,7 +53,8 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot, std::map<std::stri
     if (!ascending && query["order"] != "desc") return failure("'order' must be asc or desc");
     if (!offset) return failure("'offset' must be a whole number");
     if (!count || *count > rows_max) return failure("'count' must be from 0 to {}", rows_max);
-    if (!flag.empty() && !has_flag({{}, 1, 1, 1, 1}, flag)) return failure("there is no flag '{}'", flag);
+    if (!flag.empty() && !has_flag({{}, 1, 1, 1, 1}, flag))
+        return failure("there is no flag '{}'", flag);
 
     const Reference& reference = *snapshot.reference;
     std::vector<const AccountRow*> rows;
@@ -64,7 +66,8 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot, std::map<std::stri
         }
     }
     const auto rank = [&](const AccountRow* row) {
-        return std::pair<double, std::string_view>(key->second(*row), reference.account(row->account).name);
+        return std::pair<double, std::string_view>(key->second(*row),
+                                                   reference.account(row->account).name);
     };
     const auto first = rows.begin() + std::min(*offset, rows.size());
     const auto last = first + std::min<std::size_t>(*count, rows.end() - first);

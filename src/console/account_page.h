@@ -11,7 +11,8 @@ struct AccountPage {
 };
 
 // `query` may have search, desk, flag, sort, order, offset and count.
-Result<AccountPage> select_accounts(const Snapshot& snapshot, std::map<std::string, std::string> query);
+Result<AccountPage> select_accounts(const Snapshot& snapshot,
+                                    std::map<std::string, std::string> query);
 
 // The share of the limit that is spent. Above 1 only in deficit.
 double usage_of(const AccountRow& row);

@@ -37,7 +37,8 @@ void linger(int socket) {
     shutdown(socket, SHUT_WR);
     const Instant deadline = runtime::now() + linger_max;
     std::array<char, 4096> ignored{};
-    while (wait_for(socket, POLLIN, deadline) && recv(socket, ignored.data(), ignored.size(), 0) > 0) {
+    while (wait_for(socket, POLLIN, deadline) &&
+           recv(socket, ignored.data(), ignored.size(), 0) > 0) {
     }
 }
 
@@ -148,9 +149,10 @@ class ThreadedServer final : public HttpServer, private httplib::Server {
 public:
     ThreadedServer(Descriptor listener, HttpServer::Handler handler)
         : listener_(std::move(listener)), handler_(std::move(handler)) {
-        set_default_headers({{"Cache-Control", "no-store"},
-                             {"X-Content-Type-Options", "nosniff"},
-                             {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"}});
+        set_default_headers(
+            {{"Cache-Control", "no-store"},
+             {"X-Content-Type-Options", "nosniff"},
+             {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"}});
         set_pre_routing_handler([](const httplib::Request& in, httplib::Response& out) {
             const auto refused = screen(in);
             if (refused) respond(out, *refused);
@@ -170,13 +172,15 @@ private:
         while (!stop.stop_requested()) {
             if (!wait_for(listener_.get(), POLLIN, runtime::now() + stop_check_every)) continue;
             Descriptor socket = runtime::accept_from(listener_.get());
-            open.remove_if([](auto& each) { return each.wait_for(0s) == std::future_status::ready; });
+            open.remove_if(
+                [](auto& each) { return each.wait_for(0s) == std::future_status::ready; });
             if (!socket) {
                 std::this_thread::sleep_for(1ms);  // Out of descriptors, perhaps.
             } else if (open.size() >= connections_max) {
                 send_all(socket.get(), refusal(503, "Service Unavailable"));
             } else {
-                open.push_back(std::async(std::launch::async, &ThreadedServer::serve, this, std::move(socket)));
+                open.push_back(std::async(std::launch::async, &ThreadedServer::serve, this,
+                                          std::move(socket)));
             }
         }
     }
@@ -205,7 +209,8 @@ HttpResponse error_response(int status, std::string_view cause) {
     return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
-Result<std::unique_ptr<HttpServer>> HttpServer::start(const runtime::Address& address, Handler handler) {
+Result<std::unique_ptr<HttpServer>> HttpServer::start(const runtime::Address& address,
+                                                      Handler handler) {
     auto listener = runtime::listen_on(address);
     if (!listener) return tl::unexpected(listener.error());
     return std::make_unique<ThreadedServer>(std::move(*listener), std::move(handler));

@@ -42,7 +42,8 @@ public:
     // Called on many threads at once.
     using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
-    static Result<std::unique_ptr<HttpServer>> start(const runtime::Address& address, Handler handler);
+    static Result<std::unique_ptr<HttpServer>> start(const runtime::Address& address,
+                                                     Handler handler);
     // Waits for the requests in hand.
     virtual ~HttpServer() = default;
 };

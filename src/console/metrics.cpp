@@ -51,17 +51,20 @@ private:
     std::string& family(const std::string& name, const char* help, const char* type) {
         std::string& text = families_[name];
         if (text.empty())
-            text = fmt::format("# HELP headroom_{0} {1}\n# TYPE headroom_{0} {2}\n", name, help, type);
+            text =
+                fmt::format("# HELP headroom_{0} {1}\n# TYPE headroom_{0} {2}\n", name, help, type);
         return text;
     }
 
     // Names hold no control characters, so std::quoted escapes all that the format asks for.
-    static void add_line(std::string& text, std::string_view name, const Labels& labels, double value) {
+    static void add_line(std::string& text, std::string_view name, const Labels& labels,
+                         double value) {
         std::ostringstream list;
         char before = '{';
         for (const auto& [key, label] : labels)
             list << std::exchange(before, ',') << key << '=' << std::quoted(label);
-        text += fmt::format("headroom_{}{}{} {}\n", name, list.str(), labels.empty() ? "" : "}", value);
+        text +=
+            fmt::format("headroom_{}{}{} {}\n", name, list.str(), labels.empty() ? "" : "}", value);
     }
 
     std::map<std::string, std::string> families_;
@@ -71,16 +74,20 @@ void add_gateway(Families& out, const std::string& index, const GatewayView& vie
     const Labels labels{{"gateway", index}};
     out.gauge("open_orders", "Approved orders that have not ended.", view.open_orders, labels);
     out.gauge("unsaved_records", "Records not yet on two keepers.", view.unsaved_records, labels);
-    out.counter("journal_bytes_total", "Bytes written to its journals.", view.journal_bytes, labels);
-    out.counter("refill_messages_total", "Messages that asked for or returned budget.", view.refill_messages, labels);
+    out.counter("journal_bytes_total", "Bytes written to its journals.", view.journal_bytes,
+                labels);
+    out.counter("refill_messages_total", "Messages that asked for or returned budget.",
+                view.refill_messages, labels);
     out.histogram("check_seconds", "Time inside a check, sampled.", view.check_ns, 7, 20, labels);
-    out.histogram("save_seconds", "From journalling an entry to its being saved.", view.saved_ns, 17, 31, labels);
+    out.histogram("save_seconds", "From journalling an entry to its being saved.", view.saved_ns,
+                  17, 31, labels);
     // Zeros are listed too, or rate() would miss the first burst of each reason.
     for (std::size_t number = 0; number < view.answers.size(); ++number) {
         const auto reason = static_cast<Reason>(number);
         if (name_of(reason) == "unknown") continue;
         out.counter("answers_total", "Orders answered.", view.answers[number],
-                    {labels[0], {"verdict", std::string(name_of(verdict_of(reason)))},
+                    {labels[0],
+                     {"verdict", std::string(name_of(verdict_of(reason)))},
                      {"reason", std::string(name_of(reason))}});
     }
 }
@@ -91,7 +98,8 @@ void add_shard(Families& out, const std::string& index, const Shard& shard) {
     out.gauge("shard_open", "It has a leader and its opening runs are done.", view.opened, labels);
     if (!shard.leader) return;
     out.gauge("shard_epoch", "It rises with each new leader.", view.epoch, labels);
-    out.gauge("shard_commands_lacking", "Operator commands that shard 0 has and this one has not.", shard.commands_lacking, labels);
+    out.gauge("shard_commands_lacking", "Operator commands that shard 0 has and this one has not.",
+              shard.commands_lacking, labels);
     out.gauge("risk_workers", "Risk workers that its leader hears.", view.risk_workers, labels);
     out.counter("fills_total", "Fills booked.", view.fills, labels);
     out.counter("runs_total", "Risk runs completed.", view.runs, labels);
@@ -101,8 +109,10 @@ void add_desk(Families& out, const std::string& name, const Totals& desk) {
     const Labels labels{{"desk", name}};
     out.gauge("accounts", "All accounts.", desk.accounts, labels);
     out.gauge("accounts_in_deficit", "Accounts above their limit.", desk.deficits, labels);
-    out.gauge("accounts_shocked", "Accounts whose run prices have left behind.", desk.shocked, labels);
-    out.gauge("accounts_limit_pending", "Accounts whose lower limit waits for recalls.", desk.limits_pending, labels);
+    out.gauge("accounts_shocked", "Accounts whose run prices have left behind.", desk.shocked,
+              labels);
+    out.gauge("accounts_limit_pending", "Accounts whose lower limit waits for recalls.",
+              desk.limits_pending, labels);
     out.gauge("limit", "The sum of the accounts' limits.", desk.limit, labels);
     out.gauge("exposure", "The sum of the accounts' exposures.", desk.exposure, labels);
     out.gauge("deficit", "Exposure above the limit, summed.", desk.deficit, labels);
@@ -116,8 +126,9 @@ void add_budgets(Families& out, const Snapshot& snapshot) {
         held[{adopted ? "none" : std::to_string(gateway_of(incarnation)), state}] += holding.held;
     }
     for (const auto& [key, amount] : held) {
-        out.gauge("budget_held", "Budget, spent or not, by who holds it and why.", amount,
-                  {{"gateway", key.first}, {"state", std::string(operate::state_name(key.second))}});
+        out.gauge(
+            "budget_held", "Budget, spent or not, by who holds it and why.", amount,
+            {{"gateway", key.first}, {"state", std::string(operate::state_name(key.second))}});
     }
 }
 
@@ -136,7 +147,8 @@ std::string metrics_text(const Snapshot& snapshot) {
         add_shard(out, std::to_string(index), snapshot.shards[index]);
     for (const auto& [name, desk] : snapshot.desks) add_desk(out, name, desk);
     add_budgets(out, snapshot);
-    out.gauge("oldest_run_seconds", "The age of the oldest latest run.", seconds_in(snapshot.firm.oldest_run));
+    out.gauge("oldest_run_seconds", "The age of the oldest latest run.",
+              seconds_in(snapshot.firm.oldest_run));
     out.gauge("kill_switches", "Kill switches that are on.", snapshot.halts.size());
     if (const ShardView* view = snapshot.standing())
         out.gauge("day_closed", "The trading day is closed.", view->day_closed);

@@ -30,14 +30,16 @@ void Monitor::look_at_directory(Snapshot& snapshot) {
         EtcdMember& member = etcd_[index];
         if (due && !member.asking.valid()) {
             member.asking = std::async(std::launch::async, [&file = session_.file(), index] {
-                return directory::Directory::open(file, index).and_then(&directory::Directory::list);
+                return directory::Directory::open(file, index)
+                    .and_then(&directory::Directory::list);
             });
         }
         if (member.asking.valid() && member.asking.wait_for(20ms) == std::future_status::ready) {
             const auto listing = member.asking.get();
             member.up = listing.has_value();
             for (const auto& [node, entry] : listing.value_or(directory::Listing{}).entries) {
-                if (nodes_.insert(node).second) session_.client().loop().set_address(node, entry.address);
+                if (nodes_.insert(node).second)
+                    session_.client().loop().set_address(node, entry.address);
             }
         }
         if (member.up) snapshot.nodes.push_back({fmt::format("etcd:{}", index), *member.up});
@@ -58,7 +60,8 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
         if (up) gateways.push_back(node);
     }
     counted_at_ = runtime::now();
-    for (const auto& [node, view] : client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience))
+    for (const auto& [node, view] :
+         client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience))
         snapshot.gateways[node.index] = view;
 }
 
@@ -70,7 +73,8 @@ void Monitor::look_at_shards(Snapshot& snapshot) {
     }
     snapshot.reference = session_.reference();
     const auto actions = session_.actions();
-    for (auto each = actions.rbegin(); each != actions.rend() && snapshot.actions.size() < actions_max; ++each) {
+    for (auto each = actions.rbegin();
+         each != actions.rend() && snapshot.actions.size() < actions_max; ++each) {
         const Command& command = **each;
         snapshot.actions.push_back({command.id, command.wall_ns, command.who,
                                     operate::describe(command, *snapshot.reference), command.why});

@@ -26,7 +26,8 @@ std::optional<HttpResponse> asset_at(const std::string& path) {
     if (!path.starts_with('/')) return std::nullopt;
     const auto asset = assets.find(path == "/" ? "index.html" : path.substr(1));
     if (asset == assets.end()) return std::nullopt;
-    return HttpResponse{200, std::string(asset->second), types.at(config::Path(asset->first).extension())};
+    return HttpResponse{200, std::string(asset->second),
+                        types.at(config::Path(asset->first).extension())};
 }
 
 std::optional<std::string> after(const std::string& path, std::string_view prefix) {
@@ -76,7 +77,8 @@ private:
             }
         }
         const Access access = tokens_.access_of(request.token);
-        if (access == Access::none) return error_response(401, "send 'Authorization: Bearer TOKEN'");
+        if (access == Access::none)
+            return error_response(401, "send 'Authorization: Bearer TOKEN'");
         if (request.method == "GET") return read(request, access);
         const auto action = after(request.path, "/api/v1/commands/");
         if (!action) return error_response(404, "commands go to /api/v1/commands/ACTION");
@@ -86,7 +88,8 @@ private:
 
     HttpResponse read(const HttpRequest& request, Access access) {
         const std::string& path = request.path;
-        if (path == "/metrics") return {200, metrics_text(*monitor_.latest()), "text/plain; version=0.0.4"};
+        if (path == "/metrics")
+            return {200, metrics_text(*monitor_.latest()), "text/plain; version=0.0.4"};
         if (path == "/api/v1/overview") return {200, overview_json(*monitor_.latest(), access)};
         if (path == "/api/v1/actions") return {200, actions_json(*monitor_.latest())};
         if (path == "/api/v1/accounts") {
@@ -117,7 +120,9 @@ private:
         if (!receipt) return error_response(session->is_cut_off() ? 503 : 400, receipt.error());
         if (receipt->state == CommandState::rejected) return error_response(400, receipt->error);
         monitor_.expire();
-        const int status = !receipt->state ? 504 : receipt->state == CommandState::saved ? 202 : 200;
+        const int status = !receipt->state                         ? 504
+                           : receipt->state == CommandState::saved ? 202
+                                                                   : 200;
         return {status, receipt_json(*receipt)};
     }
 
@@ -140,7 +145,8 @@ Result<std::unique_ptr<Node>> make_node(Host& host, const config::ClusterFile& f
     if (!watching) return tl::unexpected(watching.error());
     auto repairing = Session::open(file, watching->reference());
     if (!repairing) return tl::unexpected(repairing.error());
-    auto console = std::make_unique<Console>(host, std::move(*tokens), std::move(*watching), std::move(*repairing));
+    auto console = std::make_unique<Console>(host, std::move(*tokens), std::move(*watching),
+                                             std::move(*repairing));
     if (auto listening = console->listen(); !listening) return tl::unexpected(listening.error());
     return console;
 }

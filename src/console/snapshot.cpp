@@ -108,7 +108,8 @@ Duration quantile(const Histogram& histogram, double share) {
     std::uint64_t seen = 0;
     for (std::size_t bits = 0; bits < histogram.size(); ++bits) {
         seen += histogram[bits];
-        if (seen != 0 && static_cast<double>(seen) >= wanted) return Duration{std::int64_t{1} << bits};
+        if (seen != 0 && static_cast<double>(seen) >= wanted)
+            return Duration{std::int64_t{1} << bits};
     }
     return {};
 }

@@ -33,6 +33,19 @@ Result<> search_journal(Session& session, Incarnation writer, const OrderId& id,
     });
 }
 
+// Always an error.
+Result<> explain_absence(Session& session, const OrderId& id, bool reclaimed) {
+    return list_gateway_journals(session).and_then([&](const auto& journals) -> Result<> {
+        const bool archived = std::any_of(journals.begin(), journals.end(), [&](const auto& each) {
+            return each.journal == journal::journal_of(id.connection.incarnation) && each.dropped != 0;
+        });
+        return failure("there is no record of order {}: {}", client::text_of(id),
+                       archived ? "its gateway's older records were moved to an archive"
+                       : reclaimed ? "its gateway has ended, and it never reached an exchange"
+                                 : "it was not checked, or its record is not saved yet");
+    });
+}
+
 // For an order that its own journal did not have. The shards are read first and that journal
 // again afterwards, since only then does finding nothing prove that there is nothing.
 Result<> search_further(Session& session, const OrderId& id, Story& story) {
@@ -53,11 +66,7 @@ Result<> search_further(Session& session, const OrderId& id, Story& story) {
         if (auto read = search_journal(session, writer, id, story); !read || story.answer)
             return read;
     }
-    if (!at_exchange) {
-        return failure("there is no record of order {}: {}", client::text_of(id),
-                       reclaimed ? "its gateway has ended, and it never reached an exchange"
-                                 : "it was not checked, or its record is not saved yet");
-    }
+    if (!at_exchange) return explain_absence(session, id, reclaimed);
     story = {at_exchange, "never saved by its gateway, but recovered from the exchange"};
     return {};
 }

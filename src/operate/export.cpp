@@ -1,9 +1,9 @@
 #include "operate/export.h"
 
 #include "client/names.h"
-#include "csv/writer.h"
 #include "ledger/books.h"
 #include "operate/journals.h"
+#include "operate/table.h"
 #include "operate/words.h"
 
 namespace headroom::operate {
@@ -11,35 +11,10 @@ namespace {
 
 using records::Kind;
 using records::Record;
-using Header = std::initializer_list<std::string_view>;
 
 constexpr Duration patience = 10s;
 // A leader answers for this many accounts in well under a millisecond.
 constexpr std::size_t accounts_per_query = 128;
-
-struct Table {
-    csv::Writer out;
-    std::uint64_t rows = 0;
-
-    void end_row() {
-        out.end_row();
-        ++rows;
-    }
-};
-
-Result<std::uint64_t> write_table(const config::Path& file, Header header,
-                                  const std::function<Result<>(Table&)>& fill) {
-    std::error_code error;
-    if (exists(file, error) && !is_regular_file(file, error))
-        return failure("{}: it is not a regular file", file.string());
-    const config::Path partial = file.parent_path() / ("partial-" + file.filename().string());
-    Table table{csv::Writer(partial, header)};
-    Result<> written = fill(table).and_then([&] { return table.out.finish(); });
-    if (written) rename(partial, file, error);
-    if (written && error) written = failure("{}: {}", file.string(), error.message());
-    if (!written) remove(partial, error);
-    return written.map([&] { return table.rows; });
-}
 
 using DropVisitor =
     std::function<void(std::uint32_t shard, std::uint32_t exchange, const DropEvent&)>;
@@ -54,16 +29,6 @@ Result<> read_drop_copies(Session& session, const DropVisitor& visit) {
         if (!read) return read;
     }
     return {};
-}
-
-void write_order(csv::Writer& out, const Reference& reference, const Record& record) {
-    out.text(client::text_of(record.token)).text(client::text_of(order_id_of(record)));
-    out.text(record.wall_us == 0 ? "" : time_text(record.wall_us * 1000));
-    out.integer(gateway_of(record.token.incarnation));
-    out.text(account_name(reference, record.account)).text(symbol_of(reference, record.instrument));
-    out.text(side_name(record.side)).integer(record.quantity).micros(record.price.micros);
-    out.micros(record.charge.micros);
-    record.replaces == 0 ? out.blank() : out.integer(static_cast<std::int64_t>(record.replaces));
 }
 
 // What is not in its own journal is at most a ring's worth for each crash, so it fits in memory.
@@ -112,21 +77,6 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
     }
     for (const auto& [key, stray] : strays.approvals) write(stray.first, stray.second);
     return {};
-}
-
-void write_archived(Table& table, const Reference& reference, const Record& record) {
-    csv::Writer& out = table.out;
-    if (record.kind == Kind::approval || record.kind == Kind::denial) {
-        out.text(name_of(verdict_of(record.reason)));
-        out.text(record.kind == Kind::denial ? name_of(record.reason) : "");
-        write_order(out, reference, record);
-    } else {
-        out.text(record.kind == Kind::voided ? "voided" : report_name(record.report)).blank();
-        out.text(client::text_of(record.token)).blank().blank();
-        out.integer(gateway_of(record.token.incarnation)).blank().blank().blank();
-        out.integer(record.quantity).micros(record.price.micros).blank().blank();
-    }
-    table.end_row();
 }
 
 }  // namespace
@@ -190,31 +140,6 @@ Result<std::uint64_t> export_positions(Session& session, const config::Path& fil
         }
         return {};
     });
-}
-
-Result<std::uint64_t> archive_journals(Session& session, const config::Path& folder) {
-    const auto journals =
-        session.refresh(patience).and_then([&] { return list_gateway_journals(session); });
-    if (!journals) return tl::unexpected(journals.error());
-    std::error_code error;
-    create_directories(folder, error);
-    if (error) return failure("{}: can't create it: {}", folder.string(), error.message());
-    const Header header{"event",   "reason",  "token",          "order", "time",
-                        "gateway", "account", "symbol",         "side",  "quantity",
-                        "price",   "charge",  "replaces_serial"};
-    std::uint64_t files = 0;
-    for (const journal::JournalInfo& each : *journals) {
-        const config::Path file = folder / (id_text(raw(each.journal)) + ".csv.zst");
-        if (!each.sealed || exists(file, error)) continue;
-        auto written = write_table(file, header, [&](Table& table) {
-            return read_gateway_records(
-                session, journal::incarnation_of(each.journal),
-                [&](const Record& record) { write_archived(table, *session.reference(), record); });
-        });
-        if (!written) return written;
-        ++files;
-    }
-    return files;
 }
 
 }  // namespace headroom::operate

@@ -15,8 +15,4 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file);
 // In the format of positions.csv.
 Result<std::uint64_t> export_positions(Session& session, const config::Path& file);
 
-// Writes every record of each sealed journal to FOLDER/INCARNATION.csv.zst, unless that exists.
-// Gives the number of new files.
-Result<std::uint64_t> archive_journals(Session& session, const config::Path& folder);
-
 }  // namespace headroom::operate

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration silence_max = 15s;
 constexpr Duration tick_every = 5ms;
 
-// Runs a Lister or a Reader as a node of its own.
+// Runs a Lister, a Reader or a Dropper as a node of its own.
 template <class Part>
 struct Alone final : Node {
     explicit Alone(std::unique_ptr<Part> part) : part(std::move(part)) {}
@@ -19,6 +19,12 @@ struct Alone final : Node {
         part->on_tick(now);
         return now + tick_every;
     }
+    bool finish(runtime::Loop& loop) {
+        const Instant deadline = runtime::now() + silence_max;
+        while (!part->done() && runtime::now() < deadline) loop.turn(*this, runtime::now() + tick_every);
+        return part->done();
+    }
+
     std::unique_ptr<Part> part;
 };
 
@@ -27,21 +33,15 @@ struct Alone final : Node {
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session) {
     runtime::Loop& loop = session.client().loop();
     Alone lister(journal::make_lister(loop, session.file().settings));
-    const Instant deadline = runtime::now() + silence_max;
-    while (!lister.part->done()) {
-        if (runtime::now() > deadline)
-            return failure("too few keepers answer to list the journals");
-        loop.turn(lister, runtime::now() + tick_every);
-    }
+    if (!lister.finish(loop)) return failure("too few keepers answer to list the journals");
     auto journals = lister.part->journals();
     std::erase_if(journals, [](const auto& each) { return journal::is_shard(each.journal); });
     return journals;
 }
 
-Result<> read_entries(Session& session, journal::JournalId journal,
-                      const std::function<Result<>(Bytes)>& visit) {
+Result<> read_from(Session& session, journal::JournalId journal, journal::Index first, const std::function<Result<>(const journal::Entry&)>& visit) {
     runtime::Loop& loop = session.client().loop();
-    Alone reader(journal::make_reader(loop, session.file().settings, journal));
+    Alone reader(journal::make_reader(loop, session.file().settings, journal, first));
     Instant deadline = runtime::now() + silence_max;
     for (bool busy = true; !reader.part->at_end();) {
         if (runtime::now() > deadline)
@@ -49,12 +49,24 @@ Result<> read_entries(Session& session, journal::JournalId journal,
         loop.turn(reader, busy ? Instant{} : runtime::now() + tick_every);
         busy = false;
         while (const auto entry = reader.part->next()) {
-            if (auto visited = visit(entry->bytes); !visited) return visited;
+            if (auto visited = visit(*entry); !visited) return visited;
             busy = true;
         }
         if (busy) deadline = runtime::now() + silence_max;
     }
     return {};
+}
+
+Result<> read_entries(Session& session, journal::JournalId journal,
+                      const std::function<Result<>(Bytes)>& visit) {
+    return read_from(session, journal, 1, [&](const auto& entry) { return visit(entry.bytes); });
+}
+
+Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last) {
+    runtime::Loop& loop = session.client().loop();
+    Alone dropper(journal::make_dropper(loop, session.file().settings, incarnation, last));
+    if (dropper.finish(loop)) return {};
+    return failure("too few keepers answer to delete from journal {:016x}", raw(incarnation));
 }
 
 Result<> read_gateway_records(Session& session, Incarnation incarnation,

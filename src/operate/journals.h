@@ -12,10 +12,15 @@ namespace headroom::operate {
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session);
 
 // Visits at least every entry that was saved before the call. Fails if the keepers fall silent.
+Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
+                   const std::function<Result<>(const journal::Entry&)>& visit);
 Result<> read_entries(Session& session, journal::JournalId journal,
                       const std::function<Result<>(Bytes)>& visit);
 Result<> read_gateway_records(Session& session, Incarnation incarnation,
                               const std::function<void(const records::Record&)>& visit);
+
+// For good, up to and including `last`.
+Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last);
 
 // Visits the records of one type in a shard's journal entry.
 template <class Wanted, class Visitor>

@@ -1,0 +1,70 @@
+# Example Prometheus alert rules. docs/risk-desk.md says what to do about each.
+groups:
+  - name: headroom
+    rules:
+      - alert: ConsoleDown
+        expr: up{job="headroom"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The console can't be scraped, so no other alert can fire"}
+      - alert: ShardDown
+        expr: headroom_shard_open == 0
+        for: 10s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has no leader, or has not opened"}
+      - alert: GatewayNotReady
+        expr: headroom_gateway_ready == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Gateway {{ $labels.gateway }} is down or refusing orders"}
+      - alert: AccountInDeficit
+        expr: headroom_accounts_in_deficit > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} accounts of desk {{ $labels.desk }} are over their limit"}
+      - alert: OrdersRefused
+        expr: >
+          sum(rate(headroom_answers_total{verdict="refuse-unavailable"}[1m]))
+          / sum(rate(headroom_answers_total[1m])) > 0.01
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Gateways can't decide more than 1% of orders"}
+      - alert: NoRiskWorker
+        expr: headroom_risk_workers == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} hears no risk worker"}
+      - alert: CommandNotEverywhere
+        expr: headroom_shard_commands_lacking > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} lacks an operator's command"}
+      - alert: NodeDown
+        expr: headroom_node_up == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} does not answer"}
+      - alert: BudgetHeld
+        expr: headroom_budget_held{state=~"expired|sealing|closing_logins"} > 0
+        for: 30s
+        labels: {severity: ticket}
+        annotations: {summary: "Gateway {{ $labels.gateway }}'s budget is held: {{ $labels.state }}"}
+      - alert: ChecksSlow
+        expr: >
+          histogram_quantile(0.99,
+          sum by (gateway, le) (rate(headroom_check_seconds_bucket[1m]))) > 0.00005
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 1% of gateway {{ $labels.gateway }}'s checks are late"}
+      - alert: SavesSlow
+        expr: >
+          histogram_quantile(0.99,
+          sum by (gateway, le) (rate(headroom_save_seconds_bucket[1m]))) > 0.25
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Gateway {{ $labels.gateway }}'s approvals take long to be saved"}
+      - alert: LongStorm
+        expr: sum(headroom_accounts_shocked) / sum(headroom_accounts) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over a tenth of the accounts still await a run after a price move"}

@@ -1,0 +1,33 @@
+#include "operate/table.h"
+
+#include "client/names.h"
+#include "operate/journals.h"
+#include "operate/words.h"
+
+namespace headroom::operate {
+
+Result<std::uint64_t> write_table(const config::Path& file, Header header,
+                                  const std::function<Result<>(Table&)>& fill) {
+    std::error_code error;
+    if (exists(file, error) && !is_regular_file(file, error))
+        return failure("{}: it is not a regular file", file.string());
+    const config::Path partial = file.parent_path() / ("partial-" + file.filename().string());
+    Table table{csv::Writer(partial, header)};
+    Result<> written = fill(table).and_then([&] { return table.out.finish(); });
+    if (written) rename(partial, file, error);
+    if (written && error) written = failure("{}: {}", file.string(), error.message());
+    if (!written) remove(partial, error);
+    return written.map([&] { return table.rows; });
+}
+
+void write_order(csv::Writer& out, const Reference& reference, const records::Record& record) {
+    out.text(client::text_of(record.token)).text(client::text_of(order_id_of(record)));
+    out.text(record.wall_us == 0 ? "" : time_text(record.wall_us * 1000));
+    out.integer(gateway_of(record.token.incarnation));
+    out.text(account_name(reference, record.account)).text(symbol_of(reference, record.instrument));
+    out.text(side_name(record.side)).integer(record.quantity).micros(record.price.micros);
+    out.micros(record.charge.micros);
+    record.replaces == 0 ? out.blank() : out.integer(static_cast<std::int64_t>(record.replaces));
+}
+
+}  // namespace headroom::operate

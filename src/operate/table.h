@@ -1,0 +1,31 @@
+// What exports and archives share in writing CSV.
+#pragma once
+
+#include <functional>
+
+#include "csv/writer.h"
+#include "protocol/reference.h"
+#include "records/codec.h"
+
+namespace headroom::operate {
+
+using Header = std::initializer_list<std::string_view>;
+
+struct Table {
+    csv::Writer out;
+    std::uint64_t rows = 0;
+
+    void end_row() {
+        out.end_row();
+        ++rows;
+    }
+};
+
+// Gives the number of rows. The file appears only once it is whole.
+Result<std::uint64_t> write_table(const std::filesystem::path& file, Header header,
+                                  const std::function<Result<>(Table&)>& fill);
+
+// The columns from `token` to `replaces_serial`.
+void write_order(csv::Writer& out, const Reference& reference, const records::Record& record);
+
+}  // namespace headroom::operate

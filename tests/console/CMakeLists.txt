@@ -1,0 +1,7 @@
+# Debian's own Python is the one that python3-selenium is installed for.
+find_program(DEBIAN_PYTHON python3 HINTS /usr/bin)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+headroom_test(console hr_console PkgConfig::httplib)
+target_compile_definitions(test_console PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}"
+                           PROGRAM="$<TARGET_FILE:headroom>" PYTHON="${DEBIAN_PYTHON}")
+add_dependencies(test_console headroom)

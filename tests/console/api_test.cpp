@@ -1,0 +1,183 @@
+// The console node of a live cluster, through HTTP and through a browser.
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+#include <regex>
+
+#include "cluster/local_cluster.h"
+#include "cluster/sample.h"
+#include "config/files.h"
+#include "console/http.h"
+#include "console/tokens.h"
+#include "csv/reference_files.h"
+#include "runtime/socket.h"
+#include "support/results.h"
+#include "support/temporary_folder.h"
+
+namespace headroom::console {
+namespace {
+
+using nlohmann::json;
+using support::eventually;
+using support::must;
+using testing::HasSubstr;
+
+class Console : public testing::Test {
+protected:
+    void start(std::uint32_t accounts) {
+        std::signal(SIGPIPE, SIG_IGN);
+        Reference reference = cluster::sample_reference(accounts - 1);
+        must(reference.add(Account{.name = "<img src=x onerror=alert(1)>/é", .desk = R"(<b>"a\)", .equity = {1'000'000}}));
+        must(csv::write_reference(reference, folder_ / "reference"));
+        config::ClusterFile file{.etcd_members = 0};
+        file.settings.tick = 2ms;
+        cluster_ = must(cluster::LocalCluster::create(file, folder_.path()));
+        must(cluster_->start_all());
+        must(cluster_->wait_opened(60s));
+        ASSERT_TRUE(eventually([&] { return get("/health/ready", Access::none).status == 200; }));
+        must(cluster_->wait_gateways_ready(60s));
+    }
+
+    httplib::Response call(const std::string& path, const std::string& token, const std::string& body) {
+        httplib::Client client("127.0.0.1", cluster_->file().console_address().port);
+        client.set_read_timeout(30);
+        client.set_bearer_token_auth(token);
+        const auto result = body.empty() ? client.Get(path) : client.Post(path, body, "application/json");
+        return result ? *result : httplib::Response{};
+    }
+    std::string token(Access access) {
+        return access == Access::none ? "" : must(token_for(cluster_->file(), access));
+    }
+    httplib::Response get(const std::string& path, Access access = Access::read) {
+        return call(path, token(access), "");
+    }
+    json read(const std::string& path) { return json::parse(get("/api/v1/" + path).body); }
+    httplib::Response post(const std::string& action, json body, Access access = Access::operate) {
+        body.update({{"who", "tester"}, {"why", "a drill"}});
+        return call("/api/v1/commands/" + action, token(access), body.dump());
+    }
+
+    Descriptor send_raw(const std::string& bytes) {
+        const sockaddr_in address = must(runtime::resolve(cluster_->file().console_address()));
+        Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+        EXPECT_EQ(connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+        send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+        return socket;
+    }
+    static std::string status_line(const Descriptor& socket, int flags = 0) {
+        std::string text(12, '\0');
+        text.resize(std::max<ssize_t>(0, recv(socket.get(), text.data(), text.size(), flags)));
+        return text;
+    }
+    int run(const std::string& arguments) {
+        return std::system(fmt::format("'{}' {} --cluster '{}'", PROGRAM, arguments, cluster_->file().path.string()).c_str());
+    }
+
+    support::TemporaryFolder folder_;
+    std::unique_ptr<cluster::LocalCluster> cluster_;
+};
+
+TEST_F(Console, ReadingNeedsATokenAndActingNeedsTheOperators) {
+    start(25);
+    for (const char* name : {"viewer.token", "operator.token"}) {
+        using std::filesystem::perms;
+        EXPECT_EQ(status(cluster_->file().secrets_folder() / name).permissions(), perms::owner_read | perms::owner_write);
+    }
+    for (const char* path : {"/metrics", "/api/v1/overview", "/api/v1/accounts", "/api/v1/accounts/A001", "/api/v1/actions"}) {
+        EXPECT_EQ(get(path, Access::none).status, 401) << path;
+        EXPECT_EQ(call(path, std::string(64, '0'), "").status, 401) << path;
+        EXPECT_EQ(get(path).status, 200) << path;
+    }
+    const json kill{{"scope", "account"}, {"target", "A002"}};
+    EXPECT_EQ(post("kill", kill, Access::none).status, 401);
+    EXPECT_EQ(post("kill", kill, Access::read).status, 403);
+    EXPECT_EQ(read("accounts?flag=killed")["matching"], 0);
+    EXPECT_THAT(post("kill", kill).body, HasSubstr("in_force"));
+    EXPECT_EQ(read("accounts?flag=killed")["accounts"][0]["name"], "A002");
+    EXPECT_EQ(read("actions")["actions"][0]["who"], "tester via 127.0.0.1");
+
+    EXPECT_EQ(post("cap", {{"account", "A003"}, {"amount", 0.5}}).status, 200);
+    EXPECT_EQ(read("accounts?sort=limit&order=asc&count=1")["accounts"][0]["name"], "A003");
+    EXPECT_EQ(read("accounts?sort=name&order=asc&offset=23")["accounts"][1]["name"], "A024");
+    EXPECT_EQ(read("accounts/A001")["positions"][0], (json{{"symbol", "ACME"}, {"quantity", 1000}}));
+    EXPECT_EQ(get("/api/v1/accounts/nobody").status, 404);
+    EXPECT_EQ(get("/api/v1/accounts?count=1001").status, 400);
+    EXPECT_THAT(post("kill", {{"scope", "firm"}, {"cancle", true}}).body, HasSubstr("'cancle'"));
+    EXPECT_EQ(call("/api/v1/commands/kill", token(Access::operate), "[[").status, 400);
+}
+
+TEST_F(Console, ShowsFaultsAndFinishesAHalfSentCommand) {
+    start(25);
+    const Command kill{.id = 1, .scope = Scope::firm, .who = "tester", .why = "a drill"};
+    ASSERT_TRUE(cluster_->client().ask<CommandReply>(cluster_->file().replicas(0), CommandRequest{0, kill}, 30s));
+    EXPECT_TRUE(eventually([&] { return must(cluster_->view({.shard = 2}, 30s)).halts.size() == 1; }));
+    EXPECT_NE(run("order buy A001 ACME 10 --price 90"), 0);
+
+    // With an exchange down, a dead gateway's login can't be closed.
+    must(cluster_->kill("exchange:1"));
+    must(cluster_->kill("gateway:1"));
+    std::string metrics;
+    EXPECT_TRUE(eventually([&] {
+        metrics = get("/metrics").body;
+        return metrics.find(R"(headroom_budget_held{gateway="1",state="closing_logins"})") != std::string::npos;
+    }));
+    EXPECT_THAT(metrics, HasSubstr("headroom_node_up{node=\"exchange:1\"} 0\n"));
+    EXPECT_THAT(metrics, HasSubstr(R"({gateway="0",verdict="block",reason="kill_switch"} 1)"));
+    EXPECT_THAT(metrics, HasSubstr(R"(headroom_accounts{desk="<b>\"a\\"} 1)"));
+    EXPECT_THAT(read("overview")["held"].dump(), HasSubstr("waiting for every exchange"));
+    const std::string rules = must(config::read_file(SOURCE_FOLDER "/packaging/alerts.yml"));
+    const std::regex name("headroom_[a-z_]+");
+    for (std::sregex_iterator each(rules.begin(), rules.end(), name), end; each != end; ++each)
+        EXPECT_THAT(metrics, HasSubstr("\n" + each->str() + "{"));
+
+    for (const char* ledger : {"ledger:0", "ledger:1", "ledger:2"}) must(cluster_->kill(ledger));
+    EXPECT_TRUE(eventually([&] { return get("/health/ready").status == 503; }));
+    EXPECT_EQ(get("/health/live").status, 200);
+    EXPECT_EQ(read("overview")["shards"][0]["leader"], nullptr);
+    EXPECT_EQ(get("/api/v1/accounts/A001").status, 503);
+}
+
+TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
+    start(25);
+    std::vector<Descriptor> slow(100);
+    for (Descriptor& socket : slow) socket = send_raw("GET /metrics HTTP/1.1\r\nX-Slow: a");
+    EXPECT_EQ(get("/health/live").status, 200);
+    // A byte now and then does not buy more time.
+    std::string answer;
+    EXPECT_TRUE(eventually([&] {
+        std::this_thread::sleep_for(100ms);
+        answer = status_line(slow.back(), MSG_DONTWAIT);
+        send(slow.back().get(), "a", 1, MSG_NOSIGNAL);
+        return !answer.empty();
+    }));
+    EXPECT_EQ(answer, "HTTP/1.1 408");
+
+    const std::string post = "POST /api/v1/commands/kill HTTP/1.1\r\n";
+    std::string many_headers = "GET / HTTP/1.1\r\n";
+    while (many_headers.size() <= request_bytes_max) many_headers += "A: b\r\n";
+    EXPECT_EQ(status_line(send_raw(many_headers)), "HTTP/1.1 413");
+    EXPECT_EQ(status_line(send_raw("GET /" + std::string(1 << 20, 'a'))), "HTTP/1.1 413");
+    EXPECT_EQ(status_line(send_raw(post + "Content-Length: 9999999999\r\n\r\n")), "HTTP/1.1 413");
+    EXPECT_EQ(status_line(send_raw(post + "Transfer-Encoding: chunked\r\n\r\n")), "HTTP/1.1 411");
+    EXPECT_EQ(status_line(send_raw("\x01\xff nonsense\r\n\r\n")), "HTTP/1.1 400");
+    const std::string longest(line_bytes_max - 32, '0');
+    EXPECT_EQ(status_line(send_raw("GET /" + longest + " HTTP/1.1\r\n\r\n")), "HTTP/1.1 401");
+    EXPECT_EQ(status_line(send_raw("GET / HTTP/1.1\r\nRange: bytes=0-" + longest + "\r\n\r\n")), "HTTP/1.1 200");
+    must(cluster_->check_children());
+}
+
+TEST_F(Console, WorksInABrowserWithTwelveThousandAccounts) {
+    start(12'000);
+    const auto link = [&](Access access) { return must(sign_in_link(cluster_->file(), access)); };
+    const std::string line = fmt::format("'{}' '{}/tests/console/browser.py' '{}' '{}'", PYTHON,
+                                         SOURCE_FOLDER, link(Access::read), link(Access::operate));
+    ASSERT_EQ(std::system(line.c_str()), 0);
+    const json actions = read("actions")["actions"];
+    ASSERT_EQ(actions.size(), 2U);
+    EXPECT_EQ(actions[1]["what"], "kill desk futures, cancelling open orders");
+    EXPECT_EQ(actions[0]["what"], "revive desk futures");
+}
+
+}  // namespace
+}  // namespace headroom::console
