@@ -166,7 +166,8 @@ Result<int> run_explain(Session& session, Arguments& arguments) {
 
 Result<int> run_archive(Session& session, Arguments& arguments) {
     using operate::Originals;
-    return archive(session, arguments.subject, arguments.deletes ? Originals::remove : Originals::keep)
+    return archive(session, arguments.subject,
+                   arguments.deletes ? Originals::remove : Originals::keep)
         .map([&](std::uint64_t records) {
             return print(fmt::format("added {} records to {}\n", records, arguments.subject));
         });
@@ -245,9 +246,11 @@ void add_operate_commands(Commands& commands) {
     add_export("approvals", "Every approval, once for each token", operate::export_approvals);
     add_export("fills", "Every fill, once", operate::export_fills);
     add_export("positions", "Every account's present positions", operate::export_positions);
-    CLI::App& archive = builder.add("archive", "Copy the gateways' records to a folder", run_archive);
+    CLI::App& archive =
+        builder.add("archive", "Copy the gateways' records to a folder", run_archive);
     archive.add_option("folder", subject)->required();
-    archive.add_flag("--delete", builder.arguments().deletes, "Then delete them from the keepers; the day must be closed");
+    archive.add_flag("--delete", builder.arguments().deletes,
+                     "Then delete them from the keepers; the day must be closed");
     builder.add("console", "Print a link that signs in to the web console", run_console)
         .add_flag("--operator", builder.arguments().as_operator,
                   "With the right to act, not only to look");

@@ -56,7 +56,7 @@ public:
     explicit BoundedStream(int socket) : socket_(socket) {}
 
     ssize_t read(char* out, size_t size) override {
-        if (next_ == filled_ && !fill()) return -1;
+        if (!refusal_.empty() || (next_ == filled_ && !fill())) return -1;
         size = std::min(size, filled_ - next_);
         std::copy_n(&input_[next_], size, out);
         next_ += size;
@@ -91,17 +91,16 @@ private:
     }
 
     bool fill() {
-        if (!refusal_.empty()) return false;
         if (filled_ == input_.size()) return refuse(413, "Content Too Large");
         if (!wait_for(socket_, POLLIN, deadline_)) return refuse(408, "Request Timeout");
         const ssize_t count = recv(socket_, &input_[filled_], input_.size() - filled_, 0);
         if (count <= 0) return false;
+        filled_ += count;
         // The library matches some lines with std::regex, which recurses once for each character.
-        for (const char c : std::string_view(&input_[filled_], count)) {
+        for (const char c : std::string_view(&input_[filled_ - count], count)) {
             line_bytes_ = c == '\n' ? 0 : line_bytes_ + 1;
             if (line_bytes_ > line_bytes_max) return refuse(413, "Content Too Large");
         }
-        filled_ += count;
         return true;
     }
 

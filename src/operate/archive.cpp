@@ -57,13 +57,15 @@ Result<std::uint64_t> archive_journal(Session& session, const journal::JournalIn
     const std::string prefix = id_text(raw(info.journal)) + "-";
     const config::Path unnamed = folder / (prefix + "new.csv.zst");
     journal::Index last = std::max(last_archived(folder, prefix), info.dropped);
-    const Header header{"event", "reason", "token", "order", "time", "gateway", "account",
-                        "symbol", "side", "quantity", "price", "charge", "replaces_serial"};
+    const Header header{"event",   "reason",  "token",          "order", "time",
+                        "gateway", "account", "symbol",         "side",  "quantity",
+                        "price",   "charge",  "replaces_serial"};
     auto rows = write_table(unnamed, header, [&](Table& table) {
         return read_from(session, info.journal, last + 1, [&](const journal::Entry& entry) {
             last = entry.index;
             return records::read_entry(entry.bytes).map([&](const std::vector<Record>& all) {
-                for (const Record& record : all) write_archived(table, *session.reference(), record);
+                for (const Record& record : all)
+                    write_archived(table, *session.reference(), record);
             });
         });
     });
@@ -78,7 +80,8 @@ Result<std::uint64_t> archive_journal(Session& session, const journal::JournalIn
     if (error) return failure("{}: {}", unnamed.string(), error.message());
     if (originals == Originals::keep || last == info.dropped) return rows;
     return sync(folder)
-        .and_then([&] { return drop_entries(session, journal::incarnation_of(info.journal), last); })
+        .and_then(
+            [&] { return drop_entries(session, journal::incarnation_of(info.journal), last); })
         .map([&] { return *rows; });
 }
 

@@ -37,12 +37,13 @@ Result<> search_journal(Session& session, Incarnation writer, const OrderId& id,
 Result<> explain_absence(Session& session, const OrderId& id, bool reclaimed) {
     return list_gateway_journals(session).and_then([&](const auto& journals) -> Result<> {
         const bool archived = std::any_of(journals.begin(), journals.end(), [&](const auto& each) {
-            return each.journal == journal::journal_of(id.connection.incarnation) && each.dropped != 0;
+            return each.journal == journal::journal_of(id.connection.incarnation) &&
+                   each.dropped != 0;
         });
         return failure("there is no record of order {}: {}", client::text_of(id),
-                       archived ? "its gateway's older records were moved to an archive"
+                       archived    ? "its gateway's older records were moved to an archive"
                        : reclaimed ? "its gateway has ended, and it never reached an exchange"
-                                 : "it was not checked, or its record is not saved yet");
+                                   : "it was not checked, or its record is not saved yet");
     });
 }
 

@@ -21,7 +21,8 @@ struct Alone final : Node {
     }
     bool finish(runtime::Loop& loop) {
         const Instant deadline = runtime::now() + silence_max;
-        while (!part->done() && runtime::now() < deadline) loop.turn(*this, runtime::now() + tick_every);
+        while (!part->done() && runtime::now() < deadline)
+            loop.turn(*this, runtime::now() + tick_every);
         return part->done();
     }
 
@@ -39,7 +40,8 @@ Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session
     return journals;
 }
 
-Result<> read_from(Session& session, journal::JournalId journal, journal::Index first, const std::function<Result<>(const journal::Entry&)>& visit) {
+Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
+                   const std::function<Result<>(const journal::Entry&)>& visit) {
     runtime::Loop& loop = session.client().loop();
     Alone reader(journal::make_reader(loop, session.file().settings, journal, first));
     Instant deadline = runtime::now() + silence_max;

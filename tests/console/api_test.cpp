@@ -28,7 +28,8 @@ protected:
     void start(std::uint32_t accounts) {
         std::signal(SIGPIPE, SIG_IGN);
         Reference reference = cluster::sample_reference(accounts - 1);
-        must(reference.add(Account{.name = "<img src=x onerror=alert(1)>/é", .desk = R"(<b>"a\)", .equity = {1'000'000}}));
+        must(reference.add(Account{
+            .name = "<img src=x onerror=alert(1)>/é", .desk = R"(<b>"a\)", .equity = {1'000'000}}));
         must(csv::write_reference(reference, folder_ / "reference"));
         config::ClusterFile file{.etcd_members = 0};
         file.settings.tick = 2ms;
@@ -39,11 +40,13 @@ protected:
         must(cluster_->wait_gateways_ready(60s));
     }
 
-    httplib::Response call(const std::string& path, const std::string& token, const std::string& body) {
+    httplib::Response call(const std::string& path, const std::string& token,
+                           const std::string& body) {
         httplib::Client client("127.0.0.1", cluster_->file().console_address().port);
         client.set_read_timeout(30);
         client.set_bearer_token_auth(token);
-        const auto result = body.empty() ? client.Get(path) : client.Post(path, body, "application/json");
+        const auto result =
+            body.empty() ? client.Get(path) : client.Post(path, body, "application/json");
         return result ? *result : httplib::Response{};
     }
     std::string token(Access access) {
@@ -61,7 +64,8 @@ protected:
     Descriptor send_raw(const std::string& bytes) {
         const sockaddr_in address = must(runtime::resolve(cluster_->file().console_address()));
         Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-        EXPECT_EQ(connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+        EXPECT_EQ(
+            connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
         send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
         return socket;
     }
@@ -71,7 +75,9 @@ protected:
         return text;
     }
     int run(const std::string& arguments) {
-        return std::system(fmt::format("'{}' {} --cluster '{}'", PROGRAM, arguments, cluster_->file().path.string()).c_str());
+        return std::system(fmt::format("'{}' {} --cluster '{}'", PROGRAM, arguments,
+                                       cluster_->file().path.string())
+                               .c_str());
     }
 
     support::TemporaryFolder folder_;
@@ -82,9 +88,11 @@ TEST_F(Console, ReadingNeedsATokenAndActingNeedsTheOperators) {
     start(25);
     for (const char* name : {"viewer.token", "operator.token"}) {
         using std::filesystem::perms;
-        EXPECT_EQ(status(cluster_->file().secrets_folder() / name).permissions(), perms::owner_read | perms::owner_write);
+        EXPECT_EQ(status(cluster_->file().secrets_folder() / name).permissions(),
+                  perms::owner_read | perms::owner_write);
     }
-    for (const char* path : {"/metrics", "/api/v1/overview", "/api/v1/accounts", "/api/v1/accounts/A001", "/api/v1/actions"}) {
+    for (const char* path : {"/metrics", "/api/v1/overview", "/api/v1/accounts",
+                             "/api/v1/accounts/A001", "/api/v1/actions"}) {
         EXPECT_EQ(get(path, Access::none).status, 401) << path;
         EXPECT_EQ(call(path, std::string(64, '0'), "").status, 401) << path;
         EXPECT_EQ(get(path).status, 200) << path;
@@ -100,7 +108,8 @@ TEST_F(Console, ReadingNeedsATokenAndActingNeedsTheOperators) {
     EXPECT_EQ(post("cap", {{"account", "A003"}, {"amount", 0.5}}).status, 200);
     EXPECT_EQ(read("accounts?sort=limit&order=asc&count=1")["accounts"][0]["name"], "A003");
     EXPECT_EQ(read("accounts?sort=name&order=asc&offset=23")["accounts"][1]["name"], "A024");
-    EXPECT_EQ(read("accounts/A001")["positions"][0], (json{{"symbol", "ACME"}, {"quantity", 1000}}));
+    EXPECT_EQ(read("accounts/A001")["positions"][0],
+              (json{{"symbol", "ACME"}, {"quantity", 1000}}));
     EXPECT_EQ(get("/api/v1/accounts/nobody").status, 404);
     EXPECT_EQ(get("/api/v1/accounts?count=1001").status, 400);
     EXPECT_THAT(post("kill", {{"scope", "firm"}, {"cancle", true}}).body, HasSubstr("'cancle'"));
@@ -110,8 +119,10 @@ TEST_F(Console, ReadingNeedsATokenAndActingNeedsTheOperators) {
 TEST_F(Console, ShowsFaultsAndFinishesAHalfSentCommand) {
     start(25);
     const Command kill{.id = 1, .scope = Scope::firm, .who = "tester", .why = "a drill"};
-    ASSERT_TRUE(cluster_->client().ask<CommandReply>(cluster_->file().replicas(0), CommandRequest{0, kill}, 30s));
-    EXPECT_TRUE(eventually([&] { return must(cluster_->view({.shard = 2}, 30s)).halts.size() == 1; }));
+    ASSERT_TRUE(cluster_->client().ask<CommandReply>(cluster_->file().replicas(0),
+                                                     CommandRequest{0, kill}, 30s));
+    EXPECT_TRUE(
+        eventually([&] { return must(cluster_->view({.shard = 2}, 30s)).halts.size() == 1; }));
     EXPECT_NE(run("order buy A001 ACME 10 --price 90"), 0);
 
     // With an exchange down, a dead gateway's login can't be closed.
@@ -120,7 +131,8 @@ TEST_F(Console, ShowsFaultsAndFinishesAHalfSentCommand) {
     std::string metrics;
     EXPECT_TRUE(eventually([&] {
         metrics = get("/metrics").body;
-        return metrics.find(R"(headroom_budget_held{gateway="1",state="closing_logins"})") != std::string::npos;
+        return metrics.find(R"(headroom_budget_held{gateway="1",state="closing_logins"})") !=
+               std::string::npos;
     }));
     EXPECT_THAT(metrics, HasSubstr("headroom_node_up{node=\"exchange:1\"} 0\n"));
     EXPECT_THAT(metrics, HasSubstr(R"({gateway="0",verdict="block",reason="kill_switch"} 1)"));
@@ -143,6 +155,7 @@ TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
     std::vector<Descriptor> slow(100);
     for (Descriptor& socket : slow) socket = send_raw("GET /metrics HTTP/1.1\r\nX-Slow: a");
     EXPECT_EQ(get("/health/live").status, 200);
+    EXPECT_EQ(status_line(slow.back(), MSG_DONTWAIT), "") << "it was served first";
     // A byte now and then does not buy more time.
     std::string answer;
     EXPECT_TRUE(eventually([&] {
@@ -163,7 +176,8 @@ TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
     EXPECT_EQ(status_line(send_raw("\x01\xff nonsense\r\n\r\n")), "HTTP/1.1 400");
     const std::string longest(line_bytes_max - 32, '0');
     EXPECT_EQ(status_line(send_raw("GET /" + longest + " HTTP/1.1\r\n\r\n")), "HTTP/1.1 401");
-    EXPECT_EQ(status_line(send_raw("GET / HTTP/1.1\r\nRange: bytes=0-" + longest + "\r\n\r\n")), "HTTP/1.1 200");
+    EXPECT_EQ(status_line(send_raw("GET / HTTP/1.1\r\nRange: bytes=0-" + longest + "\r\n\r\n")),
+              "HTTP/1.1 200");
     must(cluster_->check_children());
 }
 

@@ -20,7 +20,8 @@ void Floor::start() {
     must(cluster_->start_all({"gateway"}));
     must(cluster_->wait_opened(60s));
     for (std::uint32_t index = 0; index < entrances_.size(); ++index) {
-        entrances_[index].gateway = std::make_unique<Gateway>(GatewayOptions{cluster_->file().path, index});
+        entrances_[index].gateway =
+            std::make_unique<Gateway>(GatewayOptions{cluster_->file().path, index});
     }
     must(cluster_->wait_gateways_ready(60s));
 }
@@ -35,20 +36,23 @@ Answer Floor::send(const Ticket& ticket) {
     Entrance& entrance = entrances_.at(ticket.gateway);
     Gateway& gateway = *entrance.gateway;
     Answer answer;
-    eventually([&] {
-        gateway.poll(entrance);
-        if (entrance.connection.incarnation != gateway.incarnation())
-            entrance.connection = gateway.open_connection().value_or(Connection{});
-        last_id_ = {entrance.connection, last_id_.sequence + 1};
-        answer = gateway.check(
-            {.id = last_id_,
-             .account = gateway.find_account(ticket.account).value_or(AccountId{UINT32_MAX}),
-             .instrument = gateway.find_instrument(ticket.symbol).value_or(InstrumentId{UINT32_MAX}),
-             .quantity = ticket.quantity,
-             .price = price_near(ticket.price),
-             .venue_data = ticket.venue_data});
-        return answer.verdict != Verdict::refuse_unavailable;
-    }, 30s);
+    eventually(
+        [&] {
+            gateway.poll(entrance);
+            if (entrance.connection.incarnation != gateway.incarnation())
+                entrance.connection = gateway.open_connection().value_or(Connection{});
+            last_id_ = {entrance.connection, last_id_.sequence + 1};
+            answer = gateway.check(
+                {.id = last_id_,
+                 .account = gateway.find_account(ticket.account).value_or(AccountId{UINT32_MAX}),
+                 .instrument =
+                     gateway.find_instrument(ticket.symbol).value_or(InstrumentId{UINT32_MAX}),
+                 .quantity = ticket.quantity,
+                 .price = price_near(ticket.price),
+                 .venue_data = ticket.venue_data});
+            return answer.verdict != Verdict::refuse_unavailable;
+        },
+        30s);
     return answer;
 }
 
@@ -68,8 +72,8 @@ void Floor::act(const std::string& action, std::map<std::string, std::string> fi
 }
 
 Ran Floor::run(const std::string& arguments) {
-    const std::string line =
-        fmt::format("cd '{}' && '{}' {} > output 2>&1", folder_.path().string(), PROGRAM, arguments);
+    const std::string line = fmt::format("cd '{}' && '{}' {} > output 2>&1",
+                                         folder_.path().string(), PROGRAM, arguments);
     const int status = std::system(line.c_str());
     return {WEXITSTATUS(status), must(config::read_file(folder_ / "output"))};
 }

@@ -46,7 +46,9 @@ protected:
     // Fails unless it comes into force.
     void act(const std::string& action, std::map<std::string, std::string> fields = {});
     Ran run(const std::string& arguments);
-    AccountDetail account(const std::string& name) { return must(account_named(*session_, name, 30s)); }
+    AccountDetail account(const std::string& name) {
+        return must(account_named(*session_, name, 30s));
+    }
     // Summed over the exchanges.
     venue::ExchangeView exchanges(const venue::ExchangeControl& control = {});
     bool open_orders_become(std::uint64_t count);

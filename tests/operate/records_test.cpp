@@ -33,9 +33,10 @@ TEST_F(Floor, ExplainsAnApprovalAndADenial) {
     EXPECT_TRUE(eventually([&] {
         return run("explain " + approved).output.find("booked    4 filled") != std::string::npos;
     }));
-    EXPECT_THAT(run("explain " + approved).output,
-                AllOf(HasSubstr("approve, from gateway:0"), HasSubstr(client::text_of(answer.token)),
-                      HasSubstr("limit  "), Not(HasSubstr("runaway"))));
+    EXPECT_THAT(
+        run("explain " + approved).output,
+        AllOf(HasSubstr("approve, from gateway:0"), HasSubstr(client::text_of(answer.token)),
+              HasSubstr("limit  "), Not(HasSubstr("runaway"))));
     EXPECT_THAT(run("explain " + approved + "999").output, HasSubstr("not saved yet"));
     EXPECT_THAT(run("explain 0-0-1").output, HasSubstr("not an order id of this cluster"));
 }
@@ -45,7 +46,8 @@ TEST_F(Floor, ExportsEachApprovalAndFillOnceThoughFillsRepeatAndKeepersMissedSom
     std::vector<std::string> tokens;
     const auto trade = [&](std::uint32_t count) {
         for (std::uint32_t i = 0; i < count; ++i) {
-            const Answer answer = send({fmt::format("A00{}", i % 3 + 1), "FUND", 2, 140, venue::fill_after(0, 2), i % 2});
+            const Answer answer = send(
+                {fmt::format("A00{}", i % 3 + 1), "FUND", 2, 140, venue::fill_after(0, 2), i % 2});
             ASSERT_EQ(answer.verdict, Verdict::approve);
             tokens.push_back(client::text_of(answer.token));
         }
@@ -60,7 +62,9 @@ TEST_F(Floor, ExportsEachApprovalAndFillOnceThoughFillsRepeatAndKeepersMissedSom
     for (int i = 0; i < 3; ++i) {
         Gateway& gateway = *entrances_[0].gateway;
         last = gateway.check({.id = {entrances_[0].connection, ++last_id_.sequence},
-                              .instrument = InstrumentId{5}, .quantity = 2, .price = price_near(100)});
+                              .instrument = InstrumentId{5},
+                              .quantity = 2,
+                              .price = price_near(100)});
         if (last.verdict == Verdict::approve) tokens.push_back(client::text_of(last.token));
     }
     entrances_ = {};
@@ -75,10 +79,12 @@ TEST_F(Floor, ExportsEachApprovalAndFillOnceThoughFillsRepeatAndKeepersMissedSom
     EXPECT_THAT(column_of(folder_ / "a.csv", "token"), UnorderedElementsAreArray(tokens));
     ASSERT_TRUE(eventually([&] { return exchanges().drop_backlog == 0; }));
     EXPECT_THAT(run("export fills f.csv.zst").output, HasSubstr("wrote 30 rows"));
-    EXPECT_THAT(column_of(folder_ / "f.csv.zst", "token"), UnorderedElementsAreArray(tokens.data(), 30));
+    EXPECT_THAT(column_of(folder_ / "f.csv.zst", "token"),
+                UnorderedElementsAreArray(tokens.data(), 30));
     ASSERT_EQ(run("export positions p.csv").exit_code, 0);
-    EXPECT_THAT(must(config::read_file(folder_ / "p.csv")),
-                AllOf(HasSubstr("A001,ACME,1000"), HasSubstr("A001,FUND,20"), HasSubstr("A003,FUND,20")));
+    EXPECT_THAT(
+        must(config::read_file(folder_ / "p.csv")),
+        AllOf(HasSubstr("A001,ACME,1000"), HasSubstr("A001,FUND,20"), HasSubstr("A003,FUND,20")));
     EXPECT_THAT(run("export fills missing/f.csv").output, HasSubstr("missing"));
 }
 
@@ -98,7 +104,8 @@ TEST_F(Floor, ArchivesEachRecordOnceAndDeletesOnlyAfterTheClose) {
     act("close-day");
     ASSERT_EQ(run("archive old --delete").exit_code, 0);
     EXPECT_TRUE(eventually([&] {
-        return run("explain " + orders.front()).output.find("moved to an archive") != std::string::npos;
+        return run("explain " + orders.front()).output.find("moved to an archive") !=
+               std::string::npos;
     }));
     act("open-day");
     trade();

@@ -93,7 +93,7 @@ export function showDesk(name) {
   change({});
 }
 
-for (const id of ["search", "desk", "flag"]) byId(id).oninput = () => change({});
+byId("search").oninput = byId("desk").onchange = byId("flag").onchange = () => change({});
 byId("previous").onclick = () => change({ offset: Math.max(0, view.offset - view.count) });
 byId("next").onclick = () => change({ offset: view.offset + view.count });
 byId("kill-account").onclick = () => openKillDialog("kill", { scope: "account", target: chosen });

@@ -30,7 +30,7 @@ export function openKillDialog(chosen, { scope, target = "" }) {
   byId("kill-dialog").showModal();
 }
 
-form.oninput = showScope;
+form.oninput = form.onchange = showScope;
 form.onsubmit = async (event) => {
   event.preventDefault();
   const body = Object.fromEntries(new FormData(form));

@@ -87,7 +87,7 @@ function showTiles({ firm, recent, held }) {
   const stuck = held.filter((each) => each.state !== "adopted").reduce((sum, each) => sum + each.held, 0);
   fill(byId("tiles"),
     tile("Orders per second", compact(orders), `${compact(recent.fills_per_s)} fills per second`),
-    tile("Refused per million", whole(refused), "the gateway couldn't tell", refused >= 1000 ? "warn" : ""),
+    tile("Refused per million", whole(refused), "neither yes nor no", refused >= 1000 ? "warn" : ""),
     tile("Check, 99th percentile", latency(recent.check_p99_ns), `median ${latency(recent.check_p50_ns)}`),
     tile("Saved, 99th percentile", latency(recent.saved_p99_ns), `median ${latency(recent.saved_p50_ns)}`),
     tile("Exposure", compact(firm.exposure), `${percent(usageOf(firm))} of ${compact(firm.limit)} in limits`),
@@ -95,13 +95,13 @@ function showTiles({ firm, recent, held }) {
       firm.deficits > 0 ? `${compact(firm.deficit)} over their limits` : `of ${whole(firm.accounts)}`,
       firm.deficits > 0 ? "bad" : ""),
     tile("Risk runs per second", recent.runs_per_s.toFixed(1), `oldest result ${age(firm.oldest_run_s)}`),
-    tile("Budget held back", compact(stuck), "from gateways that are lost", stuck > 0 ? "warn" : ""));
+    tile("Budget held back", compact(stuck), "of lost gateways", stuck > 0 ? "warn" : ""));
 }
 
 function stormText({ storm, recent }) {
-  if (storm.shocked === 0) return "none";
+  if (storm.shocked === 0) return "none awaits a run";
   const left = recent.runs_per_s > 0 ? `, about ${age(storm.shocked / recent.runs_per_s)}` : "";
-  return toned("warn", `${whole(storm.shocked)} of ${whole(storm.peak)} left${left}`);
+  return toned("warn", `${whole(storm.shocked)} of ${whole(storm.peak)} await a run${left}`);
 }
 
 function rulesText({ controls, restricted }) {

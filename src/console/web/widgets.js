@@ -74,7 +74,7 @@ export function chart(id, samples, series) {
   const span = Math.max(30, Math.ceil((samples[0]?.age_s ?? 0) / 30) * 30);
   const highest = Math.max(10, ...samples.flatMap((each) => Object.values(series).map((field) => each[field])));
   const step = 10 ** Math.floor(Math.log10(highest));
-  const ceiling = [1, 2, 3, 4, 6, 8, 10].find((each) => each * step >= highest) * step;
+  const ceiling = [1, 1.4, 2, 3, 4, 6, 8, 10].find((each) => each * step >= highest) * step;
   const x = (seconds) => right - (seconds / span) * (right - left);
   const y = (value) => bottom - (value / ceiling) * (bottom - top);
   const label = (text, atX, atY, anchor) => shape("text", { x: atX, y: atY, "text-anchor": anchor }, text);
