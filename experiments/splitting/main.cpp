@@ -1,11 +1,10 @@
 // Plays the same traffic through the shipped ledger and gateways under one split policy.
 //
-//   experiment_splitting hot|cold|full|peak [POLICY [NETWORK_ROUND_TRIP_US [SEED]]]
+//   experiment_splitting hot|cold|full|tenth|peak [POLICY [NETWORK_ROUND_TRIP_US [SEED]]]
 //
 // Everything but the ledger's CPU time is on simulated time, and repeats exactly.
 #include "base/invariant.h"
 #include "journal/messages.h"
-#include "ledger/plain_policies.h"
 #include "rig.h"
 #include "rivals.h"
 #include "score.h"
@@ -14,7 +13,6 @@ namespace headroom::splitting {
 namespace {
 
 struct Row {
-    std::string name;
     Tally real, ideal, oracle_by_count, oracle_by_charge;
     double blocked_valid = 0;
     double stopped_valid = 0;  // Denied for another reason than the gateway's budget.
@@ -23,6 +21,18 @@ struct Row {
     double entries = 0;   // Of budget messages, both ways.
     double stranded = 0;  // Sums over orders: the part of the room that their gateway held,
     double cover = 0;     // and its cover.
+
+    void add(const Row& other) {
+        for (Tally Row::*tally :
+             {&Row::real, &Row::ideal, &Row::oracle_by_count, &Row::oracle_by_charge}) {
+            this->*tally += other.*tally;
+        }
+        for (double Row::*sum :
+             {&Row::blocked_valid, &Row::stopped_valid, &Row::retried, &Row::retries_passed,
+              &Row::entries, &Row::stranded, &Row::cover}) {
+            this->*sum += other.*sum;
+        }
+    }
 };
 
 // The real books, as the audit keeps them.
@@ -30,6 +40,7 @@ struct Books {
     Money limit, exposure, fresh_fills, snapshot_fills, absorbed;
     std::int64_t run_started_us = 0;
     AccountStory story;
+    Row row;
 };
 
 class Trial final : public venue::ExchangeObserver {
@@ -37,7 +48,6 @@ public:
     Trial(const Traffic& traffic, const ledger::Policies& policies, Duration round_trip)
         : traffic_(traffic),
           books_(traffic.class_of.size()),
-          rows_(traffic.classes.size()),
           rig_(traffic, policies, round_trip, *this, [this](const Trace& t) { on_trace(t); }) {}
 
     void on_event(Instant /*now*/, const venue::Event& event) override {
@@ -63,11 +73,10 @@ public:
         for (std::size_t id = 0; id < books_.size(); ++id) {
             const AccountStory& story = books_[id].story;
             const std::int64_t steady_us = traffic_.classes[traffic_.class_of[id]].steady_us;
-            for (Row* row : rows_of(AccountId{static_cast<std::uint32_t>(id)})) {
-                row->ideal += play_ideal(story);
-                row->oracle_by_count += play_oracle(story, steady_us, false);
-                row->oracle_by_charge += play_oracle(story, steady_us, true);
-            }
+            Row& row = books_[id].row;
+            row.ideal = play_ideal(story);
+            row.oracle_by_count = play_oracle(story, steady_us, false);
+            row.oracle_by_charge = play_oracle(story, steady_us, true);
         }
     }
 
@@ -77,9 +86,21 @@ public:
             "{:>6} {:>6} {}\n",
             "class", "orders", "ideal", "denied", "count", "charge", "oracle", "count", "charge",
             "blocked", "stopped", "entries", "strand", "cover", "retries");
-        for (std::size_t index = 0; index < rows_.size(); ++index)
-            print_row(traffic_.classes[index].name, rows_[index]);
-        print_row("all", all_);
+        std::vector<Row> rows(traffic_.classes.size());
+        Row at_limit;
+        Row with_room;
+        Row all;
+        for (std::size_t id = 0; id < books_.size(); ++id) {
+            const Row& row = books_[id].row;
+            rows[traffic_.class_of[id]].add(row);
+            (row.ideal.approved < row.ideal.orders ? at_limit : with_room).add(row);
+            all.add(row);
+        }
+        for (std::size_t index = 0; index < rows.size(); ++index)
+            print_row(traffic_.classes[index].name, rows[index]);
+        print_row("all that run out", at_limit);
+        print_row("all that never do", with_room);
+        print_row("all", all);
         const double seconds = seconds_in(rig_.now());
         fmt::print("{:.0f} messages/s, {:.2f} MB/s of ledger journal, {:.3f} ledger cores\n",
                    messages_ / seconds, journal_bytes_ / seconds / 1e6,
@@ -87,10 +108,6 @@ public:
     }
 
 private:
-    std::array<Row*, 2> rows_of(AccountId id) {
-        return {&rows_[traffic_.class_of[raw(id)]], &all_};
-    }
-
     void on_trace(const Trace& trace) {
         if (trace.kind != TraceKind::run_started && trace.kind != TraceKind::run_completed) return;
         Books& books = books_[trace.subject];
@@ -110,7 +127,7 @@ private:
         const auto count_entries = [&](const auto& entries) {
             messages_ += entries.empty() ? 0 : 1;
             for (const auto& entry : entries) {
-                for (Row* row : rows_of(entry.account)) ++row->entries;
+                ++books_[raw(entry.account)].row.entries;
             }
         };
         Host& host = rig_.world().host(to);
@@ -136,16 +153,15 @@ private:
         if (approved) books.exposure += answer.charge;
         arrival.order.time_us = rig_.now() / 1us;
         books.story.orders.push_back({arrival.order, arrival.gateway, answer.charge});
-        for (Row* row : rows_of(id)) {
-            row->real.count(to_double(answer.charge), has_room, approved);
-            row->blocked_valid += has_room && answer.reason == Reason::no_headroom;
-            row->stopped_valid += has_room && !approved && answer.reason != Reason::no_headroom &&
-                                  answer.reason != Reason::budget_elsewhere;
-            row->retried += is_retry && has_room;
-            row->retries_passed += is_retry && approved;
-            row->stranded += room > Money{} ? std::min(1.0, to_double(held) / to_double(room)) : 0;
-            row->cover += line.terms.load().cover * cover_step;
-        }
+        Row& row = books.row;
+        row.real.count(to_double(answer.charge), has_room, approved);
+        row.blocked_valid += has_room && answer.reason == Reason::no_headroom;
+        row.stopped_valid += has_room && !approved && answer.reason != Reason::no_headroom &&
+                             answer.reason != Reason::budget_elsewhere;
+        row.retried += is_retry && has_room;
+        row.retries_passed += is_retry && approved;
+        row.stranded += room > Money{} ? std::min(1.0, to_double(held) / to_double(room)) : 0;
+        row.cover += line.terms.load().cover * cover_step;
     }
 
     // Denials are per million orders that had room, and yields are against the ideal checker.
@@ -167,8 +183,6 @@ private:
 
     const Traffic& traffic_;
     std::vector<Books> books_;
-    std::vector<Row> rows_;
-    Row all_;
     double messages_ = 0;
     double journal_bytes_ = 0;
     bool playing_ = false;
@@ -187,14 +201,14 @@ int main(int count, char** words) {
     const std::map<std::string, decltype(ledger::Policies::split)> splits{
         {"shipped", ledger::level_by_demand},
         {"equal", split_equally},
-        {"ask", ledger::ask_when_low},
+        {"ask", ask_when_low},
         {"proportion", level_in_proportion},
         {"home", keep_at_home}};
     const auto split = splits.find(word(2, "shipped"));
     const Traffic traffic = make_traffic(word(1, ""), std::stoull(word(4, "1")));
     if (traffic.arrivals.empty() || split == splits.end()) {
         fmt::print(stderr,
-                   "usage: experiment_splitting hot|cold|full|peak "
+                   "usage: experiment_splitting hot|cold|full|tenth|peak "
                    "[shipped|equal|ask|proportion|home [ROUND_TRIP_US [SEED]]]\n");
         return 2;
     }

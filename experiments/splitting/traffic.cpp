@@ -109,13 +109,12 @@ Traffic from_habits(const std::vector<Habit>& habits, double seconds, std::uint6
     return traffic;
 }
 
-// The product's own generator, for a tenth of the firm: each account is as busy as at full size.
-Traffic from_generator(workload::Kind kind, std::uint64_t seed) {
-    const workload::Generator generator({.kind = kind,
-                                         .seed = seed,
-                                         .orders_per_s = 200'000,
-                                         .ticks_per_s = 20'000,
-                                         .accounts = 1200});
+// The product's own generator. In a part of the firm, each account is as busy as at full size.
+Traffic from_generator(double part, std::uint64_t seed) {
+    workload::Recipe recipe{.seed = seed, .ticks_per_s = 20'000};
+    recipe.orders_per_s *= part;
+    recipe.accounts = static_cast<std::uint32_t>(std::lround(recipe.accounts * part));
+    const workload::Generator generator(recipe);
     Traffic traffic{.reference = generator.reference()};
     std::vector<double> orders(traffic.reference.accounts().size());
     for (std::uint32_t gateway = 0; gateway < gateways; ++gateway) {
@@ -125,7 +124,9 @@ Traffic from_generator(workload::Kind kind, std::uint64_t seed) {
         });
     }
     generator.ticks([&](const workload::ScheduledTick& tick) { traffic.ticks.push_back(tick); });
-    traffic.classes = {{"under 10/s"}, {"10-100/s"}, {"100-1000/s"}, {"over 1000/s"}};
+    for (const char* rate : {"under 10/s", "10-100/s", "100-1000/s", "over 1000/s"}) {
+        traffic.classes.push_back({rate});
+    }
     for (const double count : orders) {
         const double decade = std::log10(1 + count / generator.recipe().seconds);
         traffic.class_of.push_back(std::min(3U, static_cast<std::uint32_t>(decade)));
@@ -182,7 +183,8 @@ Traffic make_traffic(const std::string& scenario, std::uint64_t seed) {
     if (scenario == "hot") traffic = from_habits(hot_habits(), 6, seed);
     if (scenario == "cold") traffic = from_habits(cold_habits(), 10, seed);
     if (scenario == "full") traffic = from_habits(full_habits(), 10, seed);
-    if (scenario == "peak") traffic = from_generator(workload::Kind::peak, seed);
+    if (scenario == "tenth") traffic = from_generator(0.1, seed);
+    if (scenario == "peak") traffic = from_generator(1, seed);
     std::stable_sort(
         traffic.arrivals.begin(), traffic.arrivals.end(),
         [](const Arrival& a, const Arrival& b) { return a.order.time_us < b.order.time_us; });
