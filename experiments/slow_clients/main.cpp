@@ -31,8 +31,7 @@ std::string time_one_request(std::uint16_t port, std::size_t slow_count) {
     return fmt::format("{} in {:.2f} ms", result->status, seconds_in(runtime::now() - start) * 1e3);
 }
 
-// Also frees its port, for the other server.
-std::pair<std::uint16_t, std::string> time_library(std::size_t slow_count) {
+std::string time_library(std::size_t slow_count) {
     httplib::Server server;
     server.set_read_timeout(console::request_time_max);
     server.Get("/",
@@ -42,7 +41,23 @@ std::pair<std::uint16_t, std::string> time_library(std::size_t slow_count) {
     while (!server.is_running()) std::this_thread::yield();
     std::string outcome = time_one_request(port, slow_count);
     server.stop();
-    return {port, outcome};
+    return outcome;
+}
+
+std::uint16_t free_port() {
+    const Descriptor socket = runtime::listen_on({}).value();
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+    return ntohs(address.sin_port);
+}
+
+std::string time_console(std::size_t slow_count) {
+    const std::uint16_t port = free_port();
+    const auto server = console::HttpServer::start({.port = port}, [](const auto&) {
+        return console::HttpResponse{200, "{}"};
+    });
+    return server ? time_one_request(port, slow_count) : server.error();
 }
 
 }  // namespace
@@ -53,11 +68,7 @@ int main() {
     std::signal(SIGPIPE, SIG_IGN);
     fmt::print("the library's pool has {} threads\n", CPPHTTPLIB_THREAD_POOL_COUNT);
     for (const std::size_t slow_count : {0, 16, 64, 250, 300}) {
-        const auto [port, library] = time_library(slow_count);
-        const auto server = console::HttpServer::start({.port = port}, [](const auto&) {
-            return console::HttpResponse{200, "{}"};
-        });
-        fmt::print("{:>3} slow clients: library {}, console {}\n", slow_count, library,
-                   server ? time_one_request(port, slow_count) : server.error());
+        fmt::print("{:>3} slow clients: library {}, console {}\n", slow_count,
+                   time_library(slow_count), time_console(slow_count));
     }
 }

@@ -137,6 +137,7 @@ Result<int> run_actions(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_rules(Session& session, Arguments& arguments) {
+    std::set<HaltRow> halts;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         const auto reply = session.look({.shard = shard}, arguments.timeout());
         if (!reply) return tl::unexpected(reply.error());
@@ -148,11 +149,10 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
             for (const InstrumentId id : view.restricted)
                 fmt::print("restricted  {}\n", operate::symbol_of(reference, id));
         }
-        for (const HaltRow& halt : view.halts) {
-            if (shard == 0 || halt.scope == Scope::account)
-                fmt::print("killed      {}\n", operate::describe(halt, reference));
-        }
+        halts.insert(view.halts.begin(), view.halts.end());
     }
+    for (const HaltRow& halt : halts)
+        fmt::print("killed      {}\n", operate::describe(halt, *session.reference()));
     return 0;
 }
 

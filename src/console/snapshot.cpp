@@ -40,10 +40,7 @@ void sum_up(Snapshot& snapshot) {
             holding.held += to_double(holder.held);
             holding.free += to_double(holder.free);
         }
-        for (const HaltRow& halt : shard.view.halts) {
-            if (halt.scope == Scope::account || &shard.view == snapshot.standing())
-                snapshot.halts.push_back(halt);
-        }
+        snapshot.halts.insert(shard.view.halts.begin(), shard.view.halts.end());
     }
 }
 

@@ -91,7 +91,7 @@ struct Snapshot {
     Totals firm;
     std::map<std::string, Totals> desks;
     std::map<std::pair<Incarnation, HolderState>, Holding> holdings;  // Summed over the shards.
-    std::vector<HaltRow> halts;
+    std::set<HaltRow> halts;                                          // On any shard.
     std::map<std::uint32_t, Traffic> gateway_traffic;
     std::deque<Sample> trend;      // Oldest first.
     std::uint32_t storm_peak = 0;  // The most accounts shocked since none was.

@@ -154,9 +154,9 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
     const auto parse = [&] {
         return command_of(request, *session.reference(), session.controls());
     };
-    // An account from the files can be stopped even while shard 0 has no leader.
+    // Shard 0 is asked only if need be, so that a kill works while it has no leader.
     auto command = parse();
-    if (!command || !names_one_account(*command))
+    if (!command || command->kind == CommandKind::set_controls)
         command = session.refresh(timeout).and_then(parse);
     if (!command) return tl::unexpected(command.error());
     // A mistyped number would otherwise be reported as a gateway stopped.

@@ -11,6 +11,7 @@ namespace {
 // Short, so that a shard with no leader delays a kill switch on the others by little.
 constexpr Duration attempt_timeout = 250ms;
 constexpr Duration ask_again_after = 2ms;
+constexpr Duration stopgap_after = 1s;
 
 ShardQuery brief_query(std::uint32_t shard) { return {.shard = shard, .brief = 1}; }
 
@@ -138,17 +139,36 @@ bool Session::is_in_force(std::uint32_t shard, const Command& command) {
     return reply && reply->state == CommandState::in_force;
 }
 
+Receipt Session::decide(const CommandRequest& request, Duration timeout) {
+    const Instant deadline = runtime::now() + timeout;
+    const Command& command = request.command;
+    const bool urgent = command.kind == CommandKind::kill && !names_one_account(command);
+    auto decision = send(request, urgent ? std::min(timeout / 2, stopgap_after) : timeout);
+    Receipt receipt{.id = command.id};
+    while (!decision && urgent && runtime::now() < deadline) {
+        Command stopgap = command;
+        stopgap.id = ~command.id;
+        for (std::uint32_t shard = 1; shard < shards(); ++shard) {
+            const auto reply = send({shard, stopgap}, attempt_timeout);
+            if (reply && reply->state == CommandState::in_force)
+                receipt.shards_stopped.insert(shard);
+        }
+        decision = send(request, attempt_timeout);
+    }
+    if (decision) {
+        receipt.state = decision->state;
+        receipt.error = decision->error;
+    }
+    return receipt;
+}
+
 Receipt Session::submit(CommandRequest request, Duration timeout) {
     const Instant start = runtime::now();
     const Command& command = request.command;
     const bool for_one = names_one_account(command);
     request.shard = for_one ? file_.settings.topology.shard_of(AccountId{command.target}) : 0;
-    const auto decision = send(request, timeout);
-    Receipt receipt{.id = command.id};
-    if (!decision) return receipt;
-    receipt.state = decision->state;
-    receipt.error = decision->error;
-    if (decision->state == CommandState::rejected) return receipt;
+    Receipt receipt = decide(request, timeout);
+    if (!receipt.state || receipt.state == CommandState::rejected) return receipt;
 
     auto& waiting = receipt.shards_waiting;
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
@@ -175,9 +195,11 @@ std::size_t Session::commands_lacking(std::uint32_t shard) const {
 
 std::vector<const Command*> Session::actions() const {
     std::vector<const Command*> all;
+    std::set<std::uint64_t> listed;
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
         for (const Command& command : lists_[shard].commands) {
-            if (shard == 0 || names_one_account(command)) all.push_back(&command);
+            const bool superseded = shard != 0 && lists_[0].ids.contains(~command.id);
+            if (!superseded && listed.insert(command.id).second) all.push_back(&command);
         }
     }
     std::stable_sort(all.begin(), all.end(),

@@ -5,6 +5,10 @@
 // decides. Its list is copied to each other shard in order, one command only after the one before
 // is saved there. Repeats take effect once, so any number of sessions may copy at the same time,
 // and any of them finishes what one that died has left.
+//
+// A kill switch can't wait for shard 0. If that is silent, the others get a stopgap: the same kill
+// under the complement of its id. The real one still follows in order, so an older undo that is
+// copied after the stopgap can't have the last word.
 #pragma once
 
 #include <set>
@@ -19,6 +23,7 @@ struct Receipt {
     std::optional<CommandState> state;
     std::string error;                          // Why it was rejected.
     std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
+    std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
     Duration elapsed{};
 };
 
@@ -65,6 +70,7 @@ private:
     Result<> learn(std::uint32_t shard, Command command);
     std::optional<CommandReply> send(const CommandRequest& request, Duration timeout);
     Result<std::size_t> catch_up(std::uint32_t shard);
+    Receipt decide(const CommandRequest& request, Duration timeout);
     bool is_in_force(std::uint32_t shard, const Command& command);
 
     config::ClusterFile file_;

@@ -148,6 +148,11 @@ std::string describe(const Command& command, const Reference& reference) {
 }
 
 std::string describe(const Receipt& receipt) {
+    if (!receipt.state && !receipt.shards_stopped.empty()) {
+        return fmt::format(
+            "in force only on shard {}, as shard 0 gave no answer; repeat it with the id {}",
+            fmt::join(receipt.shards_stopped, ", "), id_text(receipt.id));
+    }
     if (!receipt.state) {
         return fmt::format("no answer, so it may or may not be saved; repeat it with the id {}",
                            id_text(receipt.id));

@@ -108,6 +108,8 @@ struct HaltRow {
     std::uint8_t cancels = 0;
     std::uint32_t target = 0;
     std::string desk;
+
+    friend auto operator<=>(const HaltRow&, const HaltRow&) = default;
 };
 
 struct ShardQuery {

@@ -213,6 +213,30 @@ TEST_F(Floor, RacingOperatorsLeaveTheSameListOnEveryShardThroughAFailover) {
     EXPECT_EQ(ids_on(2), ids_on(0));
 }
 
+// With five ledger nodes, shard 0's three can be down while the other shards still have a leader.
+struct WideFloor : Floor {
+    WideFloor() : Floor(5) {}
+};
+
+TEST_F(WideFloor, AKillDoesNotWaitForShardZeroAndOutlastsAnOlderUndo) {
+    ASSERT_NE(send_to_shard_0_only(*cluster_, {0, firm_command(1, CommandKind::revive)}),
+              CommandState::rejected);
+    const std::array replicas{"ledger:0", "ledger:1", "ledger:2"};
+    for (const char* node : replicas) must(cluster_->kill(node));
+    ASSERT_EQ(reason({"A002"}), "none");
+    const CommandRequest kill{.command = firm_command(2, CommandKind::kill)};
+    ASSERT_TRUE(eventually([&] {
+        return session_->submit(kill, 2s).shards_stopped == std::set{1U, 2U};
+    }));
+    EXPECT_EQ(reason({"A002"}), "kill_switch");
+
+    for (const char* node : replicas) must(cluster_->start(node));
+    EXPECT_EQ(session_->submit(kill, 30s).state, CommandState::in_force);
+    for (const char* name : {"A001", "A002", "A003"}) EXPECT_EQ(reason({name}), "kill_switch");
+    must(session_->refresh_every_shard(30s));
+    EXPECT_EQ(session_->actions().size(), 2U);
+}
+
 TEST_F(Floor, AMistakeIsNamedAndChangesNothing) {
     for (const auto& [arguments, cause] :
          std::map<std::string, std::string>{{"kill account B7", "no account 'B7'"},

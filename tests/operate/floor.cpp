@@ -6,8 +6,9 @@
 
 namespace headroom::operate {
 
-Floor::Floor() {
+Floor::Floor(std::uint32_t ledgers) {
     config::ClusterFile file{.etcd_members = 0, .consoles = 0};
+    file.settings.topology.ledgers = ledgers;
     file.settings.tick = 2ms;
     file.settings.ring_records = 1 << 14;
     must(csv::write_reference(cluster::sample_reference(), folder_ / "reference"));

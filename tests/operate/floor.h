@@ -34,7 +34,7 @@ struct Ran {
 
 class Floor : public testing::Test {
 protected:
-    Floor();
+    explicit Floor(std::uint32_t ledgers = 3);
 
     // Kills every process and starts them again.
     void restart();
