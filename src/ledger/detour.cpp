@@ -9,6 +9,7 @@ void Detour::on_message(NodeId from, Frame frame) {
         }
         leaders_[detoured.confirm.shard] = from;
         host_.send({Role::exchange, detoured.exchange}, detoured.confirm);
+        host_.send(from, DetourTaken{detoured.confirm.shard});
     });
     host_.dispatch<DropBatch>(frame, [&](DropBatch& batch) {
         const auto leader = leaders_.find(batch.shard);

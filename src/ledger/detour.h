@@ -18,6 +18,11 @@ struct DetouredConfirm {
     DropConfirm confirm;
 };
 
+struct DetourTaken {
+    static constexpr MessageType type = 412;
+    std::uint32_t shard = 0;
+};
+
 struct DetouredBatch {
     static constexpr MessageType type = 411;
     std::uint32_t shard = 0;

@@ -18,6 +18,7 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     const Books& books = office_.books;
     if (exchange >= streams_.size()) return;
     streams_[exchange].heard_at = now;
+    streams_[exchange].routes_failed = 0;
     const auto fresh = fresh_part(books.cursor(exchange).position, batch.first, batch.events);
     if (fresh.empty()) return;
     records::Dropped record{exchange, {fresh.begin(), fresh.end()}};
@@ -65,11 +66,19 @@ void DropCopies::choose_route(Instant now, Stream& stream) const {
         std::uint32_t rank = 0;
         while (topology.ledger_of(office_.shard, rank) != stream.via) ++rank;
         stream.via = topology.ledger_of(office_.shard, (rank + 1) % topology.replicas());
+        ++stream.routes_failed;
         stream.via_since = now;
     } else if (stream.via != node_ && now - stream.via_since > detour_time_max) {
         stream.via = node_;
         stream.via_since = now;
     }
+}
+
+bool DropCopies::is_stranded(Instant now) const {
+    const std::uint32_t routes = office_.settings.topology.replicas();
+    return now - standby_heard_at_ > routes * silence_max &&
+           std::any_of(streams_.begin(), streams_.end(),
+                       [&](const Stream& stream) { return stream.routes_failed >= routes; });
 }
 
 void DropCopies::confirm(Instant now) {

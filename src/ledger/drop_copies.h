@@ -14,7 +14,10 @@ public:
           streams_(office.settings.topology.exchanges, {.heard_at = now, .via = node}) {}
 
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
+    void on_detour_taken(Instant now) { standby_heard_at_ = now; }
     void confirm(Instant now);
+    // Neither an exchange nor any standby answers, so the fault is most likely this node's.
+    [[nodiscard]] bool is_stranded(Instant now) const;
 
 private:
     struct Stream {
@@ -23,6 +26,7 @@ private:
         Instant heard_at;
         std::uint32_t via = 0;  // The ledger node that talks to the exchange. See detour.h.
         Instant via_since;
+        std::uint32_t routes_failed = 0;
     };
 
     void choose_route(Instant now, Stream& stream) const;
@@ -31,6 +35,7 @@ private:
     Office& office_;
     Budgets& budgets_;
     std::uint32_t node_;
+    Instant standby_heard_at_;
     std::vector<Stream> streams_;
 };
 

@@ -49,14 +49,14 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
                                [&](const auto& detoured) {
                                    drop_copies_.on_batch(now, detoured.exchange, detoured.batch);
                                }) ||
+           take<DetourTaken>(frame, [&](const auto&) { drop_copies_.on_detour_taken(now); }) ||
            take<LeaderProbe>(frame,
                              [&](const auto& probe) {
                                  if (runs_.opened()) sessions_.on_probe(from, probe);
                              }) ||
            take<CommandRequest>(frame,
                                 [&](const auto& request) {
-                                    if (runs_.opened())
-                                        commands_.on_request(now, from, request);
+                                    if (runs_.opened()) commands_.on_request(now, from, request);
                                 }) ||
            take<ShardQuery>(frame, on_shard_query) ||
            take<AccountQuery>(

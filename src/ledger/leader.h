@@ -18,6 +18,10 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_prices(std::span<const InstrumentId> changed) { budgets_.on_prices(changed); }
     Instant on_tick(Instant now);
+    // It can still save, so no standby will unseat it, but another node would serve better.
+    [[nodiscard]] bool is_cut_off(Instant now) const {
+        return recovery_.has_lost_most(now) || drop_copies_.is_stranded(now);
+    }
 
 private:
     template <class Message, class Handler>

@@ -24,8 +24,8 @@ public:
         : premises_(premises),
           shard_(shard),
           books_(std::make_unique<Books>(premises.settings, shard, premises.founding)),
-          replica_(journal::make_replica(premises.host, disk, premises.settings, premises.node,
-                                         shard, *this, premises.sizes)) {}
+          disk_(disk),
+          replica_(make_replica()) {}
 
     void apply(Instant /*now*/, journal::Index index, Bytes entry) override {
         require(
@@ -54,10 +54,11 @@ public:
     void on_deposed() override {
         premises_.host.log(Severity::warning, fmt::format("no longer leading shard {}", shard_));
         leader_.reset();
+        resigned_at_.reset();
     }
 
     bool on_message(Instant now, NodeId from, Frame frame) {
-        return replica_->on_message(now, from, frame) ||
+        return (replica_ && replica_->on_message(now, from, frame)) ||
                (leader_ && leader_->on_message(now, from, frame));
     }
 
@@ -66,12 +67,39 @@ public:
         if (leader_) {
             leader_->on_prices(changed_prices);
             next = leader_->on_tick(now);
+            step_down_if_cut_off(now);
         }
-        replica_->on_tick(now);
+        if (!replica_ && now >= away_until_) replica_ = make_replica();
+        if (replica_) replica_->on_tick(now);
         return next;
     }
 
 private:
+    std::unique_ptr<journal::Replica> make_replica() {
+        return journal::make_replica(premises_.host, disk_, premises_.settings, premises_.node,
+                                     shard_, *this, premises_.sizes);
+    }
+
+    // It invites the standbys first. If it can't reach them either, it falls silent for long enough
+    // that they take over by themselves, and then starts afresh.
+    void step_down_if_cut_off(Instant now) {
+        const Settings& settings = premises_.settings;
+        if (settings.topology.replicas() == 1 || !leader_->is_cut_off(now)) {
+            resigned_at_.reset();
+        } else if (!resigned_at_) {
+            premises_.host.log(Severity::warning,
+                               fmt::format("handing over shard {}: most gateways, or an exchange "
+                                           "and the standbys, can't be reached",
+                                           shard_));
+            replica_->resign(now);
+            resigned_at_ = now;
+        } else if (now - *resigned_at_ > settings.leader_timeout) {
+            on_deposed();
+            replica_.reset();
+            away_until_ = now + 2 * settings.leader_timeout;
+        }
+    }
+
     // Going on with books that can't be read would give wrong answers.
     void require(const Result<>& result) {
         if (!result) premises_.host.log(Severity::alert, result.error());
@@ -81,8 +109,11 @@ private:
     Premises& premises_;
     const std::uint32_t shard_;
     std::unique_ptr<Books> books_;
+    journal::Disk& disk_;
     std::unique_ptr<journal::Replica> replica_;
     std::unique_ptr<Leader> leader_;
+    std::optional<Instant> resigned_at_;
+    Instant away_until_;
 };
 
 class LedgerNode final : public Node {

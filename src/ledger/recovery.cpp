@@ -37,7 +37,8 @@ bool Recovery::most_are_renewing(Instant now) const {
         if (office_.books.holders()[seat].stage != Stage::live) continue;
         const Session& session = sessions_.all()[seat];
         known.set(gateway_of(session.incarnation));
-        if (sessions_.is_responsive(now, session)) renewing.set(gateway_of(session.incarnation));
+        if (sessions_.is_responsive(now, session) && !sessions_.is_deaf(now, session))
+            renewing.set(gateway_of(session.incarnation));
     }
     return renewing.any() && 2 * renewing.count() >= known.count();
 }
@@ -45,7 +46,9 @@ bool Recovery::most_are_renewing(Instant now) const {
 void Recovery::on_tick(Instant now) {
     // After our own pause or outage, gateways need a moment to come back, and not all at once.
     const bool paused = now - std::exchange(ticked_at_, now) > office_.settings.leader_timeout;
-    if (paused || !most_are_renewing(now)) doubted_at_ = now;
+    const bool renewing = most_are_renewing(now);
+    if (paused || !renewing) doubted_at_ = now;
+    if (renewing || (paused && renewing_at_)) renewing_at_ = now;
     const bool can_judge = now - doubted_at_ > office_.settings.lease_term / 2;
 
     std::erase_if(cases_, [&](const auto& each) { return !office_.books.seat_of(each.first); });
@@ -81,6 +84,10 @@ void Recovery::advance(Instant now, const Holder& holder) {
                                                             .login = holder.incarnation,
                                                             .saved_serial = holder.saved_serial});
     }
+}
+
+bool Recovery::has_lost_most(Instant now) const {
+    return renewing_at_ && now - *renewing_at_ > office_.settings.lease_renewal * 3 / 2;
 }
 
 HolderState Recovery::state_of(Instant now, Seat seat) const {

@@ -19,6 +19,9 @@ public:
     void on_tick(Instant now);
 
     [[nodiscard]] HolderState state_of(Instant now, Seat seat) const;
+    // Most gateways were renewing earlier in this term, and have stopped. A successor that never
+    // reaches them either won't say so, and so the lead doesn't go round while they are down.
+    [[nodiscard]] bool has_lost_most(Instant now) const;
 
 private:
     struct Case {
@@ -35,6 +38,7 @@ private:
     Sessions& sessions_;
     std::map<Incarnation, Case> cases_;
     Instant ticked_at_;
+    std::optional<Instant> renewing_at_;
     Instant doubted_at_;  // When the fault could last have been on our own side.
 };
 

@@ -89,7 +89,7 @@ void Sessions::confirm(Instant now, Session& session, std::uint64_t applied) {
 // A gateway that we hear, but that doesn't hear us, would otherwise hold up recalls for ever.
 void Sessions::renew(Instant now, Session& session, Instant request) {
     session.owes_answer = true;
-    if (!session.unconfirmed.empty() && now - session.unconfirmed.front().at > silence_max_) return;
+    if (is_deaf(now, session)) return;
     session.lease_until = now + office_.settings.lease_term + office_.settings.lease_margin;
     session.renewed_request = request;
     office_.require_entry();

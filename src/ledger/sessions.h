@@ -60,6 +60,10 @@ public:
     [[nodiscard]] bool is_responsive(Instant now, const Session& session) const {
         return session.open && now - session.heard_at < silence_max_;
     }
+    // It has left an update unconfirmed for so long that it seems not to hear us.
+    [[nodiscard]] bool is_deaf(Instant now, const Session& session) const {
+        return !session.unconfirmed.empty() && now - session.unconfirmed.front().at > silence_max_;
+    }
     // The odometer reading up to which every gateway with a lease has re-marked its orders.
     [[nodiscard]] double remarked_at() const { return remarked_at_; }
     [[nodiscard]] Duration round_trip() const { return round_trip_; }

@@ -159,16 +159,53 @@ INSTANTIATE_TEST_SUITE_P(
                     Loss{"CutOff", Cluster::Fault::cut, Cluster::Fault::heal}),
     [](const auto& info) { return info.param.name; });
 
-TEST_F(Failure, AShardCutOffFromAllGatewaysSealsNone) {
+struct PartialCut {
+    const char* name;
+    std::set<Role> from;
+    std::set<Role> to;
+};
+class LeaderThatCanStillSave : public Scenario, public testing::WithParamInterface<PartialCut> {};
+
+TEST_P(LeaderThatCanStillSave, HandsOverWhenItIsCutOffAndSealsNobody) {
     start();
     const NodeId leader = cluster().leader(0);
-    for (std::uint32_t index = 0; index < 3; ++index) world().cut(gateway_node(index), leader);
+    for (const NodeId peer : world().nodes()) {
+        if (GetParam().from.contains(peer.role)) world().cut(peer, leader);
+        if (GetParam().to.contains(peer.role)) world().cut(leader, peer);
+    }
     cluster().record(Fault::cut, leader);
-    world().run_for(4s);
+    EXPECT_EQ(denials_during(4s), 0U);
+    EXPECT_NE(cluster().leader(0), leader);
     cluster().apply(Fault::heal, leader);
-    EXPECT_TRUE(insist(0, order(roomy, 1), 1s));
     world().run_for(2s);
     EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LeaderThatCanStillSave,
+                         testing::Values(PartialCut{"HearsNoGateway", {Role::gateway}, {}},
+                                         PartialCut{"NoGatewayHearsIt", {}, {Role::gateway}},
+                                         PartialCut{"NoGatewayAndNoStandby",
+                                                    {Role::gateway, Role::ledger},
+                                                    {Role::gateway, Role::ledger}},
+                                         PartialCut{"NoExchangeAndNoStandby",
+                                                    {Role::exchange, Role::ledger},
+                                                    {Role::exchange, Role::ledger}}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_F(Failure, TheLeadDoesNotGoRoundWhileAnExchangeOrEveryGatewayIsDown) {
+    start();
+    const Duration began = world().now();
+    cluster().apply(Fault::pause, {Role::exchange, 0});
+    world().run_for(5s);
+    cluster().apply(Fault::resume, {Role::exchange, 0});
+    EXPECT_TRUE(traced(TraceKind::leading, began).empty());
+
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(Fault::kill, gateway_node(index));
+    world().run_for(20s);
+    EXPECT_LE(cluster().tool().shard(0).value_or(ShardView{.epoch = 99}).epoch, 2U);
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(Fault::start, gateway_node(index));
 }
 
 TEST_F(Failure, EverythingComesBackAfterAPowerCutOfTheSite) {
