@@ -34,15 +34,25 @@ std::vector<Connection*> in_state(const std::vector<Connection*>& connections, S
 }  // namespace
 
 Network::Network(Receiver& receiver, Poller& poller, const Identity& self,
-                 std::size_t queue_bytes_max)
-    : receiver_(receiver), poller_(poller), self_(self), queue_bytes_max_(queue_bytes_max) {}
+                 std::size_t queue_bytes_max, bool dials_nearby)
+    : receiver_(receiver), poller_(poller), self_(self), queue_bytes_max_(queue_bytes_max), dials_nearby_(dials_nearby) {}
 
 Result<> Network::listen(const Address& address) {
-    auto listener = listen_on(address);
-    if (!listener) return tl::unexpected(listener.error());
-    listener_ = std::move(*listener);
-    if (poller_.add(listener_.get(), EPOLLIN, *this)) return {};
-    return failure("can't poll {}: {}", address.text(), last_error());
+    for (const auto open : {listen_on, listen_nearby}) {
+        auto listener = open(address);
+        if (!listener) return tl::unexpected(listener.error());
+        if (!poller_.add(listener->get(), EPOLLIN, *this)) {
+            return failure("can't poll {}: {}", address.text(), last_error());
+        }
+        listeners_.push_back(std::move(*listener));
+    }
+    return {};
+}
+
+void Network::poll_listeners(bool paused) {
+    if (std::exchange(listener_paused_, paused) == paused) return;
+    for (const Descriptor& listener : listeners_)
+        poller_.change(listener.get(), paused ? 0U : std::uint32_t{EPOLLIN}, *this);
 }
 
 void Network::set_address(NodeId node, const sockaddr_in& address) { peer(node).address = address; }
@@ -100,21 +110,24 @@ void Network::dial(Instant now, Peer& peer) {
     peer.dial_after = now + dial_period;
     if (!in_state(peer.connections, State::greeting).empty()) return;
     const auto attempts = in_state(peer.connections, State::dialling);
-    Connection* attempt = adopt(begin_dial(*peer.address), peer.id);
+    Descriptor nearby = dials_nearby_ ? dial_nearby(*peer.address) : Descriptor{};
+    Connection* attempt = adopt(nearby ? std::move(nearby) : begin_dial(*peer.address), peer.id);
     if (attempt != nullptr) peer.connections.push_back(attempt);
     if (attempts.size() > 1) attempts.back()->close();
     if (peer.connections.empty()) peer.waiting = {};
 }
 
 void Network::on_ready(std::uint32_t /*events*/) {
+    for (const Descriptor& listener : listeners_) accept_some(listener.get());
+}
+
+void Network::accept_some(int listener) {
     for (int i = 0; i < accepts_per_turn_max; ++i) {
-        if (adopt(accept_from(listener_.get()), std::nullopt) != nullptr) continue;
+        if (adopt(accept_from(listener), std::nullopt) != nullptr) continue;
         if (errno != EMFILE && errno != ENFILE) return;
         // The listener stays readable, and would spin the loop.
         warn(fmt::format("can't accept a connection: {}", last_error()));
-        poller_.change(listener_.get(), 0, *this);
-        listener_paused_ = true;
-        return;
+        return poll_listeners(true);
     }
 }
 
@@ -177,7 +190,7 @@ void Network::on_frame(Connection& connection, Instant received, std::uint64_t s
 
 void Network::sweep(Instant now) {
     sweep_at_ = now + sweep_period;
-    if (std::exchange(listener_paused_, false)) poller_.change(listener_.get(), EPOLLIN, *this);
+    poll_listeners(false);
 
     // The newest strangers are the ones kept, so idle sockets can't lock real nodes out.
     std::size_t strangers = 0;

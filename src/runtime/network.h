@@ -23,7 +23,7 @@ public:
         virtual void warn(std::string_view text) = 0;
     };
 
-    Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max);
+    Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max, bool dials_nearby);
 
     Result<> listen(const Address& address);
     void set_address(NodeId node, const sockaddr_in& address);
@@ -57,6 +57,8 @@ private:
     void dial(Instant now, Peer& peer);
     void on_open(Peer& peer, Connection& connection);
     void on_closed(Peer& peer, Connection& connection);
+    void accept_some(int listener);
+    void poll_listeners(bool paused);
     void sweep(Instant now);
     void warn(std::string_view text);
 
@@ -64,7 +66,8 @@ private:
     Poller& poller_;
     Identity self_;
     std::size_t queue_bytes_max_;
-    Descriptor listener_;
+    bool dials_nearby_;
+    std::vector<Descriptor> listeners_;
     boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
     std::vector<std::unique_ptr<Connection>> connections_;
     std::vector<Peer*> with_output_;

@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 namespace headroom::runtime {
 namespace {
@@ -17,11 +18,44 @@ void set_option(int socket, int level, int name, int value) {
 // The timeouts only clear away sockets whose peer is gone for good. Replacing a stalled
 // connection does not wait for them.
 void tune(int socket) {
-    set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    const int on = 1;
+    if (setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0) {
+        // A Unix socket's buffer does not grow by itself.
+        return set_option(socket, SOL_SOCKET, SO_SNDBUF, 4 << 20);
+    }
     set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
     set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 5);
     set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
+// An abstract name, like a port, belongs to the network namespace and goes with its process.
+sockaddr_un nearby_name(const sockaddr_in& address) {
+    sockaddr_un name{.sun_family = AF_UNIX};
+    fmt::format_to(&name.sun_path[1], "headroom-{:08x}-{}", ntohl(address.sin_addr.s_addr),
+                   ntohs(address.sin_port));
+    return name;
+}
+
+template <class Name>
+Result<Descriptor> listen_as(int family, const Name& name, const Address& address) {
+    Descriptor listener(socket(family, SOCK_STREAM | socket_flags, 0));
+    if (listener) set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    if (!listener || bind(listener.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) ||
+        listen(listener.get(), SOMAXCONN)) {
+        return failure("can't listen on {}: {}", address.text(), last_error());
+    }
+    return listener;
+}
+
+template <class Name>
+Descriptor dial_as(int family, const Name& name) {
+    Descriptor dialled(socket(family, SOCK_STREAM | socket_flags, 0));
+    if (!dialled) return dialled;
+    tune(dialled.get());
+    const auto* target = reinterpret_cast<const sockaddr*>(&name);
+    if (connect(dialled.get(), target, sizeof name) != 0 && errno != EINPROGRESS) return {};
+    return dialled;
 }
 
 }  // namespace
@@ -47,16 +81,13 @@ std::string numeric_host(const Address& address) {
 }
 
 Result<Descriptor> listen_on(const Address& address) {
-    const auto resolved = resolve(address);
-    if (!resolved) return tl::unexpected(resolved.error());
-    Descriptor listener(socket(AF_INET, SOCK_STREAM | socket_flags, 0));
-    if (listener) set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-    if (!listener ||
-        bind(listener.get(), reinterpret_cast<const sockaddr*>(&*resolved), sizeof *resolved) ||
-        listen(listener.get(), SOMAXCONN)) {
-        return failure("can't listen on {}: {}", address.text(), last_error());
-    }
-    return listener;
+    return resolve(address).and_then(
+        [&](const sockaddr_in& name) { return listen_as(AF_INET, name, address); });
+}
+
+Result<Descriptor> listen_nearby(const Address& address) {
+    return resolve(address).and_then(
+        [&](const sockaddr_in& name) { return listen_as(AF_UNIX, nearby_name(name), address); });
 }
 
 Descriptor accept_from(int listener) {
@@ -65,13 +96,10 @@ Descriptor accept_from(int listener) {
     return accepted;
 }
 
-Descriptor begin_dial(const sockaddr_in& address) {
-    Descriptor dialled(socket(AF_INET, SOCK_STREAM | socket_flags, 0));
-    if (!dialled) return dialled;
-    tune(dialled.get());
-    const auto* target = reinterpret_cast<const sockaddr*>(&address);
-    if (connect(dialled.get(), target, sizeof address) != 0 && errno != EINPROGRESS) return {};
-    return dialled;
+Descriptor begin_dial(const sockaddr_in& address) { return dial_as(AF_INET, address); }
+
+Descriptor dial_nearby(const sockaddr_in& address) {
+    return dial_as(AF_UNIX, nearby_name(address));
 }
 
 bool is_stalled(int socket) {

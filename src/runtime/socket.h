@@ -1,4 +1,5 @@
-// Non-blocking TCP sockets over IPv4.
+// Non-blocking stream sockets: TCP over IPv4 and, between nodes on one machine, Unix sockets, where
+// a message costs a fraction of what it does on loopback TCP.
 #pragma once
 
 #include <netinet/in.h>
@@ -16,9 +17,12 @@ Result<sockaddr_in> resolve(const Address& address);
 std::string numeric_host(const Address& address);
 
 Result<Descriptor> listen_on(const Address& address);
-// Both give an empty descriptor on failure, with the cause in errno.
+// Listens on the Unix socket that stands for the address on this machine.
+Result<Descriptor> listen_nearby(const Address& address);
+// These give an empty descriptor on failure, with the cause in errno.
 Descriptor accept_from(int listener);
 Descriptor begin_dial(const sockaddr_in& address);
+Descriptor dial_nearby(const sockaddr_in& address);
 
 // The peer's machine has stopped acknowledging. A peer that is only slow to read is not stalled.
 bool is_stalled(int socket);

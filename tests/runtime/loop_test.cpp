@@ -73,7 +73,9 @@ TEST_F(LoopTest, FindsAPeerThatStartsLateAndThenRestarts) {
 }
 
 TEST_F(LoopTest, ReplacesAConnectionThatHangs) {
-    Peer left(options(left_id)), right(options(right_id));
+    LoopOptions over_tcp = options(left_id);
+    over_tcp.dial_nearby = false;
+    Peer left(over_tcp), right(options(right_id));
     ASSERT_TRUE(left.reach(right));
     lose_packets(right_port, [](int socket) {
         int listens = 0;
