@@ -4,6 +4,7 @@ include(GNUInstallDirs)
 install(TARGETS headroom)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/headroom.sysusers DESTINATION lib/sysusers.d RENAME headroom.conf)
 install(CODE "
     set(templates [[${PROJECT_SOURCE_DIR}/packaging]])
