@@ -70,7 +70,7 @@ double worst_cell(const Case& account) {
 }
 
 double shipped(const Case& account) {
-    return to_double(bound_at(account.outcome, account.prices, 0));
+    return to_double(std::min(account.outcome.limit, bound_at(account.outcome, account.prices, 0)));
 }
 
 constexpr std::array methods{flat_haircut, slope_bound, worst_cell, shipped};

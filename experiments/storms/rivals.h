@@ -11,9 +11,9 @@ ledger::CoverChoice revoke_all(const ledger::Situation& situation);
 template <int percent>
 ledger::CoverChoice keep_flat_part(const ledger::Situation& situation) {
     ledger::CoverChoice choice = revoke_all(situation);
-    if (choice.cover != 0) return choice;
+    if (choice.reach >= ledger::rungs.front()) return choice;
     const Money kept = money_below(to_double(situation.bounds.calm_capacity()) * percent / 100);
-    return {.cover = cover_steps_max, .capacity = kept, .aim = kept, .most = kept};
+    return {.reach = model::grid_reach, .capacity = kept, .aim = kept, .most = kept};
 }
 
 // The account that has waited longest since its last run.

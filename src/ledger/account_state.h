@@ -33,7 +33,6 @@ struct LastSplit {
 struct AccountState {
     std::vector<SeatState> seats;
     Money free;  // The sum over the seats that have reported.
-    double order_rises = 0;
 
     Flow flow;
     Instant flow_at;
@@ -46,11 +45,17 @@ struct AccountState {
     bool shrunk = false;
     bool waiting = false;
 
+    // Every step of the reference prices reads these, for every account.
     std::uint64_t groups = 0;
     Terms terms;
+    double good_until = 0;  // The odometer reading at which the choice's reach is used up.
+    double review_at = 0;
+    bool repricing = false;  // It is on one of the Repricer's lists.
+    bool doubted = false;
+
     std::uint64_t terms_version = 0;
     BoundCache cache;
-    double review_at_odometer = -1;
+    Money prospect;
     CoverChoice choice;
     // Gateways may still hold older terms, so a higher capacity waits for this version.
     Money capacity_in_force;

@@ -2,69 +2,84 @@
 //
 // Inside the threshold that is the run's limit. Past it, it is the model's lower bound on the
 // limit, less what the move has added and can still add to the charges of orders and unabsorbed
-// fills.
+// fills. A reach is a distance on the odometer of ReferencePrices.
 #pragma once
 
-#include "ledger/account_book.h"
+#include "ledger/order_marks.h"
 #include "ledger/reference_prices.h"
 
 namespace headroom::ledger {
 
-// The covers that are worth a bound of their own, widest first. A bound is made for a further
-// `allowance`, so that it lasts through that much movement of the reference prices.
-struct Rung {
-    std::uint32_t cover = 0;
-    double allowance = 0;
-};
-inline constexpr std::array<Rung, 4> rungs{{{24, 0.02}, {12, 0.01}, {5, 0.005}, {2, 0}}};
+// A gateway reports once its use has changed by this part of its free budget.
+inline constexpr double report_band = 0.25;
 
-// What is costly to work out, and changes only with prices or a run.
+// The reaches that are worth a bound of their own, narrowest first.
+inline constexpr std::array<double, 6> rungs{0.003, 0.0055, 0.01, 0.02, 0.04, 0.08};
+
+// What is costly to work out, and changes only with prices, fills or a run.
 struct BoundCache {
     struct Cell {
         double value = 0;
-        double until_odometer = -1;
+        double odometer = -HUGE_VAL;  // When it was worked out.
     };
+    struct Lots {
+        Cell rise;
+        double growth = 0;  // How much more they can need, for each unit of move.
+        Money unabsorbed;   // These two say what was there to count.
+        Money resting;
+    };
+
     Cell drift;
-    Cell lots_rise;
     std::array<Cell, rungs.size()> bounds;
+    Lots lots;
+};
+
+// The account may hold `capacity` until prices have moved by `reach`.
+struct Footing {
+    Money capacity;
+    double reach = 0;
 };
 
 class Bounds {
 public:
-    // `order_rises` is what gateways reported, and `unswept` how far prices have moved since.
     Bounds(const AccountBook& book, const ReferencePrices& prices, double threshold,
-           BoundCache& cache, Money exposure, double order_rises, double unswept)
+           BoundCache& cache, Money exposure, const Marks& marks)
         : book_(book),
           prices_(prices),
           threshold_(threshold),
           cache_(cache),
           exposure_(exposure),
-          order_rises_(order_rises),
-          unswept_(unswept) {}
+          marks_(marks) {}
 
-    // The largest move of anything that the account holds, from its run to the reference prices.
-    [[nodiscard]] double drift();
-    // The widest cover that stays inside the threshold. It may be zero.
-    [[nodiscard]] std::uint32_t calm_cover();
+    // Whether something that the run saw has moved past the threshold since.
+    [[nodiscard]] bool shocked() { return drift() > threshold_; }
+    // How far prices can move and stay inside the threshold. Zero if they are past it.
+    [[nodiscard]] double calm_reach();
+    // Good within calm_reach().
     [[nodiscard]] Money calm_capacity();
-    [[nodiscard]] Money capacity(std::size_t rung);
-    // How much further the reference prices may move before capacity(rung) is void.
-    [[nodiscard]] double good_for(std::size_t rung) const {
-        return cache_.bounds[rung].until_odometer - prices_.odometer();
-    }
+    [[nodiscard]] Footing at_rung(std::size_t rung);
+    // About the limit that a new run of the same portfolio would find. Only for choosing runs.
+    [[nodiscard]] Money prospect();
 
 private:
-    double rises();
-    double uncertified_closings() const;
+    double drift();
+    const BoundCache::Cell& bound(std::size_t rung);
+    double lots_rise(double doubt_max);
+    void count_lots();
+    [[nodiscard]] double charge_at_market(const ClosingKey& key, Quantity quantity) const;
+    double closings_charge(double reach);
 
     const AccountBook& book_;
     const ReferencePrices& prices_;
     double threshold_;
     BoundCache& cache_;
     Money exposure_;
-    double order_rises_;
-    double unswept_;
+    Marks marks_;
 };
+
+// The widest cover, in steps, that gateways are given for a reach. There are only a few, and they
+// leave some of it unused, so that most steps of the reference prices change no terms.
+std::uint32_t cover_for(double reach, std::uint32_t present_cover);
 
 // The closing quantity held beyond what `outcome` certifies, for one entry of `book.closings`.
 // Zero for all but the first entry of each key. With `absorbed`, as if the run in progress had

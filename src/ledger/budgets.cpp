@@ -15,8 +15,10 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
     : office_(office),
       sessions_(sessions),
       market_(market),
-      limits_(office, sessions, prices_, policies),
+      marks_(office.books),
+      limits_(office, sessions, prices_, marks_, policies),
       leveller_(office, sessions, policies),
+      repricer_(office.books, states_, limits_, prices_, marks_),
       turn_due_(now) {
     on_standing_changed(now);
 }
@@ -48,7 +50,7 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
             leveller_.on_session(seat, books.account_at(place), states_[place]);
         }
         if (std::exchange(session.joined_now, false)) {
-            session.remarked_at = prices_.odometer();
+            marks_.on_sweep(now, seat, prices_.odometer(), {});
             session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
         }
     }
@@ -62,20 +64,7 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         if (books.owns(usage.key.account))
             leveller_.on_closing_usage(seat, usage, state(usage.key.account));
     }
-    if (report.remarked_at < 0) return;
-    session.remarked_at =
-        std::max(session.remarked_at, std::min(report.remarked_at, prices_.odometer()));
-    replace_rises(session, report.rises);
-}
-
-void Budgets::replace_rises(Session& session, std::vector<Rise> rises) {
-    std::erase_if(rises, [&](const Rise& rise) { return !office_.books.owns(rise.account); });
-    for (const Rise& rise : session.rises) {
-        double& sum = state(rise.account).order_rises;
-        sum = std::max(0.0, sum - rise.amount);
-    }
-    for (const Rise& rise : rises) state(rise.account).order_rises += rise.amount;
-    session.rises = std::move(rises);
+    if (report.remarked_at >= 0) marks_.on_sweep(now, seat, report.remarked_at, report.rises);
 }
 
 void Budgets::on_run(Instant now, records::RunCompleted run) {
@@ -90,13 +79,12 @@ void Budgets::touch(AccountId id) {
 }
 
 void Budgets::on_reclaimed(Seat seat) {
-    replace_rises(sessions_.all()[seat], {});
+    marks_.on_reclaimed(seat);
     sessions_.all()[seat] = {};
     for (std::size_t place = 0; place < states_.size(); ++place) {
         AccountState& account = states_[place];
         if (seat < account.seats.size()) account.seats[seat] = {};
         account.free = {};
-        account.cache.lots_rise = {};
         for (Seat other = 0; other < account.seats.size(); ++other) {
             account.free += Leveller::free_of(
                 office_.books.account(office_.books.account_at(place)), account, other);
@@ -108,6 +96,7 @@ void Budgets::on_reclaimed(Seat seat) {
 void Budgets::review(Instant now, AccountId id) {
     AccountState& account = state(id);
     limits_.review(now, id, account);
+    repricer_.on_reviewed(id, account);
     if (Limits::is_waiting(account) && !std::exchange(account.waiting, true))
         waiting_.push_back(id);
 }
@@ -120,24 +109,28 @@ void Budgets::level(Instant now, AccountId id) {
     if (office_.entry_is_large()) office_.append(now);
 }
 
-bool Budgets::work(Instant now) {
-    const Books& books = office_.books;
-    leveller_.begin_round(now);
-    // New reference prices go out in one version with all the terms that they change.
-    if (prices_.rebase(now, market_.prices(), moved_prices_)) {
-        for (std::size_t place = 0; place < states_.size(); ++place) {
-            AccountState& account = states_[place];
-            if (account.review_at_odometer >= prices_.odometer()) continue;
-            const AccountId id = books.account_at(place);
-            review(now, id);
-            if (account.terms.stop == Reason::price_move) {
-                touch(id);
-            } else if (books.account(id).held() > Limits::ceiling(account) &&
-                       !std::exchange(account.shrunk, true)) {
-                shrunk_.push_back(id);
-            }
+void Budgets::follow_prices(Instant now) {
+    const auto step = prices_.rebase(now, market_.prices(), moved_prices_);
+    if (marks_.on_tick(now, prices_.odometer())) repricer_.make_all_due();
+    if (step) repricer_.on_step(*step);
+    for (const AccountId id : repricer_.take_due()) {
+        AccountState& account = state(id);
+        const bool was_stopped = account.terms.stop != Reason::none;
+        review(now, id);
+        const bool holds_too_much = office_.books.account(id).held() > Limits::ceiling(account);
+        if (account.terms.stop == Reason::price_move) {
+            touch(id);
+        } else if ((holds_too_much ? account.free > Money{} : was_stopped) &&
+                   !std::exchange(account.shrunk, true)) {
+            shrunk_.push_back(id);
         }
     }
+    repricer_.narrow_covers();
+}
+
+bool Budgets::work(Instant now) {
+    leveller_.begin_round(now);
+    follow_prices(now);
     std::erase_if(waiting_, [&](AccountId id) {
         AccountState& account = state(id);
         if (account.pending_ceiling || account.awaited_version <= sessions_.confirmed_version()) {
@@ -158,7 +151,7 @@ bool Budgets::work(Instant now) {
         state(shrunk_.front()).shrunk = false;
         level(now, shrunk_.front());
     }
-    return review_in_turn(now) || !asked_.empty() || !shrunk_.empty();
+    return review_in_turn(now) || !asked_.empty() || !shrunk_.empty() || repricer_.is_behind();
 }
 
 bool Budgets::review_in_turn(Instant now) {
@@ -170,7 +163,6 @@ bool Budgets::review_in_turn(Instant now) {
             turn_due_ += Duration{turn_interval} / states_.size();
         }
         const std::size_t place = reviews_++ % states_.size();
-        states_[place].cache.lots_rise = {};
         level(now, office_.books.account_at(place));
     }
     return reviews_ < hurry_until_review_;

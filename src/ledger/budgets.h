@@ -4,7 +4,7 @@
 #pragma once
 
 #include "ledger/leveller.h"
-#include "ledger/limits.h"
+#include "ledger/repricer.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
@@ -40,7 +40,7 @@ private:
     void review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
     bool review_in_turn(Instant now);
-    void replace_rises(Session& session, std::vector<Rise> rises);
+    void follow_prices(Instant now);
     Rules rules_for(const Session& session) const;
     void fill_first_update(Seat seat, BudgetUpdate& update);
 
@@ -48,9 +48,11 @@ private:
     Sessions& sessions_;
     prices::Client& market_;
     ReferencePrices prices_;
+    OrderMarks marks_;
     Limits limits_;
     Leveller leveller_;
     std::vector<AccountState> states_;
+    Repricer repricer_;
     std::deque<AccountId> asked_;     // A gateway waits for these.
     std::deque<AccountId> shrunk_;    // Prices have left these holding more than they should.
     std::vector<AccountId> waiting_;  // These wait for a confirmation or a recall.

@@ -5,8 +5,6 @@ namespace {
 
 // A refused order's budget is kept at its gateway for at least so many round trips.
 constexpr int wanted_round_trips = 8;
-// A gateway reports once its use has changed by this part of its free budget.
-constexpr double report_band = 0.25;
 // A split stands until the spare, or the number of orders that it rests on, changes by this part.
 constexpr double stale_part = 0.1;
 constexpr Duration stale_after = 1s;

@@ -6,6 +6,8 @@ namespace {
 // How many round trips a recall of free budget gets before the account is frozen.
 constexpr int recall_round_trips = 8;
 constexpr Duration cancel_again_after = 100ms;
+// An account is reviewed well before its reach is used up, so that reviews can wait their turn.
+constexpr double reach_used_at_review = 0.4;
 // A deficit from a run that prices have already left may be a bad print's. It stops the account at
 // once, but cancels nothing unless it lasts.
 constexpr Duration doubtful_deficit_wait = 5s;
@@ -74,37 +76,51 @@ void Limits::choose_terms(Instant now, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     const Settings& settings = office_.settings;
     const Money exposure = state.exposure(book);
-    Bounds bounds(book, prices_, settings.price_threshold, state.cache, exposure, state.order_rises,
-                  std::max(0.0, prices_.odometer() - sessions_.remarked_at()));
-    state.choice = policies_.choose_cover({.bounds = bounds,
-                                           .exposure = exposure,
-                                           .held = book.held(),
-                                           .flow = state.flow,
-                                           .gateways = settings.topology.gateways,
-                                           .storm = prices_.storm(now)});
-    state.choice.capacity = std::min(state.choice.capacity, book.limit);
-    state.choice.most = std::clamp(state.choice.most, state.choice.capacity, book.limit);
-    state.review_at_odometer = prices_.odometer() + state.choice.good_for;
-    state.shocked = bounds.drift() > settings.price_threshold;
+    Bounds bounds(book, prices_, settings.price_threshold, state.cache, exposure, marks_.of(id));
+    CoverChoice& choice = state.choice;
+    choice = policies_.choose_cover({.bounds = bounds,
+                                     .exposure = exposure,
+                                     .held = book.held(),
+                                     .flow = state.flow,
+                                     .gateways = settings.topology.gateways,
+                                     .pace = prices_.pace(now)});
+    choice.capacity = std::min(choice.capacity, book.limit);
+    choice.most = std::clamp(choice.most, choice.capacity, book.limit);
+    state.good_until = prices_.odometer() + choice.reach;
+    state.review_at = prices_.odometer() + reach_used_at_review * choice.reach;
+    state.shocked = bounds.shocked();
+    state.prospect = bounds.prospect();
 
-    Terms terms{.stop = stop_of(id, state)};
-    terms.groups = state.groups;
-    terms.cover = std::min(state.choice.cover, cover_steps_max);
     if (state.terms_version == 0) {
         // The last leader's terms are unknown. They allowed at least this much.
-        state.capacity_in_force = std::max(book.held(), bounds.capacity(0));
+        state.capacity_in_force = std::max(book.held(), bounds.at_rung(rungs.size() - 1).capacity);
     }
-    raise_capacity(state, terms.cover < state.terms.cover || state.terms_version == 0);
-    if (terms == state.terms && state.terms_version != 0) return;
+    Terms terms{.stop = stop_of(id, state)};
+    terms.groups = state.groups;
+    terms.cover = cover_for(choice.reach, state.terms.cover);
+    set_terms(id, state, terms);
+    raise_capacity(state);
+}
+
+void Limits::narrow_cover(AccountId id, AccountState& state) {
+    Terms terms = state.terms;
+    terms.cover = std::min<std::uint32_t>(
+        terms.cover, cover_for(state.good_until - prices_.odometer(), terms.cover));
+    if (terms != state.terms) set_terms(id, state, terms);
+}
+
+void Limits::set_terms(AccountId id, AccountState& state, Terms terms) {
+    const bool first = state.terms_version == 0;
+    if (terms == state.terms && !first) return;
+    if (terms.cover < state.terms.cover || first) state.awaited_version = sessions_.next_version();
     state.terms = terms;
     state.terms_version = sessions_.next_version();
     changed_terms.push_back({.account = id, .terms = terms});
 }
 
 // More may be leased under a narrower cover, but only once no gateway relies on the wider one.
-void Limits::raise_capacity(AccountState& state, bool narrowed) {
+void Limits::raise_capacity(AccountState& state) {
     const Money capacity = state.choice.capacity;
-    if (narrowed) state.awaited_version = sessions_.next_version();
     if (state.awaited_version <= sessions_.confirmed_version()) state.awaited_version = 0;
     state.capacity_in_force =
         state.awaited_version == 0 ? capacity : std::min(state.capacity_in_force, capacity);

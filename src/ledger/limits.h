@@ -13,15 +13,22 @@ namespace headroom::ledger {
 class Limits {
 public:
     Limits(Office& office, const Sessions& sessions, const ReferencePrices& prices,
-           const Policies& policies)
-        : office_(office), sessions_(sessions), prices_(prices), policies_(policies) {}
+           const OrderMarks& marks, const Policies& policies)
+        : office_(office),
+          sessions_(sessions),
+          prices_(prices),
+          marks_(marks),
+          policies_(policies) {}
 
     void review(Instant now, AccountId id, AccountState& state);
+    // In place of a review after a step: cuts the cover to what is left of the reach.
+    void narrow_cover(AccountId id, AccountState& state);
     // The most that the account's gateways should hold now.
     [[nodiscard]] static Money ceiling(const AccountState& state);
     // Whether the account needs another review even if nothing is reported.
     [[nodiscard]] static bool is_waiting(const AccountState& state) {
-        return state.pending_ceiling || state.awaited_version != 0;
+        return state.pending_ceiling ||
+               (state.awaited_version != 0 && state.choice.capacity > state.capacity_in_force);
     }
 
     // Both lists grow until the caller clears them.
@@ -31,13 +38,15 @@ public:
 private:
     void settle_limit(Instant now, AccountId id, AccountState& state);
     void choose_terms(Instant now, AccountId id, AccountState& state);
-    void raise_capacity(AccountState& state, bool narrowed);
+    void set_terms(AccountId id, AccountState& state, Terms terms);
+    void raise_capacity(AccountState& state);
     Reason stop_of(AccountId id, const AccountState& state) const;
     void watch_deficit(Instant now, AccountId id, AccountState& state);
 
     Office& office_;
     const Sessions& sessions_;
     const ReferencePrices& prices_;
+    const OrderMarks& marks_;
     const Policies& policies_;
 };
 

@@ -33,23 +33,23 @@ struct Situation {
     Money held;
     Flow flow;
     std::uint32_t gateways = 0;
-    bool storm = false;  // Prices are moving fast.
+    Pace pace = Pace::quiet;
 };
 
 struct CoverChoice {
-    std::uint32_t cover = 0;  // In steps.
-    Money capacity;           // All that may be held under that cover.
-    Money aim;                // How much of that is worth leasing.
-    Money most;               // All that could be held under the narrowest cover.
-    double good_for = 0;      // How much further the reference prices may move.
+    double reach = 0;  // How far prices may move.
+    Money capacity;    // All that may be held with that reach.
+    Money aim;         // How much of that is worth leasing.
+    Money most;        // All that could be held with the shortest reach.
 };
 
 struct RunCandidate {
     Flow flow;
-    double spare = 0;
-    double locked = 0;  // What a run could free: unabsorbed fills, and what the bounds withhold.
+    double open = 0;
+    double spare = 0;       // Negative if the account is stopped.
+    double unabsorbed = 0;  // These two are what a run could free: the charges of fills,
+    double withheld = 0;    // and what the bounds keep back.
     bool shocked = false;
-    bool stopped = false;
     double age_s = 0;
     double cost_s = 0;
 };

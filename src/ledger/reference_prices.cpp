@@ -5,14 +5,13 @@
 namespace headroom::ledger {
 namespace {
 
-// A step is taken well before the narrowest cover runs out, and takes along whatever is near one.
-constexpr double step_move = 0.002;
+// A step takes along whatever would soon need one of its own.
 constexpr double taken_along_move = 0.0007;
 constexpr Duration step_interval_min = 2ms;
-// A storm is two steps in quick succession that each move this part of the market.
+// Two steps within this time are brisk, and a storm if the second moves this part of the market.
+constexpr Duration brisk_interval = 50ms;
 constexpr std::size_t storm_one_in = 20;
-constexpr Duration storm_interval = 50ms;
-constexpr Duration storm_lasts = 100ms;
+constexpr Duration pace_lasts = 50ms;
 
 }  // namespace
 
@@ -20,12 +19,19 @@ void ReferencePrices::extend(const Reference& reference, std::span<const Price> 
                              std::vector<ReferencePrice>& moved) {
     std::vector<InstrumentId> added;
     quotes_.extend(reference, market, added);
+    if (added.empty()) return;
     for (const InstrumentId id : added) {
+        const Contract& contract = reference.contract(id);
         prices_.push_back(market[raw(id)]);
-        if (reference.contract(id).is_option()) continue;
-        underlyings_.push_back(id);
+        traits_.push_back({contract.multiplier, model::staleness(contract)});
+        if (contract.is_option()) continue;
+        underlyings_.push_back({id, price_group_of(id, contract.sector)});
         moved.push_back({.underlying = id, .price = prices_.back()});
     }
+    std::vector<Traits> ranked = traits_;
+    const auto middle = ranked.begin() + std::ssize(ranked) / 2;
+    std::ranges::nth_element(ranked, middle, {}, &Traits::staleness);
+    staleness_median_ = middle->staleness;
 }
 
 void ReferencePrices::notice(std::span<const Price> market, std::span<const InstrumentId> changed) {
@@ -35,33 +41,37 @@ void ReferencePrices::notice(std::span<const Price> market, std::span<const Inst
            });
 }
 
-bool ReferencePrices::rebase(Instant now, std::span<const Price> market,
-                             std::vector<ReferencePrice>& moved) {
-    if (!due_ || now - rebased_at_ < step_interval_min) return false;
+std::optional<ReferencePrices::Step> ReferencePrices::rebase(Instant now,
+                                                             std::span<const Price> market,
+                                                             std::vector<ReferencePrice>& moved) {
+    if (!due_ || now - rebased_at_ < step_interval_min) return std::nullopt;
     std::vector<InstrumentId> requoted;
     std::size_t count = 0;
-    double largest = 0;
-    for (const InstrumentId id : underlyings_) {
+    Step step;
+    for (const auto [id, group] : underlyings_) {
         const double move = model::move_between(prices_[raw(id)], market[raw(id)]);
         if (move < taken_along_move) continue;
         ++count;
-        largest = std::max(largest, std::min(move, 1.0));
+        // A move of the whole price is past every bound, so a larger one need not be told apart.
+        step.largest_move = std::max(step.largest_move, std::min(move, 1.0));
+        step.groups |= std::uint64_t{1} << group;
         prices_[raw(id)] = market[raw(id)];
         quotes_.move(id, prices_[raw(id)], requoted);
         moved.push_back({.underlying = id, .price = prices_[raw(id)]});
     }
-    odometer_ += largest;
-    if (count * storm_one_in > underlyings_.size() && now - rebased_at_ < storm_interval) {
-        storm_until_ = now + storm_lasts;
+    odometer_ += step.largest_move;
+    if (now - rebased_at_ < brisk_interval) {
+        brisk_until_ = now + pace_lasts;
+        if (count * storm_one_in > underlyings_.size()) storm_until_ = brisk_until_;
     }
     due_ = false;
     rebased_at_ = now;
-    return true;
+    return step;
 }
 
 void ReferencePrices::list(std::vector<ReferencePrice>& prices) const {
-    for (const InstrumentId id : underlyings_)
-        prices.push_back({.underlying = id, .price = prices_[raw(id)]});
+    for (const Underlying& each : underlyings_)
+        prices.push_back({.underlying = each.id, .price = prices_[raw(each.id)]});
 }
 
 }  // namespace headroom::ledger

@@ -2,16 +2,42 @@
 #include "ledger/policies.h"
 
 namespace headroom::ledger {
+namespace {
+
+// With no orders to unblock, the oldest goes first. Its age counts for more past the threshold, and
+// for more again if the run is likely to find a deficit, which cancels orders.
+constexpr double calm_age_weight = 1e-5;
+constexpr double shocked_age_weight = 1e-2;
+constexpr double overdrawn_age_weight = 1;
+
+// The part of its orders that the account will lose for want of room by the time a run could help.
+double scarcity_of(const RunCandidate& candidate) {
+    const double filled_per_s = candidate.unabsorbed / std::max(candidate.age_s, candidate.cost_s);
+    const double spare = std::max(0.0, candidate.spare - 2 * candidate.cost_s * filled_per_s);
+    // Open orders swing with the flow, and budget that is spread thin refuses large orders.
+    const double cushion = candidate.open / 2 + 8 * candidate.flow.large;
+    const double part = cushion > 0 ? cushion / (cushion + spare) : 0;
+    return part * part * part;
+}
+
+// The part of its room for open orders, after a run, that the run would have freed.
+double relief_of(const RunCandidate& candidate) {
+    const double room = std::max(0.0, candidate.open + candidate.spare);
+    const double room_after =
+        candidate.open + candidate.spare + candidate.unabsorbed + candidate.withheld;
+    return room_after > room ? 1 - room / room_after : 0;
+}
+
+}  // namespace
 
 double orders_unblocked_per_cpu_second(const RunCandidate& candidate) {
-    // The more of its room is locked up, the more of an account's orders a run would let through.
-    const double spare = std::max(candidate.spare, 0.0);
-    const double locked = std::max(candidate.locked, 0.0);
-    const double pressure = locked > 0 ? locked / (locked + spare) : 0;
-    const double unblocked = (candidate.flow.orders_per_s + 1) * pressure * pressure;
-    // With nothing to unblock, accounts past the threshold go first, and then the oldest.
-    const double upkeep = candidate.age_s * (candidate.shocked || candidate.stopped ? 1e-2 : 1e-5);
-    return unblocked / candidate.cost_s + upkeep;
+    const double unblocked =
+        candidate.flow.orders_per_s * scarcity_of(candidate) * relief_of(candidate);
+    double age_weight =
+        candidate.shocked || candidate.spare < 0 ? shocked_age_weight : calm_age_weight;
+    if (candidate.shocked && candidate.open > 0 && candidate.spare + candidate.withheld < 0)
+        age_weight = overdrawn_age_weight;
+    return unblocked / candidate.cost_s + age_weight * candidate.age_s;
 }
 
 }  // namespace headroom::ledger

@@ -47,7 +47,11 @@ bool Runs::on_tick(Instant now) {
     std::erase_if(heard_at_,
                   [&](const auto& each) { return now - each.second > worker_silence_max; });
     for (auto& [id, job] : jobs_) {
-        job.lost = job.lost || !heard_at_.contains(job.worker) || now - job.sent_at > run_time_max;
+        if (!heard_at_.contains(job.worker)) {
+            give_up_on(id, job, Progress::lost);
+        } else if (now - job.sent_at > run_time_max) {
+            give_up_on(id, job, Progress::slow);
+        }
     }
     std::vector<Price> prices;
     for (std::size_t left = openings_per_call; left > 0 && !opened(); ++next_to_open_) {
@@ -60,85 +64,115 @@ bool Runs::on_tick(Instant now) {
     return !opened();
 }
 
-std::optional<AccountId> Runs::choose() {
-    const Books& books = office_.books;
-    const std::int64_t wall_ns = office_.host.wall_ns();
-    std::optional<AccountId> best;
-    std::optional<AccountId> oldest;
-    double best_priority = -HUGE_VAL;
-    double oldest_age_s = seconds_in(office_.settings.run_age_max);
-    for (std::size_t place = 0; place < books.size(); ++place) {
-        const AccountId id = books.account_at(place);
-        const AccountBook& book = books.account(id);
-        const AccountState& state = budgets_.state(id);
-        if (state.running || state.pending_run || book.run_completed == 0) continue;
-        const double age_s = std::abs(seconds_in(Duration{wall_ns - book.run_wall_ns}));
-        const Money most = std::max(state.choice.most, std::min(book.limit, Money{}));
-        const double priority = policies_.run_priority(
-            {.flow = state.flow,
-             .spare = to_double(most - state.exposure(book)),
-             .locked = to_double(book.unabsorbed + book.limit - most),
-             .shocked = state.shocked,
-             .stopped = state.deficit_since != Instant{},
-             .age_s = age_s,
-             .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)});
-        if (priority > best_priority) std::tie(best_priority, best) = std::pair(priority, id);
-        if (age_s > oldest_age_s) std::tie(oldest_age_s, oldest) = std::pair(age_s, id);
-    }
-    return oldest && started_ % overdue_one_in == 0 ? oldest : best;
+// The account takes its place among the others again. Until it is chosen, a late result counts.
+void Runs::give_up_on(AccountId id, Job& job, Progress progress) {
+    job.progress = std::max(job.progress, progress);
+    budgets_.state(id).running = false;
 }
 
-Runs::Job* Runs::start(std::span<const Price> market) {
-    const std::optional<AccountId> id = market.empty() ? std::nullopt : choose();
-    if (!id) return nullptr;
-    ++started_;
-    budgets_.state(*id).running = true;
-    const std::uint64_t number = office_.host.random();
-    Job& job = jobs_[number];
-    job.request = {.job = number,
-                   .shard = office_.shard,
-                   .portfolio = wire::encode(take_snapshot(*id, market))};
-    job.account = *id;
-    job.run = office_.books.account(*id).run_started;
-    job.wall_ns = office_.host.wall_ns();
-    return &job;
+RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
+    const AccountBook& book = office_.books.account(id);
+    const AccountState& state = budgets_.state(id);
+    const Money exposure = state.exposure(book);
+    const Money most = std::max(state.choice.most, std::min(state.prospect, Money{}));
+    return {.flow = state.flow,
+            .open = std::max(0.0, to_double(exposure - book.unabsorbed)),
+            .spare = to_double(most - exposure),
+            .unabsorbed = to_double(book.unabsorbed),
+            .withheld = to_double(state.prospect - most),
+            .shocked = state.shocked,
+            .age_s = std::abs(seconds_in(Duration{wall_ns - book.run_wall_ns})),
+            .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)};
+}
+
+std::vector<AccountId> Runs::choose(std::size_t count) {
+    struct Ranked {
+        double priority = 0;
+        double age_s = 0;
+        AccountId id{};
+    };
+    const Books& books = office_.books;
+    const std::int64_t wall_ns = office_.host.wall_ns();
+    std::vector<Ranked> ranked;
+    ranked.reserve(books.size());
+    for (std::size_t place = 0; place < books.size(); ++place) {
+        const AccountId id = books.account_at(place);
+        const AccountState& state = budgets_.state(id);
+        if (state.running || state.pending_run || books.account(id).run_completed == 0) continue;
+        const RunCandidate each = candidate(id, wall_ns);
+        ranked.push_back({policies_.run_priority(each), each.age_s, id});
+    }
+    std::vector<AccountId> chosen;
+    while (chosen.size() < count && !ranked.empty()) {
+        auto next = std::ranges::max_element(ranked, {}, &Ranked::priority);
+        if (chosen_++ % overdue_one_in == 0) {
+            const auto oldest = std::ranges::max_element(ranked, {}, &Ranked::age_s);
+            if (oldest->age_s > seconds_in(office_.settings.run_age_max)) next = oldest;
+        }
+        chosen.push_back(next->id);
+        ranked.erase(next);
+    }
+    return chosen;
+}
+
+// A slow job goes to a second worker with the same snapshot, and whichever answers first counts.
+// A new snapshot would void the first, so if all workers were slow no run would ever complete.
+void Runs::start(Instant now, AccountId id, NodeId worker, std::span<const Price> market) {
+    Job& job = jobs_[id];
+    if (job.progress != Progress::slow) {
+        job.request = {.job = office_.host.random(),
+                       .shard = office_.shard,
+                       .portfolio = wire::encode(take_snapshot(id, market))};
+        job.run = office_.books.account(id).run_started;
+        job.wall_ns = office_.host.wall_ns();
+    }
+    job.worker = worker;
+    job.sent_at = now;
+    job.progress = Progress::running;
+    budgets_.state(id).running = true;
+    office_.host.send(worker, job.request);
+}
+
+// Each free slot is offered to one shard. If all took it, their snapshots would age in its queue.
+std::size_t Runs::slots_offered(Instant now, NodeId worker, const WorkerStatus& status) {
+    std::size_t load = status.jobs.size();
+    for (auto& [id, job] : jobs_) {
+        if (job.worker != worker || job.progress == Progress::lost ||
+            std::ranges::find(status.jobs, job.request.job) != status.jobs.end())
+            continue;
+        if (now - job.sent_at > worker_silence_max) {
+            give_up_on(id, job, Progress::lost);
+        } else {
+            ++load;
+        }
+    }
+    if (load >= status.slots) return 0;
+    const std::uint32_t shards = office_.settings.topology.shards;
+    const std::size_t first = (office_.shard + shards - status.turn % shards) % shards;
+    return (status.slots - load + shards - 1 - first) / shards;
 }
 
 void Runs::on_status(Instant now, NodeId worker, const WorkerStatus& status,
                      std::span<const Price> market) {
     heard_at_[worker] = now;
-    std::size_t load = status.jobs.size();
-    for (auto& [number, job] : jobs_) {
-        if (job.worker != worker || job.lost) continue;
-        if (std::find(status.jobs.begin(), status.jobs.end(), number) != status.jobs.end())
-            continue;
-        job.lost = now - job.sent_at > worker_silence_max;
-        load += job.lost ? 0 : 1;
-    }
-    if (load >= status.slots || !opened()) return;
-    // The same snapshot goes to a second worker, so whichever answers first counts.
-    const auto lost =
-        std::find_if(jobs_.begin(), jobs_.end(), [](const auto& each) { return each.second.lost; });
-    Job* job = lost != jobs_.end() ? &lost->second : start(market);
-    if (job == nullptr) return;
-    job->worker = worker;
-    job->sent_at = now;
-    job->lost = false;
-    office_.host.send(worker, job->request);
+    const std::size_t offered = slots_offered(now, worker, status);
+    if (offered == 0 || !opened() || market.empty()) return;
+    for (const AccountId id : choose(offered)) start(now, id, worker, market);
 }
 
 // A result for any snapshot but the account's latest is dropped, or it would absorb unseen fills.
 void Runs::on_reply(Instant now, const RunReply& reply) {
-    const auto found = jobs_.find(reply.job);
+    const auto found = std::ranges::find(jobs_, reply.job,
+                                         [](const auto& each) { return each.second.request.job; });
     if (found == jobs_.end()) return;
     auto outcome = wire::decode<model::Outcome>(reply.outcome);
     if (!outcome) return office_.host.reject_frame();
+    const AccountId id = found->first;
     const Job job = std::move(found->second);
     jobs_.erase(found);
-    budgets_.state(job.account).running = false;
-    office_.host.trace(
-        make_trace(TraceKind::run_computed, job.account, job.run, outcome->limit.micros));
-    budgets_.on_run(now, {.account = job.account,
+    budgets_.state(id).running = false;
+    office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
+    budgets_.on_run(now, {.account = id,
                           .run = job.run,
                           .cpu = std::max(reply.cpu, Duration{1}),
                           .snapshot_wall_ns = job.wall_ns,

@@ -22,27 +22,30 @@ public:
     [[nodiscard]] std::size_t workers() const { return heard_at_.size(); }
 
 private:
+    enum class Progress : std::uint8_t { running, slow, lost };
     struct Job {
-        AccountId account{};
         std::uint64_t run = 0;
         std::int64_t wall_ns = 0;
         RunRequest request;
         NodeId worker;
         Instant sent_at;
-        bool lost = false;
+        Progress progress = Progress::running;
     };
 
     void open(Instant now, AccountId id, std::span<const Price> prices);
     model::Portfolio take_snapshot(AccountId id, std::span<const Price> prices);
-    std::optional<AccountId> choose();
-    Job* start(std::span<const Price> market);
+    void give_up_on(AccountId id, Job& job, Progress progress);
+    [[nodiscard]] std::size_t slots_offered(Instant now, NodeId worker, const WorkerStatus& status);
+    [[nodiscard]] RunCandidate candidate(AccountId id, std::int64_t wall_ns) const;
+    [[nodiscard]] std::vector<AccountId> choose(std::size_t count);
+    void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
 
     Office& office_;
     Budgets& budgets_;
     const Policies& policies_;
     std::size_t next_to_open_ = 0;
-    std::uint64_t started_ = 0;
-    std::map<std::uint64_t, Job> jobs_;
+    std::uint64_t chosen_ = 0;
+    std::map<AccountId, Job> jobs_;
     std::map<NodeId, Instant> heard_at_;
 };
 

@@ -113,14 +113,12 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
 
 void Sessions::on_tick(Instant now) {
     confirmed_ = version_;
-    remarked_at_ = HUGE_VAL;
     for (Session& session : sessions_) {
         if (now >= session.lease_until) {
             session.open = false;
             continue;
         }
         confirmed_ = std::min(confirmed_, session.confirmed_version);
-        remarked_at_ = std::min(remarked_at_, session.remarked_at);
     }
 }
 

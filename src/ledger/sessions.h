@@ -30,8 +30,6 @@ struct Session {
     Instant lease_until;
     Instant renewed_request;
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
-    double remarked_at = 0;
-    std::vector<Rise> rises;
     std::vector<AccountId> changed_budgets;
     std::vector<ClosingGrant> closings;
 };
@@ -64,8 +62,6 @@ public:
     [[nodiscard]] bool is_deaf(Instant now, const Session& session) const {
         return !session.unconfirmed.empty() && now - session.unconfirmed.front().at > silence_max_;
     }
-    // The odometer reading up to which every gateway with a lease has re-marked its orders.
-    [[nodiscard]] double remarked_at() const { return remarked_at_; }
     [[nodiscard]] Duration round_trip() const { return round_trip_; }
     [[nodiscard]] std::vector<Session>& all() { return sessions_; }
     [[nodiscard]] const std::vector<Session>& all() const { return sessions_; }
@@ -82,7 +78,6 @@ private:
     std::vector<Session> sessions_;  // By seat.
     std::uint64_t version_ = 0;
     std::uint64_t confirmed_ = 0;
-    double remarked_at_ = 0;
     Duration round_trip_;
 };
 

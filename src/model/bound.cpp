@@ -141,7 +141,7 @@ Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cov
     }
     const double gain = std::max({from_mean, from_run, unhedged}) - rounding;
     if (std::isnan(gain)) return no_bound;
-    return std::clamp(outcome.equity + money_below(gain), no_bound, outcome.limit);
+    return std::clamp(outcome.equity + money_below(gain), no_bound, money_max);
 }
 
 }  // namespace headroom::model

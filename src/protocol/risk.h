@@ -10,6 +10,7 @@ namespace headroom {
 struct WorkerStatus {
     static constexpr MessageType type = 500;
     std::uint32_t slots = 0;          // How many runs it does at once.
+    std::uint32_t turn = 0;           // Free slots are offered to the shards in order, from this.
     std::vector<std::uint64_t> jobs;  // Those that it is running or has queued.
 };
 

@@ -84,7 +84,9 @@ private:
     }
 
     void send_status() {
-        WorkerStatus status{.slots = executor_->slots()};
+        WorkerStatus status{.slots = executor_->slots(), .turn = turn_};
+        // The next offer starts one shard on, so a shard with no leader keeps no slot idle.
+        if (jobs_.size() < status.slots) ++turn_;
         for (const auto& [ticket, job] : jobs_) status.jobs.push_back(job.id);
         for (std::uint32_t index = 0; index < ledgers_; ++index) {
             host_.send(NodeId{Role::ledger, index}, status);
@@ -99,6 +101,7 @@ private:
     std::uint64_t last_ticket_ = 0;
     std::size_t running_ = 0;
     std::size_t next_shard_ = 0;
+    std::uint32_t turn_ = static_cast<std::uint32_t>(host_.random());
     Instant next_status_;
 };
 

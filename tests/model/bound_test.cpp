@@ -44,7 +44,6 @@ TEST_P(Bound, IsNeverAboveTheTrueLimitAnywhereInTheCover) {
 
         const Money bound = bound_at(outcome, prices, cover);
         ASSERT_GT(bound, no_bound) << seed;
-        ASSERT_LE(bound, outcome.limit) << seed;
         ASSERT_LE(bound, least_limit(market, portfolio, prices, cover)) << seed;
     }
 }
@@ -88,9 +87,7 @@ TEST(BoundOfStocks, IsExactWhenTheMarketMovesAsOne) {
         const Outcome outcome = run_from_tables(portfolio);
         const auto prices = all_moved(market.prices, market.between(-0.3, 0.3));
         const Money truth = limit_from_tables(at_prices(portfolio, prices));
-        ASSERT_NEAR(to_double(bound_at(outcome, prices, 0)),
-                    to_double(std::min(truth, outcome.limit)), 0.1)
-            << seed;
+        ASSERT_NEAR(to_double(bound_at(outcome, prices, 0)), to_double(truth), 0.1) << seed;
     }
 }
 
