@@ -3,10 +3,10 @@
 #include <map>
 #include <random>
 
+#include "base/split_map.h"
 #include "protocol/exchange.h"
 #include "venue/exchange.h"
 #include "venue/script.h"
-#include "venue/split_map.h"
 
 namespace headroom::venue {
 namespace {
@@ -113,6 +113,6 @@ void grow_table(std::string_view name) {
 int main() {
     using namespace headroom::venue;
     grow_table<boost::unordered_flat_map<std::uint64_t, std::uint32_t>>("one table");
-    grow_table<SplitMap<std::uint32_t>>("split table");
+    grow_table<headroom::SplitMap<std::uint32_t>>("split table");
     for (const std::uint32_t gateways : {1, 12, 60}) load_exchange(gateways);
 }

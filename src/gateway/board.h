@@ -9,6 +9,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "model/charge.h"
 #include "protocol/budget.h"
 
@@ -70,8 +71,8 @@ struct Board {
         }
     }
 
-    std::vector<AccountLine> accounts;
-    std::vector<InstrumentLine> instruments;
+    Table<AccountLine> accounts;
+    Table<InstrumentLine> instruments;
     std::vector<ShardLine> shards;
     std::atomic<std::uint32_t> account_count{0};
     std::atomic<std::uint32_t> instrument_count{0};

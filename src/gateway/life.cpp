@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::uint64_t ring_batch = 8192;
 constexpr std::uint64_t prefetch_ahead = 8;
+constexpr std::size_t report_batch = 32;
 // Rises shrink as their orders end, so they are counted again even if prices stand still.
 constexpr Duration sweep_again_after = 100ms;
 
@@ -42,10 +43,7 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     recorder_.on_message(now, from, frame) ||
         host.dispatch<ReportBatch>(
             frame,
-            [&](const ReportBatch& batch) {
-                for (const Report& report : router_.on_reports(now, from, batch))
-                    on_report(report, true);
-            }) ||
+            [&](const ReportBatch& batch) { on_reports(router_.on_reports(now, from, batch)); }) ||
         host.dispatch<BudgetUpdate>(
             frame,
             [&](const BudgetUpdate& update) {
@@ -195,6 +193,15 @@ void Life::on_cancel(std::uint64_t serial) {
     }
 }
 
+void Life::on_reports(std::span<const Report> reports) {
+    while (!reports.empty()) {
+        const auto some = reports.first(std::min(reports.size(), report_batch));
+        orders_.prefetch(some);
+        for (const Report& report : some) on_report(report, true);
+        reports = reports.subspan(some.size());
+    }
+}
+
 void Life::on_report(const Report& report, bool for_caller) {
     orders_.on_report(report);
     recorder_.add(report);
@@ -239,7 +246,8 @@ GatewayView Life::view(Instant now, bool with_accounts) const {
     for (std::uint32_t id = 0; id < around_.board.account_count.load(); ++id) {
         view.accounts.push_back({.account = AccountId{id}, .free = purses_.free(AccountId{id})});
     }
-    for (const OpenOrder& order : orders_.places()) {
+    for (std::uint32_t place = 0; place < orders_.places().places(); ++place) {
+        const OpenOrder& order = orders_.places()[place];
         if (order.serial != 0) view.accounts[raw(order.account)].open += order.held;
     }
     return view;

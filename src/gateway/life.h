@@ -48,6 +48,7 @@ private:
     void on_shortage(const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     void on_held_settled(const RingRecord& record);
+    void on_reports(std::span<const Report> reports);
     void on_report(const Report& report, bool for_caller);
     void on_update(Instant now, const BudgetUpdate& update);
     void remark(Instant now);

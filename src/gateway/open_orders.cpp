@@ -9,29 +9,22 @@ Money cost(Money unit_charge, Quantity quantity) { return {unit_charge.micros * 
 }  // namespace
 
 void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
-    if (free_places_.empty()) {
-        free_places_.push_back(static_cast<std::uint32_t>(places_.size()));
-        places_.emplace_back();
-    }
-    const std::uint32_t place = free_places_.back();
-    free_places_.pop_back();
     const Money held = cost(approval.unit_charge, approval.quantity);
     if (held != approval.charge) purses_.release(approval.account, approval.charge - held);
-    places_[place] = {.serial = serial,
-                      .unit_charge = approval.unit_charge,
-                      .price = approval.price,
-                      .held = held,
-                      .account = approval.account,
-                      .instrument = approval.instrument,
-                      .quantity = approval.quantity,
-                      .side = approval.side};
-    by_serial_.emplace(serial, place);
+    const auto place = places_.add({.serial = serial,
+                                    .unit_charge = approval.unit_charge,
+                                    .price = approval.price,
+                                    .held = held,
+                                    .account = approval.account,
+                                    .instrument = approval.instrument,
+                                    .quantity = approval.quantity,
+                                    .side = approval.side});
+    by_serial_.add(serial, place);
 }
 
 bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
-    const auto found = by_serial_.find(approval.related);
-    if (found == by_serial_.end()) return false;
-    const std::uint32_t place = found->second;
+    const auto place = by_serial_.find(approval.related);
+    if (place == SerialMap::none) return false;
     OpenOrder& order = places_[place];
     const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
                               std::max(order.quantity, approval.quantity) - order.filled);
@@ -42,15 +35,14 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     }
     order.amend_serial = serial;
     order.held += approval.charge;
-    by_serial_.emplace(serial, place);
+    by_serial_.add(serial, place);
     amends_.emplace(serial, Amend{approval.unit_charge, approval.price, approval.quantity});
     return true;
 }
 
 void OpenOrders::on_report(const Report& report) {
-    const auto found = by_serial_.find(report.token.serial);
-    if (found == by_serial_.end()) return;
-    const std::uint32_t place = found->second;
+    const auto place = by_serial_.find(report.token.serial);
+    if (place == SerialMap::none) return;
     OpenOrder& order = places_[place];
     const bool about_amend = report.token.serial == order.amend_serial;
     const bool refused =
@@ -91,7 +83,7 @@ void OpenOrders::end(std::uint32_t place) {
     purses_.release(order.account, order.held);
     give_back_closable(order);
     by_serial_.erase(std::exchange(order.serial, 0));
-    free_places_.push_back(place);
+    places_.remove(place);
 }
 
 void OpenOrders::give_back_closable(const OpenOrder& order) {
@@ -100,8 +92,16 @@ void OpenOrders::give_back_closable(const OpenOrder& order) {
 }
 
 const OpenOrder* OpenOrders::find(std::uint64_t serial) const {
-    const auto found = by_serial_.find(serial);
-    return found == by_serial_.end() ? nullptr : &places_[found->second];
+    const auto place = by_serial_.find(serial);
+    return place == SerialMap::none ? nullptr : &places_[place];
+}
+
+void OpenOrders::prefetch(std::span<const Report> reports) const {
+    for (const Report& report : reports) by_serial_.prefetch(report.token.serial);
+    for (const Report& report : reports) __builtin_prefetch(find(report.token.serial), 1);
+    for (const Report& report : reports) {
+        if (const OpenOrder* order = find(report.token.serial)) purses_.prefetch(order->account);
+    }
 }
 
 }  // namespace headroom::gateway

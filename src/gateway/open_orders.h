@@ -5,14 +5,15 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 
+#include "base/serial_map.h"
+#include "base/slab.h"
 #include "gateway/closings.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
 
-struct OpenOrder {
+struct alignas(64) OpenOrder {
     std::uint64_t serial = 0;  // The token in force. Zero marks a free place.
     std::uint64_t amend_serial = 0;
     Money unit_charge;  // Zero if it rests on closable quantity.
@@ -38,11 +39,14 @@ public:
     // A report on an order that has ended is ignored.
     void on_report(const Report& report);
 
+    // Starts loading all that these reports will touch, so that the cache misses overlap.
+    void prefetch(std::span<const Report> reports) const;
+
     // By the serial in force, or that of its pending amend.
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
-    [[nodiscard]] std::size_t size() const { return places_.size() - free_places_.size(); }
+    [[nodiscard]] std::size_t size() const { return places_.size(); }
     // With free places among them. An order never moves, so a sweep may go on across changes.
-    [[nodiscard]] const std::deque<OpenOrder>& places() const { return places_; }
+    [[nodiscard]] const Slab<OpenOrder>& places() const { return places_; }
 
 private:
     struct Amend {
@@ -57,9 +61,8 @@ private:
 
     Purses& purses_;
     Closings& closings_;
-    std::deque<OpenOrder> places_;
-    std::vector<std::uint32_t> free_places_;
-    boost::unordered_flat_map<std::uint64_t, std::uint32_t> by_serial_;
+    Slab<OpenOrder> places_;
+    SerialMap by_serial_;
     boost::unordered_flat_map<std::uint64_t, Amend> amends_;
 };
 

@@ -68,7 +68,7 @@ private:
     Money take_from_board(AccountId account, Money keep);
 
     Board& board_;
-    std::vector<Purse> purses_;
+    Table<Purse> purses_;
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
 };

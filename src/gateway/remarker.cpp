@@ -12,9 +12,9 @@ void Remarker::start() {
 
 bool Remarker::step(const OpenOrders& orders, const model::QuoteBook& quotes) {
     const auto& places = orders.places();
-    const std::size_t end = std::min(places.size(), next_place_ + slice_orders);
-    auto order = places.begin() + static_cast<std::ptrdiff_t>(next_place_);
-    for (; next_place_ < end; ++next_place_, ++order) {
+    const std::size_t end = std::min<std::size_t>(places.places(), next_place_ + slice_orders);
+    for (; next_place_ < end; ++next_place_) {
+        const OpenOrder* order = &places[next_place_];
         if (order->serial == 0 || order->unit_charge == Money{}) continue;
         const double rise = rise_of(
             order->unit_charge, quotes.unit_charge(order->instrument, order->side, order->price));
@@ -23,7 +23,7 @@ bool Remarker::step(const OpenOrders& orders, const model::QuoteBook& quotes) {
         if (sum == 0) risen_.push_back(order->account);
         sum += static_cast<float>(rise * static_cast<double>(order->open()));
     }
-    if (next_place_ < places.size()) return false;
+    if (next_place_ < places.places()) return false;
     rises_.clear();
     for (const AccountId account : risen_) {
         rises_.push_back({account, std::exchange(sums_[raw(account)], 0.0F)});

@@ -3,31 +3,23 @@
 namespace headroom::venue {
 
 Slot Book::add(const OpenOrder& order) {
-    if (free_.empty()) {
-        if (used_ % page_slots == 0) {
-            pages_.push_back(std::make_unique<std::array<Entry, page_slots>>());
-        }
-        free_.push_back(used_++);
-    }
-    const Slot slot = free_.back();
-    free_.pop_back();
     Slot& newest = newest_[raw(order.account)];
-    entry(slot) = {order, newest, no_slot};
-    if (newest != no_slot) entry(newest).newer = slot;
+    const Slot slot = entries_.add({order, newest, no_slot});
+    if (newest != no_slot) entries_[newest].newer = slot;
     newest = slot;
     return slot;
 }
 
 void Book::remove(Slot slot) {
-    Entry& removed = entry(slot);
-    if (removed.older != no_slot) entry(removed.older).newer = removed.newer;
+    Entry& removed = entries_[slot];
+    if (removed.older != no_slot) entries_[removed.older].newer = removed.newer;
     if (removed.newer != no_slot) {
-        entry(removed.newer).older = removed.older;
+        entries_[removed.newer].older = removed.older;
     } else {
         newest_[raw(removed.order.account)] = removed.older;
     }
     removed = {};
-    free_.push_back(slot);
+    entries_.remove(slot);
 }
 
 std::vector<OpenOrder> Book::orders() const {
@@ -35,7 +27,7 @@ std::vector<OpenOrder> Book::orders() const {
     orders.reserve(size());
     for (const Slot newest : newest_) {
         for (Slot slot = newest; slot != no_slot; slot = older(slot)) {
-            orders.push_back(entry(slot).order);
+            orders.push_back(entries_[slot].order);
         }
     }
     std::reverse(orders.begin(), orders.end());

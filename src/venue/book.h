@@ -1,10 +1,9 @@
 // The open orders of one exchange, in slots that never move, chained by account.
 #pragma once
 
-#include <array>
-#include <memory>
 #include <vector>
 
+#include "base/slab.h"
 #include "base/units.h"
 
 namespace headroom::venue {
@@ -43,16 +42,21 @@ public:
     // The slot's order is then blank, until the slot is used again.
     void remove(Slot slot);
 
-    OpenOrder& operator[](Slot slot) { return entry(slot).order; }
-    const OpenOrder& operator[](Slot slot) const { return entry(slot).order; }
+    OpenOrder& operator[](Slot slot) { return entries_[slot].order; }
+    const OpenOrder& operator[](Slot slot) const { return entries_[slot].order; }
     void prefetch(Slot slot) const {
-        __builtin_prefetch(&entry(slot).order);
-        __builtin_prefetch(&entry(slot).newer);
+        __builtin_prefetch(&entries_[slot].order);
+        __builtin_prefetch(&entries_[slot].newer);
+    }
+    void prefetch_neighbours(Slot slot) const {
+        for (const Slot other : {entries_[slot].older, entries_[slot].newer}) {
+            if (other != no_slot) __builtin_prefetch(&entries_[other].newer, 1);
+        }
     }
     [[nodiscard]] Slot newest(AccountId account) const { return newest_[raw(account)]; }
-    [[nodiscard]] Slot older(Slot slot) const { return entry(slot).older; }
+    [[nodiscard]] Slot older(Slot slot) const { return entries_[slot].older; }
     [[nodiscard]] std::size_t accounts() const { return newest_.size(); }
-    [[nodiscard]] std::size_t size() const { return used_ - free_.size(); }
+    [[nodiscard]] std::size_t size() const { return entries_.size(); }
     // Each account's orders, oldest first.
     [[nodiscard]] std::vector<OpenOrder> orders() const;
 
@@ -62,15 +66,8 @@ private:
         Slot older = no_slot;
         Slot newer = no_slot;
     };
-    static constexpr Slot page_slots = 1024;
 
-    [[nodiscard]] Entry& entry(Slot slot) const {
-        return (*pages_[slot / page_slots])[slot % page_slots];
-    }
-
-    std::vector<std::unique_ptr<std::array<Entry, page_slots>>> pages_;
-    Slot used_ = 0;
-    std::vector<Slot> free_;
+    Slab<Entry> entries_;
     std::vector<Slot> newest_;
 };
 

@@ -1,11 +1,11 @@
 // Numbers an exchange's fills, totals them, and puts them on the drop copies, badly if asked to.
 #pragma once
 
+#include "base/split_map.h"
 #include "protocol/settings.h"
 #include "venue/control.h"
 #include "venue/drop_copy.h"
 #include "venue/observer.h"
-#include "venue/split_map.h"
 
 namespace headroom::venue {
 

@@ -5,8 +5,8 @@
 namespace headroom::venue {
 
 Slot Login::find(std::uint64_t serial) const {
-    const Slot* slot = slots ? slots->find(serial) : nullptr;
-    return slot ? *slot : no_slot;
+    static_assert(no_slot == SerialMap::none);
+    return slots ? slots->find(serial) : no_slot;
 }
 
 void Login::free_unused() {

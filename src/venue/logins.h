@@ -4,11 +4,11 @@
 #include <deque>
 #include <memory>
 
+#include "base/serial_map.h"
 #include "protocol/settings.h"
 #include "protocol/stream.h"
 #include "venue/book.h"
 #include "venue/recent_orders.h"
-#include "venue/split_map.h"
 
 namespace headroom::venue {
 
@@ -27,9 +27,9 @@ struct Login {
     std::uint32_t shards_answered = 0;  // A bit for each shard that has closed it.
     std::uint64_t requests_wanted = 0;
     std::uint64_t open_orders = 0;
-    std::unique_ptr<Session> session;       // Until it is closed.
-    std::unique_ptr<RecentOrders> recent;   // Until every shard has closed it.
-    std::unique_ptr<SplitMap<Slot>> slots;  // By serial and alias. Until its last order ends, too.
+    std::unique_ptr<Session> session;      // Until it is closed.
+    std::unique_ptr<RecentOrders> recent;  // Until every shard has closed it.
+    std::unique_ptr<SerialMap> slots;      // By serial and alias. Until its last order ends, too.
 
     [[nodiscard]] bool answered(std::uint32_t shard) const { return shards_answered >> shard & 1; }
     [[nodiscard]] Slot find(std::uint64_t serial) const;

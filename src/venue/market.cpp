@@ -67,7 +67,7 @@ void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
     answer(now, login, request, accepted ? EventKind::amended : EventKind::amend_rejected);
     if (order.alias != order.serial) login.slots->erase(order.alias);
     order.alias = request.serial;
-    (*login.slots)[order.alias] = slot;
+    login.slots->add(order.alias, slot);
     if (!accepted) return;
     std::swap(order.serial, order.alias);
     order.unit_charge = request.unit_charge;
@@ -127,6 +127,8 @@ void Market::play_step(Instant now, Slot slot) {
     if (const std::int32_t part = to_fill / order.steps_left; part > 0) fill(now, order, part);
     order.steps_left = order.open_quantity() == 0 ? 0 : order.steps_left - 1;
     if (order.steps_left == 0) {
+        logins_[order.login].slots->prefetch(order.serial);
+        book_.prefetch_neighbours(slot);
         if (order.open_quantity() > 0) release(now, order, EventKind::expired);
         return ended_.push_back(slot);
     }
@@ -168,9 +170,9 @@ void Market::release(Instant now, const OpenOrder& order, EventKind kind) {
 Slot Market::add(const OpenOrder& order) {
     const Slot slot = book_.add(order);
     Login& login = logins_[order.login];
-    if (!login.slots) login.slots = std::make_unique<SplitMap<Slot>>();
-    (*login.slots)[order.serial] = slot;
-    if (order.alias != order.serial) (*login.slots)[order.alias] = slot;
+    if (!login.slots) login.slots = std::make_unique<SerialMap>();
+    login.slots->add(order.serial, slot);
+    if (order.alias != order.serial) login.slots->add(order.alias, slot);
     ++login.open_orders;
     return slot;
 }

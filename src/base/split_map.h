@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace headroom::venue {
+namespace headroom {
 
 template <class Value>
 class SplitMap {
@@ -39,4 +39,4 @@ private:
     std::array<boost::unordered_flat_map<std::uint64_t, Value>, part_count> parts_;
 };
 
-}  // namespace headroom::venue
+}  // namespace headroom

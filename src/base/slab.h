@@ -1,0 +1,56 @@
+// Numbered places for objects that come and go by the million. An object never moves, and growing
+// never copies. The place that was freed last is used first, while it is still in the cache.
+#pragma once
+
+#include <cstdint>
+
+#include "base/huge_pages.h"
+
+namespace headroom {
+
+template <class T>
+class Slab {
+public:
+    using Place = std::uint32_t;
+
+    Place add(const T& object) {
+        if (free_.empty()) {
+            if (locate(places_).first == pages_.size())
+                pages_.emplace_back(page_size(pages_.size()));
+            free_.push_back(places_++);
+        }
+        const Place place = free_.back();
+        free_.pop_back();
+        (*this)[place] = object;
+        return place;
+    }
+    // The object stays as it is until the place is used again.
+    void remove(Place place) { free_.push_back(place); }
+
+    T& operator[](Place place) { return pages_[locate(place).first][locate(place).second]; }
+    const T& operator[](Place place) const {
+        return pages_[locate(place).first][locate(place).second];
+    }
+
+    [[nodiscard]] std::size_t size() const { return places_ - free_.size(); }
+    // Every place below this has been used.
+    [[nodiscard]] Place places() const { return places_; }
+
+private:
+    // The first page is small, for the sake of small systems. The others fill a huge page.
+    static constexpr Place first_size = 256;
+    static constexpr Place later_size = huge_page_bytes / sizeof(T);
+
+    static Place page_size(std::size_t page) { return page == 0 ? first_size : later_size; }
+    static std::pair<std::size_t, Place> locate(Place place) {
+        const Place later = place - first_size;
+        if (place < first_size) return {0, place};
+        return {1 + later / later_size, later % later_size};
+    }
+
+    std::vector<Table<T>> pages_;
+    std::vector<Place> free_;
+    Place places_ = 0;
+};
+
+}  // namespace headroom

@@ -1,0 +1,1 @@
+headroom_test(base hr_base)
