@@ -9,7 +9,7 @@ constexpr std::size_t window_cells_max = 1 << 19;
 
 void SerialMap::widen() {
     added_ = evicted_ = 0;
-    if (window_.size() == window_cells_max) return;
+    if (window_.size() >= window_cells_max) return;
     for (const Cell& taken : std::exchange(window_, Table<Cell>(2 * window_.size()))) {
         if (taken.place != none) cell(taken.serial) = taken;
     }

@@ -5,6 +5,7 @@
 // order that outlives the window moves to a hash map.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "base/huge_pages.h"
@@ -16,6 +17,8 @@ class SerialMap {
 public:
     using Place = std::uint32_t;
     static constexpr Place none = UINT32_MAX;
+
+    explicit SerialMap(std::size_t window_cells = 64) : window_(std::bit_ceil(window_cells)) {}
 
     // The serial must not be in the map.
     void add(std::uint64_t serial, Place place) {
@@ -63,7 +66,7 @@ private:
     Cell& cell(std::uint64_t serial) { return window_[index_of(serial)]; }
     void widen();
 
-    Table<Cell> window_ = Table<Cell>(64);
+    Table<Cell> window_;
     SplitMap<Place> old_;
     std::size_t added_ = 0;  // These two count from when the window last grew.
     std::size_t evicted_ = 0;

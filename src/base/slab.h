@@ -13,6 +13,12 @@ class Slab {
 public:
     using Place = std::uint32_t;
 
+    // Takes the memory for so many objects now.
+    explicit Slab(std::size_t expected = 0) {
+        while (pages_.size() <= locate(expected).first)
+            pages_.emplace_back(page_size(pages_.size()));
+    }
+
     Place add(const T& object) {
         if (free_.empty()) {
             if (locate(places_).first == pages_.size())

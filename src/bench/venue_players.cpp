@@ -3,6 +3,7 @@
 #include "directory/member.h"
 #include "history/venue_logs.h"
 #include "runtime/clock.h"
+#include "runtime/heap.h"
 #include "venue/exchange.h"
 #include "venue/feed.h"
 
@@ -62,12 +63,14 @@ Result<> play_feed(const config::ClusterFile& file, const Stage& stage, Instant 
                  });
 }
 
-// Unlike `headroom node`, it sizes its logs in advance: growing them stalls it for milliseconds.
+// Unlike `headroom node`, it sizes its logs and heap in advance: growing them stalls it for
+// milliseconds.
 Result<> play_exchange(const config::ClusterFile& file, std::uint32_t exchange, const Stage& stage,
                        Instant leave_at) {
     history::Recorder recorder(file.history_folder);
     const std::uint64_t share = stage.board().orders / file.settings.topology.exchanges;
     history::ExchangeLog log(recorder, exchange, share + share / 8);
+    runtime::warm_heap(std::min<std::uint64_t>(share * 160, 768 << 20));
     return serve(file, {Role::exchange, exchange}, leave_at,
                  [&](Host& host, const Settings& settings, const Reference& reference) {
                      return venue::make_exchange(host, settings, reference, &log);

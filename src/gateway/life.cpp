@@ -17,11 +17,11 @@ Life::Life(Surroundings& around, Incarnation incarnation)
       incarnation_(incarnation),
       purses_(around.board),
       closings_(around.board),
-      orders_(purses_, closings_),
+      orders_(purses_, closings_, around.ring.capacity() / 4),
       remarker_(around.board.accounts.size()),
       recorder_(around.host, around.settings, incarnation, around.ring, around.board,
                 around.counts),
-      router_(around.host, around.settings.topology, incarnation),
+      router_(around.host, around.settings, incarnation),
       next_position_(around.ring.tail()) {
     const Incarnation predecessor = around.ring.hand_to(incarnation);
     for (std::uint32_t shard = 0; shard < around.settings.topology.shards; ++shard) {

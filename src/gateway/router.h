@@ -10,11 +10,12 @@ namespace headroom::gateway {
 
 class Router {
 public:
-    Router(Host& host, const Topology& topology, Incarnation incarnation)
+    Router(Host& host, const Settings& settings, Incarnation incarnation)
         : host_(host),
-          topology_(topology),
+          topology_(settings.topology),
+          gather_max_(2 * settings.tick),
           incarnation_(incarnation),
-          logins_(topology.exchanges) {}
+          logins_(topology_.exchanges) {}
 
     static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval);
     void route(const OrderRequest& request) {
@@ -37,6 +38,7 @@ private:
 
     Host& host_;
     Topology topology_;
+    Duration gather_max_;
     Incarnation incarnation_;
     std::vector<Login> logins_;
     OrderBatch batch_;

@@ -12,6 +12,7 @@
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "runtime/clock.h"
+#include "runtime/heap.h"
 #include "runtime/stop_signals.h"
 #include "standalone/standalone.h"
 #include "venue/feed.h"
@@ -51,6 +52,11 @@ Result<> run_keeper(const Stage& stage) {
 Result<> run_ledger(const Stage& stage) {
     auto reference = stage.reference();
     if (!reference) return tl::unexpected(reference.error());
+    // About what an account's books come to, with a stake for each gateway.
+    const Topology& topology = stage.settings.topology;
+    const std::size_t accounts =
+        reference->accounts().size() * topology.replicas() / topology.ledgers;
+    runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, std::move(*reference),
                                           stage.index()));

@@ -49,6 +49,7 @@ public:
         return start;
     }
 
+    [[nodiscard]] bool in_flight() const { return next_ > first_; }
     [[nodiscard]] std::uint64_t first() const { return first_; }
     [[nodiscard]] std::uint64_t end() const { return first_ + items_.size(); }
     [[nodiscard]] const std::deque<Item>& unconfirmed() const { return items_; }

@@ -65,7 +65,7 @@ public:
             market_.advance(now);
             logins_.flush(now, host_);
             clearing_.flush(now);
-            flush_at_ = now + settings_.tick;
+            flush_at_ = now + 2 * settings_.tick;
             has_news_ = false;
         }
         // Whatever is unconfirmed may be waiting for its turn, or to be sent again.

@@ -37,7 +37,7 @@ struct Books : testing::Test {
     Desk desk;
     Purses purses{desk.board};
     Closings closings{desk.board};
-    OpenOrders orders{purses, closings};
+    OpenOrders orders{purses, closings, 4};
 };
 
 TEST_F(Books, ACancelFreesOnlyTheUnfilledPartAndOnlyOnce) {

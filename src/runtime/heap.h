@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstddef>
+
+namespace headroom::runtime {
+
+// Takes memory from the system now, on huge pages, and makes the heap keep it. The first touch of a
+// page can cost a virtual machine tens of microseconds, which adds up to stalls while tables grow.
+// It changes the whole process's allocator, so it is for nodes and not for the library.
+void warm_heap(std::size_t bytes);
+
+}  // namespace headroom::runtime
