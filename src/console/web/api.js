@@ -14,7 +14,10 @@ export function takeTokenFromLink() {
 export async function call(path, body) {
   const response = await fetch(`api/v1/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Content-Type": "application/json" },
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem("token")}`,
+      "Content-Type": "application/json",
+    },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(15000),
   });

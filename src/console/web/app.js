@@ -9,12 +9,16 @@ import { byId, fill, table } from "./widgets.js";
 const refreshEveryMs = 1000;
 const main = document.querySelector("main");
 
-const showActions = table("actions", [
-  ["When", "quiet", (each) => each.time.slice(0, 19).replace("T", " ")],
-  ["Who", "name", (each) => each.who],
-  ["What", "prose", (each) => each.what],
-  ["Why", "prose quiet", (each) => each.why],
-], { empty: "No operator has acted yet" });
+const showActions = table(
+  "actions",
+  [
+    ["When", "quiet", (each) => each.time.slice(0, 19).replace("T", " ")],
+    ["Who", "name", (each) => each.who],
+    ["What", "prose", (each) => each.what],
+    ["Why", "prose quiet", (each) => each.why],
+  ],
+  { empty: "No operator has acted yet" },
+);
 
 function showSignIn(shown) {
   byId("sign-in").hidden = !shown;
@@ -27,7 +31,10 @@ async function refresh() {
     const overview = await call("overview");
     showSignIn(false);
     showOverview(overview);
-    await Promise.all([refreshAccounts(), call("actions").then((reply) => showActions(reply.actions))]);
+    await Promise.all([
+      refreshAccounts(),
+      call("actions").then((reply) => showActions(reply.actions)),
+    ]);
     byId("offline").hidden = true;
   } catch (error) {
     byId("offline").hidden = error.status === 401;

@@ -7,7 +7,8 @@ const form = byId("kill-form");
 const fields = form.elements;
 let action = "kill";
 
-export const scopeName = ({ scope, target }) => (scope === "firm" ? "the whole firm" : `${scope} ${target}`);
+export const scopeName = ({ scope, target }) =>
+  scope === "firm" ? "the whole firm" : `${scope} ${target}`;
 
 function showScope() {
   const isFirm = fields.scope.value === "firm";
@@ -40,9 +41,14 @@ form.onsubmit = async (event) => {
   fill(byId("kill-result"), "Waiting for every gateway…");
   try {
     const receipt = await call(`commands/${action}`, body);
-    fill(byId("kill-result"), toned(receipt.state === "in_force" ? "good" : "warn", `It is ${receipt.message}.`));
+    fill(
+      byId("kill-result"),
+      toned(receipt.state === "in_force" ? "good" : "warn", `It is ${receipt.message}.`),
+    );
   } catch (error) {
-    const text = error.status ? error.message : "No answer came, so it may or may not be saved. Try again.";
+    const text = error.status
+      ? error.message
+      : "No answer came, so it may or may not be saved. Try again.";
     fill(byId("kill-result"), toned("bad", text));
   }
   byId("kill-submit").disabled = false;

@@ -29,19 +29,29 @@ export function meter(share) {
 }
 
 export const tile = (name, value, note, tone = "") =>
-  element("div", { className: "tile" },
-    element("span", {}, name), element("b", { className: tone }, value), element("span", {}, note));
+  element(
+    "div",
+    { className: "tile" },
+    element("span", {}, name),
+    element("b", { className: tone }, value),
+    element("span", {}, note),
+  );
 
 // A column is [title, class, item => content, sort key]. Returns a function that shows a list.
 export function table(id, columns, { empty = "None", onPick, onSort } = {}) {
   const root = byId(id);
   const caption = Object.assign(root.createCaption(), { textContent: empty });
-  root.createTHead().insertRow().append(...columns.map(([title, className, , key]) => {
-    const label = key ? element("button", { onclick: () => onSort(key) }, title) : title;
-    const head = element("th", { className, scope: "col" }, label);
-    if (key) head.dataset.key = key;
-    return head;
-  }));
+  root
+    .createTHead()
+    .insertRow()
+    .append(
+      ...columns.map(([title, className, , key]) => {
+        const label = key ? element("button", { onclick: () => onSort(key) }, title) : title;
+        const head = element("th", { className, scope: "col" }, label);
+        if (key) head.dataset.key = key;
+        return head;
+      }),
+    );
   const body = root.createTBody();
   return (items) => {
     caption.hidden = items.length > 0;
@@ -72,22 +82,32 @@ export function chart(id, samples, series) {
   const root = byId(id);
   const [left, top, right, bottom] = [40, 6, root.clientWidth - 2, root.clientHeight - 18];
   const span = Math.max(30, Math.ceil((samples[0]?.age_s ?? 0) / 30) * 30);
-  const highest = Math.max(10, ...samples.flatMap((each) => Object.values(series).map((field) => each[field])));
+  const highest = Math.max(
+    10,
+    ...samples.flatMap((each) => Object.values(series).map((field) => each[field])),
+  );
   const step = 10 ** Math.floor(Math.log10(highest));
   const ceiling = [1, 1.4, 2, 3, 4, 6, 8, 10].find((each) => each * step >= highest) * step;
   const x = (seconds) => right - (seconds / span) * (right - left);
   const y = (value) => bottom - (value / ceiling) * (bottom - top);
-  const label = (text, atX, atY, anchor) => shape("text", { x: atX, y: atY, "text-anchor": anchor }, text);
+  const label = (text, atX, atY, anchor) =>
+    shape("text", { x: atX, y: atY, "text-anchor": anchor }, text);
 
   const parts = [0, ceiling / 2, ceiling].flatMap((value) => [
     shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
     label(compact(value), left - 6, y(value) + 4, "end"),
   ]);
-  parts.push(label(`${span} s ago`, left, bottom + 15, "start"), label("now", right, bottom + 15, "end"));
+  parts.push(
+    label(`${span} s ago`, left, bottom + 15, "start"),
+    label("now", right, bottom + 15, "end"),
+  );
   for (const [tone, field] of samples.length > 1 ? Object.entries(series) : []) {
     const points = samples.map((each) => `${x(each.age_s)},${y(each[field])}`).join(" ");
     const floor = `${right},${bottom} ${x(samples[0].age_s)},${bottom}`;
-    parts.push(shape("polygon", { class: tone, points: `${points} ${floor}` }), shape("polyline", { class: tone, points }));
+    parts.push(
+      shape("polygon", { class: tone, points: `${points} ${floor}` }),
+      shape("polyline", { class: tone, points }),
+    );
   }
   root.replaceChildren(shape("svg", { "aria-hidden": true }, ...parts));
 }
