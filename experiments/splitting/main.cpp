@@ -1,6 +1,6 @@
 // Plays the same traffic through the shipped ledger and gateways under one split policy.
 //
-//   experiment_splitting hot|cold|full|tenth|peak [POLICY [NETWORK_ROUND_TRIP_US [SEED]]]
+//   experiment_splitting hot|cold|full|tenth|peak [POLICY [NETWORK_ROUND_TRIP_US|busy [SEED]]]
 //
 // Everything but the ledger's CPU time is on simulated time, and repeats exactly.
 #include "base/invariant.h"
@@ -60,7 +60,10 @@ public:
         }
     }
 
-    void play() {
+    void play(bool stalls) {
+        for (const NodeId node : rig_.world().nodes()) {
+            if (stalls) rig_.stall_now_and_then(node);
+        }
         playing_ = true;
         rig_.world().on_send = [this](NodeId from, NodeId to, Frame frame) {
             count_message(from, to, frame);
@@ -209,12 +212,13 @@ int main(int count, char** words) {
     if (traffic.arrivals.empty() || split == splits.end()) {
         fmt::print(stderr,
                    "usage: experiment_splitting hot|cold|full|tenth|peak "
-                   "[shipped|equal|ask|proportion|home [ROUND_TRIP_US [SEED]]]\n");
+                   "[shipped|equal|ask|proportion|home [ROUND_TRIP_US|busy [SEED]]]\n");
         return 2;
     }
     ledger::Policies policies = ledger::best_policies;
     policies.split = split->second;
-    Trial trial(traffic, policies, std::stoll(word(3, "100")) * 1us);
-    trial.play();
+    const bool busy = word(3, "") == "busy";
+    Trial trial(traffic, policies, busy ? 1ms : std::stoll(word(3, "100")) * 1us);
+    trial.play(busy);
     trial.print();
 }

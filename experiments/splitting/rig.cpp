@@ -96,7 +96,9 @@ void Rig::add_centre(const Traffic& traffic, const ledger::Policies& policies) {
     });
     world_->add({Role::prices, 0}, [&](Host& host) { return prices::make_relay(host, settings_); });
     world_->add({Role::risk, 0}, [&](Host& host) {
-        return risk::make_worker(host, settings_, risk::make_simulated_executor(1));
+        const int slowdown = traffic.run_slowdown;
+        return risk::make_worker(
+            host, settings_, risk::make_simulated_executor(1, 100ms * slowdown, 2ms * slowdown));
     });
     for (std::uint32_t index = 0; index < 3; ++index) {
         add_with_disk({Role::keeper, index}, disks_[index], [&](Host& host, journal::Disk& disk) {
@@ -122,6 +124,18 @@ void Rig::add_gateway(const Reference& reference, std::uint32_t index) {
             gateway::CoreOptions{.index = index, .deliver_reports = false});
         terminal.core = core.get();
         return core;
+    });
+}
+
+void Rig::stall_now_and_then(NodeId node) {
+    sim::Random& random = world_->random();
+    const Duration stall = random.spread(1ms, 30ms);
+    world_->after(random.between(0ms, 60ms), [=, this] {
+        world_->pause(node);
+        world_->after(stall, [=, this] {
+            world_->resume(node);
+            stall_now_and_then(node);
+        });
     });
 }
 

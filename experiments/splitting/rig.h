@@ -19,6 +19,8 @@ public:
 
     [[nodiscard]] sim::World& world() { return *world_; }
     [[nodiscard]] Duration now() const { return world_->now() - started_; }
+    // As on a machine with too few cores. A gateway's checks go on while its agent is stalled.
+    void stall_now_and_then(NodeId node);
     Answer check(const Arrival& arrival);
     [[nodiscard]] const gateway::AccountLine& line(std::uint32_t gateway, AccountId id) const {
         return terminals_[gateway].core->board().accounts[raw(id)];

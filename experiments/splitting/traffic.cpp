@@ -116,6 +116,7 @@ Traffic from_generator(double part, std::uint64_t seed) {
     recipe.accounts = static_cast<std::uint32_t>(std::lround(recipe.accounts * part));
     const workload::Generator generator(recipe);
     Traffic traffic{.reference = generator.reference()};
+    traffic.run_slowdown = static_cast<int>(std::lround(1 / part));
     std::vector<double> orders(traffic.reference.accounts().size());
     for (std::uint32_t gateway = 0; gateway < gateways; ++gateway) {
         generator.orders(gateway, [&](std::uint32_t, const workload::ScheduledOrder& order) {

@@ -27,6 +27,7 @@ struct Traffic {
     std::vector<std::uint32_t> class_of;  // By account.
     std::vector<Arrival> arrivals;        // In time order.
     std::vector<workload::ScheduledTick> ticks;
+    int run_slowdown = 1;  // A part of the firm gets only its part of the risk cores.
 };
 
 // Empty if there is no such scenario.

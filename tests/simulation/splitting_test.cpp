@@ -1,0 +1,90 @@
+// How the ledger and the gateways share one small limit, and what they say when it runs out.
+#include "protocol/budget.h"
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class Splitting : public Scenario {
+protected:
+    // The budget entries for the tight account that cross the network, either way, during `action`.
+    std::size_t entries_during(const std::function<void()>& action) {
+        std::size_t entries = 0;
+        const auto count = [&](const auto& list) {
+            for (const auto& entry : list) entries += entry.account == tight ? 1 : 0;
+        };
+        world().on_send = [&](NodeId, NodeId to, Frame frame) {
+            Host& host = world().host(to);
+            host.dispatch<BudgetReport>(frame, [&](const auto& report) { count(report.usage); });
+            host.dispatch<BudgetUpdate>(frame, [&](const auto& update) { count(update.budgets); });
+            return true;
+        };
+        action();
+        world().on_send = nullptr;
+        return entries;
+    }
+
+    // Asks on every gateway, so that each can learn the answer.
+    void ask_everywhere(Quantity quantity) {
+        for (std::uint32_t gateway = 0; gateway < 3; ++gateway)
+            ask(gateway, order(tight, quantity));
+        world().run_for(100ms);
+    }
+};
+
+TEST_F(Splitting, AnExhaustedAccountIsBlockedWithoutAStormOfRequests) {
+    start();
+    ASSERT_TRUE(insist(0, order(tight, 100), 200ms));
+    ask_everywhere(10);
+    const std::size_t entries = entries_during([&] {
+        for (std::uint32_t turn = 0; turn < 600; ++turn) {
+            ASSERT_EQ(reason(turn % 3, order(tight, 10)), Reason::no_headroom) << turn;
+            world().run_for(5ms);
+        }
+    });
+    EXPECT_LT(entries, 60U);
+}
+
+TEST_F(Splitting, ASmallReleaseElsewhereLiftsTheBlock) {
+    start();
+    const Ticket* small = insist(0, order(tight, 2), 200ms);
+    ASSERT_TRUE(small);
+    ASSERT_TRUE(insist(0, order(tight, 50), 200ms));
+    // The largest order that fits now.
+    const Money unit = small->answer.value_or(Answer{}).token.unit_charge;
+    const Quantity fits = detail(tight).row.limit.micros / unit.micros - 52;
+    ask(1, order(tight, fits + 1));
+    world().run_for(100ms);
+    ASSERT_EQ(reason(1, order(tight, fits + 1)), Reason::no_headroom);
+
+    cluster().gateway(0).cancel(small->answer.value_or(Answer{}).token);
+    world().run_for(100ms);
+    EXPECT_EQ(reason(1, order(tight, fits + 1), 200ms), Reason::none);
+}
+
+TEST_F(Splitting, AnOrderThatCanNeverFitIsBlockedAtOnceAndMovesNothing) {
+    start();
+    ask_everywhere(1);
+    EXPECT_EQ(reason(0, order(tight, 200)), Reason::no_headroom);
+    world().run_for(30ms);
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway)
+        EXPECT_EQ(reason(gateway, order(tight, 15)), Reason::none);
+}
+
+TEST_F(Splitting, ARetryMayComeASecondLater) {
+    start();
+    ASSERT_EQ(reason(1, order(tight, 95)), Reason::budget_elsewhere);
+    world().run_for(1s);
+    EXPECT_EQ(reason(1, order(tight, 95)), Reason::none);
+}
+
+TEST_F(Splitting, BudgetStandsStillWhenOrdersStop) {
+    start();
+    for (int turn = 0; turn < 3; ++turn) ask_everywhere(9);
+    ask(2, order(tight, 20));
+    world().run_for(4s);
+    EXPECT_EQ(entries_during([&] { world().run_for(5s); }), 0U);
+}
+
+}  // namespace
+}  // namespace headroom::sim
