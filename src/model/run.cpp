@@ -125,6 +125,18 @@ Money opening_cash(const Reference& reference, const Account& account) {
     return saturated(account.equity - money_below(value));
 }
 
+Portfolio opening_portfolio(const Reference& reference, const Account& account) {
+    Portfolio portfolio{.cash = opening_cash(reference, account)};
+    for (const Position& position : account.positions) {
+        const Contract& contract = reference.contract(position.instrument);
+        portfolio.holdings.push_back({.instrument = position.instrument,
+                                      .quantity = position.quantity,
+                                      .underlying_price = contract.opening_price,
+                                      .contract = contract});
+    }
+    return portfolio;
+}
+
 Outcome run(const Portfolio& portfolio) {
     std::map<std::uint32_t, Returns> walked;
     const Scenarios scenarios([&](std::uint32_t series) -> const Returns& {

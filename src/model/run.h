@@ -73,6 +73,7 @@ double value_of(const Contract& contract, Price underlying_price);
 
 // The cash that gives an account its stated equity at opening prices.
 Money opening_cash(const Reference& reference, const Account& account);
+Portfolio opening_portfolio(const Reference& reference, const Account& account);
 
 // The full run. It costs 200 ms to 2 s of CPU.
 Outcome run(const Portfolio& portfolio);

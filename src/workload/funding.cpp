@@ -89,14 +89,7 @@ double Funding::draw_limit(Dice& dice, const Trader& trader, const Appetite& app
 }
 
 double Funding::margin_of(const Account& account) const {
-    model::Portfolio portfolio{.cash = model::opening_cash(reference_, account)};
-    for (const Position& position : account.positions) {
-        const Contract& contract = market_.contract(position.instrument);
-        portfolio.holdings.push_back({.instrument = position.instrument,
-                                      .quantity = position.quantity,
-                                      .underlying_price = contract.opening_price,
-                                      .contract = contract});
-    }
+    const model::Portfolio portfolio = model::opening_portfolio(reference_, account);
     return to_double(account.equity - model::limit_from_tables(portfolio));
 }
 

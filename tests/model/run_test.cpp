@@ -105,11 +105,7 @@ TEST(Run, OpeningCashGivesTheStatedEquity) {
     ASSERT_TRUE(reference.add(Instrument{"P", "", option(InstrumentKind::put, 1).contract}));
     const Account account{.equity = money_below(1e5),
                           .positions = {{InstrumentId{0}, 0, 700}, {InstrumentId{1}, 0, -3}}};
-    Portfolio portfolio{opening_cash(reference, account)};
-    for (const Position& each : account.positions) {
-        portfolio.holdings.push_back({each.instrument, 0, each.quantity, share.opening_price,
-                                      reference.contract(each.instrument)});
-    }
+    const Portfolio portfolio = opening_portfolio(reference, account);
     EXPECT_EQ(run_from_tables(portfolio).equity, account.equity);
 }
 

@@ -56,12 +56,7 @@ std::vector<double> counts_by(const std::vector<Row>& rows, Key key) {
 }
 
 double limit_of(const Reference& reference, const Account& account) {
-    model::Portfolio portfolio{.cash = model::opening_cash(reference, account)};
-    for (const Position& position : account.positions) {
-        const Contract& contract = reference.contract(position.instrument);
-        portfolio.holdings.push_back(
-            {position.instrument, 0, position.quantity, contract.opening_price, contract});
-    }
+    const model::Portfolio portfolio = model::opening_portfolio(reference, account);
     return to_double(model::limit_from_tables(portfolio));
 }
 

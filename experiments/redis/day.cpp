@@ -1,0 +1,54 @@
+#include "day.h"
+
+#include "base/parallel.h"
+#include "model/quote_book.h"
+#include "model/run.h"
+#include "venue/script.h"
+#include "workload/generator.h"
+
+namespace headroom::redis {
+namespace {
+
+Money opening_limit(const Reference& reference, const Account& account) {
+    return model::limit_from_tables(model::opening_portfolio(reference, account));
+}
+
+Trade trade_of(const model::QuoteBook& quotes, const workload::ScheduledOrder& order) {
+    const model::Quote& quote = quotes.quote(order.instrument);
+    const float mark = (order.side == Side::buy ? quote.buy : quote.sell).mark;
+    const Price price = order.price == market_price ? price_near(mark) : order.price;
+    const Money unit = quotes.unit_charge(order.instrument, order.side, price);
+    const venue::Script script = venue::unpack(order.venue_data);
+    const Quantity unfilled =
+        std::max<Quantity>(0, Quantity{order.quantity} - script.fill_quantity);
+    return {.due_ns = order.time_us * 1000,
+            .charge = {unit.micros * order.quantity},
+            .freed = {unit.micros * unfilled},
+            .life_us = script.life_us,
+            .account = raw(order.account)};
+}
+
+}  // namespace
+
+Day generate(const workload::Recipe& recipe) {
+    const workload::Generator generator(recipe);
+    const Reference& reference = generator.reference();
+    model::QuoteBook quotes;
+    std::vector<InstrumentId> requoted;
+    quotes.extend(reference, reference.opening_prices(), requoted);
+
+    Day day;
+    day.limits.resize(reference.accounts().size());
+    on_all_cores(day.limits.size(), [&](std::size_t account) {
+        day.limits[account] = opening_limit(reference, reference.accounts()[account]);
+    });
+    day.trades.resize(recipe.gateways);
+    on_all_cores(recipe.gateways, [&](std::size_t gateway) {
+        generator.orders(gateway, [&](std::uint32_t, const workload::ScheduledOrder& order) {
+            day.trades[gateway].push_back(trade_of(quotes, order));
+        });
+    });
+    return day;
+}
+
+}  // namespace headroom::redis
