@@ -99,6 +99,26 @@ TEST_F(Failure, AStandbyTakesOverWithNoLapsedLease) {
     EXPECT_EQ(denials_during(2s), 0U);
 }
 
+TEST_F(Failure, ALeaderCutOffOneWayIsReplacedInTimeEvenWithAKeeperAway) {
+    start();
+    for (const bool inbound : {true, false}) {
+        const NodeId leader = cluster().leader(0);
+        const Duration cut_at = world().now();
+        cluster().apply(Fault::pause, {Role::keeper, 1});
+        for (const NodeId peer : world().nodes()) {
+            world().cut(inbound ? peer : leader, inbound ? leader : peer);
+        }
+        cluster().record(Fault::cut, leader);
+        EXPECT_EQ(denials_during(1s), 0U);
+        const auto takeovers = traced(TraceKind::leading, cut_at);
+        ASSERT_FALSE(takeovers.empty());
+        EXPECT_LE(takeovers.back().time - cut_at, 500ms);
+        cluster().apply(Fault::heal, leader);
+        cluster().apply(Fault::resume, {Role::keeper, 1});
+        world().run_for(1s);
+    }
+}
+
 TEST_F(Failure, FillsReachALeaderThatCannotHearTheExchange) {
     start();
     const NodeId leader = cluster().leader(0);
