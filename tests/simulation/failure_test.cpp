@@ -119,6 +119,23 @@ TEST_F(Failure, ALeaderCutOffOneWayIsReplacedInTimeEvenWithAKeeperAway) {
     }
 }
 
+TEST_F(Failure, AKeeperLostAtAnyMomentOfATakeoverDoesNotMakeItLate) {
+    start();
+    for (Duration delay = 180ms; delay < 260ms; delay += 1ms) {
+        const NodeId leader = cluster().leader(0);
+        const NodeId keeper{Role::keeper, world().random().below(3)};
+        const Duration killed_at = world().now();
+        cluster().apply(Fault::kill, leader);
+        world().run_for(delay);
+        cluster().apply(Fault::kill, keeper);
+        world().run_for(killed_at + 500ms - world().now());
+        EXPECT_NE(cluster().leader(0), leader) << delay.count();
+        cluster().apply(Fault::start, keeper);
+        cluster().apply(Fault::start, leader);
+        world().run_for(500ms);
+    }
+}
+
 TEST_F(Failure, FillsReachALeaderThatCannotHearTheExchange) {
     start();
     const NodeId leader = cluster().leader(0);
