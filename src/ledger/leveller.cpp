@@ -108,7 +108,9 @@ void Leveller::on_closing_usage(Seat seat, const ClosingUsage& usage, const Acco
         if (stake.incarnation == session.incarnation) own = stake;
     }
     const Quantity returned = std::max<Quantity>(0, usage.returned - own.returned);
-    const bool may_grant = !state.frozen && state.terms.stop != Reason::kill_switch;
+    // A freeze that finds the account stopped already sends nothing new, and so withdraws nothing.
+    const bool may_grant = !state.frozen && state.terms.stop != Reason::kill_switch &&
+                           state.terms.stop != Reason::recalled;
     const Quantity granted =
         may_grant && usage.wanted <= left + returned ? std::max<Quantity>(0, usage.wanted) : 0;
     if (granted != 0 || returned != 0) {
