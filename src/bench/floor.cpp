@@ -62,12 +62,16 @@ Result<std::optional<double>> measure_floor(const Stage& stage, const CorePlan& 
     seat_players(board, plan);
     std::vector<pid_t> children;
     for (std::uint32_t gateway = 0; gateway < plan.check_cpu.size(); ++gateway) {
+        if (!std::filesystem::exists(stage.orders_file(gateway))) {
+            board.seats[gateway].ready.set(1);  // It plays on another machine.
+            continue;
+        }
         const pid_t child = fork();
         if (child == 0) play_empty(stage, trial, gateway, length);
         if (child < 0) return failure("can't start a process for each gateway");
         children.push_back(child);
     }
-    const auto seats = std::span(board.seats).first(children.size());
+    const auto seats = std::span(board.seats).first(plan.check_cpu.size());
     const Instant deadline = runtime::now() + 60s;
     for (const Seat& seat : seats) {
         while (seat.ready.get() == 0 && runtime::now() < deadline) std::this_thread::sleep_for(2ms);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "bench/facts.h"
+#include "bench/floor.h"
 #include "bench/injector.h"
 #include "bench/players.h"
 #include "bench/settle.h"
@@ -41,10 +42,17 @@ Result<> record_faults(const Path& file, Instant start, history::Recorder& recor
     return {};
 }
 
+Result<> print_floor(const Stage& stage, std::uint32_t gateway, const PlayOptions& how) {
+    const CorePlan plan{.waiting = how.waiting, .check_cpu = std::vector(gateway + 1, how.cpu)};
+    const Duration length(static_cast<std::int64_t>(how.floor_s * 1e9));
+    return measure_floor(stage, plan, length).map([](std::optional<double> late_ppm) {
+        if (late_ppm) fmt::print(stderr, "floor_late_ppm {:.0f}\n", *late_ppm);
+    });
+}
+
 }  // namespace
 
-Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waiting waiting,
-                     int cpu) {
+Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how) {
     const auto file = load_cluster(options);
     if (!file) return tl::unexpected(file.error());
     if (node.index >= file->count(node.role)) {
@@ -57,6 +65,9 @@ Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waitin
     if (board.start_ns == 0) {
         const auto prepared = prepare(options.source, &stage, node);
         if (!prepared) return tl::unexpected(prepared.error());
+        if (node.role == Role::gateway && how.floor_s > 0) {
+            if (auto printed = print_floor(stage, node.index, how); !printed) return printed;
+        }
         const auto& recipe = options.source.recipe;
         board.orders = recipe ? static_cast<std::uint64_t>(recipe->orders_per_s * recipe->seconds)
                               : prepared->orders();
@@ -68,14 +79,14 @@ Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waitin
     } else if (node.role == Role::gateway) {
         board.seats[node.index].ready.set(1);  // It was here before, so this is a restart.
     }
-    board.waiting = waiting;
-    if (node.role == Role::gateway) board.seats[node.index].cpu = cpu;
+    board.waiting = how.waiting;
+    if (node.role == Role::gateway) board.seats[node.index].cpu = how.cpu;
     std::vector<int> others = allowed_cpus();
-    std::erase(others, cpu);
+    std::erase(others, how.cpu);
     run_on(others);
 
     const Instant end{Duration(board.start_ns + board.length_us * 1000)};
-    return play(*file, node, stage, end + linger).map([&] {
+    return play(*file, node, stage, end + std::chrono::seconds(how.linger_s)).map([&] {
         std::filesystem::remove_all(stage.folder());
     });
 }

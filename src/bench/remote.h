@@ -14,9 +14,17 @@ struct RemoteOptions {
     Path applied_faults;  // For settling: a faults.csv of what was done to the cluster meanwhile.
 };
 
-// Plays one gateway's, exchange's or the feed's part, and stays for `linger` after the workload's
-// end. Started again with the same history folder, a gateway picks its schedule up at the present.
-Result<> play_remote(RemoteOptions options, NodeId node, Duration linger, Waiting waiting, int cpu);
+struct PlayOptions {
+    unsigned linger_s = 60;  // It stays for so long after the workload's end.
+    Waiting waiting = Waiting::sleep;
+    int cpu = any_cpu;  // For the check thread alone.
+    double floor_s =
+        0;  // A gateway first plays so much against an empty check, and prints how late.
+};
+
+// Plays one gateway's, exchange's or the feed's part. Started again with the same history folder, a
+// gateway picks its schedule up at the present.
+Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how);
 
 // Waits for the workload's end, settles the cluster, and records the setup and the books.
 Result<> settle_remote(RemoteOptions options);

@@ -140,20 +140,26 @@ void add_generate(Commands& commands) {
     struct Arguments {
         SourceFlags source;
         std::filesystem::path folder;
-        bool compress = false;
+        workload::Contents contents = workload::Contents::plain;
     };
     auto flags = std::make_shared<Arguments>();
     CLI::App& command = commands.add("generate", "Write a named workload as a folder", [=] {
         return flags->source.source().and_then([&](const bench::Source& source) -> Result<int> {
             if (!source.recipe) return failure("'{}' is a folder already", source.name);
-            return workload::write_folder(*source.recipe, flags->folder, flags->compress)
+            return workload::write_folder(*source.recipe, flags->folder, flags->contents)
                 .map(success);
         });
     });
     flags->source.add_to(command);
     flags->source.add_gateways_to(command);
     command.add_option("folder", flags->folder, "Where to write it")->required();
-    command.add_flag("--compress", flags->compress, "Write orders and ticks as .csv.zst");
+    const auto add_contents = [&](const char* flag, workload::Contents contents, const char* help) {
+        return command.add_flag_callback(
+            flag, [=] { flags->contents = contents; }, help);
+    };
+    add_contents("--compress", workload::Contents::compressed, "Write orders and ticks as .csv.zst")
+        ->excludes(add_contents("--reference-only", workload::Contents::reference_only,
+                                "Write only the instruments, accounts and positions"));
 }
 
 Result<NodeId> node_named(const std::string& name) {
@@ -175,28 +181,28 @@ void add_remote_flags(CLI::App& command, Flags<bench::RemoteOptions>& flags) {
 void add_play(Commands& commands) {
     struct Arguments : Flags<bench::RemoteOptions> {
         std::string node;
-        unsigned linger_s = 60;
-        bench::Waiting waiting = bench::Waiting::sleep;
-        int cpu = bench::any_cpu;
+        bench::PlayOptions how;
     };
     auto flags = std::make_shared<Arguments>();
     CLI::App& command =
         commands.add("play", "Play one node's part of a workload in a cluster", [=] {
             return node_named(flags->node).and_then([&](NodeId node) {
                 return flags->parsed().and_then([&](const bench::RemoteOptions& options) {
-                    const std::chrono::seconds linger(flags->linger_s);
-                    return play_remote(options, node, linger, flags->waiting, flags->cpu)
-                        .map(success);
+                    return play_remote(options, node, flags->how).map(success);
                 });
             });
         });
     command.add_option("node", flags->node, "gateway:N, exchange:N or feed:0")->required();
     add_remote_flags(command, *flags);
-    command.add_option("--linger", flags->linger_s, "Seconds to stay after the end, for settle")
+    command
+        .add_option("--linger", flags->how.linger_s, "Seconds to stay after the end, for settle")
         ->capture_default_str();
-    command.add_option("--cpu", flags->cpu, "A core for the check thread alone")
+    command
+        .add_option("--floor", flags->how.floor_s, "Seconds to play against an empty check first")
+        ->check(CLI::Range(0.0, 60.0));
+    command.add_option("--cpu", flags->how.cpu, "A core for the check thread alone")
         ->check(CLI::Range(0, CPU_SETSIZE - 1));
-    add_choice(command, "--waiting", flags->waiting, bench::waitings_by_name(),
+    add_choice(command, "--waiting", flags->how.waiting, bench::waitings_by_name(),
                "What the check thread does between orders");
 }
 

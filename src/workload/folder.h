@@ -22,7 +22,13 @@ Result<> read_ticks(const std::filesystem::path& folder, const Reference& refere
 // Reads a time that must not lie before `last_us`, and moves that on.
 std::int64_t read_time(csv::Reader& rows, std::size_t column, std::int64_t& last_us);
 
-// Writes all of a generated workload's files. With `compress`, the two large ones are .csv.zst.
-Result<> write_folder(const Recipe& recipe, const std::filesystem::path& folder, bool compress);
+enum class Contents : std::uint8_t {
+    plain,
+    compressed,      // Orders and ticks are .csv.zst.
+    reference_only,  // Instruments, accounts and positions: what a cluster is founded on.
+};
+
+// Writes a generated workload's files.
+Result<> write_folder(const Recipe& recipe, const std::filesystem::path& folder, Contents contents);
 
 }  // namespace headroom::workload

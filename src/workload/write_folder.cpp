@@ -61,7 +61,8 @@ Result<> write_ticks(const Generator& generator, const std::filesystem::path& fi
 
 }  // namespace
 
-Result<> write_folder(const Recipe& recipe, const std::filesystem::path& folder, bool compress) {
+Result<> write_folder(const Recipe& recipe, const std::filesystem::path& folder,
+                      Contents contents) {
     for (const char* table :
          {"instruments", "accounts", "positions", "orders", "ticks", "faults"}) {
         if (const auto file = csv::find_table(folder, table)) {
@@ -73,7 +74,10 @@ Result<> write_folder(const Recipe& recipe, const std::filesystem::path& folder,
     if (error) return failure("{}: {}", folder.string(), error.message());
 
     const Generator generator(recipe);
-    const std::string ending = compress ? ".csv.zst" : ".csv";
+    if (contents == Contents::reference_only) {
+        return csv::write_reference(generator.reference(), folder);
+    }
+    const std::string ending = contents == Contents::compressed ? ".csv.zst" : ".csv";
     const std::vector<Fault> faults = draw_faults(recipe);
     return csv::write_reference(generator.reference(), folder)
         .and_then([&] { return write_orders(generator, folder / ("orders" + ending)); })

@@ -50,7 +50,7 @@ protected:
 };
 
 TEST_F(Folder, ReadsBackWhatWasGenerated) {
-    ASSERT_TRUE(write_folder(chaos, folder_, true));
+    ASSERT_TRUE(write_folder(chaos, folder_, Contents::compressed));
     const auto reference = csv::load_reference(folder_);
     ASSERT_TRUE(reference) << reference.error();
 
@@ -70,7 +70,15 @@ TEST_F(Folder, ReadsBackWhatWasGenerated) {
                            [&](const ScheduledTick& tick) { read_back.push_back(tick); }));
     EXPECT_TRUE(made_ticks == read_back);
     EXPECT_TRUE(read_faults(folder_ / "faults.csv") == draw_faults(chaos));
-    EXPECT_THAT(write_folder(chaos, folder_, false).error(), HasSubstr("exists already"));
+    EXPECT_THAT(write_folder(chaos, folder_, Contents::plain).error(), HasSubstr("exists already"));
+}
+
+TEST_F(Folder, CanHoldTheReferenceFilesAlone) {
+    ASSERT_TRUE(write_folder(chaos, folder_, Contents::reference_only));
+    const auto reference = csv::load_reference(folder_);
+    ASSERT_TRUE(reference) << reference.error();
+    EXPECT_EQ(reference->accounts().size(), generator_.reference().accounts().size());
+    EXPECT_FALSE(csv::find_table(folder_, "orders"));
 }
 
 TEST_F(Folder, AMalformedOrderNamesItsFileLineAndCause) {
