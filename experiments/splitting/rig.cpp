@@ -128,9 +128,8 @@ void Rig::add_gateway(const Reference& reference, std::uint32_t index) {
 }
 
 void Rig::stall_now_and_then(NodeId node) {
-    sim::Random& random = world_->random();
-    const Duration stall = random.spread(1ms, 30ms);
-    world_->after(random.between(0ms, 60ms), [=, this] {
+    const Duration stall = stalls_.spread(1ms, 30ms);
+    world_->after(stalls_.between(0ms, 60ms), [=, this] {
         world_->pause(node);
         world_->after(stall, [=, this] {
             world_->resume(node);

@@ -46,6 +46,7 @@ private:
     std::vector<Terminal> terminals_{gateways};
     std::unique_ptr<sim::World> world_;
     Duration started_ = 1h;
+    sim::Random stalls_{1};  // Its own, so that every policy meets the same stalls.
 };
 
 }  // namespace headroom::splitting

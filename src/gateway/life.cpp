@@ -91,10 +91,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     const ShardLink& link = links_[update.shard];
     publish(board.shards[update.shard].lease_until, link.lease_until());
     if (update.lease_renewed == Instant{}) return;
-    // A refill may need a recall first: two round trips, and a tick at each of four hops.
-    const Duration retry_after =
-        std::min<Duration>(2 * link.round_trip() + 4 * around_.settings.tick, 1s);
-    board.retry_after_us.store(static_cast<std::uint32_t>(retry_after / 1us));
+    board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }
 
 bool Life::read_ring(Instant now) {

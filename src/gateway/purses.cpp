@@ -99,6 +99,7 @@ void Purses::report_all(std::uint32_t shard) {
 }
 
 void Purses::take_usage(std::uint32_t shard, std::vector<Usage>& usage) {
+    const auto retry_after_ms = static_cast<std::uint16_t>(board_.retry_after_us.load() / 1000);
     for (const AccountId account : due_[shard]) {
         Purse& purse = purses_[raw(account)];
         usage.push_back({.account = account,
@@ -109,7 +110,8 @@ void Purses::take_usage(std::uint32_t shard, std::vector<Usage>& usage) {
                          .demand_squares = std::exchange(purse.demand_squares, 0.0F),
                          .wanted = std::exchange(purse.wanted, 0.0F),
                          .waiting = purse.waiting,
-                         .recalled = purse.recalled});
+                         .recalled = purse.recalled,
+                         .retry_after_ms = retry_after_ms});
         purse.used_reported = purse.used;
         purse.due = purse.waiting = purse.recalled = false;
     }

@@ -67,18 +67,29 @@ void ShardLink::probe(Instant now) {
     }
 }
 
+// When the ledger is slow to answer, more frequent reports gain little and make it slower still.
+Duration ShardLink::pace() const { return std::min(round_trip_ / 3, settings_.lease_renewal / 10); }
+
+// A refill may need a recall first: two round trips, each of which waits to be sent and answered.
+Duration ShardLink::retry_after() const {
+    const Duration waits = std::max(pace(), settings_.tick) + settings_.tick;
+    return std::min<Duration>(2 * (round_trip_ + waits), 1s);
+}
+
 bool ShardLink::flush(Instant now) {
     probe(now);
     if (report_.session == 0) return false;
+    const bool renew = now >= renewal_due_;
+    if (!renew && !owes_confirmation_ && now - sent_at_ < pace()) return false;
     purses_.take_usage(report_.shard, report_.usage);
     closings_.take_usage(report_.shard, report_.closings);
     const bool refill = !report_.usage.empty() || !report_.closings.empty();
-    const bool renew = now >= renewal_due_;
     if (!refill && !renew && !owes_confirmation_ && report_.remarked_at < 0) return false;
     if (renew) renewal_due_ = now + settings_.lease_renewal;
     report_.lease_request = renew ? now : Instant{};
     host_.send(leader_, report_);
     ++report_.sequence;
+    sent_at_ = now;
     report_.usage.clear();
     report_.closings.clear();
     report_.rises.clear();

@@ -23,11 +23,12 @@ public:
     [[nodiscard]] bool needs_sweep() const { return odometer_ != swept_odometer_; }
 
     [[nodiscard]] Instant lease_until() const { return lease_until_; }
-    [[nodiscard]] Duration round_trip() const { return round_trip_; }
+    [[nodiscard]] Duration retry_after() const;
 
 private:
     void start_session();
     void probe(Instant now);
+    [[nodiscard]] Duration pace() const;
 
     Host& host_;
     const Settings& settings_;
@@ -37,6 +38,7 @@ private:
     NodeId leader_;
     std::uint64_t epoch_ = 0;
     bool owes_confirmation_ = false;
+    Instant sent_at_;
     Instant heard_at_;
     Instant probed_at_;
     Instant renewal_due_;

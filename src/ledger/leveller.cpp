@@ -89,9 +89,10 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, AccountState
     seated.weight += static_cast<float>(usage.orders);
     state.flow.gather(state.unlearned, usage.orders, usage.demand, usage.demand_squares);
     if (!(usage.wanted > 0)) return;
+    const Duration hold =
+        std::max<Duration>(wanted_round_trips * sessions_.round_trip(), 2ms * usage.retry_after_ms);
     state.wants.on_refusal(now, {seat, usage.wanted, usage.waiting != 0}, state.flow,
-                           to_double(state.choice.most - state.exposure(book)),
-                           wanted_round_trips * sessions_.round_trip());
+                           to_double(state.choice.most - state.exposure(book)), hold);
     // The cover must make way for it in the next review, which comes before learn_flow().
     state.unlearned.largest = std::max<double>(state.unlearned.largest, usage.wanted);
     state.flow.large = std::max(state.flow.large, state.unlearned.largest);

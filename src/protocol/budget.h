@@ -78,10 +78,10 @@ struct Usage {
     Total used;  // Open and filled.
     float demand = 0;
     float demand_squares = 0;
-    float wanted = 0;           // The largest that was refused for want of budget.
-    std::uint8_t waiting = 0;   // Some order is waiting for budget.
-    std::uint8_t recalled = 0;  // It answers a recall.
-    std::uint8_t padding[2]{};
+    float wanted = 0;                  // The largest that was refused for want of budget.
+    std::uint8_t waiting = 0;          // Some order is waiting for budget.
+    std::uint8_t recalled = 0;         // It answers a recall.
+    std::uint16_t retry_after_ms = 0;  // What the refusal told the caller.
 };
 
 // Closable quantity is escrowed like money, for one side of one instrument at a time.
