@@ -60,7 +60,8 @@ void Purses::on_budget(const Budget& budget) {
     Purse& purse = purses_[raw(budget.account)];
     purse.unposted += budget.granted - purse.granted;
     purse.granted = budget.granted;
-    purse.band = budget.band;
+    purse.watched = budget.watched != 0;
+    if (purse.watched) refresh(budget.account);
     post(budget.account);
     publish(board_.accounts[raw(budget.account)].room, budget.room);
     if (budget.keep < 0) return;
@@ -77,8 +78,8 @@ void Purses::settle() {
         const double strayed = std::abs(to_double(purse.used - purse.used_reported));
         // Orders that were blocked change nothing, but the ledger hears of them now and then, so
         // that it knows where the demand is and which runs would help.
-        const bool unheard_demand = purse.orders >= 64 && purse.demand > 256 * purse.band;
-        if (!purse.known || purse.wanted > 0 || strayed > purse.band || unheard_demand) {
+        const bool unheard_demand = purse.orders >= 64 && purse.demand > 256 * purse.band();
+        if (!purse.known || purse.wanted > 0 || strayed > purse.band() || unheard_demand) {
             purse.known = true;
             make_due(account);
         }

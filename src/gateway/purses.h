@@ -45,7 +45,6 @@ private:
         Total used;
         Total used_reported;
         Money unposted;  // Free, but not on the Board yet.
-        float band = 0;
         float demand = 0;
         float demand_squares = 0;
         float wanted = 0;
@@ -53,10 +52,15 @@ private:
         bool touched = false;
         bool due = false;
         bool known = false;  // The ledger has heard that this account trades here.
-        bool waiting : 1 = false;
-        bool recalled : 1 = false;
+        bool watched = false;
+        bool waiting = false;
+        bool recalled = false;
 
         [[nodiscard]] Money free() const { return free_of(granted, returned, used); }
+        [[nodiscard]] double band() const {
+            const Money reported_free = free_of(granted, returned, used_reported);
+            return watched ? 0 : report_band * std::max(0.0, to_double(reported_free));
+        }
         // Posting takes the account's cache line from the check thread, so small releases wait.
         [[nodiscard]] bool worth_posting() const { return unposted.micros > free().micros / 32; }
     };

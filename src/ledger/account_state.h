@@ -9,14 +9,14 @@ namespace headroom::ledger {
 
 struct SeatState {
     Total used;       // As last reported.
-    float keep = -1;  // These three go out as a Budget, and are negative until set.
-    float band = -1;
+    float keep = -1;  // These two go out as a Budget, and are negative until set.
     float room = -1;
     float low = 0;  // With more free than this, a report needs no answer.
     float weight = 0;
     bool reported = false;    // `used` is known.
     bool changed = false;     // Its budget goes out with the next update.
     bool knows_room = false;  // Its `room` is below the limit.
+    bool watched = false;     // It reports every change.
     bool recalling = false;   // A recall has not been answered yet.
 };
 

@@ -10,9 +10,6 @@
 
 namespace headroom::ledger {
 
-// A gateway reports once its use has changed by this part of its free budget.
-inline constexpr double report_band = 0.25;
-
 // The reaches that are worth a bound of their own, narrowest first.
 inline constexpr std::array<double, 6> rungs{0.003, 0.0055, 0.01, 0.02, 0.04, 0.08};
 

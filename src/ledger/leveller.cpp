@@ -189,7 +189,7 @@ void Leveller::level(Instant now, AccountId id, AccountState& state, Money ceili
     const bool may_grant = state.terms.stop == Reason::none;
     if (pool > Money{} && may_grant) pool = grant(id, state, pool, reserve);
     advise_of_room(now, id, state);
-    advise_of_bands(id, state);
+    set_watches(id, state);
 
     LastSplit& split = state.split;
     split.settled =
@@ -313,17 +313,14 @@ void Leveller::advise_of_room(Instant now, AccountId id, AccountState& state) {
 }
 
 // While any gateway blocks by the room, the ledger must hear of every release.
-void Leveller::advise_of_bands(AccountId id, AccountState& state) {
+void Leveller::set_watches(AccountId id, AccountState& state) {
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         SeatState& seated = state.seats[seats_[place]];
         const Share& share = shares_[place];
         seated.low = static_cast<float>(low_of(share));
-        const double free = seated.recalling ? std::min(share.free, share.target) : share.free;
-        const bool exact = state.told_of_room && share.spent > 0;
-        const auto band = static_cast<float>(exact ? 0 : report_band * std::max(0.0, free));
-        if (seated.band > 3 * band || (8 * seated.band < band && share.weight > 2))
+        const bool watched = state.told_of_room && (seated.watched || share.spent > 0);
+        if (std::exchange(seated.watched, watched) != watched)
             mark_changed(seats_[place], id, seated);
-        if (seated.changed) seated.band = band;
     }
 }
 
@@ -335,15 +332,11 @@ Budget Leveller::take_budget(Seat seat, AccountId id, AccountState& state) const
     const AccountBook& book = office_.books.account(id);
     SeatState& seated = state.seats[seat];
     seated.changed = false;
-    if (seated.band < 0) {
-        seated.band =
-            static_cast<float>(report_band * std::max(0.0, to_double(free_of(book, state, seat))));
-    }
     return {.account = id,
             .keep = std::exchange(seated.keep, -1.0F),
             .granted = seat < book.stakes.size() ? book.stakes[seat].granted : Total{},
-            .band = seated.band,
-            .room = seated.room < 0 ? std::numeric_limits<float>::max() : seated.room};
+            .room = seated.room < 0 ? std::numeric_limits<float>::max() : seated.room,
+            .watched = seated.watched};
 }
 
 }  // namespace headroom::ledger

@@ -45,7 +45,7 @@ private:
     void recall(AccountId id, AccountState& state, double amount, bool overdrawn);
     Money grant(AccountId id, AccountState& state, Money pool, double reserve);
     void advise_of_room(Instant now, AccountId id, AccountState& state);
-    void advise_of_bands(AccountId id, AccountState& state);
+    void set_watches(AccountId id, AccountState& state);
     void mark_changed(Seat seat, AccountId id, SeatState& state);
 
     Office& office_;

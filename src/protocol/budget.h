@@ -59,6 +59,10 @@ struct AccountTerms {
     Terms terms;
 };
 
+// A gateway reports once its use has changed by this part of what the ledger takes to be free
+// there.
+inline constexpr double report_band = 0.25;
+
 // Amounts that are only advice travel as floats, and may be off by this part.
 inline constexpr double float_error = 1e-6;
 
@@ -66,8 +70,8 @@ struct Budget {
     AccountId account{};
     float keep = -1;  // Unless it is negative, a recall: return at once what is free beyond this.
     Total granted;
-    float band = 0;  // Report once its use has changed by more than this.
-    float room = 0;  // The whole account has no more room than this.
+    float room = 0;             // The whole account has no more room than this.
+    std::uint32_t watched = 0;  // If set, report every change.
 };
 
 // The sums are over the charges of the orders since the last report, approved or not.

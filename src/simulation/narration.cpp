@@ -22,8 +22,8 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
         }
         for (const Budget& budget : update.budgets) {
             world.narrate("{}: account {} granted {:.2f}, {} {:.2f}", link(), raw(budget.account),
-                          amount(budget.granted), budget.keep >= 0 ? "recall to" : "band",
-                          budget.keep >= 0 ? budget.keep : budget.band);
+                          amount(budget.granted), budget.keep >= 0 ? "recall to" : "room",
+                          budget.keep >= 0 ? budget.keep : budget.room);
         }
     });
 }
