@@ -115,12 +115,12 @@ void Budgets::follow_prices(Instant now) {
     if (step) repricer_.on_step(*step);
     for (const AccountId id : repricer_.take_due()) {
         AccountState& account = state(id);
-        const bool was_stopped = account.terms.stop != Reason::none;
+        const bool was_short = account.terms.stop != Reason::none || account.review_at_spread > 0;
         review(now, id);
         const bool holds_too_much = office_.books.account(id).held() > Limits::ceiling(account);
         if (account.terms.stop == Reason::price_move) {
             touch(id);
-        } else if ((holds_too_much ? account.free > Money{} : was_stopped) &&
+        } else if ((holds_too_much ? account.free > Money{} : was_short) &&
                    !std::exchange(account.shrunk, true)) {
             shrunk_.push_back(id);
         }

@@ -14,6 +14,11 @@ constexpr double shocked_part = 0.85;
 // While prices run, one deep recall costs less than one at every step.
 constexpr double storm_part = 0.6;
 constexpr double storm_part_max = 0.85;
+// While the reference prices are held, a cover that outlasts the fall matters more than budget.
+constexpr double held_part = 0.1;
+constexpr double held_part_min = 0.01;
+constexpr double spread_margin = 0.003;
+constexpr double wavering_part = 0.01;
 
 // The least that leaves time for the next step of the reference prices to reach the gateways.
 std::size_t narrowest_rung(Pace pace) { return pace == Pace::quiet ? 0 : 1; }
@@ -29,6 +34,23 @@ double enough_of(const Situation& situation, double spare, bool calm) {
     return ample > 0 ? std::clamp(ample, ample_part_min * spare, part * spare) : part * spare;
 }
 
+// The widest rung that leaves `enough` sets the aim. Until a recall has brought what is held under
+// it, the account rests on the widest that it fits. Empty if no rung past `reach_min` will do.
+std::optional<CoverChoice> widen(const Situation& situation, CoverChoice choice, double enough,
+                                 double reach_min) {
+    const Money wanted = situation.exposure + money_below(enough);
+    bool aimed = false;
+    for (std::size_t rung = rungs.size(); rung-- > 0 && rungs[rung] > choice.reach;) {
+        if (!aimed && rungs[rung] <= reach_min) break;
+        const Footing footing = situation.bounds.at_rung(rung);
+        if (footing.capacity < wanted || footing.reach <= choice.reach) continue;
+        if (!std::exchange(aimed, true)) choice.aim = std::min(footing.capacity, choice.most);
+        if (footing.capacity >= situation.held)
+            return CoverChoice{footing.reach, footing.capacity, choice.aim, choice.most};
+    }
+    return aimed ? std::optional(choice) : std::nullopt;
+}
+
 }  // namespace
 
 CoverChoice cover_from_bounds(const Situation& situation) {
@@ -39,24 +61,23 @@ CoverChoice cover_from_bounds(const Situation& situation) {
     const Footing tightest =
         calm ? Footing{bounds.calm_capacity(), calm_reach} : bounds.at_rung(narrowest);
     CoverChoice choice{tightest.reach, tightest.capacity, tightest.capacity, tightest.capacity};
-    const double spare = to_double(choice.most - situation.exposure);
+    // Past the threshold the capacity wavers, and an account stops whenever it holds more.
+    if (!calm) choice.aim -= money_above(wavering_part * std::abs(to_double(choice.most)));
+    const double spare = to_double(choice.aim - situation.exposure);
     if (spare <= 0) return choice;
 
+    if (situation.spread > 0) {
+        const double reach_min = situation.spread + spread_margin;
+        for (const double part : {held_part, held_part_min}) {
+            if (const auto wide = widen(situation, choice, part * spare, reach_min)) return *wide;
+        }
+        // Its gateways stop it by themselves, so there is nothing to gain by a recall.
+        return choice;
+    }
     const double enough = enough_of(situation, spare, calm);
     if (enough >= spare) return choice;
-    const Money wanted = situation.exposure + money_below(enough);
-    if (situation.pace == Pace::storm) choice.aim = wanted;
-    bool aimed = false;
-    // The widest rung that leaves enough sets the aim. Until a recall has brought what is held
-    // under it, the account rests on the widest that it fits.
-    for (std::size_t rung = rungs.size(); rung-- > narrowest && rungs[rung] > tightest.reach;) {
-        const Footing footing = bounds.at_rung(rung);
-        if (footing.capacity < wanted) continue;
-        if (!std::exchange(aimed, true)) choice.aim = std::min(footing.capacity, choice.most);
-        if (footing.capacity >= situation.held && footing.reach > tightest.reach)
-            return {footing.reach, footing.capacity, choice.aim, choice.most};
-    }
-    return choice;
+    if (situation.pace == Pace::storm) choice.aim = situation.exposure + money_below(enough);
+    return widen(situation, choice, enough, 0).value_or(choice);
 }
 
 }  // namespace headroom::ledger

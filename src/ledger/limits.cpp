@@ -8,6 +8,7 @@ constexpr int recall_round_trips = 8;
 constexpr Duration cancel_again_after = 100ms;
 // An account is reviewed well before its reach is used up, so that reviews can wait their turn.
 constexpr double reach_used_at_review = 0.4;
+constexpr double spread_lead = 0.015;
 // A deficit from a run that prices have already left may be a bad print's. It stops the account at
 // once, but cancels nothing unless it lasts.
 constexpr Duration doubtful_deficit_wait = 5s;
@@ -77,13 +78,15 @@ void Limits::choose_terms(Instant now, AccountId id, AccountState& state) {
     const Settings& settings = office_.settings;
     const Money exposure = state.exposure(book);
     Bounds bounds(book, prices_, settings.price_threshold, state.cache, exposure, marks_.of(id));
+    const double spread = prices_.spread(state.groups);
     CoverChoice& choice = state.choice;
     choice = policies_.choose_cover({.bounds = bounds,
                                      .exposure = exposure,
                                      .held = book.held(),
                                      .flow = state.flow,
                                      .gateways = settings.topology.gateways,
-                                     .pace = prices_.pace(now)});
+                                     .pace = prices_.pace(now),
+.spread = spread});
     choice.capacity = std::min(choice.capacity, book.limit);
     choice.most = std::clamp(choice.most, choice.capacity, book.limit);
     state.good_until = prices_.odometer() + choice.reach;
@@ -97,7 +100,8 @@ void Limits::choose_terms(Instant now, AccountId id, AccountState& state) {
     }
     Terms terms{.stop = stop_of(id, state)};
     terms.groups = state.groups;
-    terms.cover = cover_for(choice.reach, state.terms.cover);
+    terms.cover = cover_for(choice.reach, spread > 0 ? cover_steps_max : state.terms.cover);
+    state.review_at_spread = spread > 0 ? std::max(terms.cover * cover_step - spread_lead, spread + spread_lead) : 0;
     set_terms(id, state, terms);
     raise_capacity(state);
 }

@@ -34,6 +34,7 @@ struct Situation {
     Flow flow;
     std::uint32_t gateways = 0;
     Pace pace = Pace::quiet;
+    double spread = 0;  // Only a cover wider than this lets orders through.
 };
 
 struct CoverChoice {

@@ -12,6 +12,12 @@ constexpr Duration step_interval_min = 2ms;
 constexpr Duration brisk_interval = 50ms;
 constexpr std::size_t storm_one_in = 20;
 constexpr Duration pace_lasts = 50ms;
+// Prices are held while so many names jump in one step, but never for long, nor past every cover.
+constexpr double jump_move = 0.0035;
+constexpr std::size_t jumps_min = 3;
+constexpr Duration hold_after_jumps = 6ms;
+constexpr Duration hold_time_max = 200ms;
+constexpr double spread_max = 0.075;
 
 }  // namespace
 
@@ -23,6 +29,7 @@ void ReferencePrices::extend(const Reference& reference, std::span<const Price> 
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
         prices_.push_back(market[raw(id)]);
+        seen_.push_back(market[raw(id)]);
         traits_.push_back({contract.multiplier, model::staleness(contract)});
         if (contract.is_option()) continue;
         underlyings_.push_back({id, price_group_of(id, contract.sector)});
@@ -41,10 +48,29 @@ void ReferencePrices::notice(std::span<const Price> market, std::span<const Inst
            });
 }
 
+bool ReferencePrices::hold(Instant now, std::span<const Price> market) {
+    const bool brisk = now - std::exchange(looked_at_, now) < brisk_interval;
+    std::size_t jumps = 0;
+    held_ = {};
+    for (const auto [id, group] : underlyings_) {
+        const Price price = market[raw(id)];
+        jumps += model::move_between(std::exchange(seen_[raw(id)], price), price) >= jump_move;
+        const double move = model::move_between(prices_[raw(id)], price);
+        held_.largest_move = std::max(held_.largest_move, move);
+        held_.groups |= std::uint64_t{move >= step_move} << group;
+    }
+    if (brisk && jumps >= jumps_min) jumped_at_ = now;
+    const bool holds = now - jumped_at_ < hold_after_jumps && now - rebased_at_ < hold_time_max &&
+                       held_.largest_move < spread_max;
+    if (!holds) held_ = {};
+    return holds;
+}
+
 std::optional<ReferencePrices::Step> ReferencePrices::rebase(Instant now,
                                                              std::span<const Price> market,
                                                              std::vector<ReferencePrice>& moved) {
-    if (!due_ || now - rebased_at_ < step_interval_min) return std::nullopt;
+    if (!due_ || now - looked_at_ < step_interval_min) return std::nullopt;
+    if (hold(now, market)) return Step{};
     std::vector<InstrumentId> requoted;
     std::size_t count = 0;
     Step step;

@@ -1,4 +1,8 @@
 // The prices that a shard's covers count from. They follow the market in steps.
+//
+// In a fast fall, a name that trades rarely stands still and then jumps by the whole fall so far.
+// Some name is always jumping, so no narrow cover lasts, however closely the prices are followed.
+// They are then held where they are, and covers are widened around them until the jumps are over.
 #pragma once
 
 #include "model/quote_book.h"
@@ -30,7 +34,8 @@ public:
     void extend(const Reference& reference, std::span<const Price> market,
                 std::vector<ReferencePrice>& moved);
     void notice(std::span<const Price> market, std::span<const InstrumentId> changed);
-    // If something has moved far enough, catches up with the market.
+    // If something has moved far enough, catches up with the market. While prices are held, a step
+    // moves nothing, and says that the spread is new.
     std::optional<Step> rebase(Instant now, std::span<const Price> market,
                                std::vector<ReferencePrice>& moved);
     void list(std::vector<ReferencePrice>& prices) const;
@@ -42,6 +47,10 @@ public:
     // The sum of each step's largest move. Between two readings that differ by d, no price has
     // moved by more than exp(d) - 1.
     [[nodiscard]] double odometer() const { return odometer_; }
+    // While prices are held, how far the market is from them, if any of these groups has moved.
+    [[nodiscard]] double spread(std::uint64_t groups) const {
+        return (groups & held_.groups) != 0 ? held_.largest_move : 0;
+    }
     [[nodiscard]] Pace pace(Instant now) const {
         if (now < storm_until_) return Pace::storm;
         return now < brisk_until_ ? Pace::brisk : Pace::quiet;
@@ -53,13 +62,19 @@ private:
         std::uint32_t group = 0;
     };
 
+    bool hold(Instant now, std::span<const Price> market);
+
     std::vector<Price> prices_;
+    std::vector<Price> seen_;  // The market at the last step.
     std::vector<Traits> traits_;
     std::vector<Underlying> underlyings_;
     model::QuoteBook quotes_;
     double staleness_median_ = 0;
     double odometer_ = 0;
     bool due_ = false;
+    Step held_;  // The step that is being put off.
+    Instant looked_at_;
+    Instant jumped_at_;
     Instant rebased_at_;
     Instant brisk_until_;
     Instant storm_until_;

@@ -27,7 +27,10 @@ void Repricer::on_step(const ReferencePrices::Step& step) {
     for (std::size_t place = 0; place < states_.size(); ++place) {
         AccountState& state = states_[place];
         if ((state.groups & step.groups) == 0) state.good_until += step.largest_move;
-        if (state.repricing || state.review_at < prices_.odometer()) make_due(place);
+        // The step that ends a hold is the time to lease again what was recalled for it.
+        const double spread = prices_.spread(state.groups);
+        const bool spread_due = spread > 0 ? spread > state.review_at_spread : state.review_at_spread > 0;
+        if (state.repricing || spread_due || state.review_at < prices_.odometer()) make_due(place);
         if (state.terms.cover * cover_step > state.good_until - prices_.odometer())
             outreached_.push_back(static_cast<std::uint32_t>(place));
     }
