@@ -67,7 +67,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
                                       update.journal_index));
     }
     for (const Rules& rules : update.rules) market.apply(update.shard, rules);
-    market.guard().begin_rebase(update.shard, update.prices, market.prices());
+    market.guard().begin_rebase(update.shard, update.prices, update.lean, market.prices());
     for (const ClosingGrant& grant : update.closings) {
         if (is_known(grant.key.account)) closings_.on_grant(now, grant);
     }

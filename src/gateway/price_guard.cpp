@@ -12,7 +12,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
         board_.instruments[raw(id)].multiplier = contract.multiplier;
         groups_.push_back(static_cast<std::uint8_t>(price_group_of(id, contract.sector)));
         for (Shard& shard : shards_) {
-            shard.watched.push_back({contract.opening_price});
+            shard.watched.push_back({contract.opening_price, !contract.is_option()});
             ++shard.counts[0][groups_.back()];
             if (!contract.is_option()) measure(shard, id, prices[raw(id)]);
         }
@@ -34,18 +34,26 @@ void PriceGuard::on_prices(std::span<const Price> prices, std::span<const Instru
 }
 
 void PriceGuard::begin_rebase(std::uint32_t shard, std::span<const ReferencePrice> references,
-                              std::span<const Price> prices) {
+                              Lean lean, std::span<const Price> prices) {
+    Shard& state = shards_[shard];
+    if (std::exchange(state.lean, lean) != lean) {
+        for (std::uint32_t id = 0; id < state.watched.size(); ++id) {
+            if (state.watched[id].is_underlying) measure(state, InstrumentId{id}, prices[id]);
+        }
+    }
     for (const ReferencePrice& reference : references) {
         if (raw(reference.underlying) >= groups_.size()) continue;
-        shards_[shard].watched[raw(reference.underlying)].reference = reference.price;
-        measure(shards_[shard], reference.underlying, prices[raw(reference.underlying)]);
+        state.watched[raw(reference.underlying)].reference = reference.price;
+        measure(state, reference.underlying, prices[raw(reference.underlying)]);
     }
     publish_breaches(shard, true);
 }
 
 void PriceGuard::measure(Shard& shard, InstrumentId underlying, Price price) {
     Watched& watched = shard.watched[raw(underlying)];
-    const double move = model::move_between(watched.reference, price) + prices::conflation;
+    double move = model::move_between(watched.reference, price) + prices::conflation;
+    if (move >= lean_against_max && move_against(shard.lean, watched.reference, price) > 0)
+        move = HUGE_VAL;
     const auto steps =
         static_cast<std::uint8_t>(std::min<double>(move / cover_step, cover_steps_max));
     if (steps == watched.steps) return;

@@ -19,7 +19,7 @@ public:
 
     // The covers on the Board change along with the reference prices. Between these two calls,
     // where they do, a move from either the old or the new prices counts.
-    void begin_rebase(std::uint32_t shard, std::span<const ReferencePrice> references,
+    void begin_rebase(std::uint32_t shard, std::span<const ReferencePrice> references, Lean lean,
                       std::span<const Price> prices);
     void end_rebase(std::uint32_t shard) { publish_breaches(shard, false); }
 
@@ -28,12 +28,14 @@ public:
 private:
     struct Watched {
         Price reference;
+        bool is_underlying = false;
         std::uint8_t steps = 0;  // The widest cover that its move has used up.
     };
     struct Shard {
         std::vector<Watched> watched;  // By instrument id.
         // How many underlyings of each group have used up just so many steps.
         std::array<std::array<std::uint32_t, price_groups>, cover_steps_max + 1> counts{};
+        Lean lean = Lean::none;
         bool changed = false;
     };
 

@@ -51,6 +51,7 @@ struct AccountState {
     double good_until = 0;  // The odometer reading at which the choice's reach is used up.
     double review_at = 0;
     double review_at_spread = 0;
+    bool leans = false;
     bool repricing = false;  // It is on one of the Repricer's lists.
     bool doubted = false;
 

@@ -126,10 +126,17 @@ Money Bounds::calm_capacity() {
 
 const BoundCache::Cell& Bounds::bound(std::size_t rung) {
     BoundCache::Cell& cell = cache_.bounds[rung];
-    if (prices_.odometer() - cell.odometer > reach_used_max * rungs[rung]) {
-        cell = {to_double(model::bound_at(book_.outcome, prices_.all(), std::expm1(rungs[rung]))),
-                prices_.odometer()};
-    }
+    const Lean lean = prices_.lean();
+    const double moved = prices_.odometer() - cell.odometer;
+    // Two holds may lean the same way, but from different prices.
+    if (cell.lean == lean && moved <= (lean == Lean::none ? reach_used_max * rungs[rung] : 0))
+        return cell;
+    const double move = std::expm1(rungs[rung]);
+    const double low = 1 - (lean == Lean::up ? std::min(move, lean_against_max) : move);
+    const double high = 1 + (lean == Lean::down ? std::min(move, lean_against_max) : move);
+    const Money limit = model::bound_at(book_.outcome, prices_.all(), (high - low) / (high + low),
+                                        (high + low) / 2);
+    cell = {to_double(limit), prices_.odometer(), lean};
     return cell;
 }
 

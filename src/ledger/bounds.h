@@ -18,6 +18,7 @@ struct BoundCache {
     struct Cell {
         double value = 0;
         double odometer = -HUGE_VAL;  // When it was worked out.
+        Lean lean = Lean::none;
     };
     struct Lots {
         Cell rise;
@@ -50,6 +51,7 @@ public:
 
     // Whether something that the run saw has moved past the threshold since.
     [[nodiscard]] bool shocked() { return drift() > threshold_; }
+    [[nodiscard]] Money limit() const { return book_.limit; }
     // How far prices can move and stay inside the threshold. Zero if they are past it.
     [[nodiscard]] double calm_reach();
     // Good within calm_reach().

@@ -196,13 +196,14 @@ void Budgets::send_updates(Instant now) {
     update_.terms.swap(limits_.changed_terms);
     update_.prices.swap(moved_prices_);
     update_.odometer = prices_.odometer();
+    update_.lean = prices_.lean();
     const bool for_all = rules_changed_ || !update_.terms.empty() || !update_.prices.empty();
     if (for_all) sessions_.publish_version();
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         Session& session = sessions_.all()[seat];
         if (!session.open || reviews_ < session.seeded_at_review) continue;
         if (session.owes_everything) {
-            BudgetUpdate first{.odometer = prices_.odometer()};
+            BudgetUpdate first{.odometer = prices_.odometer(), .lean = prices_.lean()};
             fill_first_update(seat, first);
             sessions_.send(now, session, first);
         } else if (for_all || session.owes_answer || !session.changed_budgets.empty() ||

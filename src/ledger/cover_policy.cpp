@@ -15,9 +15,11 @@ constexpr double shocked_part = 0.85;
 constexpr double storm_part = 0.6;
 constexpr double storm_part_max = 0.85;
 // While the reference prices are held, a cover that outlasts the fall matters more than budget.
-constexpr double held_part = 0.1;
-constexpr double held_part_min = 0.01;
-constexpr double spread_margin = 0.003;
+struct HeldTry {
+    double part;  // Of the spare.
+    double lead;  // On the spread.
+};
+constexpr std::array<HeldTry, 3> held_tries{{{0.1, 0.03}, {0.02, 0.02}, {0.02, 0.004}}};
 constexpr double wavering_part = 0.01;
 
 // The least that leaves time for the next step of the reference prices to reach the gateways.
@@ -62,14 +64,15 @@ CoverChoice cover_from_bounds(const Situation& situation) {
         calm ? Footing{bounds.calm_capacity(), calm_reach} : bounds.at_rung(narrowest);
     CoverChoice choice{tightest.reach, tightest.capacity, tightest.capacity, tightest.capacity};
     // Past the threshold the capacity wavers, and an account stops whenever it holds more.
-    if (!calm) choice.aim -= money_above(wavering_part * std::abs(to_double(choice.most)));
+    if (!calm && choice.most < bounds.limit())
+        choice.aim -= money_above(wavering_part * std::abs(to_double(choice.most)));
     const double spare = to_double(choice.aim - situation.exposure);
     if (spare <= 0) return choice;
 
     if (situation.spread > 0) {
-        const double reach_min = situation.spread + spread_margin;
-        for (const double part : {held_part, held_part_min}) {
-            if (const auto wide = widen(situation, choice, part * spare, reach_min)) return *wide;
+        for (const auto [part, lead] : held_tries) {
+            const auto wide = widen(situation, choice, part * spare, situation.spread + lead);
+            if (wide) return *wide;
         }
         // Its gateways stop it by themselves, so there is nothing to gain by a recall.
         return choice;

@@ -86,11 +86,12 @@ void Limits::choose_terms(Instant now, AccountId id, AccountState& state) {
                                      .flow = state.flow,
                                      .gateways = settings.topology.gateways,
                                      .pace = prices_.pace(now),
-.spread = spread});
+                                     .spread = spread});
     choice.capacity = std::min(choice.capacity, book.limit);
     choice.most = std::clamp(choice.most, choice.capacity, book.limit);
     state.good_until = prices_.odometer() + choice.reach;
     state.review_at = prices_.odometer() + reach_used_at_review * choice.reach;
+    state.leans = prices_.lean() != Lean::none;
     state.shocked = bounds.shocked();
     state.prospect = bounds.prospect();
 
@@ -101,7 +102,8 @@ void Limits::choose_terms(Instant now, AccountId id, AccountState& state) {
     Terms terms{.stop = stop_of(id, state)};
     terms.groups = state.groups;
     terms.cover = cover_for(choice.reach, spread > 0 ? cover_steps_max : state.terms.cover);
-    state.review_at_spread = spread > 0 ? std::max(terms.cover * cover_step - spread_lead, spread + spread_lead) : 0;
+    state.review_at_spread =
+        spread > 0 ? std::max(terms.cover * cover_step - spread_lead, spread + spread_lead) : 0;
     set_terms(id, state, terms);
     raise_capacity(state);
 }

@@ -51,18 +51,27 @@ void ReferencePrices::notice(std::span<const Price> market, std::span<const Inst
 bool ReferencePrices::hold(Instant now, std::span<const Price> market) {
     const bool brisk = now - std::exchange(looked_at_, now) < brisk_interval;
     std::size_t jumps = 0;
+    double fall = 0;
+    double rise = 0;
     held_ = {};
     for (const auto [id, group] : underlyings_) {
         const Price price = market[raw(id)];
         jumps += model::move_between(std::exchange(seen_[raw(id)], price), price) >= jump_move;
-        const double move = model::move_between(prices_[raw(id)], price);
-        held_.largest_move = std::max(held_.largest_move, move);
-        held_.groups |= std::uint64_t{move >= step_move} << group;
+        const double move = move_against(Lean::down, prices_[raw(id)], price);
+        fall = std::max(fall, -move);
+        rise = std::max(rise, move);
+        held_.groups |= std::uint64_t{std::abs(move) >= step_move} << group;
     }
     if (brisk && jumps >= jumps_min) jumped_at_ = now;
-    const bool holds = now - jumped_at_ < hold_after_jumps && now - rebased_at_ < hold_time_max &&
-                       held_.largest_move < spread_max;
-    if (!holds) held_ = {};
+    const bool starts = lean_ == Lean::none;
+    const Lean lean = starts ? (fall > rise ? Lean::down : Lean::up) : lean_;
+    held_.largest_move = lean == Lean::down ? fall : rise;
+    held_.against = lean == Lean::down ? rise : fall;
+    const bool one_way = !starts || held_.against < held_.largest_move / 2;
+    const bool holds = one_way && held_.against < lean_against_max / 2 &&
+                       held_.largest_move < spread_max && now - jumped_at_ < hold_after_jumps &&
+                       now - rebased_at_ < hold_time_max;
+    lean_ = holds ? lean : Lean::none;
     return holds;
 }
 
@@ -73,7 +82,7 @@ std::optional<ReferencePrices::Step> ReferencePrices::rebase(Instant now,
     if (hold(now, market)) return Step{};
     std::vector<InstrumentId> requoted;
     std::size_t count = 0;
-    Step step;
+    Step step{.against = std::exchange(held_, {}).against};
     for (const auto [id, group] : underlyings_) {
         const double move = model::move_between(prices_[raw(id)], market[raw(id)]);
         if (move < taken_along_move) continue;

@@ -3,6 +3,7 @@
 // In a fast fall, a name that trades rarely stands still and then jumps by the whole fall so far.
 // Some name is always jumping, so no narrow cover lasts, however closely the prices are followed.
 // They are then held where they are, and covers are widened around them until the jumps are over.
+// The covers lean the way of the fall meanwhile, or accounts that gain by it would be stopped.
 #pragma once
 
 #include "model/quote_book.h"
@@ -23,7 +24,13 @@ class ReferencePrices {
 public:
     struct Step {
         double largest_move = 0;
+        double against = 0;        // If it ends a hold, the largest move against the lean.
         std::uint64_t groups = 0;  // The price groups in which something moved.
+
+        // The most that is left of a leaning reach, after the step that ends the hold.
+        [[nodiscard]] double reach_after_lean() const {
+            return std::log((1 + lean_against_max) / (1 + against));
+        }
     };
     struct Traits {
         double multiplier = 0;
@@ -51,6 +58,7 @@ public:
     [[nodiscard]] double spread(std::uint64_t groups) const {
         return (groups & held_.groups) != 0 ? held_.largest_move : 0;
     }
+    [[nodiscard]] Lean lean() const { return lean_; }
     [[nodiscard]] Pace pace(Instant now) const {
         if (now < storm_until_) return Pace::storm;
         return now < brisk_until_ ? Pace::brisk : Pace::quiet;
@@ -73,6 +81,7 @@ private:
     double odometer_ = 0;
     bool due_ = false;
     Step held_;  // The step that is being put off.
+    Lean lean_ = Lean::none;
     Instant looked_at_;
     Instant jumped_at_;
     Instant rebased_at_;

@@ -27,9 +27,13 @@ void Repricer::on_step(const ReferencePrices::Step& step) {
     for (std::size_t place = 0; place < states_.size(); ++place) {
         AccountState& state = states_[place];
         if ((state.groups & step.groups) == 0) state.good_until += step.largest_move;
-        // The step that ends a hold is the time to lease again what was recalled for it.
+        if (prices_.lean() == Lean::none && std::exchange(state.leans, false)) {
+            state.good_until =
+                std::min(state.good_until, prices_.odometer() + step.reach_after_lean());
+            state.review_at = -1;
+        }
         const double spread = prices_.spread(state.groups);
-        const bool spread_due = spread > 0 ? spread > state.review_at_spread : state.review_at_spread > 0;
+        const bool spread_due = spread > state.review_at_spread;
         if (state.repricing || spread_due || state.review_at < prices_.odometer()) make_due(place);
         if (state.terms.cover * cover_step > state.good_until - prices_.odometer())
             outreached_.push_back(static_cast<std::uint32_t>(place));

@@ -69,10 +69,10 @@ double least_change(Reading from, Reading to) {
 }
 
 // Not finite if the run's price was zero and has moved.
-double ratio_of(const Sensitivity& held, std::span<const Price> prices) {
+double ratio_of(const Sensitivity& held, std::span<const Price> prices, double scale) {
     const Price price = prices[raw(held.underlying)];
-    if (price == held.price) return 1;
-    return static_cast<double>(price.micros) / static_cast<double>(held.price.micros);
+    if (price == held.price) return scale;
+    return scale * static_cast<double>(price.micros) / static_cast<double>(held.price.micros);
 }
 
 // A scan range is at most 1, so a position's value decides which end of the cover is worse for it.
@@ -82,12 +82,12 @@ double worst_ratio(const Sensitivity& held, double ratio, double cover) {
 
 // The weighted mean of the ratios. Empty if one of them, with its cover, is beyond the grid.
 std::optional<double> mean_ratio(const Outcome& outcome, std::span<const Price> prices,
-                                 double cover) {
+                                 double cover, double scale) {
     double weights = 0;
     double sum = 0;
     for (const Sensitivity& held : outcome.sensitivities) {
         if (raw(held.underlying) >= prices.size()) return std::nullopt;
-        const double ratio = ratio_of(held, prices);
+        const double ratio = ratio_of(held, prices, scale);
         if (!(std::abs(ratio - 1) + std::abs(ratio * cover) <= grid_reach)) return std::nullopt;
         weights += held.margin;
         sum += held.margin * worst_ratio(held, ratio, cover);
@@ -95,7 +95,7 @@ std::optional<double> mean_ratio(const Outcome& outcome, std::span<const Price> 
     for (const Curve& curve : outcome.curves) {
         if (curve.sensitivity >= outcome.sensitivities.size()) return std::nullopt;
         weights += curve.weight;
-        sum += curve.weight * ratio_of(outcome.sensitivities[curve.sensitivity], prices);
+        sum += curve.weight * ratio_of(outcome.sensitivities[curve.sensitivity], prices, scale);
     }
     const double mean = sum / weights;
     return std::abs(mean - 1) <= grid_reach ? mean : 1;
@@ -103,14 +103,14 @@ std::optional<double> mean_ratio(const Outcome& outcome, std::span<const Price> 
 
 }  // namespace
 
-Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cover) {
+Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cover, double scale) {
     // A ledger goes through thousands of accounts, so their curves are rarely in the cache.
     for (const Curve& curve : outcome.curves) {
         __builtin_prefetch(&curve);
         __builtin_prefetch(&curve.points[grid_points / 2 - 2]);
         __builtin_prefetch(&curve.points[grid_points / 2 + 2]);
     }
-    const std::optional<double> mean = mean_ratio(outcome, prices, cover);
+    const std::optional<double> mean = mean_ratio(outcome, prices, cover, scale);
     if (!mean || outcome.limit <= no_bound) return no_bound;
 
     // Each is a bound on the new limit less the run's equity.
@@ -123,14 +123,14 @@ Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cov
     double rounding = 4e-6 + 1e-14 * std::abs(to_double(outcome.equity));
 
     for (const Sensitivity& held : outcome.sensitivities) {
-        const double ratio = worst_ratio(held, ratio_of(held, prices), cover);
+        const double ratio = worst_ratio(held, ratio_of(held, prices, scale), cover);
         from_mean += held.value * (ratio - *mean) - held.margin * std::abs(ratio - *mean);
         from_run += held.value * (ratio - 1) - held.margin * std::abs(ratio - 1);
         unhedged += held.value * (ratio - 1) - held.margin * ratio;
         rounding += 1e-13 * std::abs(held.value);
     }
     for (const Curve& curve : outcome.curves) {
-        const double ratio = ratio_of(outcome.sensitivities[curve.sensitivity], prices);
+        const double ratio = ratio_of(outcome.sensitivities[curve.sensitivity], prices, scale);
         const Reading least = least_within(curve, ratio, cover);
         const Curve::Point& middle = curve.points[grid_points / 2];
         const Reading centre{middle.worst_value, middle.least_rise, middle.most_rise};

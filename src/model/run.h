@@ -90,8 +90,9 @@ inline double move_between(Price from, Price to) {
 }
 
 // A lower bound on the limit of the run's portfolio, wherever each underlying lies within `cover`
-// (a fraction) of its entry in `prices` (by instrument id). It is above the run's limit if
-// the portfolio has gained. Beyond the grid it is -money_max.
-Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cover);
+// (a fraction) of `scale` times its entry in `prices` (by instrument id). It is above the run's
+// limit if the portfolio has gained. Beyond the grid it is -money_max.
+Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cover,
+               double scale = 1);
 
 }  // namespace headroom::model

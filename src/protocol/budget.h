@@ -37,6 +37,18 @@ constexpr Money free_of(Total granted, Total returned, Total used) {
 inline constexpr double cover_step = 0.0025;
 inline constexpr std::uint32_t cover_steps_max = 63;
 
+// While the market runs one way, a shard's covers may lean that way. They are then good for no more
+// than this move in the other direction.
+enum class Lean : std::uint8_t { none, down, up };
+inline constexpr double lean_against_max = 0.01;
+
+// The move, as a fraction, if it goes against the lean. Otherwise zero or less.
+constexpr double move_against(Lean lean, Price from, Price to) {
+    if (lean == Lean::none || from.micros == 0) return 0;
+    const double move = to_double(to) / to_double(from) - 1;
+    return lean == Lean::down ? move : -move;
+}
+
 // Gateways watch prices by group: each sector's underlyings fall into four.
 inline constexpr std::uint32_t price_groups = 48;
 constexpr std::uint32_t price_group_of(InstrumentId underlying, std::uint32_t sector) {
@@ -176,8 +188,9 @@ struct BudgetUpdate {
     std::uint64_t session = 0;
     std::uint64_t sequence = 0;
     std::uint64_t journal_index = 0;
-    Instant lease_renewed;     // If set, the request that this answers.
-    double odometer = 0;       // The sum of the largest moves of the reference prices.
+    Instant lease_renewed;  // If set, the request that this answers.
+    double odometer = 0;    // The sum of the largest moves of the reference prices.
+    Lean lean = Lean::none;
     std::vector<Rules> rules;  // One, if they have changed.
     std::vector<ReferencePrice> prices;
     std::vector<AccountTerms> terms;

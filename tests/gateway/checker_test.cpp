@@ -63,11 +63,29 @@ TEST(Check, NewReferencePricesLiftThePriceGuard) {
     desk.fund(5000);
     const std::array prices{price_near(95)};
     desk.guard.on_prices(prices, std::array{Desk::stock});
-    desk.guard.begin_rebase(0, std::array{ReferencePrice{Desk::stock, 0, prices[0]}}, prices);
+    desk.guard.begin_rebase(0, std::array{ReferencePrice{Desk::stock, 0, prices[0]}}, Lean::none,
+                            prices);
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
     desk.guard.end_rebase(0);
     // The buy at 100 now also locks in a loss of 5.
     EXPECT_NEAR(to_double(desk.check(desk.order(1)).charge), 14.5, 0.4);
+}
+
+TEST(Check, ALeaningCoverIsNarrowTheOtherWay) {
+    const auto reason_at = [](double price, Lean lean) {
+        Desk desk;
+        desk.fund(5000);
+        const std::array prices{price_near(price)};
+        desk.guard.on_prices(prices, std::array{Desk::stock});
+        desk.guard.begin_rebase(0, {}, lean, prices);
+        desk.guard.end_rebase(0);
+        return desk.reason_for(desk.order(1));
+    };
+    EXPECT_EQ(reason_at(101.5, Lean::none), Reason::none);
+    EXPECT_EQ(reason_at(101.5, Lean::up), Reason::none);
+    EXPECT_EQ(reason_at(101.5, Lean::down), Reason::price_move);
+    EXPECT_EQ(reason_at(100.9, Lean::down), Reason::none);
+    EXPECT_EQ(reason_at(98.5, Lean::up), Reason::price_move);
 }
 
 TEST(Check, ARepeatedIdGetsItsFirstAnswerAndNoSecondCharge) {

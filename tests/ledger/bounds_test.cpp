@@ -66,7 +66,7 @@ public:
                      .charged = to_double(made.charge())});
     }
 
-    void step(double common, double scatter) {
+    ReferencePrices::Step step(double common, double scatter) {
         std::vector<InstrumentId> changed;
         for (std::uint32_t id = 0; id < underlyings; ++id) {
             market[id] = model::moved(market[id], common + dice.between(-scatter, scatter));
@@ -74,8 +74,9 @@ public:
         }
         std::vector<ReferencePrice> moved;
         prices.notice(market, changed);
-        prices.rebase(now_ += dice.chance(0.5) ? 5ms : 1s, market, moved);
+        const auto taken = prices.rebase(now_ += dice.chance(0.5) ? 5ms : 1s, market, moved);
         market.assign(prices.all().begin(), prices.all().end());
+        return taken.value_or(ReferencePrices::Step{});
     }
 
     void sweep() {
@@ -101,7 +102,8 @@ public:
                                   exposure + free,
                                   {.large = to_double(book.limit) * dice.between(0, 0.02)},
                                   4,
-                                  prices.pace(now_)});
+                                  prices.pace(now_),
+                                  prices.spread(~0ULL)});
     }
 
     [[nodiscard]] bool is_past_threshold(std::span<const Price> at) const {
@@ -166,15 +168,19 @@ CoverChoice live_through_a_move(Account& account) {
     const double pace = dice.chance(0.7) ? dice.between(-0.012, 0.012) : dice.between(-0.05, 0.05);
     const double scatter = dice.chance(0.5) ? 0 : dice.between(0, 0.01);
     CoverChoice choice = account.review();
+    bool leans = false;
     for (int round = 0, rounds = static_cast<int>(dice.between(0, 9)); round < rounds; ++round) {
         const double spare = to_double(choice.capacity - account.exposure);
         if (choice.reach > 0)
             account.trade(money_below(spare * dice.between(0, 0.3)), dice.chance(0.5));
-        const double odometer = account.prices.odometer();
-        account.step(dice.chance(0.8) ? pace : -pace, scatter);
-        choice.reach -= account.prices.odometer() - odometer;
+        const auto step = account.step(dice.chance(0.8) ? pace : -pace, scatter);
+        choice.reach -= step.largest_move;
+        if (account.prices.lean() == Lean::none && std::exchange(leans, false))
+            choice.reach = std::min(choice.reach, step.reach_after_lean());
         if (dice.chance(0.7)) account.sweep();
-        if (dice.chance(0.7)) choice = account.review();
+        if (dice.chance(0.3)) continue;
+        choice = account.review();
+        leans = account.prices.lean() != Lean::none;
     }
     return choice;
 }
@@ -183,6 +189,7 @@ class Covers : public testing::TestWithParam<std::size_t> {};
 
 TEST_P(Covers, WhatIsApprovedFitsTheTrueLimitAnywhereInTheCover) {
     int checked = 0;
+    int checked_leaning = 0;
     for (std::uint64_t seed = 0; seed < 6000; ++seed) {
         Account account(seed, model::styles[GetParam()]);
         const CoverChoice choice = live_through_a_move(account);
@@ -192,19 +199,23 @@ TEST_P(Covers, WhatIsApprovedFitsTheTrueLimitAnywhereInTheCover) {
         if (cover == 0 || choice.capacity <= account.exposure) continue;
         account.trade(choice.capacity - account.exposure, false);
 
+        const Lean lean = account.prices.lean();
         for (int corner = 0; corner < 8; ++corner) {
             std::vector<Price> at = account.market;
             for (Price& price : at) {
                 const bool up = corner < 2 ? corner == 0 : account.dice.chance(0.5);
-                price = model::moved(price, up ? cover : -cover);
+                const bool against = lean == (up ? Lean::down : Lean::up);
+                const double move = against ? std::min(cover, lean_against_max) : cover;
+                price = model::moved(price, up ? move : -move);
             }
             if (!account.is_past_threshold(at)) continue;
             ASSERT_LE(to_double(account.exposure), account.true_limit(at)) << seed;
             ASSERT_LE(account.true_exposure(at), account.true_limit(at)) << seed;
-            ++checked;
+            ++(lean == Lean::none ? checked : checked_leaning);
         }
     }
     EXPECT_GT(checked, 5000);
+    EXPECT_GT(checked_leaning, 1000);
 }
 
 TEST_P(Covers, NothingMayBeHeldBeyondTheGrid) {
