@@ -47,7 +47,8 @@ Fate find_fate(const Client& client, std::span<const Client> clients,
         if (next.gateway() != client.gateway() || next.acknowledgements.empty()) continue;
         if (first_answer_ns(next) <= born_ns) continue;
         const std::int64_t saved_ns = next.acknowledgements.front().second + next.orders.offset_ns;
-        salvaged_ns = std::min(salvaged_ns, saved_ns);
+        // A process that answered nothing may still have acknowledged what it salvaged, earlier.
+        if (saved_ns > born_ns) salvaged_ns = std::min(salvaged_ns, saved_ns);
     }
     Fate fate;
     for (const Outage& outage : outages) {
