@@ -49,7 +49,7 @@ public:
           topology_(topology),
           self_{Role::keeper, index},
           store_(host, disk, sizes),
-          loader_(std::in_place, host, disk, store_),
+          loader_(std::in_place, host, disk, store_, [this](JournalId id) { return holds(id); }),
           fetches_(host, disk, store_),
           peers_(host, store_, topology, index),
           repair_(host, store_, peers_, topology, [this](Instant now, JournalId journal) {
@@ -60,8 +60,7 @@ public:
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (loader_) return;
         const auto if_held = [&](JournalId journal) {
-            const Placement placement(topology_, journal);
-            const bool held = placement.valid() && placement.copy_on(self_);
+            const bool held = holds(journal);
             if (!held) host_.reject_frame();
             return held;
         };
@@ -100,6 +99,10 @@ public:
     }
 
 private:
+    [[nodiscard]] bool holds(JournalId journal) const {
+        return Placement(topology_, journal).copy_on(self_).has_value();
+    }
+
     void on_append(Instant now, NodeId from, const Append& append) {
         if (!well_formed(append)) return host_.reject_frame();
         const AppendHeader& header = append.header;

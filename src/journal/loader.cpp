@@ -10,8 +10,12 @@ namespace {
 constexpr std::string_view unknown_layout = "is intact, but not in a layout that this build knows";
 }
 
-Loader::Loader(Host& host, Disk& disk, Store& store)
-    : host_(host), disk_(disk), store_(store), job_(disk.start({.action = DiskAction::list})) {}
+Loader::Loader(Host& host, Disk& disk, Store& store, Belongs belongs)
+    : host_(host),
+      disk_(disk),
+      store_(store),
+      belongs_(std::move(belongs)),
+      job_(disk.start({.action = DiskAction::list})) {}
 
 bool Loader::on_tick() {
     if (refused_ || !job_->done()) return false;
@@ -75,11 +79,12 @@ bool Loader::load_summary(const Segment& segment, Bytes file) {
         return false;
     }
     auto summary = wire::decode<SegmentSummary>(record->payload);
-    if (!summary || !summary->valid()) {
+    if (!summary || !summary->valid(segment.log, segment.number)) {
         refuse(unknown_layout);
         return false;
     }
     for (const auto& row : summary->rows) {
+        if (!check_journal(row.journal)) return false;
         Copy& copy = store_.copy(row.journal);
         copy.bytes += row.bytes;
         for (const Run& run : row.runs) copy.runs.add(run);
@@ -94,7 +99,7 @@ void Loader::scan(const Segment& segment, Buffer file) {
     std::size_t end = 0;
     std::size_t skipped = 0;
     while (const auto record = find_record(image.bytes, end)) {
-        if (!check_version(*record)) return;
+        if (!check_version(*record) || !check_journal(record->header.journal)) return;
         skipped += record->offset - end;
         end = record->offset + record->size();
         Copy& copy = store_.copy(record->header.journal);
@@ -137,6 +142,15 @@ bool Loader::check_version(const Record& record) {
     if (record.header.version == format_version) return true;
     refuse(fmt::format("has format version {}, and this build reads only {}", record.header.version,
                        format_version));
+    return false;
+}
+
+bool Loader::check_journal(JournalId journal) {
+    if (belongs_(journal)) return true;
+    refuse(
+        fmt::format("holds journal {:x}, which is not this keeper's: the folder must be another "
+                    "keeper's or another cluster's",
+                    raw(journal)));
     return false;
 }
 

@@ -4,15 +4,20 @@
 // it is, which a keeper assumes anyway until it has heard from its peers.
 #pragma once
 
+#include <functional>
+
 #include "journal/store.h"
 
 namespace headroom::journal {
 
 class Loader {
 public:
-    Loader(Host& host, Disk& disk, Store& store);
+    using Belongs = std::function<bool(JournalId)>;
 
-    // True once the store is ready. It never is if the files are of another version.
+    Loader(Host& host, Disk& disk, Store& store, Belongs belongs);
+
+    // True once the store is ready. It never is if the files are of another version, or hold
+    // a journal that doesn't belong on this keeper.
     bool on_tick();
 
 private:
@@ -29,12 +34,14 @@ private:
     void scan(const Segment& segment, Buffer file);
     void replay(const Record& record);
     bool check_version(const Record& record);
+    bool check_journal(JournalId journal);
     void refuse(std::string_view reason);
     void finish();
 
     Host& host_;
     Disk& disk_;
     Store& store_;
+    Belongs belongs_;
     Job job_;
     std::deque<Segment> segments_;
     std::array<std::uint32_t, log_count> next_numbers_{};

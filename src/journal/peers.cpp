@@ -85,7 +85,7 @@ bool Peers::on_message(Instant now, NodeId from, Frame frame) {
 
 std::optional<std::size_t> Peers::shared_copy(JournalId journal, NodeId other) const {
     const Placement placement(topology_, journal);
-    if (!placement.valid() || !placement.copy_on(self_)) return std::nullopt;
+    if (!placement.copy_on(self_)) return std::nullopt;
     return placement.copy_on(other);
 }
 

@@ -26,7 +26,7 @@ public:
           keepers_(is_shard(journal) ? topology.ledger_keepers
                                      : keepers_of(incarnation_of(journal))) {}
 
-    // Nothing else may be called unless this holds.
+    // keeper() may be called only if this holds.
     [[nodiscard]] bool valid() const { return keepers_ >= copy_count; }
 
     [[nodiscard]] NodeId keeper(std::size_t copy) const {
@@ -34,6 +34,7 @@ public:
     }
 
     [[nodiscard]] std::optional<std::size_t> copy_on(NodeId node) const {
+        if (!valid()) return std::nullopt;
         for (std::size_t copy = 0; copy < copy_count; ++copy) {
             if (keeper(copy) == node) return copy;
         }

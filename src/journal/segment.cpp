@@ -2,7 +2,12 @@
 
 namespace headroom::journal {
 
-bool SegmentSummary::valid() const {
+bool SegmentSummary::valid(std::uint32_t log, std::uint32_t number) const {
+    const auto is_here = [&](const Run& run) { return run.log == log && run.segment == number; };
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+        if (at > 0 && rows[at - 1].journal >= rows[at].journal) return false;
+        if (!std::ranges::all_of(rows[at].runs, is_here)) return false;
+    }
     return std::all_of(states.begin(), states.end(), [&](const auto& entry) {
         const auto same = [&](const Row& row) { return row.journal == entry.first; };
         return entry.second.valid() && std::any_of(rows.begin(), rows.end(), same);

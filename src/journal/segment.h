@@ -25,7 +25,7 @@ struct SegmentSummary {
     std::vector<Row> rows;
     std::vector<std::pair<JournalId, CopyState>> states;  // As the segment left them.
 
-    [[nodiscard]] bool valid() const;
+    [[nodiscard]] bool valid(std::uint32_t log, std::uint32_t number) const;
 };
 
 // A segment that is in memory, because it is being written or has just been.

@@ -1,6 +1,7 @@
 // Writers, sealers and keepers, one trap at a time.
 #include "journal/messages.h"
 #include "journal/record.h"
+#include "journal/segment.h"
 #include "journal/site.h"
 
 #include <xxhash.h>
@@ -19,6 +20,18 @@ protected:
         site.crash(keeper(index));
         site.disk(keeper(index)).wipe();
         world.start(keeper(index));
+    }
+
+    // Restarts keeper 0 on files that pass their checksums, but which it can't have written.
+    void expect_refusal(const std::map<std::string, Buffer>& files, const std::string& cause) {
+        site.crash(keeper(0));
+        decltype(site.disk(keeper(0)).snapshot()) image;
+        for (const auto& [name, bytes] : files) image[name] = {bytes, bytes.size()};
+        site.disk(keeper(0)).rollback(image);
+        world.start(keeper(0));
+        world.run_for(1s);
+        EXPECT_TRUE(site.logged(cause)) << cause;
+        EXPECT_EQ(site.disk(keeper(0)).snapshot().size(), files.size());
     }
 
     bool seals(Duration timeout) {
@@ -241,15 +254,36 @@ TEST_F(Keepers, DroppedEntriesFreeTheirFilesButKeepTheSeal) {
 }
 
 TEST_F(Keepers, FilesOfAnotherVersionAreRefusedAndLeftAlone) {
-    site.crash(keeper(0));
     Buffer file = wire::encode(RecordHeader{.version = format_version + 1});
     const std::uint64_t checksum = XXH3_64bits(&file[8], file.size() - 8);
     std::memcpy(file.data(), &checksum, sizeof checksum);
-    site.disk(keeper(0)).rollback({{"bulk-0000000000.log", {file, file.size()}}});
-    world.start(keeper(0));
-    world.run_for(1s);
-    EXPECT_TRUE(site.logged("bulk-0000000000.log has format version 2"));
-    EXPECT_EQ(site.disk(keeper(0)).snapshot().size(), 1U);
+    expect_refusal({{"bulk-0000000000.log", file}}, "bulk-0000000000.log has format version 2");
+}
+
+// Journal 99 has no keepers at all, and the other is placed on keepers 3 to 5.
+TEST_F(Keepers, AnotherKeepersJournalsAreRefused) {
+    for (const JournalId foreign : {JournalId{99}, journal_of(make_incarnation(3, 6, 0))}) {
+        Buffer file;
+        put_record(file, {.kind = RecordKind::state, .journal = foreign},
+                   wire::encode(CopyState{.promised = 1, .saved = 5, .lineage = {{{1, 1}}, 5}}));
+        expect_refusal({{"bulk-0000000000.log", file}},
+                       fmt::format("holds journal {:x}, which is not this keeper's", raw(foreign)));
+    }
+}
+
+TEST_F(Keepers, SummariesThatMakeNoSenseAreRefused) {
+    const std::vector<Buffer> payloads{
+        Buffer(40, 0xff), wire::encode(SegmentSummary{.rows = {{.journal = JournalId{99}}}}),
+        wire::encode(SegmentSummary{.rows = {{.journal = journal}, {.journal = journal}}}),
+        wire::encode(SegmentSummary{.rows = {{journal, 0, 0, {{{1, 1}, 1, 7, 3}}}}}),
+        wire::encode(SegmentSummary{.states = {{journal, CopyState{}}}})};
+    for (std::uint32_t number = 0; number < payloads.size(); ++number) {
+        const std::string name = fmt::format("bulk-{:010}", number);
+        Buffer summary;
+        put_record(summary, {.kind = RecordKind::summary, .index = number}, payloads[number]);
+        expect_refusal({{name + ".log", Buffer(block_bytes)}, {name + ".summary", summary}},
+                       "Can't start: " + name + ".summary");
+    }
 }
 
 TEST_F(Keepers, MalformedAppendsAreRejected) {
