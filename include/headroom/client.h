@@ -65,8 +65,10 @@ public:
     // it. The gateway may wait up to `patience` for budget that is elsewhere. Empty if there is no
     // connection or too much is unanswered: nothing was sent, and no answer will come.
     [[nodiscard]] std::optional<OrderId> submit(const Order& order, Duration patience = {});
-    // False if the gateway that approved the order is not connected.
-    [[nodiscard]] bool cancel(const Token& token);
+    // Goes to the gateway that approved the order or, if that is gone, to any other. Another
+    // gateway needs the order's account, unless the client may trade every account. The outcome is
+    // a report or on_cancel_refused. False if no gateway is connected.
+    [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     // Asks, until it is known, what became of an order, such as one whose reports were missed.
     void inquire(const OrderId& id, AccountId account);
 

@@ -25,7 +25,8 @@ public:
     virtual void on_acknowledged(std::uint64_t /*serial*/) {}
     virtual void on_report(const Report& /*report*/) {}
     // The cluster gave the last incarnation up for dead and adopted its resting orders. Its
-    // connections are void, and no more reports come for its tokens. Open new connections.
+    // connections are void, and its orders report nothing more unless you cancel them. Open new
+    // connections.
     virtual void on_restart(Incarnation /*incarnation*/) {}
 };
 
@@ -70,7 +71,11 @@ public:
 
     // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
     // confirms. False only if the gateway's queue is full: call again.
-    [[nodiscard]] bool cancel(const Token& token);
+    //
+    // The token may be another incarnation's, dead or alive. That order is cancelled only if it
+    // belongs to `account`, and one report says how it went: cancelled or cancel_rejected. Such
+    // a cancel needs no lease, but waits until this incarnation has heard from a ledger once.
+    [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
 
     // With own_exchange_connection: passes on each report once, in the exchange's order.
     // False if the gateway's queue is full: call again.

@@ -37,6 +37,7 @@ inline constexpr Quantity order_quantity_max = 1'000'000'000;
 // Positions in the reference data. Look names up once, ahead of the orders.
 enum class AccountId : std::uint32_t {};
 enum class InstrumentId : std::uint32_t {};
+inline constexpr AccountId any_account{UINT32_MAX};
 
 // One life of one gateway. Zero is none.
 enum class Incarnation : std::uint64_t {};
@@ -143,11 +144,12 @@ struct Answer {
 };
 
 enum class ReportKind : std::uint8_t {
-    fill,            // `quantity` traded at `price`. The order ends when all of it has.
-    cancelled,       // The rest was cancelled or expired.
-    rejected,        // The exchange did not take the order.
-    amended,         // The amend with this token took effect.
-    amend_rejected,  // The amend with this token did not; the old order stands, if it is open.
+    fill,             // `quantity` traded at `price`. The order ends when all of it has.
+    cancelled,        // The rest was cancelled or expired.
+    rejected,         // The exchange did not take the order.
+    amended,          // The amend with this token took effect.
+    amend_rejected,   // The amend with this token did not; the old order stands, if it is open.
+    cancel_rejected,  // Only for another incarnation's token: no such order is open.
 };
 
 // What an exchange says about an order, under the token that was in force at the exchange.

@@ -22,6 +22,7 @@ class ReportKind(Enum):
     REJECTED = 2
     AMENDED = 3
     AMEND_REJECTED = 4
+    CANCEL_REJECTED = 5
 
 
 @dataclass(frozen=True, slots=True)

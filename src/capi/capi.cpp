@@ -11,7 +11,7 @@ using namespace headroom;
 
 static_assert(HEADROOM_SELL == raw(Side::sell));
 static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
-static_assert(HEADROOM_AMEND_REJECTED == raw(ReportKind::amend_rejected));
+static_assert(HEADROOM_CANCEL_REJECTED == raw(ReportKind::cancel_rejected));
 static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
 // python/headroom/_native.py repeats these layouts.
 static_assert(sizeof(headroom_order) == 96 && sizeof(headroom_answer) == 48);

@@ -95,9 +95,11 @@ struct Errand {
     Narrator& narrator;
 
     bool wait_until(const std::function<bool()>& done) const {
+        return wait_until(done, arguments.timeout_s);
+    }
+    bool wait_until(const std::function<bool()>& done, double timeout_s) const {
         const Instant start = runtime::now();
-        while (!done() && seconds_in(runtime::now() - start) < arguments.timeout_s)
-            client.poll(10ms);
+        while (!done() && seconds_in(runtime::now() - start) < timeout_s) client.poll(10ms);
         return done();
     }
     [[nodiscard]] Result<AccountId> account() const {
@@ -138,11 +140,17 @@ Result<int> send_order(const Errand& errand, Side side) {
 Result<int> cancel_order(const Errand& errand) {
     const auto token = client::parse_token(errand.arguments.id);
     if (!token) return failure("\"{}\" is not a token", errand.arguments.id);
-    if (!errand.client.cancel(*token))
-        return failure("the token's gateway is down or has restarted");
-    // A refusal would come before the reply to a later request.
+    const auto account = errand.arguments.account.empty() ? any_account : errand.account();
+    if (!account) return tl::unexpected(account.error());
+    if (!errand.client.cancel(*token, *account))
+        return failure("not sent: {}", errand.client.last_error());
+    // The order's own gateway reports only to the connection that sent it, but refuses at once.
+    // Any other gateway reports to us, after a round trip to the exchanges.
     (void)errand.client.find_instrument("");
-    if (!errand.narrator.status) fmt::print("cancel requested\n");
+    const Narrator& narrator = errand.narrator;
+    const auto told = [&] { return narrator.ended || narrator.status; };
+    if (!errand.wait_until(told, std::min(errand.arguments.timeout_s, 0.25)))
+        fmt::print("cancel requested\n");
     return errand.narrator.status.value_or(0);
 }
 
@@ -204,9 +212,11 @@ void add_order_command(Commands& commands) {
         send.add_option("--fill", arguments->fill, "Have the simulated exchange fill this many")
             ->check(CLI::Range(Quantity{0}, order_quantity_max));
     }
-    add("cancel", "Cancel an open order", cancel_order)
-        .add_option("token", arguments->id)
-        ->required();
+    CLI::App& cancel = add("cancel", "Cancel an open order", cancel_order);
+    cancel.add_option("token", arguments->id)->required();
+    cancel.add_option(
+        "account", arguments->account,
+        "Needed if the order's gateway is gone and the client is limited to some accounts");
     CLI::App& status = add("status", "Say what became of an order id", show_order);
     status.add_option("id", arguments->id)->required();
     status.add_option("account", arguments->account)->required();

@@ -132,7 +132,9 @@ private:
         orders.on_acknowledged(connection, message.serial);
     }
     void on(Connection /*connection*/, const Reported& message) override {
-        listener_.on_report(message.report);
+        if (message.report.kind != ReportKind::cancel_rejected)
+            return listener_.on_report(message.report);
+        listener_.on_cancel_refused(message.report.token, Reason::invalid_order);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {
         listener_.on_cancel_refused(message.token, message.reason);
@@ -188,9 +190,10 @@ std::optional<OrderId> Client::submit(const Order& order, Duration patience) {
     return parts_->submit(order, patience);
 }
 
-bool Client::cancel(const Token& token) {
+bool Client::cancel(const Token& token, AccountId account) {
     Link* link = parts_->link_to(token.incarnation);
-    if (link != nullptr) link->send(Cancel{token});
+    if (link == nullptr) link = parts_->preferred_link();
+    if (link != nullptr) link->send(Cancel{token, account});
     return link != nullptr;
 }
 

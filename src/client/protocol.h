@@ -92,6 +92,8 @@ struct Amend {
 struct Cancel {
     static constexpr std::uint16_t type = 12;
     Token token;
+    AccountId account = any_account;  // Read only if the token is another incarnation's.
+    std::uint32_t padding = 0;
 };
 struct Inquiry {
     static constexpr std::uint16_t type = 13;

@@ -131,14 +131,20 @@ void Blotter::on_change(const Incoming& message, Change change) {
     if (!requested) refuse(Objection::other, requested.error());
 }
 
-Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
-    Reason reason = router_.cancel(permit_, ticket.in_force().token);
+Reason Blotter::send_cancel(const Ticket& ticket) {
+    const Token& token = ticket.in_force().token;
+    if (router_.is_foreign(token))
+        return router_.cancel_foreign(permit_, token, ticket.account_id, std::nullopt);
+    const Reason reason = router_.cancel(permit_, token);
     // The exchange may have replaced the order already, with the report still held.
-    if (reason != Reason::none && ticket.replacing) {
-        reason = router_.cancel(permit_, ticket.legs.back().token);
-    }
+    if (reason == Reason::none || !ticket.replacing) return reason;
+    return router_.cancel(permit_, ticket.legs.back().token);
+}
+
+Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
+    const Reason reason = send_cancel(ticket);
     if (reason == Reason::invalid_order) return failure("the order has ended");
-    if (reason != Reason::none) return failure("{}", text_of(Reason::stale_connection));
+    if (reason != Reason::none) return failure("{}", text_of(reason));
     store_.add_name(ticket, message.field(tag::cl_ord_id));
     lifecycle_.begin_cancel(ticket, message.field(tag::cl_ord_id));
     return {};
@@ -256,7 +262,7 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
 void Blotter::adopt_orphans() {
     orphans_.clear();
     for (const auto& [number, ticket] : store_.tickets()) {
-        if (!ticket.closed()) orphans_.push_back(number);
+        if (!ticket.closed()) orphans_.push_back({number});
     }
 }
 
@@ -264,7 +270,8 @@ void Blotter::adopt_orphans() {
 void Blotter::on_tick() {
     store_.forget_a_few();
     for (std::size_t left = std::min(orphans_.size(), orphans_per_tick_max); left > 0; --left) {
-        Ticket& ticket = *store_.find(orphans_.front());
+        Orphan orphan = orphans_.front();
+        Ticket& ticket = *store_.find(orphan.ticket);
         orphans_.pop_front();
         std::vector<Outcome> outcomes;
         for (const Leg& leg : ticket.legs) {
@@ -274,7 +281,13 @@ void Blotter::on_tick() {
             return one.fate == Fate::denied || (one.fate != Fate::unknown && one.reclaimed);
         });
         if (known) lifecycle_.reconcile(ticket, outcomes);
-        if (!ticket.closed()) orphans_.push_back(ticket.number);
+        // A cancel sent earlier may have died with its gateway, or overtaken the order.
+        if (known && !ticket.cancel_name.empty() && !std::exchange(orphan.cancel_repeated, true)) {
+            const Reason reason = send_cancel(ticket);
+            if (reason != Reason::none)
+                lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
+        }
+        if (!ticket.closed()) orphans_.push_back(orphan);
     }
 }
 

@@ -30,10 +30,17 @@ private:
         std::optional<Report> report;  // Empty for the approval itself.
     };
 
+    // A ticket of an earlier incarnation that isn't closed.
+    struct Orphan {
+        std::uint64_t ticket = 0;
+        bool cancel_repeated = false;
+    };
+
     void on_new_order(const Incoming& message);
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
     [[nodiscard]] bool answer_if_seen(const Incoming& message, std::optional<Change> change);
+    Reason send_cancel(const Ticket& ticket);
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
     void check(Ticket& ticket, Terms terms);
@@ -56,7 +63,7 @@ private:
     std::map<std::uint64_t, std::uint64_t> unanswered_;  // Tickets by sequence.
     std::map<std::uint64_t, std::uint64_t> live_;        // Tickets by serial.
     std::deque<Held> held_;
-    std::deque<std::uint64_t> orphans_;  // Tickets of earlier incarnations that aren't closed.
+    std::deque<Orphan> orphans_;
 };
 
 }  // namespace headroom::fix

@@ -67,11 +67,15 @@ void Lifecycle::apply(Ticket& ticket, const Report& report) {
         case ReportKind::amend_rejected:
             return refuse_replace(ticket, ticket.ended() ? Objection::too_late : Objection::other,
                                   "rejected by the exchange");
+        case ReportKind::cancel_rejected:
+            return;  // Only an orphan's cancel can get this, and the records settle those.
     }
 }
 
 void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
     if (ticket.replacing && (outcomes.back().resting > 0 || outcomes.back().filled > 0)) {
+        // The crash may have come between the replacement's check and the storing of its token.
+        ticket.legs.back().token = outcomes.back().answer.token;
         accept(ticket);
         replace(ticket);
     }
@@ -82,6 +86,8 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
         const Reason reason = denied ? outcomes.front().answer.reason : Reason::gateway_down;
         return reject(ticket, reason, text_of(reason));
     }
+    if (ticket.legs.front().token == Token{})
+        ticket.legs.front().token = outcomes.front().answer.token;
     accept(ticket);
 
     Quantity resting = 0;
@@ -96,7 +102,6 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
         fill(ticket, missed, price_near((value - ticket.value) / static_cast<double>(missed)));
     }
     if (!ticket.ended() && resting == 0) cancel(ticket);
-    refuse_cancel(ticket, Objection::other, text_of(Reason::gateway_down));
 }
 
 void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {

@@ -25,6 +25,7 @@ public:
     void reject(Ticket& ticket, Reason reason, std::string text);
     void accept(Ticket& ticket);  // Its approval is saved.
     void begin_cancel(Ticket& ticket, const std::string& name);
+    void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
     void apply(Ticket& ticket, const Report& report);
     // Brings a ticket of a reclaimed incarnation up to date, given the outcome of each leg.
     void reconcile(Ticket& ticket, std::span<const Outcome> outcomes);
@@ -35,7 +36,6 @@ private:
     void cancel(Ticket& ticket);
     void replace(Ticket& ticket);
     void refuse_replace(Ticket& ticket, Objection objection, std::string text);
-    void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
 
     Store& store_;
     Send send_;

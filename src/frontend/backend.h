@@ -18,7 +18,7 @@ public:
     virtual std::optional<Connection> open_connection() = 0;
     virtual void close_connection(Connection connection) = 0;
     virtual std::optional<Answer> submit(const Order& order, Duration patience) = 0;
-    virtual bool cancel(const Token& token) = 0;
+    virtual bool cancel(const Token& token, AccountId account) = 0;
     virtual std::size_t poll(Listener& listener) = 0;
     // What is known so far. The first call starts the search, so ask again.
     virtual Outcome look_up(const lookup::Question& question) = 0;

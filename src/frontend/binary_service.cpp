@@ -144,7 +144,11 @@ private:
     }
 
     void on(const Cancel& message) {
-        const Reason reason = service_.router.cancel(*permit_, message.token);
+        Router& router = service_.router;
+        const Reason reason = router.is_foreign(message.token)
+                                  ? router.cancel_foreign(*permit_, message.token, message.account,
+                                                          seat_->connection())
+                                  : router.cancel(*permit_, message.token);
         if (reason != Reason::none) put_frame(output, CancelRefused{message.token, reason});
     }
 

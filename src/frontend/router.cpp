@@ -5,6 +5,7 @@ namespace {
 
 // Growing the table stalls every client, so it starts with room for a gateway's share of the peak.
 constexpr std::size_t open_orders_expected = 100'000;
+constexpr std::size_t foreign_cancels_max = 1'000'000;
 
 }  // namespace
 
@@ -60,7 +61,7 @@ Reason Router::prepare_amend(Order& amend) {
 }
 
 Reason Router::cancel(Permit& permit, const Token& token) {
-    if (token.incarnation != incarnation_) return Reason::stale_connection;
+    if (is_foreign(token)) return Reason::stale_connection;
     OpenOrder* order = find(token);
     if (order == nullptr) return Reason::invalid_order;
     if (!permit.allows(order->account)) return Reason::not_permitted;
@@ -68,13 +69,24 @@ Reason Router::cancel(Permit& permit, const Token& token) {
     for (const std::uint64_t serial : {order->replaces, token.serial, order->successor}) {
         OpenOrder* target = find(serial);
         if (target == nullptr || std::exchange(target->cancelling, true)) continue;
-        cancels_.push_back({incarnation_, serial, target->unit_charge});
+        cancels_.push_back({{incarnation_, serial, target->unit_charge}});
     }
     return Reason::none;
 }
 
+Reason Router::cancel_foreign(Permit& permit, const Token& token, AccountId account,
+                              std::optional<Connection> asker) {
+    if (!permit.allows(account)) return Reason::not_permitted;
+    if (foreign_cancels_.size() >= foreign_cancels_max) return Reason::too_many_orders;
+    if (!foreign_cancels_.contains(token)) cancels_.push_back({token, account});
+    foreign_cancels_.insert({token, {account, asker}});
+    return Reason::none;
+}
+
 std::size_t Router::poll() {
-    while (!cancels_.empty() && backend_.cancel(cancels_.front())) cancels_.pop_front();
+    while (!cancels_.empty() && backend_.cancel(cancels_.front().token, cancels_.front().account)) {
+        cancels_.pop_front();
+    }
     return backend_.poll(*this);
 }
 
@@ -111,7 +123,7 @@ void Router::on_answer(const Order& order, const Answer& given) {
                                        .instrument = order.instrument,
                                        .side = order.side,
                                        .cancelling = cancelling};
-        if (cancelling) cancels_.push_back(given.token);
+        if (cancelling) cancels_.push_back({given.token});
     }
     answer(order, given);
 }
@@ -120,7 +132,20 @@ void Router::on_acknowledged(std::uint64_t serial) {
     for (const auto& [number, trader] : traders_) trader->on_acknowledged(serial);
 }
 
+void Router::on_foreign_report(const Report& report) {
+    const auto first = foreign_cancels_.lower_bound(report.token);
+    if (first == foreign_cancels_.end() || first->first != report.token) return;
+    const std::optional<Connection> asker = first->second.asker;
+    const auto next = foreign_cancels_.erase(first);
+    if (next != foreign_cancels_.end() && next->first == report.token) {
+        cancels_.push_back({report.token, next->second.account});
+    }
+    const auto trader = asker ? traders_.find(asker->number) : traders_.end();
+    if (trader != traders_.end()) trader->second->on_report(report);
+}
+
 void Router::on_report(const Report& report) {
+    if (is_foreign(report.token)) return on_foreign_report(report);
     OpenOrder* order = find(report.token);
     if (order == nullptr) return;
     const std::uint32_t connection = order->connection;
@@ -153,6 +178,7 @@ void Router::on_restart(Incarnation incarnation) {
     known_to_shards_ = false;
     orders_.clear();
     cancels_.clear();
+    foreign_cancels_.clear();
     for (const auto& [number, trader] : std::exchange(traders_, {})) {
         trader->on_restart(incarnation);
     }

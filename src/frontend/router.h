@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 
 #include "frontend/permit.h"
 
@@ -30,6 +31,12 @@ public:
     void submit(Permit& permit, Order order, Duration patience);
     // Reason::none if the request is on its way. Any client of the account may cancel.
     Reason cancel(Permit& permit, const Token& token);
+    // For a token of another incarnation. Unless it is refused here, `asker` gets one report.
+    Reason cancel_foreign(Permit& permit, const Token& token, AccountId account,
+                          std::optional<Connection> asker);
+    [[nodiscard]] bool is_foreign(const Token& token) const {
+        return token.incarnation != incarnation_;
+    }
     std::size_t poll();
 
 private:
@@ -47,11 +54,21 @@ private:
         bool cancelling = false;
     };
 
+    struct Cancel {
+        Token token;
+        AccountId account = any_account;
+    };
+    struct ForeignCancel {
+        AccountId account{};
+        std::optional<Connection> asker;
+    };
+
     OpenOrder* find(std::uint64_t serial);
     OpenOrder* find(const Token& token);
     Reason prepare_amend(Order& amend);
     void answer(const Order& order, const Answer& answer);
     void settle_amend(const Report& report, OpenOrder amend);
+    void on_foreign_report(const Report& report);
 
     void on_answer(const Order& order, const Answer& answer) override;
     void on_acknowledged(std::uint64_t serial) override;
@@ -63,7 +80,10 @@ private:
     bool known_to_shards_ = false;
     boost::unordered_flat_map<std::uint32_t, Listener*> traders_;
     boost::unordered_flat_map<std::uint64_t, OpenOrder> orders_;  // By serial.
-    std::deque<Token> cancels_;  // Waiting for room in the gateway's queue.
+    std::deque<Cancel> cancels_;  // Waiting for room in the gateway's queue.
+    // A report names only the token. So that nobody gets the outcome of a request made for another
+    // account, only the first of a token's requests is under way.
+    std::multimap<Token, ForeignCancel> foreign_cancels_;
 };
 
 }  // namespace headroom::frontend

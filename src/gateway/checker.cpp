@@ -161,9 +161,13 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
     answer.token.serial = serial;
 }
 
-bool Checker::cancel(const Token& token) {
+bool Checker::cancel(const Token& token, AccountId account) {
     if (!ring_.has_room(waiting_.capacity() + 1)) return false;
-    ring_.push({.incarnation = token.incarnation, .related = token.serial, .entry = Entry::cancel});
+    ring_.push({.incarnation = token.incarnation,
+                .unit_charge = token.unit_charge,
+                .related = token.serial,
+                .account = account,
+                .entry = Entry::cancel});
     return true;
 }
 

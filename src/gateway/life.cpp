@@ -59,6 +59,7 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
 
 // The lease comes last, so it never runs on terms that the same update replaces.
 void Life::on_update(Instant now, const BudgetUpdate& update) {
+    known_to_a_shard_ = true;
     Board& board = around_.board;
     Market& market = around_.market;
     const auto is_known = [&](AccountId account) { return raw(account) < board.accounts.size(); };
@@ -109,6 +110,8 @@ bool Life::read_ring(Instant now) {
         recorder_.add(serial, record);
         if (record.incarnation == incarnation_) {
             on_record(serial, record);
+        } else if (unseen && record.entry == Entry::cancel) {
+            on_foreign_cancel(record);
         } else if (unseen && record.approves()) {
             // Its incarnation ended without seeing this debit, and so took too much off the Board.
             around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
@@ -199,7 +202,25 @@ void Life::on_reports(std::span<const Report> reports) {
     }
 }
 
+void Life::on_foreign_cancel(const RingRecord& record) {
+    if (around_.own_exchange_connection) return;
+    foreign_cancels_.on_asked({record.incarnation, record.related, record.unit_charge},
+                              around_.settings.topology.exchanges);
+    router_.route_to_all({.serial = record.related,
+                          .replaces = raw(record.incarnation),
+                          .unit_charge = record.unit_charge,
+                          .account = record.account,
+                          .kind = RequestKind::foreign_cancel});
+}
+
 void Life::on_report(const Report& report, bool for_caller) {
+    if (report.token.incarnation != incarnation_) [[unlikely]] {
+        // The ledger or the order's own gateway books it, from the exchange's own word.
+        if (foreign_cancels_.is_outcome(report) && around_.deliver_reports) {
+            around_.undelivered.push_back(report);
+        }
+        return;
+    }
     orders_.on_report(report);
     recorder_.add(report);
     if (for_caller && around_.deliver_reports) around_.undelivered.push_back(report);
@@ -223,7 +244,8 @@ void Life::flush(Instant now) {
     closings_.expire(now);
     remark(now);
     for (ShardLink& link : links_) around_.counts.refill_messages += link.flush(now) ? 1 : 0;
-    if (!around_.own_exchange_connection) router_.flush(now);
+    // Only a shard that knows this incarnation would close its logins after its death.
+    if (known_to_a_shard_ && !around_.own_exchange_connection) router_.flush(now);
     recorder_.flush(now, next_position_);
 
     Reason overload = Reason::none;

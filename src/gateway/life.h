@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "gateway/foreign_cancels.h"
 #include "gateway/market.h"
 #include "gateway/recorder.h"
 #include "gateway/remarker.h"
@@ -47,6 +48,7 @@ private:
     void on_approval(std::uint64_t serial, const RingRecord& record);
     void on_shortage(const RingRecord& record);
     void on_cancel(std::uint64_t serial);
+    void on_foreign_cancel(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
     void on_reports(std::span<const Report> reports);
     void on_report(const Report& report, bool for_caller);
@@ -61,10 +63,12 @@ private:
     Remarker remarker_;
     Recorder recorder_;
     Router router_;
+    ForeignCancels foreign_cancels_;
     std::deque<ShardLink> links_;
     boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;
     std::uint64_t next_position_;
     Instant swept_at_;
+    bool known_to_a_shard_ = false;
     bool told_dead_ = false;
 };
 

@@ -21,6 +21,9 @@ public:
     void route(const OrderRequest& request) {
         logins_[topology_.exchange_of(request.instrument)].requests.push(request);
     }
+    void route_to_all(const OrderRequest& request) {
+        for (Login& login : logins_) login.requests.push(request);
+    }
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
     void flush(Instant now);

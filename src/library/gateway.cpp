@@ -119,7 +119,9 @@ Answer Gateway::check(const Order& order) { return parts_->core.checker().check(
 std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
     return parts_->core.checker().submit(order, patience);
 }
-bool Gateway::cancel(const Token& token) { return parts_->core.checker().cancel(token); }
+bool Gateway::cancel(const Token& token, AccountId account) {
+    return parts_->core.checker().cancel(token, account);
+}
 bool Gateway::report(const Report& report) { return parts_->core.checker().report(report); }
 std::size_t Gateway::poll(Listener& listener) { return parts_->core.checker().poll(listener); }
 

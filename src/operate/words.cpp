@@ -23,7 +23,8 @@ std::string id_text(std::uint64_t id) { return fmt::format("{:016x}", id); }
 std::string_view side_name(Side side) { return side == Side::buy ? "buy" : "sell"; }
 
 std::string_view report_name(ReportKind kind) {
-    constexpr std::array names{"fill", "cancelled", "rejected", "amended", "amend_rejected"};
+    constexpr std::array names{"fill",    "cancelled",      "rejected",
+                               "amended", "amend_rejected", "cancel_rejected"};
     return names.at(raw(kind));
 }
 

@@ -10,11 +10,20 @@
 
 namespace headroom {
 
-enum class RequestKind : std::uint8_t { order, amend, cancel };
+enum class RequestKind : std::uint8_t {
+    order,
+    amend,
+    cancel,
+    // Cancels an order of another login, open or closed, if `account` is its own or any_account.
+    // That login's owner is told as for any cancel. The asker gets one report too, under the token
+    // that it named: cancelled or cancel_rejected.
+    foreign_cancel,
+};
 
 struct OrderRequest {
-    std::uint64_t serial = 0;    // The token's. A cancel names the order's token here.
-    std::uint64_t replaces = 0;  // For an amend, the serial in force.
+    std::uint64_t serial = 0;  // The token's. A cancel names the order's token here.
+    std::uint64_t replaces =
+        0;  // For an amend, the serial in force. For a foreign cancel, the login.
     Money unit_charge;
     Price price;  // A market order trades at the latest price, but never beyond this.
     std::uint64_t venue_data = 0;

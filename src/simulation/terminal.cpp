@@ -86,7 +86,8 @@ private:
 
     void on_report(const Report& report) override {
         const auto found = approved_.find(report.token.serial);
-        if (found != approved_.end()) found->second->last_report = report.kind;
+        if (found == approved_.end() || found->second->answer->token != report.token) return;
+        found->second->last_report = report.kind;
     }
 
     void on_restart(Incarnation /*incarnation*/) override { connect(); }

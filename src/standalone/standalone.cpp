@@ -31,7 +31,9 @@ public:
     std::optional<Answer> submit(const Order& order, Duration patience) override {
         return gateway_.submit(order, patience);
     }
-    bool cancel(const Token& token) override { return gateway_.cancel(token); }
+    bool cancel(const Token& token, AccountId account) override {
+        return gateway_.cancel(token, account);
+    }
     std::size_t poll(Listener& listener) override { return gateway_.poll(listener); }
     Outcome look_up(const lookup::Question& question) override { return lookup_->ask(question); }
 

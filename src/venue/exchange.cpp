@@ -105,7 +105,7 @@ public:
 private:
     void on_orders(Instant now, NodeId from, const OrderBatch& batch) {
         const auto is_known = [](const OrderRequest& each) {
-            return each.kind <= RequestKind::cancel;
+            return each.kind <= RequestKind::foreign_cancel;
         };
         if (batch.login == Incarnation{} ||
             !std::all_of(batch.requests.begin(), batch.requests.end(), is_known)) {

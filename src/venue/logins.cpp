@@ -23,6 +23,11 @@ Login& Logins::named(Incarnation id) {
     return login;
 }
 
+const Login* Logins::find(Incarnation id) const {
+    const auto found = places_.find(id);
+    return found == places_.end() ? nullptr : &logins_[found->second];
+}
+
 void Logins::close(Login& login, std::uint32_t shard) {
     std::erase(open_, login.place);
     login.session.reset();

@@ -52,6 +52,7 @@ public:
 
     // Opens it if it is new.
     Login& named(Incarnation id);
+    [[nodiscard]] const Login* find(Incarnation id) const;
     Login& operator[](std::uint32_t place) { return logins_[place]; }
     [[nodiscard]] std::uint32_t size() const { return logins_.size(); }
     // `shard` has had its answer. The first such call ends the session.

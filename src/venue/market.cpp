@@ -35,6 +35,7 @@ void Market::on_request(Instant now, Login& login, const OrderRequest& request) 
         if (slot != no_slot) cancel(now, slot);
         return;
     }
+    if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
     login.recent->add(now, remember_for_, request);
     if (request.kind == RequestKind::amend) return on_amend(now, login, request);
     on_order(now, login, request);
@@ -75,6 +76,18 @@ void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
     order.quantity = request.quantity;
     order.is_market = request.is_market;
     if (request.venue_data != 0) start_script(now, slot, unpack(request.venue_data));
+}
+
+void Market::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request) {
+    const Token token{Incarnation{request.replaces}, request.serial, request.unit_charge};
+    const Login* owner = logins_.find(token.incarnation);
+    const Slot slot = owner != nullptr ? owner->find(token.serial) : no_slot;
+    if (slot == no_slot ||
+        (request.account != any_account && request.account != book_[slot].account)) {
+        return report(asker, {.token = token, .kind = ReportKind::cancel_rejected});
+    }
+    report(asker, {token, book_[slot].price, book_[slot].open_quantity(), ReportKind::cancelled});
+    cancel(now, slot);
 }
 
 bool Market::is_acceptable(const Login& login, const OrderRequest& request) const {

@@ -50,6 +50,7 @@ private:
 
     void on_order(Instant now, Login& login, const OrderRequest& request);
     void on_amend(Instant now, Login& login, const OrderRequest& request);
+    void on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request);
     [[nodiscard]] bool is_acceptable(const Login& login, const OrderRequest& request) const;
     void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
     void start_script(Instant now, Slot slot, Script script);

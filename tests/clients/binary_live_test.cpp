@@ -98,7 +98,34 @@ protected:
         stories.at(id).outcome = outcome;
     }
 
-    LiveCluster live;
+    void on_report(const Report& report) override {
+        if (report.kind == ReportKind::cancelled) cancels.emplace_back(report.token, Reason::none);
+    }
+    void on_cancel_refused(const Token& token, Reason reason) override {
+        cancels.emplace_back(token, reason);
+    }
+
+    Reason cancel(const Token& token, AccountId owner) {
+        cancels.clear();
+        EXPECT_TRUE(client.cancel(token, owner));
+        EXPECT_TRUE(eventually([&] { return client.poll(5ms), !cancels.empty(); }));
+        EXPECT_EQ(cancels.at(0).first, token);
+        return cancels.at(0).second;
+    }
+    Outcome look_up(const OrderId& id) {
+        auto& outcome = stories.at(id).outcome = std::nullopt;
+        client.inquire(id, account);
+        eventually([&] { return client.poll(5ms), outcome.has_value(); });
+        return outcome.value_or(Outcome{});
+    }
+    static config::ClusterFile with_two_exchanges() {
+        config::ClusterFile file;
+        file.settings.topology.exchanges = 2;
+        return file;
+    }
+
+    LiveCluster live{with_two_exchanges()};
+    std::vector<std::pair<Token, Reason>> cancels;
     Client client{live.options, *this};
     std::map<OrderId, Story> stories;
     std::string victim;
@@ -113,6 +140,22 @@ TEST_F(BinaryLive, AGatewayIsKilledAndRestarted) {
 
 TEST_F(BinaryLive, AGatewayIsLostWithItsMachine) {
     trade_through([&] { must(live.nodes->wipe(victim)); });
+}
+
+TEST_F(BinaryLive, AnAdoptedOrderIsCancelledThroughAnotherGateway) {
+    const OrderId id =
+        client.submit({.account = account, .instrument = instrument, .quantity = 3}, 1s).value();
+    stories[id] = {};
+    settle();
+    must(live.nodes->wipe(fmt::format("gateway:{}", gateway_of(id.connection.incarnation))));
+    ASSERT_TRUE(eventually([&] { return look_up(id).reclaimed; }));
+    const Outcome adopted = look_up(id);
+    ASSERT_EQ(adopted.resting, 3);
+
+    EXPECT_EQ(cancel(adopted.answer.token, AccountId{1}), Reason::invalid_order);
+    EXPECT_EQ(cancel(adopted.answer.token, account), Reason::none);
+    EXPECT_EQ(cancel(adopted.answer.token, account), Reason::invalid_order);
+    EXPECT_TRUE(eventually([&] { return look_up(id).resting == 0; }));
 }
 
 TEST_F(BinaryLive, APausedGatewayWakesUpWithOrdersThatWereCalledAbsent) {

@@ -67,6 +67,15 @@ TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
     EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("block: no_headroom"));
 }
 
+TEST_F(FixLive, AnOrderIsCancelledAfterItsGatewayWasKilled) {
+    send("D", "a", {});
+    expect_story("a", "A0");
+    must(live.nodes->kill("gateway:0"));
+    live.start_gateway(0);
+    send("F", "b", {{tag::orig_cl_ord_id, "a"}});
+    expect_story("b", "64");
+}
+
 // Each order fills its one lot, so the ledger's position counts the orders that were really live.
 TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
     const FixFields fills{{tag::venue_data, std::to_string(venue::fill_after(0, 1))}};

@@ -1,1 +1,2 @@
 headroom_test(frontend hr_fix)
+headroom_threaded(frontend)

@@ -137,6 +137,22 @@ TEST_F(Binary, AClientTradesOnlyItsOwnAccountsAndDesks) {
     EXPECT_THAT(first.backend.cancelled, IsEmpty());
 }
 
+TEST_F(Binary, ACancelOfADeadGatewaysOrderGoesThroughAnotherUnderItsAccount) {
+    log_in(1);
+    const Token adopted{Incarnation{100}, 9, Money{7}};
+    for (const AccountId account : {any_account, AccountId{1}, AccountId{2}, AccountId{0}}) {
+        ASSERT_TRUE(client->cancel(adopted, account));
+    }
+    EXPECT_THAT(next_events(2), ElementsAre("cancel not_permitted", "cancel not_permitted"));
+    run_for(10ms);
+    EXPECT_THAT(first.backend.cancelled_for, ElementsAre(AccountId{2}));
+    first.backend.report({.token = adopted, .kind = ReportKind::cancel_rejected});
+    EXPECT_THAT(next_events(1), ElementsAre("cancel invalid_order"));
+    until([&] { return first.backend.cancelled_for.back() == AccountId{0}; });
+    first.backend.report({.token = adopted, .quantity = 5, .kind = ReportKind::cancelled});
+    EXPECT_THAT(next_events(1), ElementsAre("report 9 5"));
+}
+
 TEST_F(Binary, AnAmendRestsOnTheGatewaysOwnViewOfTheOldOrder) {
     log_in();
     submit({.quantity = 5});

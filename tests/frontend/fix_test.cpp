@@ -157,6 +157,21 @@ TEST_F(Fix, AfterARestartOrdersAreSettledFromTheRecords) {
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
+TEST_F(Fix, ACancelThatDiedWithItsGatewayIsSentAgain) {
+    open_order("a", 10);
+    send('F', "11=b|41=a|");
+    const OrderId id = backend->checked.at(0).id;
+    const Token token = backend->token(1);
+    start(102);
+    log_on();
+    backend->records[id] = {.fate = Fate::approved, .reclaimed = true, .resting = 10};
+    EXPECT_THAT(replies(), ElementsAre("A"));
+    EXPECT_THAT(replies(), IsEmpty());
+    EXPECT_THAT(backend->cancelled, ElementsAre(token));
+    backend->records[id].resting = 0;
+    EXPECT_THAT(replies(), ElementsAre("8 b 4 4"));
+}
+
 TEST_F(Fix, AnOrderSentWhileTheGatewayWasDownIsCheckedOnce) {
     start(102);
     ++sequence;

@@ -42,7 +42,8 @@ public:
         waiting_.push_back(order);
         return std::nullopt;
     }
-    bool cancel(const Token& token) override {
+    bool cancel(const Token& token, AccountId account) override {
+        cancelled_for.push_back(account);
         cancelled.push_back(token);
         return true;
     }
@@ -58,7 +59,9 @@ public:
         events_.emplace_back([serial = serial_](Listener& to) { to.on_acknowledged(serial); });
     }
     void report(std::uint64_t serial, ReportKind kind, std::int32_t quantity = 0) {
-        const Report report{token(serial), Price{100'000'000}, quantity, kind};
+        report({token(serial), Price{100'000'000}, quantity, kind});
+    }
+    void report(const Report& report) {
         events_.emplace_back([report](Listener& to) { to.on_report(report); });
     }
     void answer_waiting() {
@@ -76,6 +79,7 @@ public:
     bool is_ready = true;
     std::vector<Order> checked;
     std::vector<Token> cancelled;
+    std::vector<AccountId> cancelled_for;
     std::map<OrderId, Outcome> records;
 
 private:

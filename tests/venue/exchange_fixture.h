@@ -88,7 +88,8 @@ protected:
 
     // These two return what has arrived since their last call, as "kind serial xquantity".
     Lines new_reports() {
-        constexpr std::array kinds{"fill", "cancelled", "rejected", "amended", "amend_rejected"};
+        constexpr std::array kinds{"fill",    "cancelled",      "rejected",
+                                   "amended", "amend_rejected", "cancel_rejected"};
         return describe(reports_, reports_seen_, kinds);
     }
     Lines new_drops(std::uint32_t shard = 0) {

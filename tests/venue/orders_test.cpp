@@ -80,6 +80,25 @@ TEST_F(Orders, ACancelThatRacedAnAmendStillWorks) {
               (Lines{"amended 2 x5", "cancelled 2 x5", "amend_rejected 4 x0", "cancelled 3 x10"}));
 }
 
+TEST_F(Orders, AnotherLoginCancelsOnlyUnderTheRightAccount) {
+    const Incarnation other = make_incarnation(4, 3, 1ULL << 41);
+    tell({Role::gateway, 4}, OrderBatch{other, 0, 0, {order(1, 10), order(2, 7)}});
+    tell(ledger, CloseLogin{0, other, 2});
+    const auto foreign = [&](std::uint64_t serial, AccountId account) {
+        return OrderRequest{.serial = serial,
+                            .replaces = raw(other),
+                            .account = account,
+                            .kind = RequestKind::foreign_cancel};
+    };
+    request({foreign(1, AccountId{1}), foreign(1, AccountId{0}), foreign(1, AccountId{0}),
+             foreign(2, any_account)});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancel_rejected 1 x0", "cancelled 1 x10",
+                                    "cancel_rejected 1 x0", "cancelled 2 x7"}));
+    EXPECT_EQ(new_drops(), (Lines{"resting 1 x10", "resting 2 x7", "login_closed 0 x0",
+                                  "released 1 x10", "released 2 x7"}));
+}
+
 TEST_F(Orders, RepeatedAndEarlyBatchesDoNothing) {
     const OrderBatch first{login, 0, 0, {order(1, 10)}};
     tell(gateway, first);
