@@ -22,3 +22,14 @@ function(headroom_test name)
     target_link_libraries(test_${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
     add_test(NAME ${name} COMMAND test_${name})
 endfunction()
+
+# headroom_threaded(TEST...) marks tests that the thread sanitizer must see.
+function(headroom_threaded)
+    set_tests_properties(${ARGN} PROPERTIES LABELS threads PROCESSORS 2)
+endfunction()
+
+# headroom_live(TEST...) marks tests that run a real cluster, whose leases lapse if it is starved.
+# On a machine of up to eight cores, ctest runs each of them alone.
+function(headroom_live)
+    set_tests_properties(${ARGN} PROPERTIES LABELS threads PROCESSORS 8)
+endfunction()

@@ -1,1 +1,2 @@
 headroom_test(audit hr_audit)
+headroom_threaded(audit)

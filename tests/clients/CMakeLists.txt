@@ -13,6 +13,7 @@ foreach(name binary_live fix_live examples)
                                BUILD_FOLDER="${PROJECT_BINARY_DIR}" SANITIZERS="${HEADROOM_SANITIZE}")
     add_dependencies(test_${name} headroom)
     add_test(NAME ${name} COMMAND test_${name})
+    headroom_live(${name})
 endforeach()
 add_dependencies(test_examples example_embedded example_own_exchange example_c_api example_binary
                  example_fix)

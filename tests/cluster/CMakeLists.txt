@@ -1,2 +1,3 @@
 headroom_test(cluster hr_node)
 add_dependencies(test_cluster headroom)
+headroom_live(cluster)

@@ -5,3 +5,4 @@ headroom_test(console hr_console PkgConfig::httplib)
 target_compile_definitions(test_console PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}"
                            PROGRAM="$<TARGET_FILE:headroom>" PYTHON="${DEBIAN_PYTHON}")
 add_dependencies(test_console headroom)
+headroom_live(console)

@@ -1,1 +1,2 @@
 headroom_test(disk hr_disk)
+headroom_threaded(disk)

@@ -1,1 +1,2 @@
 headroom_test(gateway hr_gateway)
+headroom_threaded(gateway)

@@ -1,1 +1,2 @@
 headroom_test(history hr_history)
+headroom_threaded(history)

@@ -1,6 +1,9 @@
 # Each NAME.patch plants one bug in a copy of one shipped source file. That copy is linked ahead of
 # the libraries, so it takes the original's place, and the simulator must then report the problem
 # named on the patch's "Caught as:" line. A patch that no longer applies fails the build.
+if(HEADROOM_SANITIZE)
+    return()
+endif()
 find_program(PATCH patch REQUIRED)
 add_library(planted_main OBJECT main.cpp)
 target_link_libraries(planted_main PUBLIC hr_simulation)

@@ -1,1 +1,2 @@
 headroom_test(risk hr_risk)
+headroom_threaded(risk)

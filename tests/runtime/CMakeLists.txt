@@ -1,1 +1,2 @@
 headroom_test(runtime hr_runtime)
+headroom_threaded(runtime)

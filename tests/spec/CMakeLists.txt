@@ -1,5 +1,8 @@
 # Each model must hold. Each of its variants removes one rule, or denies that a hard state can be
 # reached (WITNESS_...), and must fail.
+if(HEADROOM_SANITIZE)
+    return()
+endif()
 foreach(model leases recovery)
     set(source ${PROJECT_SOURCE_DIR}/spec/${model}.pml)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})

@@ -1,1 +1,2 @@
 headroom_test(workload hr_workload)
+headroom_threaded(workload)

@@ -1,0 +1,2 @@
+add_test(NAME pure_core COMMAND ${CMAKE_COMMAND} -P ${CMAKE_CURRENT_SOURCE_DIR}/pure_core.cmake
+         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
