@@ -118,16 +118,17 @@ private:
 
 class LedgerNode final : public Node {
 public:
-    LedgerNode(Host& host, journal::Disk& disk, const Settings& settings, Reference reference,
-               std::uint32_t index, Policies policies, journal::ReplicaSizes sizes)
+    LedgerNode(Host& host, journal::Disk& disk, const Settings& settings,
+               const Reference& reference, std::uint32_t index, Policies policies,
+               journal::ReplicaSizes sizes)
         : premises_{host,
                     settings,
-                    std::move(reference),
+                    reference,
                     policies,
                     sizes,
                     index,
                     prices::Client(host, settings,
-                                   premises_.founding.opening_prices(settings.additions_max))},
+                                   reference.opening_prices(settings.additions_max))},
           detour_(host, settings.topology) {
         const Topology& topology = settings.topology;
         for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
@@ -163,10 +164,9 @@ private:
 }  // namespace
 
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
-                                Reference reference, std::uint32_t index, Policies policies,
+                                const Reference& reference, std::uint32_t index, Policies policies,
                                 journal::ReplicaSizes sizes) {
-    return std::make_unique<LedgerNode>(host, disk, settings, std::move(reference), index, policies,
-                                        sizes);
+    return std::make_unique<LedgerNode>(host, disk, settings, reference, index, policies, sizes);
 }
 
 }  // namespace headroom::ledger

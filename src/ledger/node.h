@@ -9,7 +9,7 @@ namespace headroom::ledger {
 
 // `settings` must outlive the node.
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
-                                Reference reference, std::uint32_t index,
+                                const Reference& reference, std::uint32_t index,
                                 Policies policies = best_policies,
                                 journal::ReplicaSizes sizes = {});
 
