@@ -43,15 +43,17 @@ void print_safety(const audit::Findings& found) {
 
 void print_work(const Observed& observed) {
     const audit::Findings& found = observed.findings;
-    fmt::print("runs {}  run_age_s p50 {:.2f}  shocked {}  recomputed {}, the last after {:.1f} s\n",
-               found.run_cpu_ns.count(), millis(found.run_age_ns.quantile(0.5)) / 1000,
-               found.count(Count::accounts_shocked), found.count(Count::accounts_recomputed),
-               millis(found.recomputed_ns.max()) / 1000);
+    fmt::print(
+        "runs {}  run_age_s p50 {:.2f}  shocked {}  recomputed {}, the last after {:.1f} s\n",
+        found.run_cpu_ns.count(), millis(found.run_age_ns.quantile(0.5)) / 1000,
+        found.count(Count::accounts_shocked), found.count(Count::accounts_recomputed),
+        millis(found.recomputed_ns.max()) / 1000);
     const auto& turns = observed.storm_turns;
     if (turns.size() < 30) return;
-    fmt::print("ledger CPU in the fall, ms: longest turn {:.2f}, 30th longest {:.2f}, a node {:.0f}\n",
-               millis(turns.back().count()), millis(turns[turns.size() - 30].count()),
-               millis(std::accumulate(turns.begin(), turns.end(), Duration{}).count()) / 3);
+    fmt::print(
+        "ledger CPU in the fall, ms: longest turn {:.2f}, 30th longest {:.2f}, a node {:.0f}\n",
+        millis(turns.back().count()), millis(turns[turns.size() - 30].count()),
+        millis(std::accumulate(turns.begin(), turns.end(), Duration{}).count()) / 3);
 }
 
 void print_timeline(const audit::Findings& found) {
@@ -87,6 +89,7 @@ int run(int count, char** words) {
     app.add_option("--cover", cover)->check(CLI::IsMember(covers));
     app.add_option("--schedule", schedule)->check(CLI::IsMember(schedules));
     app.add_option("--fall", trial.recipe.shock_fall);
+    app.add_option("--jitter", trial.jitter)->check(CLI::Range(0.0, 0.01));
     app.add_option("--rate", trial.recipe.orders_per_s);
     app.add_option("--tick-rate", trial.recipe.ticks_per_s);
     app.add_option("--seconds", trial.recipe.seconds);

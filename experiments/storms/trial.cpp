@@ -8,8 +8,6 @@
 namespace headroom::storms {
 namespace {
 
-constexpr std::int64_t step_us = 50;
-
 Duration thread_cpu() {
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -73,6 +71,20 @@ void plan_faults(sim::Cluster& cluster, Duration shock) {
     plan(shock + 50ms, Fault::kill, Fault::start, cluster.leader(0));
 }
 
+std::vector<workload::ScheduledTick> ticks_for(const Trial& trial,
+                                               const workload::Generator& generator) {
+    sim::Random random(trial.recipe.seed);
+    std::vector<double> factors(generator.reference().instruments().size(), 1);
+    std::vector<workload::ScheduledTick> ticks;
+    generator.ticks([&](workload::ScheduledTick tick) {
+        double& factor = factors[raw(tick.underlying)];
+        factor *= 1 + trial.jitter * random.between(-1.0, 1.0);
+        tick.price = price_near(to_double(tick.price) * factor);
+        ticks.push_back(tick);
+    });
+    return ticks;
+}
+
 template <class Row>
 std::span<const Row> take_due(std::span<const Row>& rows, std::int64_t time_us) {
     const auto end = std::find_if(rows.begin(), rows.end(),
@@ -87,8 +99,7 @@ std::span<const Row> take_due(std::span<const Row>& rows, std::int64_t time_us) 
 Result<Observed> play(const Trial& trial) {
     const workload::Recipe& recipe = trial.recipe;
     const workload::Generator generator(recipe);
-    std::vector<workload::ScheduledTick> ticks;
-    generator.ticks([&](const auto& tick) { ticks.push_back(tick); });
+    const std::vector<workload::ScheduledTick> ticks = ticks_for(trial, generator);
     std::vector<std::vector<workload::ScheduledOrder>> orders(recipe.gateways);
     for (std::uint32_t index = 0; index < recipe.gateways; ++index) {
         generator.orders(index, [&](auto, const auto& order) { orders[index].push_back(order); });
@@ -101,6 +112,7 @@ Result<Observed> play(const Trial& trial) {
 
     std::span<const workload::ScheduledTick> ticks_left(ticks);
     std::vector<std::span<const workload::ScheduledOrder>> left(orders.begin(), orders.end());
+    const std::int64_t step_us = std::max<std::int64_t>(1, trial.tick / 10us);
     for (std::int64_t time_us = step_us; time_us <= recipe.length_us(); time_us += step_us) {
         stopwatch.running = time_us >= recipe.shock_us() && time_us < recipe.shock_us() + 100'000;
         cluster.world().run_for(step_us * 1us);

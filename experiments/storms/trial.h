@@ -13,6 +13,7 @@ struct Trial {
     std::uint32_t risk_cores = 8;
     Duration round_trip = 400us;  // Of the network alone.
     Duration tick = Settings{}.tick;
+    double jitter = 0;  // Each tick also moves its name by up to this fraction, for good.
     // Cuts a gateway off 50 ms before the shock, and kills a leader 50 ms into it, each for 2 s.
     bool faults = false;
 };

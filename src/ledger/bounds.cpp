@@ -13,7 +13,7 @@ constexpr double unlimited_reach = model::grid_reach;
 std::uint32_t cover_for(double reach, std::uint32_t present_cover) {
     const double steps = reach / cover_step;
     std::uint32_t cover = 0;
-    for (const std::uint32_t wider : {1, 2, 3, 5, 7, 12, 15, 18, 21, 24, 27, 31}) {
+    for (const std::uint32_t wider : {1, 2, 3, 4, 5, 7, 8, 12, 15, 17, 21, 24, 28, 32}) {
         const bool needs_no_slack = wider <= std::max(2U, present_cover);
         if (wider <= (needs_no_slack ? steps : 0.76 * steps)) cover = wider;
     }

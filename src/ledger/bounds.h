@@ -11,7 +11,7 @@
 namespace headroom::ledger {
 
 // The reaches that are worth a bound of their own, narrowest first.
-inline constexpr std::array<double, 7> rungs{0.003, 0.0055, 0.01, 0.02, 0.04, 0.06, 0.08};
+inline constexpr std::array rungs{0.003, 0.0055, 0.0105, 0.0205, 0.0305, 0.043, 0.0605, 0.0805};
 
 // What is costly to work out, and changes only with prices, fills or a run.
 struct BoundCache {

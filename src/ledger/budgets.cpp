@@ -133,7 +133,8 @@ bool Budgets::work(Instant now) {
     follow_prices(now);
     std::erase_if(waiting_, [&](AccountId id) {
         AccountState& account = state(id);
-        if (account.pending_ceiling || account.awaited_version <= sessions_.confirmed_version()) {
+        if (account.pending_ceiling ||
+            account.awaited_version <= sessions_.confirmed_by_connected()) {
             account.waiting = false;
             if (account.pending_ceiling || account.choice.capacity > account.capacity_in_force)
                 touch(id);

@@ -13,6 +13,13 @@ constexpr double spread_lead = 0.015;
 // once, but cancels nothing unless it lasts.
 constexpr Duration doubtful_deficit_wait = 5s;
 
+// The spread at which to look for a wider cover: ahead of need, but not at every step.
+double next_spread(double spread, double cover) {
+    if (spread == 0) return 0;
+    if (cover < spread + 2 * step_move) return spread + spread_lead;
+    return std::clamp(spread + spread_lead, cover - spread_lead, cover - step_move);
+}
+
 bool closings_fit(const AccountBook& book, const model::Outcome& outcome) {
     return std::all_of(book.closings.begin(), book.closings.end(), [&](const ClosingStake& stake) {
         return uncertified(book, outcome, stake, true) == 0;
@@ -102,8 +109,7 @@ void Limits::choose_terms(Instant now, AccountId id, AccountState& state) {
     Terms terms{.stop = stop_of(id, state)};
     terms.groups = state.groups;
     terms.cover = cover_for(choice.reach, spread > 0 ? cover_steps_max : state.terms.cover);
-    state.review_at_spread =
-        spread > 0 ? std::max(terms.cover * cover_step - spread_lead, spread + spread_lead) : 0;
+    state.review_at_spread = next_spread(spread, terms.cover * cover_step);
     set_terms(id, state, terms);
     raise_capacity(state);
 }
@@ -124,10 +130,11 @@ void Limits::set_terms(AccountId id, AccountState& state, Terms terms) {
     changed_terms.push_back({.account = id, .terms = terms});
 }
 
-// More may be leased under a narrower cover, but only once no gateway relies on the wider one.
+// More may be leased under a narrower cover, but only once no connected gateway relies on the wider
+// one. One that is cut off has until the end of its lease to follow prices.
 void Limits::raise_capacity(AccountState& state) {
     const Money capacity = state.choice.capacity;
-    if (state.awaited_version <= sessions_.confirmed_version()) state.awaited_version = 0;
+    if (state.awaited_version <= sessions_.confirmed_by_connected()) state.awaited_version = 0;
     state.capacity_in_force =
         state.awaited_version == 0 ? capacity : std::min(state.capacity_in_force, capacity);
 }

@@ -16,7 +16,7 @@ constexpr Duration pace_lasts = 50ms;
 constexpr double jump_move = 0.0035;
 constexpr std::size_t jumps_min = 3;
 constexpr Duration hold_after_jumps = 6ms;
-constexpr Duration hold_time_max = 200ms;
+constexpr Duration hold_time_max = 120ms;
 constexpr double spread_max = 0.075;
 
 }  // namespace

@@ -112,13 +112,15 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
 }
 
 void Sessions::on_tick(Instant now) {
-    confirmed_ = version_;
+    confirmed_ = confirmed_by_connected_ = version_;
     for (Session& session : sessions_) {
         if (now >= session.lease_until) {
             session.open = false;
             continue;
         }
         confirmed_ = std::min(confirmed_, session.confirmed_version);
+        if (now - session.heard_at > silence_max_ || is_deaf(now, session)) continue;
+        confirmed_by_connected_ = std::min(confirmed_by_connected_, session.confirmed_version);
     }
 }
 

@@ -53,6 +53,9 @@ public:
     [[nodiscard]] std::uint64_t next_version() const { return version_ + 1; }
     void publish_version() { ++version_; }
     [[nodiscard]] std::uint64_t confirmed_version() const { return confirmed_; }
+    // The same without the gateways that are cut off. Their leases are no longer renewed, so they
+    // stop within a term.
+    [[nodiscard]] std::uint64_t confirmed_by_connected() const { return confirmed_by_connected_; }
 
     // It answers, so budget can be moved to and from it.
     [[nodiscard]] bool is_responsive(Instant now, const Session& session) const {
@@ -78,6 +81,7 @@ private:
     std::vector<Session> sessions_;  // By seat.
     std::uint64_t version_ = 0;
     std::uint64_t confirmed_ = 0;
+    std::uint64_t confirmed_by_connected_ = 0;
     Duration round_trip_;
 };
 
