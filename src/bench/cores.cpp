@@ -60,6 +60,14 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
     return plan;
 }
 
+std::vector<int> set_aside_cores(CorePlan& plan, std::uint32_t count) {
+    std::vector<int>& shared = plan.service_cpus;
+    if (shared.size() < count + std::max(plan.risk_cores, cores_to_divide_min)) return {};
+    std::vector<int> taken(shared.end() - count, shared.end());
+    shared.resize(shared.size() - count);
+    return taken;
+}
+
 void sort_by_interrupts(std::vector<int>& cpus, std::istream& proc_interrupts) {
     std::string line;
     std::getline(proc_interrupts, line);

@@ -29,7 +29,7 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
 }
 
 void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepared& prepared,
-             const CorePlan& plan, const Scratch& scratch) {
+             CorePlan& plan, const Scratch& scratch) {
     Topology& topology = file.settings.topology;
     topology.gateways = prepared.orders_by_gateway.size();
     const double orders_per_s =
@@ -55,6 +55,12 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     // The other roles inherit the driver's cores.
     file.cpus.clear();
     if (!plan.risk_cpus.empty()) file.cpus["risk"] = plan.risk_cpus;
+    for (const Role role : {Role::ledger, Role::exchange}) {
+        const std::vector<int> own = set_aside_cores(plan, file.count(role));
+        for (std::uint32_t index = 0; index < own.size(); ++index) {
+            file.placements[runtime::node_name({role, index})].cpus = {own[index]};
+        }
+    }
 }
 
 }  // namespace headroom::bench

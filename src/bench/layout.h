@@ -11,6 +11,6 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options);
 
 // Sizes it to the workload, and places it on this machine's cores and in the scratch folders.
 void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepared& prepared,
-             const CorePlan& plan, const Scratch& scratch);
+             CorePlan& plan, const Scratch& scratch);
 
 }  // namespace headroom::bench

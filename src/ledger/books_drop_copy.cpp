@@ -14,6 +14,12 @@ void move_spent(Spent<Amount>& spent, DropKind kind, bool adopted, Amount amount
     if (kind == DropKind::fill) spent.fresh += amount;
 }
 
+// A long double holds every amount of money exactly, so only a fractional multiplier is rounded.
+Money cost_of(Quantity quantity, Price price, double multiplier) {
+    const long double micros = static_cast<long double>(quantity) * price.micros * multiplier;
+    return {std::llround(std::clamp<long double>(micros, -money_max.micros, money_max.micros))};
+}
+
 }  // namespace
 
 bool DropCursor::note_fill(std::uint64_t id) {
@@ -76,8 +82,7 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event, Money cha
     AccountBook& book = edit(event.account);
     const Quantity quantity = signed_quantity(event.side, event.quantity);
     book.add_position(event.instrument, quantity);
-    book.cash -= money_above(static_cast<double>(quantity) * to_double(event.price) *
-                             reference_.contract(event.instrument).multiplier);
+    book.cash -= cost_of(quantity, event.price, reference_.contract(event.instrument).multiplier);
     book.unabsorbed += charge;
     ++state_.fills;
     const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};
