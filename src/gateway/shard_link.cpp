@@ -71,9 +71,10 @@ void ShardLink::probe(Instant now) {
 Duration ShardLink::pace() const { return std::min(round_trip_ / 3, settings_.lease_renewal / 10); }
 
 // A refill may need a recall first: two round trips, each of which waits to be sent and answered.
+// Half a one more is for the slowest of the gateways that are recalled from.
 Duration ShardLink::retry_after() const {
     const Duration waits = std::max(pace(), settings_.tick) + settings_.tick;
-    return std::min<Duration>(2 * (round_trip_ + waits), 1s);
+    return std::min<Duration>(5 * (round_trip_ + waits) / 2, 1s);
 }
 
 bool ShardLink::flush(Instant now) {

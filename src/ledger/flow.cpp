@@ -14,7 +14,7 @@ constexpr double rate_remembered_s = 1;
 
 // Until an account has sent about so many orders, its sizes are taken to have a sigma of one.
 constexpr double prior_orders = 16;
-constexpr double sigma_min = 0.2;
+constexpr double sigma_min = 0.1;
 constexpr double sigma_max = 1.5;
 constexpr double large_deviations = 3.5;
 constexpr double freak_means = 50;

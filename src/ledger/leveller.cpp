@@ -214,17 +214,18 @@ std::optional<AccountId> Leveller::take_due(Instant now) {
 
 // The largest surpluses go first, so that few gateways are troubled.
 void Leveller::recall(AccountId id, AccountState& state, double amount, bool overdrawn) {
-    const bool small_ones_too =
+    const bool pressing =
         overdrawn || std::any_of(shares_.begin(), shares_.end(), [](const Share& share) {
             return share.wanted > 0 && awaits_budget(share);
         });
+    // Orders spend some of what is recalled on its way, and a second recall would come too late.
+    if (pressing) amount *= 1.25;
     gaps_.clear();
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const Share& share = shares_[place];
         const double surplus = share.free - share.target;
-        const double least = small_ones_too
-                                 ? float_error * share.free
-                                 : move_part_min * std::max(share.target, state.flow.mean);
+        const double least = pressing ? float_error * share.free
+                                      : move_part_min * std::max(share.target, state.flow.mean);
         if (surplus <= least) continue;
         if (state.seats[seats_[place]].recalling) {
             amount -= surplus;

@@ -27,6 +27,7 @@ constexpr double holder_advantage = 1.3;
 // A gateway is on its own for so many round trips, while orders and releases push its budget about.
 constexpr double alone_round_trips = 2;
 constexpr double walk_weight = 0.25;
+constexpr double walks_part_max = 0.25;
 // More than this many deviations is no use against single orders.
 constexpr double deviations_max = 5.5;
 // What is left over goes in these parts to all alike and to the busy, against bursts. The rest
@@ -87,13 +88,24 @@ double serve_wanted(double spare, std::span<Share> shares) {
 PerShare<double> chances_of(std::span<const Share> shares) {
     double orders = 1e-9;
     double luck = orders;
+    double pairs_together = 0;
+    double together_by_chance = 0;
     for (const Share& share : shares) {
         orders += share.weight;
         luck += std::min(share.weight, luck_orders);
+        pairs_together += share.weight * std::max(share.weight - 1, 0.0);
+        together_by_chance += share.popularity * share.popularity;
     }
+    // An account that returns to a gateway no more often than chance would have it has no habits.
+    // The prior is two pairs of orders, of which one came to the same gateway.
+    const double pairs = orders * std::max(orders - 1, 0.0);
+    const double habit = (pairs_together - together_by_chance * pairs + 1) / (pairs + 2);
+    const double trust = std::clamp(2 * habit * orders, 0.0, 1.0);
     PerShare<double> chances(shares.size());
     std::transform(shares.begin(), shares.end(), chances.begin(), [&](const Share& share) {
-        return (std::max(share.weight - luck_orders, 0.0) + luck * share.popularity) / orders;
+        const double own =
+            (std::max(share.weight - luck_orders, 0.0) + luck * share.popularity) / orders;
+        return trust * own + (1 - trust) * share.popularity;
     });
     return chances;
 }
@@ -117,6 +129,11 @@ Grades sort_into_grades(const Pot& pot, const PerShare<double>& chances,
         const double steps = 2 * orders * std::min(1.0, orders);
         all.push_back({index, members[index], walk_weight * root_mean_square * std::sqrt(steps)});
     }
+    // Walks that can't be covered anyway must not crowd the less likely gateways out.
+    double walks = 0;
+    for (const Grade& grade : all) walks += grade.walk * grade.members;
+    const double walks_max = walks_part_max * pot.spare;
+    for (Grade& grade : all) grade.walk *= walks > walks_max ? walks_max / walks : 1;
     return all;
 }
 
@@ -167,7 +184,9 @@ PerShare<double> needs_of(const Pot& pot, double spare, std::span<const Share> s
                    [&](int index) { return need_of[index]; });
 
     // The last grade that gets anything may have more members than can be served.
-    double unserved = excess > 0 ? std::round(excess / last.need) : 0;
+    // Serving one too many trims every share, which is ruin if the orders are all of one size.
+    const double trim_max = std::min(pot.flow.sigma, 1.0) / 2;
+    double unserved = excess > 0 ? std::ceil(excess / last.need - trim_max) : 0;
     if (last.index == all.front().index) unserved = std::min(unserved, last.members - 1);
     for (const double free_max : {last.need / 2, HUGE_VAL}) {
         for (std::size_t place = 0; place < shares.size() && unserved > 0; ++place) {

@@ -57,7 +57,7 @@ Split random_split(sim::Random& random) {
     split.pot.round_trip_s = scale(1e-4, 1);
     split.pot.flow = {.orders_per_s = scale(1e-3, 1e6),
                       .mean = random.chance(0.05) ? 0 : mean,
-                      .sigma = random.between(0.2, 1.5)};
+                      .sigma = random.between(0.1, 1.5)};
     const double used = random.fraction();
     for (Share& share : split.shares) {
         if (random.chance(used)) share.weight = scale(1e-3, 1e5);
@@ -134,6 +134,24 @@ TEST(Split, AVeryScarceAccountHoldsUsefulAmountsOnFewGateways) {
     EXPECT_GE(split.holders(), 7);
     EXPECT_LE(split.holders(), 10);
     EXPECT_DOUBLE_EQ(split.leased(), 10);
+}
+
+TEST(Split, OrdersOfOneSizeAreNeverLeftWithOnlyFractions) {
+    for (int tenths = 11; tenths < 400; ++tenths) {
+        Split split(tenths / 10.0);
+        split.pot.flow.sigma = 0.1;
+        split.give_zipf_weights();
+        split.run();
+        for (const Share& share : split.shares)
+            ASSERT_TRUE(share.target == 0 || share.target >= 1) << tenths;
+    }
+}
+
+TEST(Split, AnAccountThatNeverReturnsToAGatewayIsNotFollowed) {
+    Split split(300);
+    for (std::size_t place = 0; place < 15; ++place) split.shares[place].weight = 1;
+    split.run();
+    EXPECT_DOUBLE_EQ(split.shares.front().target, split.shares.back().target);
 }
 
 // The weights differ only by noise. The last holder comes and goes as their number is rounded.
