@@ -241,6 +241,7 @@ void Life::remark(Instant now) {
 
 void Life::flush(Instant now) {
     purses_.settle();
+    purses_.refresh_in_turn(now);
     closings_.expire(now);
     remark(now);
     for (ShardLink& link : links_) around_.counts.refill_messages += link.flush(now) ? 1 : 0;

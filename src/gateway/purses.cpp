@@ -2,6 +2,16 @@
 
 namespace headroom::gateway {
 
+namespace {
+
+// A small firm's accounts have their turn sooner. Batches keep the messages few.
+constexpr Duration turn_per_account = 100us;
+constexpr Duration turn_min = 250ms;
+constexpr Duration turn_max = 1s;
+constexpr std::uint32_t batches_per_turn = 20;
+
+}  // namespace
+
 Purses::Purses(Board& board)
     : board_(board), purses_(board.accounts.size()), due_(board.shards.size()) {}
 
@@ -90,6 +100,18 @@ void Purses::settle() {
 void Purses::refresh(AccountId account) {
     const Purse& purse = purses_[raw(account)];
     if (purse.used != purse.used_reported) make_due(account);
+}
+
+void Purses::refresh_in_turn(Instant now) {
+    if (now < batch_due_) return;
+    const std::uint32_t accounts = board_.account_count.load();
+    batch_due_ =
+        now + std::clamp(accounts * turn_per_account, turn_min, turn_max) / batches_per_turn;
+    batch_ = (batch_ + 1) % batches_per_turn;
+    for (std::uint32_t account = batch_; account < accounts; account += batches_per_turn) {
+        post(AccountId{account});
+        refresh(AccountId{account});
+    }
 }
 
 void Purses::report_all(std::uint32_t shard) {

@@ -29,6 +29,8 @@ public:
 
     // Makes the next report carry the account's totals, if the ledger may have others.
     void refresh(AccountId account);
+    // Does so for every account at least once a second, however little has changed.
+    void refresh_in_turn(Instant now);
     // For a new session.
     void report_all(std::uint32_t shard);
     void take_usage(std::uint32_t shard, std::vector<Usage>& usage);
@@ -75,6 +77,8 @@ private:
     Table<Purse> purses_;
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
+    std::uint32_t batch_ = 0;
+    Instant batch_due_;
 };
 
 }  // namespace headroom::gateway

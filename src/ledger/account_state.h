@@ -30,6 +30,13 @@ struct LastSplit {
     Instant again_at;
 };
 
+// While gateways block an account's orders by its room, they report every change in its use.
+struct Watch {
+    bool on = false;
+    Instant exact_from;
+    Instant until;
+};
+
 struct AccountState {
     std::vector<SeatState> seats;
     Money free;  // The sum over the seats that have reported.
@@ -39,9 +46,8 @@ struct AccountState {
     Sample unlearned;
     LastSplit split;
     Wants wants;
-    bool told_of_room = false;  // Some seat knows how little room there is,
-    Instant scarce_until;       // and is left to block by it until then.
-    bool queued = false;        // These three say which of the leader's lists it is on.
+    Watch watch;
+    bool queued = false;  // These three say which of the leader's lists it is on.
     bool shrunk = false;
     bool waiting = false;
 

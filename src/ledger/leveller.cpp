@@ -10,7 +10,7 @@ constexpr double stale_part = 0.1;
 constexpr Duration stale_after = 1s;
 // A move of less than this part of a target is not worth its messages.
 constexpr double move_part_min = 0.1;
-constexpr Duration scarce_for = 1s;
+constexpr Duration watch_for = 1s;
 // For each gateway.
 constexpr double visits_prior = 4;
 constexpr double visits_remembered = 1000;
@@ -192,17 +192,20 @@ void Leveller::level(Instant now, AccountId id, AccountState& state, Money ceili
     set_watches(id, state);
 
     LastSplit& split = state.split;
-    split.settled =
-        !short_of_budget && may_grant && state.wants.all().empty() && !state.told_of_room;
+    split.settled = !short_of_budget && may_grant && state.wants.all().empty() && !state.watch.on;
     split.roster = roster_;
     split.spare = to_double(pool + state.free);
     split.pool = pool;
     split.limit = book.limit;
     // Budget that was gathered in vain must go back before the next order needs it.
-    const std::optional<Instant> end = state.wants.next_end();
-    if (!end || (split.again_at > now && split.again_at <= *end)) return;
-    split.again_at = *end;
-    alarms_.emplace(*end, id);
+    if (const auto end = state.wants.next_end()) level_again(now, *end, id, state);
+}
+
+// Only the earliest time is kept. The levelling at that time asks again for any later one.
+void Leveller::level_again(Instant now, Instant at, AccountId id, AccountState& state) {
+    if (state.split.again_at > now && state.split.again_at <= at) return;
+    state.split.again_at = at;
+    alarms_.emplace(at, id);
 }
 
 std::optional<AccountId> Leveller::take_due(Instant now) {
@@ -288,28 +291,33 @@ void Leveller::advise_of_room(Instant now, AccountId id, AccountState& state) {
     const double room = std::max(0.0, to_double(state.choice.most - state.known_exposure(book)));
     const auto limit =
         static_cast<float>(std::max(room, to_double(book.limit)) * (1 + float_error));
-    const bool exhausted = room < state.flow.size_at(3);
-    const bool told = std::exchange(state.told_of_room, false);
-    if (told && exhausted) state.scarce_until = now + scarce_for;
-    const bool lapsed = told && now >= state.scarce_until;
+    Watch& watch = state.watch;
+    if (watch.on && room < state.flow.size_at(3)) watch.until = now + watch_for;
+    watch.on = watch.on && now < watch.until;
     for (const Seat seat : seats_) {
         SeatState& seated = state.seats[seat];
-        if (seated.room < room || (lapsed && seated.knows_room)) {
-            seated.room = limit;
-            seated.knows_room = false;
-            mark_changed(seat, id, seated);
-        }
-        state.told_of_room = state.told_of_room || seated.knows_room;
+        if (seated.room >= room && (watch.on || !seated.knows_room)) continue;
+        seated.room = limit;
+        seated.knows_room = false;
+        mark_changed(seat, id, seated);
     }
     for (const Want& want : state.wants.all()) {
         SeatState& seated = state.seats[want.seat];
         if (want.charge <= room * (1 + float_error) || seated.room < want.charge) continue;
-        seated.room = std::min(limit, static_cast<float>((room + want.charge) / 2));
-        seated.knows_room = seated.room < limit;
+        const bool within_limit = want.charge <= limit;
+        if (within_limit) {
+            if (!std::exchange(watch.on, true)) watch.exact_from = now + 2 * sessions_.round_trip();
+            watch.until = now + watch_for;
+        }
+        // Until the watch has brought them in, unreported releases may make room for it.
+        const double doubt = now < watch.exact_from ? report_band * to_double(state.free) : 0;
+        if (within_limit && want.charge <= room + doubt) {
+            level_again(now, watch.exact_from, id, state);
+            continue;
+        }
+        seated.room = within_limit ? static_cast<float>((room + doubt + want.charge) / 2) : limit;
+        seated.knows_room = within_limit;
         mark_changed(want.seat, id, seated);
-        if (!seated.knows_room) continue;
-        state.told_of_room = true;
-        state.scarce_until = now + scarce_for;
     }
 }
 
@@ -319,7 +327,7 @@ void Leveller::set_watches(AccountId id, AccountState& state) {
         SeatState& seated = state.seats[seats_[place]];
         const Share& share = shares_[place];
         seated.low = static_cast<float>(low_of(share));
-        const bool watched = state.told_of_room && (seated.watched || share.spent > 0);
+        const bool watched = state.watch.on && (seated.watched || share.spent > 0);
         if (std::exchange(seated.watched, watched) != watched)
             mark_changed(seats_[place], id, seated);
     }

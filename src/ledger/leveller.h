@@ -46,6 +46,7 @@ private:
     Money grant(AccountId id, AccountState& state, Money pool, double reserve);
     void advise_of_room(Instant now, AccountId id, AccountState& state);
     void set_watches(AccountId id, AccountState& state);
+    void level_again(Instant now, Instant at, AccountId id, AccountState& state);
     void mark_changed(Seat seat, AccountId id, SeatState& state);
 
     Office& office_;

@@ -160,9 +160,10 @@ TEST(Split, HoldersKeepTheirBudgetAgainstEquals) {
     int emptied = 0;
     int emptied_if_forgetful = 0;
     for (std::size_t gateways = 40; gateways < 80; ++gateways) {
-        Split split(10, gateways);
+        Split split(10, 2 * gateways);
         for (int round = 0; round < 50; ++round) {
-            for (Share& share : split.shares) share.weight = 8 * random.between(0.9, 1.1);
+            for (Share& share : std::span(split.shares).first(gateways))
+                share.weight = 8 * random.between(0.9, 1.1);
             Split forgetful = split;
             for (Share& share : forgetful.shares) share.free = 0;
             split.run();

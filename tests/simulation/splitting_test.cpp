@@ -62,6 +62,31 @@ TEST_F(Splitting, ASmallReleaseElsewhereLiftsTheBlock) {
     EXPECT_EQ(reason(1, order(tight, fits + 1), 200ms), Reason::none);
 }
 
+TEST_F(Splitting, AnUnreportedReleaseDoesNotBlockAPatientOrder) {
+    start();
+    const Ticket* small = insist(0, order(tight, 2), 200ms);
+    ASSERT_TRUE(small);
+    const Answer answer = small->answer.value_or(Answer{});
+    const Quantity fits = detail(tight).row.limit.micros / answer.token.unit_charge.micros;
+    world().run_for(100ms);
+    cluster().gateway(0).cancel(answer.token);
+    world().run_for(20ms);
+    EXPECT_EQ(reason(1, order(tight, fits), 200ms), Reason::none);
+}
+
+TEST_F(Splitting, TheLedgerHearsOfTheSmallestChangeWithinASecond) {
+    start();
+    ASSERT_TRUE(insist(0, order(roomy, 1), 100ms));
+    world().run_for(100ms);
+    const Money before = detail(roomy).row.exposure;
+    const Answer answer = ask(0, order(roomy, 1)).answer.value_or(Answer{});
+    world().run_for(1s);
+    EXPECT_EQ(detail(roomy).row.exposure, before + answer.charge);
+    cluster().gateway(0).cancel(answer.token);
+    world().run_for(1s);
+    EXPECT_EQ(detail(roomy).row.exposure, before);
+}
+
 TEST_F(Splitting, AnOrderThatCanNeverFitIsBlockedAtOnceAndMovesNothing) {
     start();
     ask_everywhere(1);
