@@ -130,6 +130,9 @@ Result<Observed> play(const Trial& trial) {
             }
         }
     }
+    // With hundreds of cores some run is always completing, and the books would never be at rest.
+    for (std::uint32_t index = 0; index < trial.risk_cores; ++index)
+        cluster.world().kill({Role::risk, index});
     std::sort(stopwatch.turns.begin(), stopwatch.turns.end());
     return cluster.finish().map([&](audit::Findings findings) {
         return Observed{std::move(findings), std::move(stopwatch.turns)};
