@@ -7,8 +7,8 @@ namespace {
 
 // Budget is ample if every gateway can hold so many of the account's largest orders. Even then this
 // part of the spare is leased, since the flow may change.
-constexpr double ample_orders = 6;
-constexpr double ample_part_min = 0.2;
+constexpr double ample_orders = 2;
+constexpr double ample_part_min = 0.1;
 // Past the threshold, the narrowest cover is used up by any step. A wider one is worth this much.
 constexpr double shocked_part = 0.85;
 // While prices run, one deep recall costs less than one at every step.
