@@ -35,7 +35,7 @@ void OrderMarks::on_reclaimed(Seat seat) {
 
 bool OrderMarks::on_tick(Instant now, double odometer) {
     sweeps_.resize(books_.holders().size());
-    const std::size_t lagged = lagging_.size();
+    const bool all_kept_up = lagging_.empty();
     lagging_.clear();
     swept_at_ = odometer;
     for (Seat seat = 0; seat < sweeps_.size(); ++seat) {
@@ -50,7 +50,7 @@ bool OrderMarks::on_tick(Instant now, double odometer) {
         }
     }
     odometer_ = odometer;
-    return lagging_.size() != lagged;
+    return lagging_.empty() != all_kept_up;
 }
 
 Marks OrderMarks::of(AccountId id) const {

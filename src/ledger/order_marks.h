@@ -24,7 +24,8 @@ public:
     // `odometer` is the reading that the sweep was as new as. A new gateway has no rises.
     void on_sweep(Instant now, Seat seat, double odometer, std::span<const Rise> rises);
     void on_reclaimed(Seat seat);
-    // Call it after each step too. True if a gateway has begun or ceased to lag.
+    // Call it after each step too. True if the first gateway has begun to lag, or the last has
+    // ceased.
     bool on_tick(Instant now, double odometer);
 
     [[nodiscard]] Marks of(AccountId id) const;
