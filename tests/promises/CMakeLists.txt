@@ -1,0 +1,7 @@
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+# An ordinary Python can't load a library that was built with a sanitizer.
+if(NOT HEADROOM_SANITIZE)
+    add_test(NAME promises COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py
+                                   --build ${PROJECT_BINARY_DIR})
+    headroom_live(promises)
+endif()

@@ -1,0 +1,109 @@
+"""Each fill counts once, within two seconds. The clients scripted them, so they know the truth."""
+
+import bisect
+import collections
+import itertools
+import math
+
+import firm
+
+
+def _scripted_fill(order):
+    """What must have filled, or None if a cancel or an amend may have changed that."""
+    if order.has_arrived and not order.amends and not order.events["cancel"]:
+        return order.sent["fill"]
+    return None
+
+
+def fill_count(story):
+    ids = collections.Counter(row["fill"] for row in story.tables["fills"])
+    yield from (f"fill {name} is booked {count} times" for name, count in ids.items() if count > 1)
+    for order in story.orders:
+        told = sum(report["quantity"] for report in order.reports("fill"))
+        least, most = told, order.sent["fill"]
+        if _scripted_fill(order) is not None:
+            least = max(told, _scripted_fill(order))
+        if order.reports("cancelled", "rejected"):
+            most = min(most, told)
+        if not least <= order.filled <= most:
+            yield (f"{order} has {order.filled} lots booked; its script says "
+                   f"{order.sent['fill']} and its client was told {told}")
+
+
+def wrong_books(story):
+    positions = {name: account.position for name, account in firm.ACCOUNTS.items()}
+    cash = {name: account.opening_cash for name, account in firm.ACCOUNTS.items()}
+    for row in story.tables["fills"]:
+        lots = int(row["quantity"]) * (1 if row["side"] == "buy" else -1)
+        positions[row["account"]] += lots
+        cash[row["account"]] -= lots * firm.micros(row["price"])
+    for transfer in story.events["transfer"]:
+        cash[transfer["account"]] += transfer["amount"]
+    exported = {row["account"]: int(row["quantity"]) for row in story.tables["positions"]}
+    for books in story.events["final"]:
+        name = books["account"]
+        if not positions[name] == books["position"] == exported.get(name, 0):
+            yield (f"{name} should hold {positions[name]}; the API says {books['position']} "
+                   f"and the export {exported.get(name, 0)}")
+        # The API's numbers are doubles.
+        if abs(cash[name] - books["cash"]) > 2 * math.ulp(cash[name]):
+            yield f"{name} should have {cash[name]} in cash, and has {books['cash']}"
+
+
+class _Total:
+    """A sum of amounts that each count from some time on."""
+
+    def __init__(self, amounts):
+        amounts = sorted(amounts)
+        self._times = [at for at, _ in amounts]
+        self._sums = [0, *itertools.accumulate(amount for _, amount in amounts)]
+
+    def at(self, time):
+        return self._sums[bisect.bisect_right(self._times, time)]
+
+
+def _fills_by_latest_time(order):
+    told = [(report["at"], report["quantity"]) for report in order.reports("fill")]
+    if order.is_approved and (scripted := _scripted_fill(order)):
+        # The script also dates the fills that a dead gateway never reported.
+        by_script = order.arrived_by + order.sent["life_s"]
+        told = [(min(at, by_script), lots) for at, lots in told]
+        return [*told, (by_script, scripted - sum(lots for _, lots in told))]
+    return told
+
+
+def _is_one_machine_at_most(story, start, end):
+    machines = {fault.get("machine") or fault["node"] for fault in story.events["fault"]
+                if fault["began"] < end and start < fault["at"]}
+    return len(machines) <= 1
+
+
+def sightings(story):
+    """Yields each reading of a position, with the least and the most that it may be."""
+    for account in firm.accounts_of("roomy"):
+        orders = [order for order in story.orders if order.account is account]
+        due = _Total(fill for order in orders for fill in _fills_by_latest_time(order))
+        possible = _Total((order.sent["at"], order.filled) for order in orders)
+        for seen in story.events["seen"]:
+            if seen["account"] == account.name:
+                since = seen["began"] - firm.FILL_DEADLINE_S
+                is_promised = _is_one_machine_at_most(story, since, seen["at"])
+                yield seen, due.at(since) if is_promised else 0, possible.at(seen["at"])
+
+
+def fill_late(story):
+    for seen, least, most in sightings(story):
+        if not least <= seen["position"] <= most:
+            yield (f"{seen['account']} held {seen['position']} at {seen['at']:.3f}, "
+                   f"and not from {least} to {most}")
+
+
+def positions_unreadable(story):
+    """A shard that answers nobody would otherwise never be seen to be late."""
+    for account in firm.accounts_of("roomy"):
+        seen = [each for each in story.events["seen"] if each["account"] == account.name]
+        for before, after in zip(seen, seen[1:]):
+            gap = after["at"] - before["at"]
+            if gap > firm.FILL_DEADLINE_S and _is_one_machine_at_most(story, before["at"],
+                                                                      after["at"]):
+                yield f"{account.name} could not be read for {gap:.1f} s from {before['at']:.3f}"

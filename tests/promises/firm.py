@@ -1,0 +1,92 @@
+"""The firm under test. It is simple enough that its limits can be worked out by hand.
+
+Every account holds one stock or none, so its margin is quantity x price x scan range
+(docs/risk-model.md), and prices take two values: before the shock and after it. Money is in
+millionths, and times are in seconds.
+"""
+
+from dataclasses import dataclass
+from decimal import Decimal
+
+UNIT = 1_000_000
+SYMBOLS = ("AAA", "BBB")
+OPENING_PRICE = 20_000 * UNIT
+SHOCKED_PRICE = 19_000 * UNIT
+SCAN_RANGE_PERCENT = 10
+
+# The product's defaults (docs/configuration.md), and the brief's deadline for fills.
+LEASE_TERM_S = 1.0
+PRICE_AGE_MAX_S = 0.25
+FILL_DEADLINE_S = 2.0
+
+# Each request's price ends in a number of its own, its tag. That finds the request again in any
+# record, whichever protocol carried it and whether or not it was ever answered.
+TAG_SPAN = 100 * UNIT
+
+
+@dataclass(frozen=True)
+class Account:
+    name: str
+    kind: str
+    symbol: str
+    equity: int
+    position: int = 0
+
+    @property
+    def is_swept(self):
+        """Its orders rest until the system cancels them, for a deficit or a kill switch."""
+        return self.kind in ("deficit", "halted")
+
+    @property
+    def opening_cash(self):
+        return self.equity - self.position * OPENING_PRICE
+
+
+def _accounts(kind, count, equity, position=0):
+    return [
+        Account(f"{kind}-{index}", kind, SYMBOLS[index % 2], equity * UNIT, position)
+        for index in range(count)
+    ]
+
+
+ACCOUNTS = {
+    account.name: account
+    for account in (
+        _accounts("cash", 3, 250_000)  # Tight, never filled; money is taken out and put back.
+        + _accounts("long", 3, 1_000_000, 200)  # Tight, filled, and hurt by the shock.
+        + _accounts("roomy", 3, 10_000_000_000)  # Often filled; one on each shard.
+        + _accounts("closing", 1, -200_000, 150)  # Always in deficit: it can only close.
+        + _accounts("deficit", 1, 200_000)  # A withdrawal puts it in deficit for good.
+        + _accounts("halted", 1, 100_000_000)  # The kill switch's target, on a desk of its own.
+    )
+}
+
+
+def accounts_of(*kinds):
+    return [account for account in ACCOUNTS.values() if account.kind in kinds]
+
+
+def margin_of_lot(price):
+    return price * SCAN_RANGE_PERCENT // 100
+
+
+def limit_of(cash, position, price):
+    return cash + position * price - abs(position) * margin_of_lot(price)
+
+
+def worst_loss_of_lot(side, order_price, market_price):
+    """What a lot traded at the order's price can take off the limit."""
+    locked_in = order_price - market_price if side == "buy" else market_price - order_price
+    return margin_of_lot(market_price) + locked_in
+
+
+def tag_of(price):
+    return price % TAG_SPAN
+
+
+def micros(amount):
+    return round(Decimal(str(amount)) * UNIT)
+
+
+def decimal(amount_micros):
+    return Decimal(amount_micros) / UNIT

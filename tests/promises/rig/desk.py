@@ -1,0 +1,111 @@
+"""The risk desk: it moves money, throws the kill switch, watches positions and closes the books."""
+
+import itertools
+import time
+
+import firm
+import record
+from rig.console import Console
+
+PATIENCE_S = 60
+WITHDRAWAL = 120_000 * firm.UNIT
+
+
+class Operator:
+    def __init__(self, layout):
+        self._layout = layout
+        self._log = record.Log(layout.record, "operator")
+        self._ids = itertools.count(1)
+
+    def work(self, stop):
+        for turn, account in enumerate(itertools.cycle(firm.accounts_of("cash"))):
+            self._transfer(account, -WITHDRAWAL)
+            self.halt(("account", "halted-0") if turn % 2 else ("desk", "halted"), stop)
+            self._transfer(account, WITHDRAWAL)
+            if turn == 2:
+                self._transfer(firm.ACCOUNTS["deficit-0"], -2 * firm.ACCOUNTS["deficit-0"].equity)
+            if stop.wait(0.7):
+                return
+
+    def halt(self, scope, stop):
+        self._command("halt", ["kill", *scope, "--cancel"])
+        stop.wait(0.7)
+        self._log.write("reviving")
+        self._command("revive", ["revive", *scope])
+
+    def _transfer(self, account, amount):
+        words = ["deposit" if amount > 0 else "withdraw", account.name, firm.decimal(abs(amount))]
+        # The second time must change nothing.
+        self._command("transfer", words, times=2, account=account.name, amount=amount)
+
+    def _command(self, event, words, times=1, **fields):
+        identity = f"{next(self._ids):x}"
+        began = time.monotonic()
+        for time_number in range(times):
+            while (done := self._layout.command(*words, "--why", "test", "--id", identity,
+                                                "--timeout", 3)).returncode:
+                if time.monotonic() > began + PATIENCE_S:
+                    raise RuntimeError(f"{words} never took effect: {done.stdout}{done.stderr}")
+                time.sleep(0.1)
+            if time_number == 0:
+                self._log.write(event, began=began, **fields)
+
+
+def watch(layout, name, stop):
+    log, console = record.Log(layout.record, f"watcher-{name}"), Console(layout)
+    while not stop.wait(0.2):
+        began = time.monotonic()
+        if books := console.books_of(name):
+            log.write("seen", began=began, **books)
+
+
+def close_books(layout):
+    """Once all orders have ended: records the books, exports the records and tries the limits."""
+    log, console = record.Log(layout.record, "closer"), Console(layout)
+    _books_once(console, lambda books: not books["unabsorbed"] and not books["held_back"],
+                PATIENCE_S)
+    finals = _books_once(console, lambda books: not books["exposure"], 5)
+    for books in finals:
+        log.write("final", **books)
+    log.write("left_open", orders=sum(each["open_orders"]
+                                      for each in console.get("overview")["gateways"]))
+    for table in record.TABLES:
+        done = layout.command("export", table, layout.record / f"{table}.csv")
+        if done.returncode:
+            raise RuntimeError(f"export {table}: {done.stderr}")
+    price = firm.SHOCKED_PRICE if (layout.folder / "shocked").exists() else firm.OPENING_PRICE
+    for books in finals:
+        if firm.ACCOUNTS[books["account"]].kind in ("cash", "long"):
+            _probe(layout, log, books, price)
+
+
+def _books_once(console, is_ready, patience_s):
+    """All accounts' books, once all are ready or the time is up."""
+    give_up = time.monotonic() + patience_s
+    while True:
+        all_books = [console.books_of(name) for name in firm.ACCOUNTS]
+        is_late = time.monotonic() > give_up
+        if all(all_books) and (is_late or all(map(is_ready, all_books))):
+            return all_books
+        if is_late:
+            raise RuntimeError("some accounts' books can't be read")
+        time.sleep(0.3)
+
+
+def _probe(layout, log, books, price):
+    """Orders just over the whole limit, then most of it. The second needs every budget back."""
+    account = firm.ACCOUNTS[books["account"]]
+    lots = firm.limit_of(books["cash"], books["position"], price) // firm.margin_of_lot(price)
+    for fits, quantity in ((False, max(lots, 0) + 1), (True, lots * 9 // 10)):
+        if quantity < 1:
+            continue
+        give_up = time.monotonic() + 15
+        while True:
+            done = layout.command("order", "buy", account.name, account.symbol, quantity, "--price",
+                                  firm.decimal(price), "--patience-ms", 1000, "--client",
+                                  "client-0")
+            # A refusal (4) means "can't tell now", so it is asked again.
+            if done.returncode != 4 or time.monotonic() > give_up:
+                break
+        log.write("probe", account=account.name, fits=fits, exit_code=done.returncode,
+                  output=done.stdout + done.stderr)

@@ -1,0 +1,125 @@
+"""The nodes and clients that run on this machine, and the faults that can be done to each."""
+
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import firm
+from rig.layout import CLIENTS, EMBEDDED, write_csv, write_reference
+
+SUITE = Path(__file__).resolve().parents[1]
+REPAIRS = {"kill": "start", "wipe": "start", "rollback": "start", "pause": "resume", "cut": "heal"}
+
+
+class Processes:
+    def __init__(self, layout):
+        self._layout = layout
+        self._running = {}
+        self._ticks = layout.folder / "ticks"
+        self._feed_start = time.time()
+        write_reference(self._ticks)
+        write_csv(self._ticks / "orders.csv",
+                  "time_us gateway account symbol side quantity price life_us fill_quantity", [])
+        (layout.folder / "logs").mkdir(exist_ok=True)
+
+    def start(self, node):
+        layout = self._layout
+        if node == EMBEDDED:
+            self.start_client(len(CLIENTS) - 1)
+        elif node == "feed:0":
+            self._spawn(node, layout.program, "play", node, self._ticks, "--linger", 7200,
+                        "--cluster", layout.cluster_file, "--history", layout.folder / "history",
+                        "--start-at", self._feed_start)
+        else:
+            self._spawn(node, layout.program, "node", node, layout.cluster_file)
+
+    def start_client(self, number):
+        way, gateway = CLIENTS[number]
+        self._spawn(EMBEDDED if way == "embedded" else f"client:{number}", sys.executable, "-B",
+                    "-m", "clients", self._layout.folder, number, way, gateway)
+
+    def wait_for_clients(self):
+        """Returns the exit code of each."""
+        names = [name for name in self._running if name.startswith("client") or name == EMBEDDED]
+        return {name: self._running.pop(name).wait(timeout=90) for name in names}
+
+    def ended_by_themselves(self):
+        return {name: code for name, process in self._running.items()
+                if (code := process.poll()) is not None}
+
+    def plan_shock(self, delay_s):
+        """Replaces the feed with one whose prices fall after the delay, and returns when."""
+        self.kill("feed:0")
+        price = firm.decimal(firm.SHOCKED_PRICE)
+        write_csv(self._ticks / "ticks.csv", "time_us symbol price",
+                  [(int(delay_s * 1e6), symbol, price) for symbol in firm.SYMBOLS])
+        self._feed_start, shock_at = time.time(), time.monotonic() + delay_s
+        self.start("feed:0")
+        return shock_at
+
+    def kill(self, node):
+        self._signal(node, signal.SIGKILL)
+        self._running.pop(node).wait()
+
+    def pause(self, node):
+        self._signal(node, signal.SIGSTOP)
+        os.waitid(os.P_PID, self._running[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self, node):
+        self._signal(node, signal.SIGCONT)
+
+    def cut(self, node, is_cut=True):
+        """Uses the hook that `testing.fault_hooks` turns on: a count, then a byte for each way."""
+        with open(self._layout.data / "run" / f"{_folder_name(node)}.faults", "r+b", 0) as file:
+            count, = struct.unpack("<Q", file.read(8))
+            os.pwrite(file.fileno(), struct.pack("<Q", count + 1), 0)
+            os.pwrite(file.fileno(), bytes([is_cut, is_cut]), 8)
+            os.pwrite(file.fileno(), struct.pack("<Q", count + 2), 0)
+
+    def heal(self, node):
+        self.cut(node, is_cut=False)
+
+    def wipe(self, node):
+        self.kill(node)
+        for parent in (self._layout.data, self._layout.rings):
+            shutil.rmtree(parent / _folder_name(node), ignore_errors=True)
+
+    def copy_disk(self, node):
+        disk = self._layout.data / _folder_name(node)
+        if disk.exists():
+            shutil.copytree(disk, self._copy_of(node))
+
+    def rollback(self, node):
+        self.wipe(node)
+        if self._copy_of(node).exists():
+            shutil.copytree(self._copy_of(node), self._layout.data / _folder_name(node))
+
+    def kill_all(self):
+        for node in list(self._running):
+            self.kill(node)
+        shutil.rmtree(self._layout.rings, ignore_errors=True)
+
+    def _copy_of(self, node):
+        return self._layout.folder / "copies" / _folder_name(node)
+
+    def _signal(self, node, number):
+        # An etcd node is two processes, so each node has a process group.
+        if self._running[node].returncode is None:
+            os.killpg(self._running[node].pid, number)
+
+    def _spawn(self, name, *words):
+        environment = {**os.environ, "PYTHONPATH": str(SUITE.parents[1] / "python"),
+                       "HEADROOM_LIBRARY": str(self._layout.build / "libheadroom.so")}
+        with open(self._layout.folder / "logs" / f"{_folder_name(name)}.log", "ab") as log:
+            self._running[name] = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", *map(str, words)], cwd=SUITE, env=environment,
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+
+
+def _folder_name(node):
+    return node.replace(":", "-")
