@@ -11,7 +11,7 @@ ledger::CoverChoice revoke_all(const ledger::Situation& situation);
 template <int percent>
 ledger::CoverChoice keep_flat_part(const ledger::Situation& situation) {
     ledger::CoverChoice choice = revoke_all(situation);
-    if (choice.reach >= ledger::rungs.front()) return choice;
+    if (choice.reach >= situation.spread + ledger::rungs[1]) return choice;
     const Money kept = money_below(to_double(situation.bounds.calm_capacity()) * percent / 100);
     return {.reach = model::grid_reach, .capacity = kept, .aim = kept, .most = kept};
 }
