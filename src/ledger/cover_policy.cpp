@@ -1,5 +1,7 @@
 // Trades cover against budget. A wide cover lets a gateway trade through a shock with no word from
 // the ledger, but less may be leased under it, and small budgets refuse orders every day.
+#include <numeric>
+
 #include "ledger/policies.h"
 
 namespace headroom::ledger {
@@ -20,6 +22,7 @@ struct HeldTry {
     double lead;  // On the spread.
 };
 constexpr std::array<HeldTry, 3> held_tries{{{0.1, 0.03}, {0.02, 0.02}, {0.02, 0.004}}};
+// Past the threshold the capacity wavers, and an account stops whenever it holds more.
 constexpr double wavering_part = 0.01;
 
 // The least that leaves time for the next step of the reference prices to reach the gateways.
@@ -36,21 +39,36 @@ double enough_of(const Situation& situation, double spare, bool calm) {
     return ample > 0 ? std::clamp(ample, ample_part_min * spare, part * spare) : part * spare;
 }
 
-// The widest rung that leaves `enough` sets the aim. Until a recall has brought what is held under
-// it, the account rests on the widest that it fits. Empty if no rung past `reach_min` will do.
+// The widest footing past `reach_min` that can hold `amount`. Each rung tried may cost a bound, so
+// it bisects. Capacity falls with reach only roughly, but whatever it finds has been tried.
+std::optional<Footing> widest_holding(Bounds& bounds, Money amount, double reach_min) {
+    std::size_t low = std::ranges::upper_bound(rungs, reach_min) - rungs.begin();
+    std::size_t high = rungs.size();
+    std::optional<Footing> found;
+    for (std::size_t rung = high - 1; low < high; rung = std::midpoint(low, high)) {
+        const Footing footing = bounds.at_rung(rung);
+        if (footing.capacity < amount) {
+            high = rung;
+            continue;
+        }
+        low = rung + 1;
+        if (footing.reach > reach_min) found = footing;
+    }
+    return found;
+}
+
+// The widest footing that leaves `enough` sets the aim. Until a recall has brought what is held
+// under it, the account rests on the widest that it fits.
 std::optional<CoverChoice> widen(const Situation& situation, CoverChoice choice, double enough,
                                  double reach_min) {
     const Money wanted = situation.exposure + money_below(enough);
-    bool aimed = false;
-    for (std::size_t rung = rungs.size(); rung-- > 0 && rungs[rung] > choice.reach;) {
-        if (!aimed && rungs[rung] <= reach_min) break;
-        const Footing footing = situation.bounds.at_rung(rung);
-        if (footing.capacity < wanted || footing.reach <= choice.reach) continue;
-        if (!std::exchange(aimed, true)) choice.aim = std::min(footing.capacity, choice.most);
-        if (footing.capacity >= situation.held)
-            return CoverChoice{footing.reach, footing.capacity, choice.aim, choice.most};
-    }
-    return aimed ? std::optional(choice) : std::nullopt;
+    auto footing = widest_holding(situation.bounds, wanted, std::max(reach_min, choice.reach));
+    if (!footing) return std::nullopt;
+    choice.aim = std::min(footing->capacity, choice.most);
+    if (footing->capacity < situation.held)
+        footing = widest_holding(situation.bounds, situation.held, choice.reach);
+    if (!footing) return choice;
+    return CoverChoice{footing->reach, footing->capacity, choice.aim, choice.most};
 }
 
 }  // namespace
@@ -63,7 +81,6 @@ CoverChoice cover_from_bounds(const Situation& situation) {
     const Footing tightest =
         calm ? Footing{bounds.calm_capacity(), calm_reach} : bounds.at_rung(narrowest);
     CoverChoice choice{tightest.reach, tightest.capacity, tightest.capacity, tightest.capacity};
-    // Past the threshold the capacity wavers, and an account stops whenever it holds more.
     if (!calm && choice.most < bounds.limit())
         choice.aim -= money_above(wavering_part * std::abs(to_double(choice.most)));
     const double spare = to_double(choice.aim - situation.exposure);
