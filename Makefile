@@ -1,24 +1,27 @@
 JOBS ?= $(shell nproc)
+export JOBS
+JSPUREFIX := tests/clients/jspurefix
 
-.PHONY: build build-all demo test lint format clean
+.PHONY: build build-all demo test test-address test-thread test-packages lint format clean
 
 build:
 	@scripts/install-packages scripts/packages.txt
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADROOM_TESTS=OFF
 	cmake --build build -j $(JOBS) --target headroom headroom_shared
 
-build-all:
-	@scripts/install-packages scripts/packages.txt scripts/packages-test.txt
-	cmake -S . -B build -G Ninja -DHEADROOM_TESTS=ON
+build-all: build/compile_commands.json
 	cmake --build build -j $(JOBS)
 
 demo: build
 	build/headroom demo
 
-test: build-all
-	ctest --test-dir build --output-on-failure -j $$(( ($(JOBS) + 3) / 4 ))
+test: build-all $(JSPUREFIX)/node_modules
+	ctest --test-dir build --output-on-failure -j $(JOBS)
 
-lint: build-all
+test-address test-thread: test-%: test-packages $(JSPUREFIX)/node_modules
+	scripts/sanitize $*
+
+lint: build/compile_commands.json
 	scripts/lint
 
 format:
@@ -26,3 +29,13 @@ format:
 
 clean:
 	rm -rf build build-*
+
+test-packages:
+	@scripts/install-packages scripts/packages.txt scripts/packages-test.txt
+
+build/compile_commands.json: test-packages
+	cmake -S . -B build -G Ninja -DHEADROOM_TESTS=ON
+
+$(JSPUREFIX)/node_modules: $(JSPUREFIX)/package-lock.json | test-packages
+	@command -v npm >/dev/null || scripts/install-packages scripts/packages-node.txt
+	cd $(JSPUREFIX) && npm ci --ignore-scripts --no-audit --no-fund

@@ -71,10 +71,8 @@ def one_writer(port):
 
 
 def full_load(port, start):
-    loads = [
-        start(["etcdctl", "--endpoints", url(port), "check", "perf", "--load=xl", f"--prefix=/{n}/"])
-        for n in range(4)
-    ]
+    check = ["etcdctl", "--endpoints", url(port), "check", "perf", "--load=xl"]
+    loads = [start([*check, f"--prefix=/{n}/"]) for n in range(4)]
     time.sleep(8)
     before, began = int(status(port)["header"]["revision"]), time.monotonic()
     time.sleep(8)
@@ -93,16 +91,19 @@ def main(folder):
         cleanup.callback(shutil.rmtree, folder)
 
         def start(command):
-            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT)
             cleanup.enter_context(process)
             cleanup.callback(process.kill)
             return process
 
         cluster = ",".join(f"m{n}={url(port)}" for n, port in enumerate(peers))
         members = [
-            start(["etcd", f"--name=m{n}", f"--data-dir={folder}/m{n}", f"--initial-cluster={cluster}",
-                   f"--listen-peer-urls={url(peers[n])}", f"--initial-advertise-peer-urls={url(peers[n])}",
-                   f"--listen-client-urls={url(clients[n])}", f"--advertise-client-urls={url(clients[n])}"])
+            start(["etcd", f"--name=m{n}", f"--data-dir={folder}/m{n}",
+                   f"--initial-cluster={cluster}",
+                   f"--listen-peer-urls={url(peers[n])}",
+                   f"--initial-advertise-peer-urls={url(peers[n])}",
+                   f"--listen-client-urls={url(clients[n])}",
+                   f"--advertise-client-urls={url(clients[n])}"])
             for n in range(3)
         ]
         for port in clients:

@@ -22,6 +22,8 @@ public:
         return std::min(wanted, disk_.next_due());
     }
 
+    [[nodiscard]] Node& inner() { return *node_; }
+
 private:
     journal::MemoryDisk& disk_;
     std::unique_ptr<Node> node_;

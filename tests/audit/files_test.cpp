@@ -5,7 +5,7 @@
 
 #include "audit/scene.h"
 #include "history/cut.h"
-#include "history/scratch_folder.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::audit {
 namespace {
@@ -51,7 +51,7 @@ TEST(Machines, AnOverspendWithinTheDoubtIsReportedButNotCounted) {
 }
 
 TEST(Shares, ACutHistoryGivesTheSameFindingsAsThatShareOfTheWhole) {
-    const history::ScratchFolder folder;
+    const support::TemporaryFolder folder;
     Scene scene(history::Recorder(folder.path() / "whole"));
     take_turns(scene);
     const Placed first = scene.order(2000, 400, {.account = AccountId{1}});
@@ -72,7 +72,7 @@ TEST(Shares, ACutHistoryGivesTheSameFindingsAsThatShareOfTheWhole) {
 }
 
 TEST(Export, AnswersAreInTimeOrderAndNamesStayText) {
-    const history::ScratchFolder folder;
+    const support::TemporaryFolder folder;
     Scene scene;
     scene.order(20, 3, {.account = AccountId{1}});
     scene.order(10, 2000, {.gateway = 1, .reason = Reason::no_headroom});

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/result.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::bench {
 
@@ -19,15 +20,8 @@ inline constexpr std::string_view small =
 
 class Bench : public testing::Test {
 protected:
-    void SetUp() override {
-        std::string name = testing::TempDir() + "bench-XXXXXX";
-        folder_ = mkdtemp(name.data());
-        fs::create_directory(folder_ / "scratch");
-    }
-    void TearDown() override {
-        EXPECT_TRUE(fs::is_empty(folder_ / "scratch"));
-        fs::remove_all(folder_);
-    }
+    void SetUp() override { fs::create_directory(folder_ / "scratch"); }
+    void TearDown() override { EXPECT_TRUE(fs::is_empty(folder_ / "scratch")); }
 
     // `headroom` is on the script's path.
     int shell(const std::string& script) {
@@ -75,7 +69,8 @@ protected:
         return report;
     }
 
-    fs::path folder_;
+    const support::TemporaryFolder temporary_;
+    const fs::path folder_ = temporary_.path();
 };
 
 }  // namespace headroom::bench

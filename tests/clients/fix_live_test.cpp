@@ -114,10 +114,9 @@ TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
     }
 }
 
-// Optional, as it needs Node.js: run `npm ci --ignore-scripts` in tests/clients/jspurefix first.
 TEST(FixInterop, JspurefixTradesAndCarriesOnAfterAKill) {
     const std::filesystem::path folder = SOURCE_FOLDER "/tests/clients/jspurefix";
-    if (!std::filesystem::exists(folder / "node_modules")) GTEST_SKIP();
+    ASSERT_TRUE(std::filesystem::exists(folder / "node_modules")) << "`make test` installs it";
     LiveCluster live;
     setenv("HEADROOM_SECRET", live.options.secret.c_str(), 1);
     const std::string command = fmt::format("timeout 50 node '{}/trader.js' {}", folder.string(),

@@ -7,17 +7,12 @@
 #include "cluster/sample.h"
 #include "csv/reference_files.h"
 #include "frontend/local_client.h"
-#include "frontend/scratch_folder.h"
-#include "runtime/clock.h"
+#include "support/results.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::frontend {
 
-// Throws, with the cause, if the result is an error.
-template <class T>
-T must(Result<T> result) {
-    if (!result) throw std::runtime_error(result.error());
-    if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
+using support::must;
 
 // Calls `step` until it returns true, for up to 30 seconds.
 inline bool eventually(const std::function<bool()>& step) {
@@ -65,7 +60,7 @@ public:
         return 0;
     }
 
-    ScratchFolder folder;
+    support::TemporaryFolder folder;
     std::unique_ptr<cluster::LocalCluster> nodes;
     ClientOptions options;
 };

@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "support/temporary_folder.h"
+
 namespace headroom::disk {
 namespace {
 
@@ -15,12 +17,7 @@ using testing::HasSubstr;
 
 class RealDisk : public testing::Test {
 protected:
-    RealDisk() {
-        std::string pattern = testing::TempDir() + "headroom-disk-XXXXXX";
-        root = mkdtemp(pattern.data());
-        disk = open_file_disk(folder()).value();
-    }
-    ~RealDisk() override { std::filesystem::remove_all(root); }
+    RealDisk() { disk = open_file_disk(folder()).value(); }
 
     [[nodiscard]] std::filesystem::path folder() const { return root / "new" / "node"; }
 
@@ -42,7 +39,7 @@ protected:
                     .data = Buffer(block_bytes, fill)});
     }
 
-    std::filesystem::path root;
+    support::TemporaryFolder root;
     std::unique_ptr<FileDisk> disk;
 };
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "frontend/scratch_folder.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::frontend {
 namespace {
@@ -11,7 +11,7 @@ using std::filesystem::perms;
 using testing::HasSubstr;
 
 TEST(Clients, TheCreatedFileIsPrivateAndIsNeverReplaced) {
-    const ScratchFolder folder;
+    const support::TemporaryFolder folder;
     const auto path = folder.path() / "clients.toml";
     ASSERT_TRUE(create_clients_file(path));
     EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);

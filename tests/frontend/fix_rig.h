@@ -7,8 +7,8 @@
 
 #include "fix/framing.h"
 #include "fix/service.h"
-#include "frontend/scratch_folder.h"
 #include "frontend/scripted_backend.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::frontend {
 
@@ -73,7 +73,7 @@ public:
         return messages;
     }
 
-    ScratchFolder folder;
+    support::TemporaryFolder folder;
     Credentials client = test_clients[0];
     int sequence = 0;
     std::optional<ScriptedBackend> backend;

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "history/scratch_folder.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::history {
 namespace {
@@ -21,7 +21,7 @@ protected:
         return std::filesystem::directory_iterator(folder.path())->path();
     }
 
-    ScratchFolder folder;
+    support::TemporaryFolder folder;
 };
 
 TEST_F(Files, AKilledWriterLeavesWholeRecords) {

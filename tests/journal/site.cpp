@@ -2,33 +2,9 @@
 
 #include <cstdlib>
 
+#include "simulation/disk_node.h"
+
 namespace headroom::journal {
-
-namespace {
-
-// Moves a node's disk along with its clock.
-class WithDisk final : public Node {
-public:
-    WithDisk(MemoryDisk& disk, std::unique_ptr<Node> inner)
-        : disk_(disk), inner_(std::move(inner)) {}
-
-    void on_message(Instant now, NodeId from, Frame frame) override {
-        disk_.advance(now);
-        inner_->on_message(now, from, frame);
-    }
-    Instant on_tick(Instant now) override {
-        disk_.advance(now);
-        const Instant wanted = inner_->on_tick(now);
-        return std::min(wanted, disk_.next_due());
-    }
-    [[nodiscard]] Node& inner() { return *inner_; }
-
-private:
-    MemoryDisk& disk_;
-    std::unique_ptr<Node> inner_;
-};
-
-}  // namespace
 
 Site::Site(std::uint64_t seed, const Topology& topology, KeeperSizes sizes)
     : settings{.topology = topology}, seed_(seed), sizes_(sizes), world(seed) {
@@ -39,7 +15,7 @@ Site::Site(std::uint64_t seed, const Topology& topology, KeeperSizes sizes)
     for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
         world.add(ledger(index), [this, index](Host& host) {
             MemoryDisk& own = disk(ledger(index));
-            return std::make_unique<WithDisk>(
+            return std::make_unique<sim::DiskNode>(
                 own, std::make_unique<LedgerNode>(host, own, settings, index, load, witness));
         });
     }
@@ -48,7 +24,8 @@ Site::Site(std::uint64_t seed, const Topology& topology, KeeperSizes sizes)
 void Site::add_keeper(std::uint32_t index) {
     world.add(keeper(index), [this, index](Host& host) {
         MemoryDisk& own = disk(keeper(index));
-        return std::make_unique<WithDisk>(own, make_keeper(host, own, settings, index, sizes_));
+        return std::make_unique<sim::DiskNode>(own,
+                                               make_keeper(host, own, settings, index, sizes_));
     });
 }
 
@@ -79,7 +56,7 @@ WritingNode* Site::writing(std::uint32_t index) {
 }
 
 LedgerNode* Site::ledger_node(std::uint32_t index) {
-    auto* node = static_cast<WithDisk*>(world.node(ledger(index)));
+    auto* node = static_cast<sim::DiskNode*>(world.node(ledger(index)));
     return node == nullptr ? nullptr : static_cast<LedgerNode*>(&node->inner());
 }
 

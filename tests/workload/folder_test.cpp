@@ -6,6 +6,7 @@
 #include <set>
 
 #include "csv/reference_files.h"
+#include "support/temporary_folder.h"
 #include "workload/faults.h"
 #include "workload/generator.h"
 
@@ -24,12 +25,6 @@ const Recipe chaos{.kind = Kind::chaos,
 
 class Folder : public testing::Test {
 protected:
-    void SetUp() override {
-        std::string name = testing::TempDir() + "workload-XXXXXX";
-        folder_ = mkdtemp(name.data());
-    }
-    void TearDown() override { std::filesystem::remove_all(folder_); }
-
     Result<std::string> read_rows(const std::string& rows) {
         std::ofstream(folder_ / "orders.csv")
             << "time_us,gateway,account,symbol,side,quantity,price,life_us,fill_quantity\n"
@@ -44,7 +39,8 @@ protected:
         return faults ? "none" : faults.error();
     }
 
-    std::filesystem::path folder_;
+    const support::TemporaryFolder temporary_;
+    const std::filesystem::path folder_ = temporary_.path();
     Generator generator_{chaos};
     std::vector<ScheduledOrder> read_;
 };
