@@ -72,6 +72,7 @@ int main(int count, char** arguments) {
         measure(place.empty() ? "MemoryStore" : "FileStore", *stock,
                 [&] { stock->count_incoming(); });
     }
-    const auto mapped = Store::open(folder + "/mapped.fix").value();
+    const auto mapped =
+        Store::open({folder + "/mapped.fix", folder + "/mapped.witness"}, true).value();
     measure("mapped log", *mapped, [&] { INVARIANT(mapped->commit()); });
 }

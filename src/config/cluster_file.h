@@ -83,6 +83,8 @@ struct ClusterFile {
     [[nodiscard]] Path rings_root() const;
     // Belongs to this gateway alone. It may not exist yet.
     [[nodiscard]] Path gateway_ring_folder(std::uint32_t gateway) const;
+    // An empty file in that folder, which shows that the folder is as old as the cluster.
+    [[nodiscard]] Path founding_mark(std::uint32_t gateway) const;
 };
 
 // "ledger" for "ledger:2".

@@ -197,6 +197,10 @@ Path ClusterFile::gateway_ring_folder(std::uint32_t gateway) const {
     return rings_root() / fmt::format("gateway-{}", gateway);
 }
 
+Path ClusterFile::founding_mark(std::uint32_t gateway) const {
+    return gateway_ring_folder(gateway) / "founded";
+}
+
 Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) {
     if (file.base_port == 0) {
         return failure("the cluster of {} has never been started", file.path.string());

@@ -65,9 +65,8 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
         const std::string& text = message.field(tag::msg_seq_num);
         int sequence = 0;
         std::from_chars(text.data(), text.data() + text.size(), sequence);
-        const bool resent = message.field(tag::poss_resend) == "Y";
-        const bool unsure =
-            store_.may_have_forgotten(sequence) || (resent && store_.may_have_forgotten_any());
+        const bool unsure = store_.may_have_forgotten(sequence) ||
+                            (is_repeat(message) && store_.may_have_forgotten_any());
         if (unsure) lifecycle_.send(business_reject(message, maybe_forgotten));
         return unsure;
     }

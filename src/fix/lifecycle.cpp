@@ -4,6 +4,13 @@
 #include "runtime/clock.h"
 
 namespace headroom::fix {
+namespace {
+
+Reason denial_in(const Outcome& outcome) {
+    return outcome.fate == Fate::denied ? outcome.answer.reason : Reason::gateway_down;
+}
+
+}  // namespace
 
 // ExecIDs count on from the wall clock's nanoseconds, so a restart repeats none.
 Lifecycle::Lifecycle(Store& store, Send send)
@@ -79,11 +86,10 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
         accept(ticket);
         replace(ticket);
     }
-    refuse_replace(ticket, Objection::other, text_of(Reason::gateway_down));
+    if (ticket.replacing) refuse_lost_replace(ticket, outcomes);
     if (ticket.ended()) return;
     if (outcomes.front().fate != Fate::approved) {
-        const bool denied = outcomes.front().fate == Fate::denied;
-        const Reason reason = denied ? outcomes.front().answer.reason : Reason::gateway_down;
+        const Reason reason = denial_in(outcomes.front());
         return reject(ticket, reason, text_of(reason));
     }
     if (ticket.legs.front().token == Token{})
@@ -101,7 +107,27 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
     if (const Quantity missed = filled - ticket.filled; missed > 0) {
         fill(ticket, missed, price_near((value - ticket.value) / static_cast<double>(missed)));
     }
-    if (!ticket.ended() && resting == 0) cancel(ticket);
+    if (ticket.ended() || resting > 0) return;
+    if (store_.may_have_forgotten_any()) {
+        ticket.text =
+            "this gateway lost records of the session; a replacement that it has forgotten may "
+            "still be live";
+    }
+    cancel(ticket);
+}
+
+// Nothing rests or has traded under the replacement. If the order has ended, the records don't say
+// whether it was replaced first, and that makes no difference to its fills.
+void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const Outcome> outcomes) {
+    const Outcome& replacement = outcomes.back();
+    if (replacement.fate != Fate::approved) {
+        return refuse_replace(ticket, Objection::other, text_of(denial_in(replacement)));
+    }
+    if (std::ranges::any_of(outcomes, [](const Outcome& leg) { return leg.resting > 0; })) {
+        return refuse_replace(ticket, Objection::other, "approved, but not taken by the exchange");
+    }
+    refuse_replace(ticket, Objection::too_late,
+                   "approved, but the order has ended, and nothing traded under the replacement");
 }
 
 void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {

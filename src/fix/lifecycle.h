@@ -35,6 +35,7 @@ private:
     void fill(Ticket& ticket, Quantity quantity, Price price);
     void cancel(Ticket& ticket);
     void replace(Ticket& ticket);
+    void refuse_lost_replace(Ticket& ticket, std::span<const Outcome> outcomes);
     void refuse_replace(Ticket& ticket, Objection objection, std::string text);
 
     Store& store_;

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <fstream>
+#include <random>
 
 namespace headroom::fix {
 namespace {
@@ -17,8 +18,8 @@ constexpr std::size_t growth_bytes = 4 << 20;
 struct Header {
     std::array<char, 8> magic{'H', 'R', 'F', 'I', 'X', 'L', 'O', 'G'};
     std::uint32_t version = 1;
-    std::uint32_t synced = 0;
-    std::uint64_t boot = 0;  // While the machine stays up, the page cache holds every write.
+    std::uint32_t padding = 0;
+    std::uint64_t id = 0;  // New each time that the log is rewritten.
     std::uint64_t committed = 0;
 };
 
@@ -44,8 +45,14 @@ tl::unexpected<std::string> system_failure(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<bool> MappedLog::read(const std::filesystem::path& path,
-                             const std::function<void(Bytes)>& visit) {
+struct MappedLog::Witness {
+    std::uint64_t boot = 0;  // While the machine stays up, the page cache holds every write.
+    std::uint64_t log_id = 0;
+    std::uint64_t committed = 0;
+};
+
+Result<bool> MappedLog::read(const LogPaths& paths, const std::function<void(Bytes)>& visit) {
+    const std::filesystem::path& path = paths.log;
     std::ifstream file(path, std::ios::binary);
     if (!file) return system_failure(path);
     const auto take = [&](void* data, std::size_t size) {
@@ -67,32 +74,47 @@ Result<bool> MappedLog::read(const std::filesystem::path& path,
         visit(record);
         at += sizeof prefix + record.size();
     }
-    return header.synced != 0 || (header.boot != 0 && header.boot == this_boot());
+    Witness witness;
+    std::ifstream(paths.witness, std::ios::binary)
+        .read(reinterpret_cast<char*>(&witness), sizeof witness);
+    return witness.boot != 0 && witness.boot == this_boot() && witness.log_id == header.id &&
+           witness.committed <= header.committed;
 }
 
-Result<std::unique_ptr<MappedLog>> MappedLog::create(const std::filesystem::path& path) {
+Result<std::unique_ptr<MappedLog>> MappedLog::create(const LogPaths& paths) {
+    const std::filesystem::path& path = paths.log;
     Descriptor file(::open(draft_of(path).c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
     if (!file) return system_failure(draft_of(path));
     std::unique_ptr<MappedLog> log(new MappedLog(path, std::move(file)));
     if (!log->grow()) return system_failure(draft_of(path));
-    new (log->bytes_) Header{.boot = this_boot()};
+    std::random_device random;
+    new (log->bytes_) Header{.id = std::uint64_t{random()} << 32 | random()};
     log->size_ = sizeof(Header);
+
+    const Descriptor witness(::open(paths.witness.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    if (!witness) return system_failure(paths.witness);
+    errno = posix_fallocate(witness.get(), 0, sizeof(Witness));
+    if (errno != 0) return system_failure(paths.witness);
+    void* memory =
+        ::mmap(nullptr, sizeof(Witness), PROT_READ | PROT_WRITE, MAP_SHARED, witness.get(), 0);
+    if (memory == MAP_FAILED) return system_failure(paths.witness);
+    log->witness_ = static_cast<Witness*>(memory);
     return log;
 }
 
 MappedLog::~MappedLog() {
+    if (witness_ != nullptr) ::munmap(witness_, sizeof(Witness));
     if (bytes_ == nullptr) return;
-    reinterpret_cast<Header*>(bytes_)->synced = ::fdatasync(file_.get()) == 0;
     ::munmap(bytes_, capacity_);
     ::fdatasync(file_.get());
 }
 
-// The old file may be marked as complete, so it must never come back after a power cut.
 Result<> MappedLog::install() {
     if (!commit()) return failure("{}: the disk is full", path_.string());
     if (::fsync(file_.get()) != 0 || ::rename(draft_of(path_).c_str(), path_.c_str()) != 0) {
         return system_failure(path_);
     }
+    *witness_ = {this_boot(), reinterpret_cast<const Header*>(bytes_)->id, size_};
     const Descriptor folder(::open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
     return ::fsync(folder.get()) == 0 ? Result<>{} : system_failure(path_);
 }
@@ -130,8 +152,12 @@ Bytes MappedLog::at(std::size_t place) const {
 
 bool MappedLog::commit() {
     if (broken_) return false;
-    std::atomic_ref(reinterpret_cast<Header*>(bytes_)->committed)
-        .store(size_, std::memory_order_release);
+    auto* header = reinterpret_cast<Header*>(bytes_);
+    std::atomic_ref(header->committed).store(size_, std::memory_order_release);
+    // Until install(), the witness speaks for the old file.
+    if (witness_->log_id == header->id) {
+        std::atomic_ref(witness_->committed).store(size_, std::memory_order_release);
+    }
     return true;
 }
 

@@ -3,7 +3,8 @@
 //   | Header | size, checksum, record | size, checksum, record | ... | room to grow |
 //
 // A killed process leaves exactly what it had committed. A machine that went down may leave less,
-// and the next reader is told so.
+// and a restored backup looks just as whole as the real thing. So a *witness*, a tiny file that is
+// kept apart, in memory, says how far the log had got. Without its word the log is not trusted.
 #pragma once
 
 #include <filesystem>
@@ -16,15 +17,18 @@
 
 namespace headroom::fix {
 
+struct LogPaths {
+    std::filesystem::path log;
+    std::filesystem::path witness;
+};
+
 class MappedLog {
 public:
     // Passes each committed record to `visit`. The result says whether they are known to be all.
-    static Result<bool> read(const std::filesystem::path& path,
-                             const std::function<void(Bytes)>& visit);
-    // Starts an empty log beside `path`. It takes that name in install().
-    static Result<std::unique_ptr<MappedLog>> create(const std::filesystem::path& path);
-    // Syncs the file and marks it as complete, so that it can be trusted after a reboot.
-    ~MappedLog();
+    static Result<bool> read(const LogPaths& paths, const std::function<void(Bytes)>& visit);
+    // Starts an empty log beside the old one. It takes its name in install().
+    static Result<std::unique_ptr<MappedLog>> create(const LogPaths& paths);
+    ~MappedLog();  // Syncs the file.
     MappedLog(const MappedLog&) = delete;
     MappedLog& operator=(const MappedLog&) = delete;
 
@@ -35,6 +39,8 @@ public:
     [[nodiscard]] bool commit();
 
 private:
+    struct Witness;
+
     MappedLog(std::filesystem::path path, Descriptor file)
         : path_(std::move(path)), file_(std::move(file)) {}
     bool grow();
@@ -42,6 +48,7 @@ private:
     std::filesystem::path path_;
     Descriptor file_;
     std::uint8_t* bytes_ = nullptr;
+    Witness* witness_ = nullptr;
     std::size_t capacity_ = 0;
     std::size_t size_ = 0;
     bool broken_ = false;

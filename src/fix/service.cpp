@@ -190,13 +190,17 @@ std::unique_ptr<Session> FixService::accept(Instant /*now*/) {
 std::string comp_id_of(std::uint32_t gateway) { return fmt::format("HEADROOM{}", gateway); }
 
 Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
-                           const std::filesystem::path& folder) {
-    std::error_code error;
-    std::filesystem::create_directories(folder, error);
-    if (error) return failure("{}: {}", folder.string(), error.message());
+                           const StorePlaces& places) {
+    for (const std::filesystem::path& folder : {places.folder, places.witness_folder}) {
+        std::error_code error;
+        std::filesystem::create_directories(folder, error);
+        if (error) return failure("{}: {}", folder.string(), error.message());
+    }
     Stores stores;
     for (const frontend::Credentials& client : clients) {
-        auto store = Store::open(folder / (client.name + ".fix"));
+        auto store = Store::open({places.folder / (client.name + ".fix"),
+                                  places.witness_folder / (client.name + ".witness")},
+                                 places.witnesses_whole);
         if (!store) return tl::unexpected(store.error());
         stores.push_back(std::move(*store));
     }

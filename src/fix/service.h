@@ -16,9 +16,15 @@ std::string comp_id_of(std::uint32_t gateway);
 
 using Stores = std::vector<std::unique_ptr<Store>>;
 
+struct StorePlaces {
+    std::filesystem::path folder;
+    std::filesystem::path witness_folder;  // In memory, and in no backup of the other.
+    bool witnesses_whole = false;          // That folder is as old as the cluster.
+};
+
 // One for each client, in order. After a busy day it takes seconds, and any thread may call it.
 Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
-                           const std::filesystem::path& folder);
+                           const StorePlaces& places);
 
 // The router and the permits must outlive it, and it must outlive its connections.
 std::unique_ptr<frontend::Service> make_service(frontend::Router& router,

@@ -17,17 +17,17 @@ std::size_t Store::append(Kind kind, const Record& record) {
     return log_->append(scratch_);
 }
 
-Result<std::unique_ptr<Store>> Store::open(const std::filesystem::path& path) {
+Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses_whole) {
     auto store = std::make_unique<Store>();
     std::deque<Message> messages;
     std::error_code error;
-    if (std::filesystem::exists(path, error)) {
-        const auto whole =
-            MappedLog::read(path, [&](Bytes record) { store->replay(record, messages); });
-        if (!whole) return tl::unexpected(whole.error());
-        if (!*whole) store->numbers_.unsure = 1, store->numbers_.loss_wall_ns = runtime::wall_ns();
-    }
-    auto log = MappedLog::create(path);
+    const Result<bool> whole =
+        std::filesystem::exists(paths.log, error)
+            ? MappedLog::read(paths, [&](Bytes record) { store->replay(record, messages); })
+            : witnesses_whole && !std::filesystem::exists(paths.witness, error);
+    if (!whole) return tl::unexpected(whole.error());
+    if (!*whole) store->numbers_.unsure = 1, store->numbers_.loss_wall_ns = runtime::wall_ns();
+    auto log = MappedLog::create(paths);
     if (!log) return tl::unexpected(log.error());
     store->log_ = std::move(*log);
     store->next_outgoing = store->numbers_.next_outgoing;
@@ -41,7 +41,7 @@ Result<std::unique_ptr<Store>> Store::open(const std::filesystem::path& path) {
         if (ticket.closed()) store->closed_.push_back(number);
         store->append(Kind::ticket, ticket);
     }
-    if (!store->commit()) return failure("{}: the disk is full", path.string());
+    if (!store->commit()) return failure("{}: the disk is full", paths.log.string());
     return store->log_->install().map([&] { return std::move(store); });
 }
 
@@ -134,7 +134,7 @@ bool Store::commit() {
 }
 
 void Store::on_logon(int sequence) {
-    if (std::exchange(numbers_.unsure, 0) == 0 || sequence <= next_incoming) return;
+    if (std::exchange(numbers_.unsure, 0) == 0) return;
     numbers_.trusted_from = sequence;
     numbers_.loss_wall_ns = runtime::wall_ns();
 }

@@ -17,8 +17,9 @@ public:
     // How long a closed order, and so its ClOrdID, is remembered.
     static constexpr Duration memory = std::chrono::hours(24);
 
-    // Reads the file, if there is one, and rewrites it without what has been forgotten.
-    static Result<std::unique_ptr<Store>> open(const std::filesystem::path& path);
+    // Reads the file, if there is one, and rewrites it without what has been forgotten. With
+    // neither file, the session is new only if no witness has been lost since the cluster began.
+    static Result<std::unique_ptr<Store>> open(const LogPaths& paths, bool witnesses_whole);
 
     void keep(int sequence, const std::string& text) override;
     [[nodiscard]] std::vector<std::string> kept(int first, int last) const override;
@@ -47,7 +48,7 @@ private:
         std::int32_t next_outgoing = 1;
         std::int32_t next_incoming = 1;
         std::int32_t trusted_from = 0;
-        std::int32_t unsure = 1;  // Until the next logon shows how far the client had got.
+        std::int32_t unsure = 0;  // Until the next logon shows how far the client had got.
         std::int64_t loss_wall_ns = 0;
 
         friend bool operator==(const Numbers&, const Numbers&) = default;

@@ -66,6 +66,17 @@ Result<> validate(Bytes bytes) {
     return {};
 }
 
+void* remap(void* memory, std::size_t old_size, std::size_t size, [[maybe_unused]] int file) {
+#ifdef __SANITIZE_THREAD__
+    // The sanitizer doesn't see mremap, and would blame the addresses' last user for a race.
+    void* larger = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (larger != MAP_FAILED) munmap(memory, old_size);
+    return larger;
+#else
+    return mremap(memory, old_size, size, MREMAP_MAYMOVE);
+#endif
+}
+
 }  // namespace
 
 ClockId this_machine_clock() {
@@ -146,7 +157,7 @@ void Segment::reserve(std::size_t capacity) {
         const int error = posix_fallocate(file_, static_cast<off_t>(mapped_bytes_),
                                           static_cast<off_t>(size - mapped_bytes_));
         if (error != 0) fail(error, "can't grow a history file");
-        void* memory = mremap(header_, mapped_bytes_, size, MREMAP_MAYMOVE);
+        void* memory = remap(header_, mapped_bytes_, size, file_);
         if (memory == MAP_FAILED) fail(errno, "can't map a history file");
         header_ = static_cast<Header*>(memory);
         std::memset(static_cast<std::uint8_t*>(memory) + mapped_bytes_, 0, size - mapped_bytes_);

@@ -76,7 +76,11 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     ClusterBackend backend({.cluster_file = file.path, .index = index}, std::move(*lookup));
     // Reading the FIX sessions can take seconds, and the binary protocol need not wait for it.
     auto opening = std::async(std::launch::async, [&] {
-        return fix::open_stores(*clients, file.disk_folder(NodeId{Role::gateway, index}) / "fix");
+        std::error_code ignored;
+        return fix::open_stores(*clients,
+                                {file.disk_folder(NodeId{Role::gateway, index}) / "fix",
+                                 file.gateway_ring_folder(index),
+                                 std::filesystem::exists(file.founding_mark(index), ignored)});
     });
     frontend::Router router(backend);
     std::vector<frontend::Permit> permits;

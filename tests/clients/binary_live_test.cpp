@@ -52,6 +52,12 @@ protected:
             if (id.connection.incarnation != dead) continue;
             const auto& outcome = story.outcome;
             ASSERT_TRUE(eventually([&] { return outcome || (client.poll(5ms), false); }));
+            // A gateway that has just woken still answers for itself, and knows no fills.
+            const OrderId asked = id;
+            const auto told_all = [&] {
+                return outcome->fate != Fate::approved || outcome->reclaimed;
+            };
+            ASSERT_TRUE(eventually([&] { return told_all() || (look_up(asked), false); }));
             if (story.acknowledged) {
                 EXPECT_EQ(outcome->fate, Fate::approved);
             }

@@ -35,13 +35,19 @@ public:
         backend.emplace(incarnation);
         router_.emplace(*backend);
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
-        service = fix::make_service(*router_, permits_,
-                                    fix::open_stores(test_clients, folder.path()).value(), 0);
+        service = fix::make_service(
+            *router_, permits_,
+            fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_}).value(), 0);
     }
     void stop() {
         session.reset();
         service.reset();
         permits_.clear();
+    }
+    void reboot() {
+        stop();
+        std::filesystem::remove_all(memory.path());
+        rebooted_ = true;
     }
     void log_on(const std::string& extra = "") {
         session.reset();
@@ -74,11 +80,13 @@ public:
     }
 
     support::TemporaryFolder folder;
+    support::TemporaryFolder memory;
     Credentials client = test_clients[0];
     int sequence = 0;
     std::optional<ScriptedBackend> backend;
 
 private:
+    bool rebooted_ = false;
     std::optional<Router> router_;
     std::vector<Permit> permits_;
 

@@ -45,6 +45,26 @@ protected:
         return lines;
     }
 
+    // After a loss, and again after an ordinary restart.
+    void expect_repeats_declined(const std::string& name) {
+        for (const std::uint64_t incarnation : {102, 103}) {
+            start(incarnation);
+            sequence = 0;
+            log_on("141=Y|");
+            order(name, 10, "97=Y|");
+            order(name, 10, "43=Y|122=20200101-00:00:00|");
+            send('H', "11=" + name + "|");
+            EXPECT_THAT(replies(), ElementsAre("A", "j", "j", "j"));
+            EXPECT_THAT(backend->checked, IsEmpty());
+        }
+    }
+    void trade_and_restore_a_backup() {
+        std::filesystem::copy(folder / "firm.fix", folder / "backup");
+        open_order("a", 10);
+        stop();
+        std::filesystem::rename(folder / "backup", folder / "firm.fix");
+    }
+
     Message last;
 };
 
@@ -194,6 +214,53 @@ TEST_F(Fix, AGatewayThatLostItsDiskNeitherChecksNorRefusesAResentOrder) {
     order("b", 10);
     EXPECT_THAT(replies(), ElementsAre("A", "2", "j", "j", "8 b A A"));
     EXPECT_EQ(backend->checked.size(), 1);
+}
+
+TEST_F(Fix, AnOlderCopyOfTheSessionIsNoticedDespiteAReset) {
+    trade_and_restore_a_backup();
+    expect_repeats_declined("a");
+}
+
+TEST_F(Fix, AnOlderCopyOfTheSessionIsNotTrustedAfterAReboot) {
+    trade_and_restore_a_backup();
+    reboot();
+    expect_repeats_declined("a");
+}
+
+TEST_F(Fix, AnEmptyMachineIsNotTakenForANewSession) {
+    open_order("a", 10);
+    reboot();
+    std::filesystem::remove(folder / "firm.fix");
+    expect_repeats_declined("a");
+}
+
+TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
+    const Outcome resting{.fate = Fate::approved, .reclaimed = true, .resting = 10};
+    const Outcome ended{.fate = Fate::approved, .reclaimed = true};
+    const Outcome absent{.fate = Fate::absent, .reclaimed = true};
+    const std::vector<std::tuple<Outcome, Outcome, std::string>> cases{
+        {ended, resting, "8 r0 5 0"},
+        {resting, absent, "refuse-unavailable: gateway_down"},
+        {resting, ended, "approved, but not taken"},
+        {ended, ended, "approved, but the order has ended"}};
+    for (std::size_t number = 0; number < cases.size(); ++number) {
+        open_order(fmt::format("o{}", number), 10);
+        send('G', fmt::format("11=r{0}|41=o{0}|38=20|{1}", number, terms));
+        replies();
+    }
+    const std::vector<Order> orders = backend->checked;
+    start(102);
+    log_on();
+    replies();
+    for (std::size_t number = 0; number < cases.size(); ++number) {
+        const auto& [old, replacement, told] = cases[number];
+        backend->records[orders.at(2 * number).id] = old;
+        backend->records[orders.at(2 * number + 1).id] = replacement;
+        Message first = received().at(0);
+        EXPECT_THAT(
+            fmt::format("{} {} {} {} {}", first[35], first[11], first[150], first[39], first[58]),
+            HasSubstr(told));
+    }
 }
 
 TEST_F(Fix, AWrongPasswordOrASecondLogonLeavesTheSessionAlone) {
