@@ -48,7 +48,7 @@ Instant Core::on_tick(Instant now) {
     const bool behind = life_->read_ring(now);
     if (behind || now >= flush_due_) {
         life_->flush(now);
-        flush_due_ = now + around_.settings.tick;
+        flush_due_ = now + around_.settings.gateway_tick();
     }
     auto& undelivered = around_.undelivered;
     while (!undelivered.empty() && reports_.push(undelivered.front())) undelivered.pop_front();

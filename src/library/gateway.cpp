@@ -32,7 +32,7 @@ bool wait_until(Duration timeout, Condition&& holds) {
 
 // Answers don't wait for the agent by default, so it wakes once a tick and not for every message.
 Duration gather_of(const Settings& settings) {
-    return settings.answer_when == AnswerWhen::recorded ? settings.tick : Duration{};
+    return settings.answer_when == AnswerWhen::recorded ? settings.gateway_tick() : Duration{};
 }
 
 config::ClusterFile load_for(const GatewayOptions& options) {

@@ -71,6 +71,12 @@ struct Settings {
     std::uint32_t additions_max = 4096;  // Accounts, and instruments, added beyond the files.
 
     Duration run_age_max = 600s;  // An older run goes ahead of more useful ones.
+
+    // Every gateway talks to the same few ledgers, keepers and exchanges, and a message costs them
+    // more than its contents. So many gateways each batch for longer, and the total stays level.
+    [[nodiscard]] Duration gateway_tick() const {
+        return std::max<Duration>(tick, topology.gateways * 20us);
+    }
 };
 
 // Calls visit(key, field) for every setting outside the topology and the controls.
