@@ -54,6 +54,21 @@ TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     EXPECT_THAT(run("up"), succeeds());
 }
 
+TEST_F(Commands, MovedPricesReachTheGateways) {
+    ASSERT_THAT(run("up"), succeeds());
+    // Zero if the order is not approved.
+    const auto charge = [&] {
+        const std::string told = run("order buy A001 ACME 1");
+        const std::size_t at = told.find("charge ");
+        return at == std::string::npos ? 0 : std::stod(told.substr(at + 7));
+    };
+    const double before = charge();
+    ASSERT_GT(before, 0);
+    EXPECT_THAT(run("move-prices 0.9 NOPE"), HasSubstr("no stock or future \"NOPE\""));
+    EXPECT_THAT(run("move-prices 0.9 ACME"), HasSubstr("moved by -10%"));
+    EXPECT_TRUE(eventually([&] { return std::abs(charge() / before - 0.9) < 0.03; }));
+}
+
 TEST_F(Commands, EachHostStartsOnlyItsOwnNodes) {
     ASSERT_THAT(run("init"), succeeds());
     config::ClusterFile edited = file();
