@@ -15,6 +15,12 @@ def _scripted_fill(order):
     return None
 
 
+def _has_missed_reports(order):
+    """A binary cancel through another connection tells of the end, and not of the fills."""
+    return order.sent["way"] == "binary" and any(
+        "is_orphan" in cancel for each in order.chain for cancel in each.events["cancel"])
+
+
 def fill_count(story):
     ids = collections.Counter(row["fill"] for row in story.tables["fills"])
     yield from (f"fill {name} is booked {count} times" for name, count in ids.items() if count > 1)
@@ -23,7 +29,7 @@ def fill_count(story):
         least, most = told, order.sent["fill"]
         if _scripted_fill(order) is not None:
             least = max(told, _scripted_fill(order))
-        if order.reports("cancelled", "rejected"):
+        if order.reports("cancelled", "rejected") and not _has_missed_reports(order):
             most = min(most, told)
         if not least <= order.filled <= most:
             yield (f"{order} has {order.filled} lots booked; its script says "

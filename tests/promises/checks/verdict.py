@@ -17,6 +17,7 @@ CHECKS = (
     approvals.leaked_budget, approvals.wrong_exposure_shown,
     fills.fill_count, fills.wrong_books, fills.fill_late, fills.positions_unreadable,
 )
+WAYS = ("binary", "fix", "embedded")
 EXAMPLES_MAX = 5
 
 
@@ -30,8 +31,11 @@ def _coverage(story):
     """A run in which any of these is zero proves too little."""
     near = [request for request, exposure, limit in limits.rooms(story) if exposure > 0.8 * limit]
     ways = collections.Counter(each.sent["way"] for each in story.approved if each.is_acknowledged)
+    cancels = collections.Counter(
+        order.sent["way"] for order in story.orders for report in order.reports("cancelled")
+        if report["at"] < order.sent["at"] + order.sent["life_s"])
     return {
-        **{f"acknowledged through {way}": ways[way] for way in ("binary", "fix", "embedded")},
+        **{f"acknowledged through {way}": ways[way] for way in WAYS},
         "approvals proved to be above 80% of the limit": len(near),
         "the same, after the shock": sum(each.sent["at"] > story.shock_at for each in near),
         "closing approvals proved to be above 80% of the position": sum(
@@ -40,6 +44,7 @@ def _coverage(story):
             each["reason"] == "no_headroom" for each in story.events["answer"]),
         "blocks by the kill switch": sum(
             each["reason"] == "kill_switch" for each in story.events["answer"]),
+        **{f"cancels that took effect through {way}": cancels[way] for way in WAYS},
         "amends that took effect": sum(
             each["kind"] == "amended" for each in story.events["report"]),
         "repeated ids": len(story.events["repeat"]),

@@ -63,7 +63,8 @@ class BinaryLink:
             self._session.send(*frame)
 
     def cancel(self, request):
-        self._session.send(wire.CANCEL, self._tokens[request["tag"]])
+        account = struct.pack("<I4x", self._session.accounts[request["account"]])
+        self._session.send(wire.CANCEL, self._tokens[request["tag"]] + account)
 
     def poll(self, wait_s):
         if not self._session:
@@ -71,7 +72,9 @@ class BinaryLink:
         now = time.monotonic()
         if now > self._leave_at:
             self._hang_up()
-            self.gateway = self._home
+            # Only its own gateway can settle a doubt about an incarnation that is alive.
+            is_stuck = self._doubts and self.gateway == self._home
+            self.gateway = self._next_gateway() if is_stuck else self._home
             return
         if now > self._chores_at:
             self._chores_at = now + 0.05
@@ -83,7 +86,10 @@ class BinaryLink:
 
     def on_failure(self):
         self._hang_up()
-        self.gateway = (self.gateway + 1) % len(self._addresses)
+        self.gateway = self._next_gateway()
+
+    def _next_gateway(self):
+        return (self.gateway + 1) % len(self._addresses)
 
     def _connect(self):
         resume = self._resume.get(self.gateway, (0, 0, 0))
@@ -118,6 +124,8 @@ class BinaryLink:
         elif kind == wire.FINDING:
             self._on_finding(body)
         elif kind == wire.GOODBYE:
+            if b"malformed" in body:
+                self._trader.log.write("misunderstood", text=body[4:].decode())
             raise ConnectionError(body[4:].decode())
 
     def _on_answered(self, body):

@@ -9,7 +9,7 @@ from clients.stream import Stream
 GREETING, LOGIN, WELCOME, GOODBYE, HEARTBEAT, FIND, FOUND = range(1, 8)
 SUBMIT, AMEND, CANCEL, INQUIRY = range(10, 14)
 ANSWERED, ACKNOWLEDGED, REPORTED, CANCEL_REFUSED, FINDING = range(20, 25)
-REPORT_KINDS = ("fill", "cancelled", "rejected", "amended", "amend_rejected")
+REPORT_KINDS = ("fill", "cancelled", "rejected", "amended", "amend_rejected", "not_open")
 FATES = ("unknown", "absent", "denied", "approved")
 REASONS = {0: "none", 3: "invalid_order", 4: "no_headroom", 5: "deficit", 6: "kill_switch",
            64: "budget_elsewhere", 65: "lease_expired", 66: "prices_stale", 67: "price_move",

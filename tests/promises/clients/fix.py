@@ -98,6 +98,8 @@ class FixLink:
                 trader.on_report(tag, "amended")
         elif kind == "F":
             self._on_trade(tag, message)
+        elif kind == "4" and message.get(58):
+            trader.log.write("status", tag=tag, status="4", text=message[58])
         elif kind == "4":
             trader.on_report(tag, "cancelled")
         elif kind == "I" or kind == "8" and message.get(103) == DUPLICATE_ORDER:
@@ -120,6 +122,8 @@ class FixLink:
         verdict, _, reason = text.split(";")[0].partition(": ")
         if reason == "gateway_down" and tag in self._approved:
             self._trader.log.write("fate", tag=tag, fate="absent")
+        elif text.startswith("approved, but"):
+            self._trader.log.write("fate", tag=tag, fate="approved")
         elif verdict in ("block", "refuse-unavailable"):
             self._trader.on_answer(tag, reason)
         elif tag in self._approved:

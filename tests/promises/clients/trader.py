@@ -28,12 +28,17 @@ class Trader:
         self._recent = collections.deque(maxlen=300)
         self._asked = {}
         self._open = {}  # Orders with no amend or cancel under way, by their latest tag.
+        self._orphans = []
 
     def act(self, link):
         draw = self._random.random()
         if draw < 0.05 and self._recent:
             newest = self._random.random() < 0.3
             link.repeat(self._recent[-1] if newest else self._random.choice(self._recent))
+        elif draw < 0.07 and self._orphans and link.way != "embedded":
+            order = self._orphans.pop()
+            self.log.write("cancel", tag=order["tag"], is_orphan=True)
+            link.cancel(order)
         elif draw < 0.13 and (order := self._take_open()):
             self.log.write("cancel", tag=order["tag"])
             link.cancel(order)
@@ -58,7 +63,9 @@ class Trader:
             self._open.pop(tag, None)
 
     def on_new_connection(self):
-        """Orders of an earlier connection can't be amended or cancelled on this one."""
+        """Orders of an earlier connection can't be amended. Some will be cancelled."""
+        if self._open:
+            self._orphans = list(self._open.values())[-40::3]
         self._open.clear()
         self._asked.clear()
 

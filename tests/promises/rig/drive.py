@@ -1,6 +1,7 @@
 """One run, from starting this machine's nodes to the finished record."""
 
 import json
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ def drive(layout, options):
     layout.record.mkdir()
     processes = Processes(layout)
     try:
+        _found(layout)
         for node in NODES:
             if layout.is_local(node) and node != EMBEDDED:
                 processes.start(node)
@@ -26,6 +28,13 @@ def drive(layout, options):
         desk.close_books(layout)
     finally:
         processes.kill_all()
+
+
+def _found(layout):
+    """A FIX gateway trusts its empty file only if it saw the cluster's first `up` (docs/fix.md)."""
+    for command in ("up", "down"):
+        subprocess.run([layout.program, command, layout.cluster_file, "--only", "console"],
+                       check=True, stdout=subprocess.DEVNULL)
 
 
 def _trade(layout, processes, options):

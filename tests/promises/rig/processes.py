@@ -74,7 +74,7 @@ class Processes:
         self._signal(node, signal.SIGCONT)
 
     def cut(self, node, is_cut=True):
-        """Uses the hook that `testing.fault_hooks` turns on: a count, then a byte for each way."""
+        """Uses the hook that `testing.fault_hooks` turns on (docs/simulators.md)."""
         with open(self._layout.data / "run" / f"{_folder_name(node)}.faults", "r+b", 0) as file:
             count, = struct.unpack("<Q", file.read(8))
             os.pwrite(file.fileno(), struct.pack("<Q", count + 1), 0)
