@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import firm
 
 DISK_LOSSES = ("wipe", "rollback", "power_loss")
+EXCHANGE_REPORTS = ("fill", "cancelled", "rejected", "amended", "amend_rejected")
 
 
 @dataclass
@@ -135,8 +136,8 @@ class Story:
             arrived_by, has_arrived = math.inf, False
             for _, request in sorted(login, key=lambda pair: -pair[0]):
                 # After a crash, FIX also says Canceled of an order that never left.
-                news = [report["at"] for report in request.events["report"]
-                        if report["kind"] == "fill" or request.sent["way"] != "fix"]
+                kinds = ("fill",) if request.sent["way"] == "fix" else EXCHANGE_REPORTS
+                news = [each["at"] for each in request.events["report"] if each["kind"] in kinds]
                 arrived_by = min([arrived_by, *news])
                 has_arrived = has_arrived or bool(news or request.fills)
                 request.arrived_by, request.has_arrived = arrived_by, has_arrived
