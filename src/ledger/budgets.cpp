@@ -42,6 +42,12 @@ void Budgets::on_standing_changed(Instant now) {
     rules_changed_ = true;
 }
 
+void Budgets::on_account_changed(Instant now, AccountId id) {
+    review(now, id);
+    touch(id);
+    rules_changed_ = true;  // The command waits for a new version, even if no terms have changed.
+}
+
 void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
     const Books& books = office_.books;
     Session& session = sessions_.all()[seat];
@@ -96,6 +102,7 @@ void Budgets::on_reclaimed(Seat seat) {
 void Budgets::review(Instant now, AccountId id) {
     AccountState& account = state(id);
     limits_.review(now, id, account);
+    office_.append_if_large(now);  // A review may complete a run, whose record is large.
     repricer_.on_reviewed(id, account);
     if (Limits::is_waiting(account) && !std::exchange(account.waiting, true))
         waiting_.push_back(id);
@@ -106,7 +113,7 @@ void Budgets::level(Instant now, AccountId id) {
     AccountState& account = state(id);
     if (office_.books.account(id).run_completed != 0)
         leveller_.level(now, id, account, Limits::ceiling(account));
-    if (office_.entry_is_large()) office_.append(now);
+    office_.append_if_large(now);
 }
 
 void Budgets::follow_prices(Instant now) {

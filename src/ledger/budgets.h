@@ -19,8 +19,10 @@ public:
         prices_.notice(market_.prices(), changed);
     }
     void on_run(Instant now, records::RunCompleted run);
-    // The ledger has charged the account itself, or an operator has changed it.
+    // Has the account levelled soon, as when the ledger has charged it itself.
     void touch(AccountId id);
+    // An operator has changed this account and no other.
+    void on_account_changed(Instant now, AccountId id);
     // An operator has changed the rules or the reference data, or halted many accounts.
     void on_standing_changed(Instant now);
     void on_reclaimed(Seat seat);

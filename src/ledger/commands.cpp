@@ -171,8 +171,11 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
         // Nothing is appended in between, so these share one journal entry.
         for (const Command& first : request.before) carry_out(now, first);
         carry_out(now, command);
-        budgets_.on_standing_changed(now);
-        if (names_one_account(command)) budgets_.touch(AccountId{command.target});
+        if (names_one_account(command)) {
+            budgets_.on_account_changed(now, AccountId{command.target});
+        } else {
+            budgets_.on_standing_changed(now);
+        }
     }
     reply.state = is_in_force(command) ? CommandState::in_force : CommandState::saved;
     office_.send(from, reply);

@@ -41,7 +41,7 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
         const bool is_short = budgets_.state(event.account).terms.stop != Reason::none;
         if (is_short || event.token.incarnation == Incarnation{}) budgets_.touch(event.account);
     }
-    if (office_.entry_is_large()) office_.append(now);
+    office_.append_if_large(now);
 }
 
 void DropCopies::charge_if_tokenless(DropEvent& event) {

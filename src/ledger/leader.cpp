@@ -72,7 +72,7 @@ void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
     if (report.sequence == 0) recovery_.on_proven_dead(report.predecessor);
     budgets_.on_report(now, *seat, report);
     reports_ += report.usage.empty() ? 0 : 1;
-    if (office_.entry_is_large()) office_.append(now);
+    office_.append_if_large(now);
     if (unannounced_node_) {
         office_.trace(make_trace(TraceKind::leading, office_.shard, *unannounced_node_));
         unannounced_node_.reset();

@@ -32,10 +32,11 @@ public:
     void require_entry() {
         if (entry_.empty()) entry_.push_back(records::shard_format);
     }
-    [[nodiscard]] bool entry_is_large() const {
-        return entry_.size() > journal::entry_bytes_max / 8;
-    }
     void append(Instant now);
+    // Whoever commits in a loop calls this, so that no entry outgrows the journal's limit.
+    void append_if_large(Instant now) {
+        if (entry_.size() > journal::entry_bytes_max / 8) append(now);
+    }
 
     // Sends once everything committed so far is saved.
     template <class Message>
