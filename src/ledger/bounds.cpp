@@ -22,9 +22,14 @@ std::uint32_t cover_for(double reach, std::uint32_t present_cover) {
 
 Quantity uncertified(const AccountBook& book, const model::Outcome& outcome,
                      const ClosingStake& stake, bool absorbed) {
+    // An entry lasts as long as its incarnation, so late in the day nearly all are empty.
+    const auto is_empty = [](const ClosingStake& each) {
+        return each.held() == 0 && each.spent.snapshot == 0;
+    };
+    if (is_empty(stake)) return 0;
     Quantity held = 0;
     for (const ClosingStake& other : book.closings) {
-        if (other.key != stake.key) continue;
+        if (other.key != stake.key || is_empty(other)) continue;
         if (&other < &stake) return 0;
         held += other.held() - (absorbed ? other.spent.snapshot : 0);
     }

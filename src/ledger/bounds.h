@@ -81,8 +81,8 @@ private:
 std::uint32_t cover_for(double reach, std::uint32_t present_cover);
 
 // The closing quantity held beyond what `outcome` certifies, for one entry of `book.closings`.
-// Zero for all but the first entry of each key. With `absorbed`, as if the run in progress had
-// completed.
+// Zero for all but the first entry of each key that holds any. With `absorbed`, as if the run in
+// progress had completed.
 Quantity uncertified(const AccountBook& book, const model::Outcome& outcome,
                      const ClosingStake& stake, bool absorbed);
 
