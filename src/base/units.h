@@ -21,6 +21,10 @@ struct ElapsedTime {
 using Instant = std::chrono::time_point<ElapsedTime, Duration>;
 
 constexpr std::int64_t nanos(Instant instant) { return instant.time_since_epoch().count(); }
+// For a wait that a caller chose, which may be Duration::max().
+constexpr Instant after(Instant start, Duration wait) {
+    return start + std::min(wait, Instant::max() - start);
+}
 constexpr double seconds_in(Duration duration) { return duration.count() * 1e-9; }
 
 // The number behind an id.

@@ -41,11 +41,12 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
 // A number is never used twice, or an order id in the records would be ambiguous.
 std::optional<Connection> Checker::open_connection() {
     const Incarnation incarnation = board_.incarnation.load();
-    for (std::size_t tries = 0; tries < connections_.size(); ++tries) {
-        const Connection connection{incarnation, connections_opened_++};
+    for (std::uint32_t skipped = 0; skipped < connections_.size(); ++skipped) {
+        const Connection connection{incarnation, next_connection_ + skipped};
         AnswerMemory& memory = connections_[connection.number & (connections_.size() - 1)];
         if (memory.connection().incarnation == incarnation) continue;
         memory.open(connection, answers_remembered_);
+        next_connection_ = connection.number + 1;
         return connection;
     }
     return std::nullopt;
@@ -109,7 +110,7 @@ std::optional<Answer> Checker::submit(const Order& order, Duration patience) {
     memory->add(order.id.sequence, answer, waits);
     if (!waits) return answer;
     const Instant now{Duration{answer.decided_ns}};
-    waiting_.push_back({order, answer, now + (patient ? patience : answer_deadline_), now});
+    waiting_.push_back({order, answer, after(now, patient ? patience : answer_deadline_), now});
     return std::nullopt;
 }
 
@@ -172,6 +173,8 @@ bool Checker::cancel(const Token& token, AccountId account) {
 }
 
 bool Checker::report(const Report& report) {
+    // Later kinds say nothing about a charge, or are no kind at all.
+    if (report.kind > ReportKind::amend_rejected) return true;
     if (!ring_.has_room(waiting_.capacity() + 1)) return false;
     ring_.push({.incarnation = report.token.incarnation,
                 .price = report.price,

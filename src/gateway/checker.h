@@ -58,7 +58,7 @@ private:
     const std::uint64_t reserve_;
 
     std::vector<AnswerMemory> connections_;
-    std::uint32_t connections_opened_ = 0;
+    std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;
     std::uint32_t checks_ = 0;
     Instant timed_from_;

@@ -17,11 +17,11 @@ double through_market(Side side, Price price, double mark) {
 Reason check_size(const ShardLine& shard, const Order& order, double lot_value) {
     const Quantity quantity_max = shard.quantity_max.load(relaxed);
     if (quantity_max != 0 && order.quantity > quantity_max) return Reason::order_too_large;
+    const double value = lot_value * static_cast<double>(order.quantity);
     const double value_max = shard.value_max.load(relaxed);
-    if (value_max != 0 && lot_value * static_cast<double>(order.quantity) > value_max) {
-        return Reason::order_too_large;
-    }
-    return Reason::none;
+    if (value_max != 0 && value > value_max) return Reason::order_too_large;
+    // The ledger could not book the cost of its fill.
+    return value > to_double(money_max) ? Reason::order_too_large : Reason::none;
 }
 
 // A pending amend holds the larger quantity at the larger unit charge, as either may fill.
@@ -57,6 +57,7 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
     const ShardLine& shard = board_.shards[line.shard];
     const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
+    priced_by_ = quote;
     const double mark_size = std::abs(quote.mark);
 
     answer.worst_price = order.price;
@@ -132,18 +133,34 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
     Reason reason = check_guards(line, order, answer);
     if (reason == Reason::none) {
         const Terms terms = line.terms.load(acquire);
-        const auto& breached = board_.shards[line.shard].breached[terms.cover];
         if (terms.stop != Reason::none) {
             reason = terms.stop;
         } else if (!paid) {
             const bool fits = to_double(answer.charge) <= line.room.load(relaxed);
             reason = fits ? Reason::budget_elsewhere : Reason::no_headroom;
-        } else if ((breached.load(acquire) & terms.groups) != 0) {
+        } else if (is_breached(line, terms) || is_undercharged(order, answer)) {
             reason = Reason::price_move;
         }
     }
     if (tried && reason != Reason::none) line.free_micros.fetch_add(charge);
     return reason;
+}
+
+// The agent changes the terms before it clears a breach. If they have changed since they were read,
+// the breaches may count from newer reference prices than they do.
+bool Judge::is_breached(const AccountLine& line, Terms terms) const {
+    const auto& breached = board_.shards[line.shard].breached[terms.cover];
+    return (breached.load(acquire) & terms.groups) != 0 || line.terms.load(relaxed) != terms;
+}
+
+// A thread that was paused since price() may have slept through a whole move and its new terms.
+bool Judge::is_undercharged(const Order& order, const Answer& answer) const {
+    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
+    if (quote.mark == priced_by_.mark && quote.loss == priced_by_.loss) return false;
+    const Money needed =
+        model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
+    return rise_of(answer.token.unit_charge, needed) > 0;
 }
 
 // The slot is read after the guards, unlike money: the agent empties it before it confirms a

@@ -18,7 +18,8 @@ public:
     // Only the first look at an order `counts` for the duplicate and rate rules.
     [[nodiscard]] Reason price(const Order& order, Answer& answer, bool counts);
 
-    // Takes a priced order's charge, unless a guard says no, and sets the answer's time.
+    // Takes the charge of the order that was priced last, unless a guard says no, and sets the
+    // answer's time.
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
 
 private:
@@ -26,10 +27,13 @@ private:
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_closable(AccountLine& line, const Order& order, Answer& answer);
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
+    [[nodiscard]] bool is_breached(const AccountLine& line, Terms terms) const;
+    [[nodiscard]] bool is_undercharged(const Order& order, const Answer& answer) const;
 
     Board& board_;
     const Clock& clock_;
     double market_collar_;
+    model::SideQuote priced_by_;
 };
 
 }  // namespace headroom::gateway

@@ -14,7 +14,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
         for (Shard& shard : shards_) {
             shard.watched.push_back({contract.opening_price, !contract.is_option()});
             ++shard.counts[0][groups_.back()];
-            if (!contract.is_option()) measure(shard, id, prices[raw(id)]);
+            measure(shard, id, prices[raw(id)]);
         }
     }
     publish_quotes();
@@ -38,7 +38,7 @@ void PriceGuard::begin_rebase(std::uint32_t shard, std::span<const ReferencePric
     Shard& state = shards_[shard];
     if (std::exchange(state.lean, lean) != lean) {
         for (std::uint32_t id = 0; id < state.watched.size(); ++id) {
-            if (state.watched[id].is_underlying) measure(state, InstrumentId{id}, prices[id]);
+            measure(state, InstrumentId{id}, prices[id]);
         }
     }
     for (const ReferencePrice& reference : references) {
@@ -51,6 +51,7 @@ void PriceGuard::begin_rebase(std::uint32_t shard, std::span<const ReferencePric
 
 void PriceGuard::measure(Shard& shard, InstrumentId underlying, Price price) {
     Watched& watched = shard.watched[raw(underlying)];
+    if (!watched.is_underlying) return;
     double move = model::move_between(watched.reference, price) + prices::conflation;
     if (move >= lean_against_max && move_against(shard.lean, watched.reference, price) > 0)
         move = HUGE_VAL;

@@ -19,14 +19,14 @@ bool Remarker::step(const OpenOrders& orders, const model::QuoteBook& quotes) {
         const double rise = rise_of(
             order->unit_charge, quotes.unit_charge(order->instrument, order->side, order->price));
         if (rise == 0) continue;
-        float& sum = sums_[raw(order->account)];
+        double& sum = sums_[raw(order->account)];
         if (sum == 0) risen_.push_back(order->account);
-        sum += static_cast<float>(rise * static_cast<double>(order->open()));
+        sum += rise * static_cast<double>(order->open());
     }
     if (next_place_ < places.places()) return false;
     rises_.clear();
     for (const AccountId account : risen_) {
-        rises_.push_back({account, std::exchange(sums_[raw(account)], 0.0F)});
+        rises_.push_back({account, static_cast<float>(std::exchange(sums_[raw(account)], 0))});
     }
     risen_.clear();
     sweeping_ = false;

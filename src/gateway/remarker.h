@@ -22,7 +22,7 @@ public:
 private:
     bool sweeping_ = false;
     std::size_t next_place_ = 0;
-    std::vector<float> sums_;
+    std::vector<double> sums_;
     std::vector<AccountId> risen_;
     std::vector<Rise> rises_;
 };

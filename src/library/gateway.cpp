@@ -25,7 +25,7 @@ T or_throw(Result<T> result) {
 
 template <class Condition>
 bool wait_until(Duration timeout, Condition&& holds) {
-    const Instant deadline = runtime::now() + timeout;
+    const Instant deadline = after(runtime::now(), timeout);
     while (!holds() && runtime::now() < deadline) std::this_thread::sleep_for(1ms);
     return holds();
 }

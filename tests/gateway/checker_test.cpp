@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "desk.h"
 
 namespace headroom::gateway {
@@ -69,6 +71,86 @@ TEST(Check, NewReferencePricesLiftThePriceGuard) {
     desk.guard.end_rebase(0);
     // The buy at 100 now also locks in a loss of 5.
     EXPECT_NEAR(to_double(desk.check(desk.order(1)).charge), 14.5, 0.4);
+}
+
+TEST(Check, APauseDuringAFallDoesNotLeaveTheOldCharge) {
+    Desk desk;
+    desk.fund(5000);
+    desk.during_check = [&] {
+        const std::array prices{price_near(95)};
+        desk.guard.on_prices(prices, std::array{Desk::stock});
+        desk.guard.begin_rebase(0, std::array{ReferencePrice{Desk::stock, 0, prices[0]}},
+                                Lean::none, prices);
+        desk.guard.end_rebase(0);
+    };
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
+    EXPECT_EQ(desk.free(), dollars(5000));
+}
+
+// As the agent does, this stops the account before it clears the breach. No moment allows an order.
+TEST(Check, OldTermsAreNeverJudgedByNewReferencePrices) {
+    Desk desk;
+    desk.fund(1e9);
+    auto& breached = desk.board.shards[0].breached[8];
+    breached = 1;
+    const std::jthread agent([&](const std::stop_token& stop) {
+        for (Terms terms = desk.line().terms; !stop.stop_requested(); terms.groups += 2) {
+            desk.line().terms = terms;
+            desk.line().terms = Terms{.stop = Reason::price_move};
+            breached = 0;
+            breached = 1;
+        }
+    });
+    for (int count = 0; count < 1'000'000; ++count) {
+        ASSERT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
+        desk.ring.set_tail(desk.ring.head());
+    }
+}
+
+TEST(Check, AnOrderWorthMoreThanTheBooksCanHoldIsBlocked) {
+    Desk desk;
+    desk.fund(1e12);
+    Order sale = desk.order(1'000'000, 2e6);
+    sale.side = Side::sell;
+    EXPECT_EQ(desk.reason_for(sale), Reason::order_too_large);
+    EXPECT_EQ(desk.reason_for(desk.order(order_quantity_max)), Reason::none);
+}
+
+TEST(Check, AReportOfAnUnknownKindNeverReachesTheJournal) {
+    Desk desk;
+    EXPECT_TRUE(desk.checker->report({.token = {Desk::life, 1}, .kind = ReportKind{8}}));
+    EXPECT_EQ(desk.ring.head(), 0U);
+}
+
+TEST(Check, EndlessPatienceWaits) {
+    Desk desk;
+    EXPECT_FALSE(desk.checker->submit(desk.order(10), Duration::max()));
+    desk.checker->poll(desk);
+    EXPECT_TRUE(desk.answers.empty());
+}
+
+TEST(Check, FailedAttemptsToConnectUseUpNoNumbers) {
+    Desk desk;
+    while (desk.checker->open_connection()) continue;
+    EXPECT_FALSE(desk.checker->open_connection());
+    desk.checker->close_connection(desk.connection);
+    EXPECT_EQ(desk.checker->open_connection().value_or(Connection{}).number,
+              desk.settings.connections_max);
+}
+
+TEST(Check, AFeedThatQuotesAnOptionStopsNothing) {
+    Desk desk;
+    desk.fund(5000);
+    const Contract call{.kind = InstrumentKind::call,
+                        .scan_range = 0.1,
+                        .strike = 100,
+                        .expiry_days = 30,
+                        .volatility = 0.3};
+    const InstrumentId option = desk.reference.add(Instrument{"CALL", "tools", call}).value();
+    desk.guard.extend(desk.reference, desk.reference.opening_prices());
+    desk.line().terms = Terms{.groups = 3, .cover = 8, .stop = Reason::none};
+    desk.guard.on_prices(std::array{price_near(100), price_near(3)}, std::array{option});
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
 }
 
 TEST(Check, ALeaningCoverIsNarrowTheOtherWay) {

@@ -26,7 +26,10 @@ struct Desk : Listener {
         board.instruments[0].restricted = 0;
         board.prices_until = board.shards[0].lease_until = now + 1s;
         line().terms = Terms{.groups = 1, .cover = 8, .stop = Reason::none};
-        checker = std::make_unique<Checker>(board, ring, reports, settings, [this] { return now; });
+        checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
+            if (during_check) std::exchange(during_check, {})();
+            return now;
+        });
         connection = checker->open_connection().value_or(Connection{});
     }
 
@@ -53,6 +56,7 @@ struct Desk : Listener {
     };
     Settings settings;
     Instant now{1s};
+    std::function<void()> during_check;  // Called once, while a check reads the clock.
     std::vector<Line> memory;
     Ring ring;
     Reference reference;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "desk.h"
+#include "gateway/remarker.h"
 
 namespace headroom::gateway {
 namespace {
@@ -75,6 +76,20 @@ TEST_F(Books, AnAmendThatMisstatesTheOldOrderIsNotTaken) {
     order.replaces = {old, 499};
     const Token token = desk.check(order).token;
     EXPECT_FALSE(orders.amend(token.serial, desk.ring.at(token.serial - 1)));
+}
+
+TEST_F(Books, TheRisesOfAMillionOrdersAddUp) {
+    constexpr std::uint64_t count = 1'000'000;
+    const Token token = approve(desk.order(1));
+    for (std::uint64_t serial = 2; serial <= count; ++serial) orders.add(serial, desk.ring.at(0));
+    desk.guard.on_prices(std::array{price_near(98.8)}, std::array{Desk::stock});
+    const Money needed = desk.guard.quotes().unit_charge(Desk::stock, Side::buy, price_near(100));
+
+    Remarker remarker(1);
+    remarker.start();
+    while (!remarker.step(orders, desk.guard.quotes())) continue;
+    const double rise = count * to_double(needed - token.unit_charge);
+    EXPECT_NEAR(remarker.rises().at(0).amount, rise, float_error * rise);
 }
 
 // Whatever the interleaving, what was spent and what was handed back never exceed the grant.
