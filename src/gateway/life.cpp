@@ -136,9 +136,9 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::cancel:
             return on_cancel(record.related);
         case Entry::report:
+            if (!around_.own_exchange_connection) return;
             return on_report(
-                {{incarnation_, record.related}, record.price, record.quantity, record.report},
-                false);
+                {{incarnation_, record.related}, record.price, record.quantity, record.report});
     }
 }
 
@@ -147,18 +147,20 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
     if (record.related == 0) {
         orders_.add(serial, record);
     } else if (!orders_.amend(serial, record)) {
-        // An amend that the caller has sent itself may trade, so it holds its whole charge.
-        if (around_.own_exchange_connection) return orders_.add(serial, record);
-        purses_.release(record.account, record.charge);
-        return on_report({.token = {incarnation_, serial, record.unit_charge},
-                          .kind = ReportKind::amend_rejected},
-                         true);
+        if (!around_.own_exchange_connection) return reject_amend(serial, record);
+        orders_.add_unfitting_amend(serial, record);
     }
     if (record.entry == Entry::held_approval) {
         held_.emplace(serial, Router::request_for(serial, record));
     } else if (!around_.own_exchange_connection) {
         router_.route(Router::request_for(serial, record));
     }
+}
+
+void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
+    purses_.release(record.account, record.charge);
+    on_report(
+        {.token = {incarnation_, serial, record.unit_charge}, .kind = ReportKind::amend_rejected});
 }
 
 void Life::on_shortage(const RingRecord& record) {
@@ -197,7 +199,7 @@ void Life::on_reports(std::span<const Report> reports) {
     while (!reports.empty()) {
         const auto some = reports.first(std::min(reports.size(), report_batch));
         orders_.prefetch(some);
-        for (const Report& report : some) on_report(report, true);
+        for (const Report& report : some) on_report(report);
         reports = reports.subspan(some.size());
     }
 }
@@ -213,17 +215,21 @@ void Life::on_foreign_cancel(const RingRecord& record) {
                           .kind = RequestKind::foreign_cancel});
 }
 
-void Life::on_report(const Report& report, bool for_caller) {
+void Life::on_report(const Report& report) {
     if (report.token.incarnation != incarnation_) [[unlikely]] {
         // The ledger or the order's own gateway books it, from the exchange's own word.
-        if (foreign_cancels_.is_outcome(report) && around_.deliver_reports) {
-            around_.undelivered.push_back(report);
-        }
+        if (foreign_cancels_.is_outcome(report)) deliver(report);
         return;
     }
     orders_.on_report(report);
     recorder_.add(report);
-    if (for_caller && around_.deliver_reports) around_.undelivered.push_back(report);
+    deliver(report);
+}
+
+void Life::deliver(const Report& report) {
+    if (around_.deliver_reports && !around_.own_exchange_connection) {
+        around_.undelivered.push_back(report);
+    }
 }
 
 void Life::remark(Instant now) {
@@ -250,7 +256,10 @@ void Life::flush(Instant now) {
     recorder_.flush(now, next_position_);
 
     Reason overload = Reason::none;
-    if (orders_.size() >= around_.settings.open_orders_max) overload = Reason::too_many_orders;
+    // Reports that the caller has not polled count too, or they would pile up all day.
+    if (orders_.size() + around_.undelivered.size() >= around_.settings.open_orders_max) {
+        overload = Reason::too_many_orders;
+    }
     if (recorder_.backlog(now) > around_.settings.unsaved_age_max)
         overload = Reason::journal_behind;
     publish(around_.board.overload, overload);

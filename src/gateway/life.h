@@ -46,12 +46,14 @@ public:
 private:
     void on_record(std::uint64_t serial, const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
+    void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     void on_foreign_cancel(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
     void on_reports(std::span<const Report> reports);
-    void on_report(const Report& report, bool for_caller);
+    void on_report(const Report& report);
+    void deliver(const Report& report);
     void on_update(Instant now, const BudgetUpdate& update);
     void remark(Instant now);
 

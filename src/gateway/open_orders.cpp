@@ -6,6 +6,11 @@ namespace {
 // The check has already refused any order for which this would overflow.
 Money cost(Money unit_charge, Quantity quantity) { return {unit_charge.micros * quantity}; }
 
+bool trade_alike(const OpenOrder& order, const auto& other) {
+    return order.account == other.account && order.instrument == other.instrument &&
+           order.side == other.side;
+}
+
 }  // namespace
 
 void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
@@ -28,8 +33,7 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     OpenOrder& order = places_[place];
     const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
                               std::max(order.quantity, approval.quantity) - order.filled);
-    if (order.amend_serial != 0 || order.account != approval.account ||
-        order.instrument != approval.instrument || order.side != approval.side || !needed ||
+    if (order.amend_serial != 0 || !trade_alike(order, approval) || !needed ||
         order.held + approval.charge < *needed) {
         return false;
     }
@@ -40,14 +44,26 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     return true;
 }
 
+void OpenOrders::add_unfitting_amend(std::uint64_t serial, const RingRecord& approval) {
+    add(serial, approval);
+    unfitting_.emplace(serial, approval.related);
+}
+
 void OpenOrders::on_report(const Report& report) {
     const auto place = by_serial_.find(report.token.serial);
     if (place == SerialMap::none) return;
     OpenOrder& order = places_[place];
-    const bool about_amend = report.token.serial == order.amend_serial;
     const bool refused =
         report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
-    if (about_amend) settle_amend(order, !refused);
+    if (report.token.serial == order.amend_serial) {
+        settle_amend(order, !refused);
+        if (refused) return;
+    } else if (!unfitting_.empty() && unfitting_.contains(order.serial)) {
+        const std::uint64_t replaced_serial = unfitting_.at(order.serial);
+        unfitting_.erase(order.serial);
+        if (refused) return end(place);
+        take_over(order, replaced_serial);
+    }
 
     if (report.kind == ReportKind::fill && report.quantity > 0) {
         // The ledger will absorb all that the fill says, even if that is more than was open.
@@ -56,9 +72,8 @@ void OpenOrders::on_report(const Report& report) {
         order.filled += static_cast<std::int32_t>(within);
         order.held -= times(order.unit_charge, report.quantity).value_or(money_max);
     }
-    if (report.kind == ReportKind::cancelled || (refused && !about_amend) || order.open() <= 0) {
-        end(place);
-    }
+    const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
+    if (ended || order.open() <= 0) end(place);
 }
 
 void OpenOrders::settle_amend(OpenOrder& order, bool accepted) {
@@ -77,11 +92,25 @@ void OpenOrders::settle_amend(OpenOrder& order, bool accepted) {
     purses_.release(order.account, std::exchange(order.held, needed) - needed);
 }
 
+// An amend's quantity includes what has filled, and that stays charged at the old order's rate.
+void OpenOrders::take_over(OpenOrder& order, std::uint64_t replaced_serial) {
+    const auto place = by_serial_.find(replaced_serial);
+    if (place == SerialMap::none || &places_[place] == &order) return;
+    const OpenOrder& replaced = places_[place];
+    if (!trade_alike(replaced, order)) return;
+    order.filled = std::min(replaced.filled, order.quantity);
+    const Money charged_twice = cost(order.unit_charge, order.filled);
+    order.held -= charged_twice;
+    purses_.release(order.account, charged_twice);
+    end(place);
+}
+
 void OpenOrders::end(std::uint32_t place) {
     OpenOrder& order = places_[place];
     if (order.amend_serial != 0) settle_amend(order, false);
     purses_.release(order.account, order.held);
     give_back_closable(order);
+    if (!unfitting_.empty()) unfitting_.erase(order.serial);
     by_serial_.erase(std::exchange(order.serial, 0));
     places_.remove(place);
 }

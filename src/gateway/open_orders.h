@@ -38,6 +38,9 @@ public:
     // False unless the amend fits an open order that has no other amend pending, and was charged
     // for what that order really holds.
     [[nodiscard]] bool amend(std::uint64_t serial, const RingRecord& approval);
+    // For an amend that doesn't fit, but that the caller may have sent all the same. It holds its
+    // whole charge as an order of its own, and ends the one that it replaces if it takes effect.
+    void add_unfitting_amend(std::uint64_t serial, const RingRecord& approval);
     // A report on an order that has ended is ignored.
     void on_report(const Report& report);
 
@@ -58,6 +61,7 @@ private:
     };
 
     void settle_amend(OpenOrder& order, bool accepted);
+    void take_over(OpenOrder& order, std::uint64_t replaced_serial);
     void end(std::uint32_t place);
     void give_back_closable(const OpenOrder& order);
 
@@ -66,6 +70,8 @@ private:
     Slab<OpenOrder> places_;
     SerialMap by_serial_;
     boost::unordered_flat_map<std::uint64_t, Amend> amends_;
+    // The serial that each unfitting amend replaces, until the exchange has answered it.
+    boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;
 };
 
 }  // namespace headroom::gateway

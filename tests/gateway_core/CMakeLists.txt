@@ -1,0 +1,2 @@
+headroom_test(gateway_core hr_simulation)
+headroom_threaded(gateway_core)

@@ -1,0 +1,98 @@
+// Callers that have their own exchange connection, or don't do all that they should.
+#include "guest.h"
+
+namespace headroom::sim {
+namespace {
+
+struct Caller : Guest, Listener {
+    Token approve(const Order& order) {
+        const Answer answer = checker().check(order);
+        EXPECT_EQ(answer.reason, Reason::none);
+        return answer.token;
+    }
+    void report(Token token, ReportKind kind, std::int32_t quantity = 0) {
+        ASSERT_TRUE(checker().report({.token = token, .quantity = quantity, .kind = kind}));
+    }
+    std::uint64_t open_orders() {
+        run_for(10ms);
+        return view().open_orders;
+    }
+    void on_answer(const Order& /*order*/, const Answer& answer) override { last = answer; }
+
+    Answer last;
+};
+
+TEST_F(Caller, AnAmendOfAPendingAmendEndsTheOrderThatItReplaces) {
+    start(/*own_exchange_connection=*/true);
+    const Token first = approve(order(roomy, 10));
+    const Token second = approve(order(roomy, 20, {first, 10}));
+    const Token third = approve(order(roomy, 30, {second, 20}));
+    report(first, ReportKind::fill, 4);
+    report(second, ReportKind::amended);
+    report(third, ReportKind::amended);
+    EXPECT_EQ(open_orders(), 1U);
+    report(third, ReportKind::fill, 26);
+    EXPECT_EQ(open_orders(), 0U);
+}
+
+TEST_F(Caller, ARejectedAmendOrCancelLeavesTheOrderCharged) {
+    start(/*own_exchange_connection=*/true);
+    const Token first = approve(order(roomy, 10));
+    const Token smaller = approve(order(roomy, 1, {first, 10}));
+    report(smaller, ReportKind::cancel_rejected);
+    report(smaller, ReportKind::amend_rejected);
+    report(first, ReportKind::amend_rejected);
+    EXPECT_EQ(open_orders(), 1U);
+    report(first, ReportKind::cancelled);
+    EXPECT_EQ(open_orders(), 0U);
+}
+
+TEST_F(Caller, AWithdrawnAmendOfAnEndedOrderHoldsNothing) {
+    blueprint.settings.answer_when = AnswerWhen::saved;
+    start(/*own_exchange_connection=*/true);
+    ASSERT_FALSE(checker().submit(order(roomy, 10), {}));
+    run_for(15ms);
+    checker().poll(*this);
+    ASSERT_EQ(last.reason, Reason::none);
+    report(last.token, ReportKind::cancelled);
+
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        world().stall(node, {Role::keeper, index}, 100ms);
+    }
+    ASSERT_FALSE(checker().submit(order(roomy, 20, {last.token, 10}), {}));
+    run_for(50ms);
+    checker().poll(*this);
+    ASSERT_EQ(last.reason, Reason::deadline_passed);
+    EXPECT_EQ(open_orders(), 0U);
+}
+
+TEST_F(Caller, OnlyTheExchangeCanEndAnOrderOfTheBuiltInConnection) {
+    start();
+    report(approve(order(roomy, 10)), ReportKind::cancelled);
+    EXPECT_EQ(open_orders(), 1U);
+}
+
+TEST_F(Caller, ReportsThatAreNeverPolledStopOrdersAndNoneIsLost) {
+    blueprint.settings.open_orders_max = 100;
+    start();
+    std::size_t approved = 0;
+    Reason reason = Reason::none;
+    while (reason == Reason::none && approved < 2 * blueprint.settings.ring_records) {
+        const Answer answer = checker().check(order(roomy, 1));
+        reason = answer.reason;
+        approved += reason == Reason::none && checker().cancel(answer.token) ? 1 : 0;
+        run_for(1ms);
+    }
+    EXPECT_EQ(reason, Reason::too_many_orders);
+
+    struct : Listener {
+        void on_report(const Report& /*report*/) override { ++reports; }
+        std::size_t reports = 0;
+    } counter;
+    for (int turn = 0; turn < 100; ++turn, run_for(1ms)) checker().poll(counter);
+    EXPECT_EQ(counter.reports, approved);
+    approve(order(roomy, 1));
+}
+
+}  // namespace
+}  // namespace headroom::sim
