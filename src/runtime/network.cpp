@@ -35,7 +35,11 @@ std::vector<Connection*> in_state(const std::vector<Connection*>& connections, S
 
 Network::Network(Receiver& receiver, Poller& poller, const Identity& self,
                  std::size_t queue_bytes_max, bool dials_nearby)
-    : receiver_(receiver), poller_(poller), self_(self), queue_bytes_max_(queue_bytes_max), dials_nearby_(dials_nearby) {}
+    : receiver_(receiver),
+      poller_(poller),
+      self_(self),
+      queue_bytes_max_(queue_bytes_max),
+      dials_nearby_(dials_nearby) {}
 
 Result<> Network::listen(const Address& address) {
     for (const auto open : {listen_on, listen_nearby}) {

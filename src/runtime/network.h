@@ -23,7 +23,8 @@ public:
         virtual void warn(std::string_view text) = 0;
     };
 
-    Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max, bool dials_nearby);
+    Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max,
+            bool dials_nearby);
 
     Result<> listen(const Address& address);
     void set_address(NodeId node, const sockaddr_in& address);
