@@ -23,6 +23,13 @@ def unanswered(story):
                 or request.is_acknowledged or _died_with_its_client(story, request)
                 or request.events["status"] and _fix_store_lost(story, request)):
             yield f"{request} has no answer"
+    for event in story.events["declined"]:
+        request = story.requests[event["tag"]]
+        gateway = f"gateway:{request.sent['gateway']}"
+        if gateway in story.events["start"][0]["founders"] and not any(
+                fault["action"] in DISK_LOSSES and fault["began"] < event["at"]
+                and fault["node"] == gateway for fault in story.events["fault"]):
+            yield f"{request} was declined by a gateway that had lost nothing: {event['text']}"
     for event in story.events["misunderstood"]:
         yield f"{event['source']} got {event['text']}"
 

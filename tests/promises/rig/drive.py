@@ -31,15 +31,22 @@ def drive(layout, options):
 
 
 def _found(layout):
-    """A FIX gateway trusts its empty file only if it saw the cluster's first `up` (docs/fix.md)."""
+    """A FIX gateway trusts its empty file only if it saw the cluster's first `up` (docs/fix.md).
+
+    The first `up` is the one that finds no clients file.
+    """
+    clients = layout.data / "secrets/clients.toml"
+    ours = clients.rename(clients.with_suffix(".aside"))
     for command in ("up", "down"):
         subprocess.run([layout.program, command, layout.cluster_file, "--only", "console"],
                        check=True, stdout=subprocess.DEVNULL)
+    ours.rename(clients)
 
 
 def _trade(layout, processes, options):
     log = record.Log(layout.record, "director")
-    log.write("start", unix_time=time.time(), answer_when=layout.answer_when)
+    log.write("start", unix_time=time.time(), answer_when=layout.answer_when,
+              founders=[node for node in NODES if layout.is_local(node)])
     seconds = {"short": 45, "long": 180 * options.rounds, "outside": options.seconds}[options.form]
     # The tight accounts' fills should take about half of their room by the end.
     plan = {**layout.client_plan(), "seed": options.seed, "rate": options.rate,
