@@ -39,6 +39,12 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     topology.exchanges = options.exchanges != 0
                              ? options.exchanges
                              : std::clamp(needed, topology.exchanges, exchanges_max);
+    // A gateway's ring should hold a second of its orders.
+    const double busiest = static_cast<double>(std::ranges::max(prepared.orders_by_gateway)) /
+                           static_cast<double>(std::max<std::uint64_t>(1, prepared.orders()));
+    while (options.config.empty() && file.settings.ring_records < busiest * orders_per_s) {
+        file.settings.ring_records *= 2;
+    }
     file.risk_slots = (plan.risk_cores + topology.risk_workers - 1) / topology.risk_workers;
 
     // The file may describe a real cluster. Nothing of that one's hosts or data is touched.
@@ -60,6 +66,10 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
         for (std::uint32_t index = 0; index < own.size(); ++index) {
             file.placements[runtime::node_name({role, index})].cpus = {own[index]};
         }
+    }
+    // Their threads are many, short and waited for, so they share a few cores among themselves.
+    if (const auto cpus = set_aside_cores(plan, topology.keepers); !cpus.empty()) {
+        file.cpus["keeper"] = file.cpus["prices"] = file.cpus["feed"] = cpus;
     }
 }
 

@@ -17,7 +17,7 @@ Life::Life(Surroundings& around, Incarnation incarnation)
       incarnation_(incarnation),
       purses_(around.board),
       closings_(around.board),
-      orders_(purses_, closings_, around.ring.capacity() / 4),
+      orders_(purses_, closings_, around.ring.capacity() / 2),
       remarker_(around.board.accounts.size()),
       recorder_(around.host, around.settings, incarnation, around.ring, around.board,
                 around.counts),

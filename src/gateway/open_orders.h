@@ -32,7 +32,7 @@ class OpenOrders {
 public:
     // Memory for `expected` orders is taken at once.
     OpenOrders(Purses& purses, Closings& closings, std::size_t expected)
-        : purses_(purses), closings_(closings), places_(expected), by_serial_(expected) {}
+        : purses_(purses), closings_(closings), places_(expected), by_serial_(2 * expected) {}
 
     void add(std::uint64_t serial, const RingRecord& approval);
     // False unless the amend fits an open order that has no other amend pending, and was charged

@@ -73,7 +73,7 @@ Duration ShardLink::pace() const { return std::min(round_trip_ / 3, settings_.le
 // A refill may need a recall first: two round trips, each of which waits to be sent and answered.
 // Half a one more is for the slowest of the gateways that are recalled from.
 Duration ShardLink::retry_after() const {
-    const Duration waits = std::max(pace(), settings_.tick) + settings_.tick;
+    const Duration waits = std::max(pace(), settings_.gateway_tick()) + settings_.gateway_tick();
     return std::min<Duration>(5 * (round_trip_ + waits) / 2, 1s);
 }
 
