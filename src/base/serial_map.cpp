@@ -18,8 +18,9 @@ void SerialMap::widen() {
 std::vector<std::pair<std::uint64_t, SerialMap::Place>> SerialMap::sorted() const {
     auto entries = old_.sorted();
     for (const Cell& taken : window_) {
-        if (taken.place != none)
+        if (taken.place != none) {
             entries.emplace_back(std::uint64_t{taken.serial}, Place{taken.place});
+        }
     }
     std::sort(entries.begin(), entries.end());
     return entries;

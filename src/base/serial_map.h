@@ -22,8 +22,9 @@ public:
 
     // The serial must not be in the map.
     void add(std::uint64_t serial, Place place) {
-        if (cell(serial).place != none && evicted_ * 8 > added_ && evicted_ > window_.size() / 16)
+        if (cell(serial).place != none && evicted_ * 8 > added_ && evicted_ > window_.size() / 16) {
             widen();
+        }
         Cell& taken = cell(serial);
         if (taken.place != none) {
             old_[taken.serial] = taken.place;

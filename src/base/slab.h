@@ -15,14 +15,16 @@ public:
 
     // Takes the memory for so many objects now.
     explicit Slab(std::size_t expected = 0) {
-        while (pages_.size() <= locate(expected).first)
+        while (pages_.size() <= locate(expected).first) {
             pages_.emplace_back(page_size(pages_.size()));
+        }
     }
 
     Place add(const T& object) {
         if (free_.empty()) {
-            if (locate(places_).first == pages_.size())
+            if (locate(places_).first == pages_.size()) {
                 pages_.emplace_back(page_size(pages_.size()));
+            }
             free_.push_back(places_++);
         }
         const Place place = free_.back();

@@ -1,6 +1,7 @@
 // The check thread's half of a gateway. Its calls are those of headroom::Gateway.
 //
-// Only open_connection() allocates. Nothing here locks, calls the system or waits for the agent.
+// Only open_connection() allocates. Nothing here locks or calls the system, and only check(), under
+// the stricter answer settings, waits for the agent.
 #pragma once
 
 #include <boost/circular_buffer.hpp>

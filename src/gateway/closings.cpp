@@ -10,8 +10,9 @@ constexpr Quantity slot_quantity_max = (Quantity{1} << 36) - 1;
 }  // namespace
 
 Closings::~Closings() {
-    for (const auto& [account, until] : on_board_until_)
+    for (const auto& [account, until] : on_board_until_) {
         board_.accounts[raw(account)].closing.store({});
+    }
 }
 
 void Closings::want(const ClosingKey& key, Quantity quantity) {

@@ -171,8 +171,9 @@ Reason Judge::spend_closable(AccountLine& line, const Order& order, Answer& answ
     if (static_cast<Quantity>(slot.quantity) < order.quantity) {
         return slot.exhausted ? Reason::no_headroom : Reason::budget_elsewhere;
     }
-    if (board_.incarnation.load() != order.id.connection.incarnation)
+    if (board_.incarnation.load() != order.id.connection.incarnation) {
         return Reason::stale_connection;
+    }
     ClosingSlot rest = slot;
     rest.quantity -= static_cast<std::uint64_t>(order.quantity);
     if (!line.closing.compare_exchange_strong(slot, rest)) return Reason::budget_elsewhere;

@@ -40,21 +40,17 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     const auto is_ours = [&](const auto& message) {
         return message.incarnation == incarnation_ && message.shard < links_.size();
     };
-    recorder_.on_message(now, from, frame) ||
-        host.dispatch<ReportBatch>(
-            frame,
-            [&](const ReportBatch& batch) { on_reports(router_.on_reports(now, from, batch)); }) ||
-        host.dispatch<BudgetUpdate>(
-            frame,
-            [&](const BudgetUpdate& update) {
-                if (is_ours(update) && links_[update.shard].accept(now, update))
-                    on_update(now, update);
-            }) ||
-        host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
-            if (!is_ours(invitation)) return;
-            told_dead_ = told_dead_ || invitation.dead != 0;
-            links_[invitation.shard].on_invitation(from, invitation);
-        });
+    if (recorder_.on_message(now, from, frame)) return;
+    host.dispatch<ReportBatch>(
+        frame, [&](const ReportBatch& batch) { on_reports(router_.on_reports(now, from, batch)); });
+    host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
+        if (is_ours(update) && links_[update.shard].accept(now, update)) on_update(now, update);
+    });
+    host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
+        if (!is_ours(invitation)) return;
+        told_dead_ = told_dead_ || invitation.dead != 0;
+        links_[invitation.shard].on_invitation(from, invitation);
+    });
 }
 
 // The lease comes last, so it never runs on terms that the same update replaces.
@@ -77,8 +73,9 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         board.accounts[raw(account)].terms.store(terms);
         if (terms.stop == Reason::none) continue;
         purses_.refresh(account);
-        if (terms.stop == Reason::recalled || terms.stop == Reason::kill_switch)
+        if (terms.stop == Reason::recalled || terms.stop == Reason::kill_switch) {
             closings_.withdraw(account);
+        }
     }
     market.guard().end_rebase(update.shard);
     if (update.sequence == 0) {
@@ -167,8 +164,9 @@ void Life::on_shortage(const RingRecord& record) {
     const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere;
     if (!asks && record.reason != Reason::no_headroom) return;
     purses_.on_order(record);
-    if (asks && record.closes)
+    if (asks && record.closes) {
         closings_.want({record.account, record.instrument, record.side}, record.quantity);
+    }
 }
 
 void Life::on_held_settled(const RingRecord& record) {
@@ -260,8 +258,9 @@ void Life::flush(Instant now) {
     if (orders_.size() + around_.undelivered.size() >= around_.settings.open_orders_max) {
         overload = Reason::too_many_orders;
     }
-    if (recorder_.backlog(now) > around_.settings.unsaved_age_max)
+    if (recorder_.backlog(now) > around_.settings.unsaved_age_max) {
         overload = Reason::journal_behind;
+    }
     publish(around_.board.overload, overload);
 }
 

@@ -21,7 +21,7 @@ struct Surroundings {
     Market& market;
     bool own_exchange_connection = false;
     bool deliver_reports = false;
-    std::deque<Report> undelivered;
+    std::deque<Report> undelivered;  // Waiting for room in the check thread's queue.
     GatewayView counts;
     std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
 };
@@ -67,7 +67,7 @@ private:
     Router router_;
     ForeignCancels foreign_cancels_;
     std::deque<ShardLink> links_;
-    boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;
+    boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;  // By serial, until released.
     std::uint64_t next_position_;
     Instant swept_at_;
     bool known_to_a_shard_ = false;

@@ -44,8 +44,9 @@ void Market::apply(std::uint32_t shard, const Rules& rules) {
 void Market::add_new(const Rules& rules) {
     const std::size_t instruments = reference_->instruments().size() - founding_instruments_;
     const std::size_t accounts = reference_->accounts().size() - founding_accounts_;
-    if (rules.added_instruments.size() <= instruments && rules.added_accounts.size() <= accounts)
+    if (rules.added_instruments.size() <= instruments && rules.added_accounts.size() <= accounts) {
         return;
+    }
     auto next = std::make_shared<Reference>(*reference_);
     for (std::size_t added = instruments; added < rules.added_instruments.size(); ++added) {
         const auto id = next->add(rules.added_instruments[added]);

@@ -14,9 +14,9 @@
 namespace headroom::gateway {
 
 struct alignas(64) OpenOrder {
-    std::uint64_t serial = 0;  // The token in force. Zero marks a free place.
-    std::uint64_t amend_serial = 0;
-    Money unit_charge;  // Zero if it rests on closable quantity.
+    std::uint64_t serial = 0;        // The token in force. Zero marks a free place.
+    std::uint64_t amend_serial = 0;  // Of the pending amend, if there is one.
+    Money unit_charge;               // Zero if it rests on closable quantity.
     Price price;
     Money held;
     AccountId account{};

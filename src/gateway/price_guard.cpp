@@ -53,8 +53,9 @@ void PriceGuard::measure(Shard& shard, InstrumentId underlying, Price price) {
     Watched& watched = shard.watched[raw(underlying)];
     if (!watched.is_underlying) return;
     double move = model::move_between(watched.reference, price) + prices::conflation;
-    if (move >= lean_against_max && move_against(shard.lean, watched.reference, price) > 0)
+    if (move >= lean_against_max && move_against(shard.lean, watched.reference, price) > 0) {
         move = HUGE_VAL;
+    }
     const auto steps =
         static_cast<std::uint8_t>(std::min<double>(move / cover_step, cover_steps_max));
     if (steps == watched.steps) return;

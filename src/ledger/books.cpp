@@ -34,8 +34,9 @@ Result<> Books::restore(Bytes checkpoint) {
     for (const Command& command : state->commands) apply_standing(command);
     state_ = std::move(*state);
     for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
-        if (state_.holders[seat].stage != Stage::vacant)
+        if (state_.holders[seat].stage != Stage::vacant) {
             seats_[state_.holders[seat].incarnation] = seat;
+        }
     }
     return {};
 }
@@ -60,8 +61,9 @@ void Books::apply(const records::AccountOpened& record) {
     INVARIANT(!book.opened);
     book.opened = 1;
     book.cash += record.cash;
-    for (const Position& position : record.positions)
+    for (const Position& position : record.positions) {
         book.add_position(position.instrument, position.quantity);
+    }
 }
 
 void Books::apply(const records::Joined& record) {

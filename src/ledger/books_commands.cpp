@@ -36,8 +36,9 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::kill:
         case CommandKind::revive:
             if (command.scope == Scope::desk) standing_.desks[command.desk] = halt_in(command);
-            if (command.scope == Scope::gateway)
+            if (command.scope == Scope::gateway) {
                 standing_.gateways[command.target] = halt_in(command);
+            }
             if (command.scope == Scope::firm) standing_.firm = halt_in(command);
             break;
         case CommandKind::restrict:

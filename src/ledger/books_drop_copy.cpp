@@ -96,8 +96,9 @@ void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
     if (!seat) return;
     Holder& holder = state_.holders[*seat];
     holder.logins_closed |= 1U << exchange;
-    if (static_cast<std::size_t>(std::popcount(holder.logins_closed)) < state_.cursors.size())
+    if (static_cast<std::size_t>(std::popcount(holder.logins_closed)) < state_.cursors.size()) {
         return;
+    }
     for (AccountBook& book : state_.accounts) book.adopt(*seat, incarnation);
     holder = {};
     seats_.erase(incarnation);

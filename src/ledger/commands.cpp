@@ -47,17 +47,19 @@ Commands::Commands(Office& office, const Sessions& sessions, Budgets& budgets)
       budgets_(budgets),
       cancel_version_(sessions.next_version()) {
     const std::vector<Command>& commands = office.books.commands();
-    for (std::size_t place = 0; place < commands.size(); ++place)
+    for (std::size_t place = 0; place < commands.size(); ++place) {
         known_[commands[place].id] = {place, sessions.next_version()};
+    }
 }
 
 Result<> Commands::check_additions(const Command& command, Reference& trial) const {
     const Rules& rules = office_.books.standing().rules;
     const bool accounts = command.kind == CommandKind::add_accounts;
     const std::size_t next = accounts ? trial.accounts().size() : trial.instruments().size();
-    if (command.target != next)
+    if (command.target != next) {
         return failure("another import came first: the next free id is {}, not {}", next,
                        command.target);
+    }
     const std::size_t added = accounts
                                   ? rules.added_accounts.size() + command.accounts.size()
                                   : rules.added_instruments.size() + command.instruments.size();
@@ -70,15 +72,18 @@ Result<> Commands::check_additions(const Command& command, Reference& trial) con
 
 Result<> Commands::check_one(const Command& command) const {
     const Books& books = office_.books;
-    if (command.kind > CommandKind::open_day || command.scope > Scope::firm)
+    if (command.kind > CommandKind::open_day || command.scope > Scope::firm) {
         return failure("the command is unknown");
-    if (command.who.empty() || command.why.empty())
+    }
+    if (command.who.empty() || command.why.empty()) {
         return failure("a command must say who and why");
+    }
     if (command.who.size() + command.why.size() > note_bytes_max) {
         return failure("who and why may hold at most {} bytes", note_bytes_max);
     }
-    if (has_control_character(command.who + command.why))
+    if (has_control_character(command.who + command.why)) {
         return failure("who and why must each be one line of text");
+    }
     if (names_one_account(command) && !books.owns(AccountId{command.target})) {
         return failure("shard {} has no account {}", office_.shard, command.target);
     }
@@ -106,12 +111,14 @@ Result<> Commands::check_one(const Command& command) const {
             }
             return {};
         case CommandKind::cap_limit:
-            if (command.amount < Money{} || command.amount > money_max)
+            if (command.amount < Money{} || command.amount > money_max) {
                 return failure("a cap must be from 0 to {}", to_double(money_max));
+            }
             return {};
         case CommandKind::restrict:
-            if (command.target >= books.reference().instruments().size())
+            if (command.target >= books.reference().instruments().size()) {
                 return failure("there is no instrument {}", command.target);
+            }
             return {};
         case CommandKind::set_controls:
             return check_controls(command.controls);
@@ -126,8 +133,9 @@ Result<> Commands::check(const CommandRequest& request) const {
         if (does_the_same(command, office_.books.commands()[known->second.place])) return {};
         return failure("the id {:016x} belongs to another command", command.id);
     }
-    if (wire::encode(request).size() > journal::entry_bytes_max / 2)
+    if (wire::encode(request).size() > journal::entry_bytes_max / 2) {
         return failure("one command may hold at most {} bytes", journal::entry_bytes_max / 2);
+    }
     if (auto valid = check_one(command); !valid) return valid;
     if (!is_addition(command) && request.before.empty()) return {};
 
@@ -145,8 +153,9 @@ Result<> Commands::check(const CommandRequest& request) const {
 }
 
 bool Commands::is_in_force(const Command& command) const {
-    if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit)
+    if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit) {
         return !budgets_.state(AccountId{command.target}).pending_ceiling;
+    }
     return known_.at(command.id).version <= sessions_.confirmed_version();
 }
 
@@ -196,8 +205,9 @@ void Commands::on_tick(Instant now) {
     MassCancel cancel;
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountId id = books.account_at(place);
-        if (books.halt_of(id) == Halt::stop_and_cancel)
+        if (books.halt_of(id) == Halt::stop_and_cancel) {
             cancel.accounts.push_back({.account = id, .charge = money_max});
+        }
     }
     for (const auto& [gateway, halt] : books.standing().gateways) {
         if (halt == Halt::stop_and_cancel) cancel.gateways.push_back(gateway);

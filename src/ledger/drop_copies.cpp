@@ -26,8 +26,9 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     for (DropEvent& event : record.events) {
         if (event.kind == DropKind::fill) charge_if_tokenless(event);
         if (event.kind != DropKind::login_closed) continue;
-        if (const auto seat = books.seat_of(event.token.incarnation))
+        if (const auto seat = books.seat_of(event.token.incarnation)) {
             closing.emplace_back(event.token.incarnation, *seat);
+        }
     }
     office_.commit(record);
     for (const auto& [incarnation, seat] : closing) {
@@ -35,8 +36,9 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     }
     // What the ledger holds itself changes with no gateway to report it.
     for (const DropEvent& event : record.events) {
-        if (event.kind == DropKind::login_closed || books.seat_of(event.token.incarnation))
+        if (event.kind == DropKind::login_closed || books.seat_of(event.token.incarnation)) {
             continue;
+        }
         if (!books.owns(event.account)) continue;
         const bool is_short = budgets_.state(event.account).terms.stop != Reason::none;
         if (is_short || event.token.incarnation == Incarnation{}) budgets_.touch(event.account);

@@ -1,7 +1,5 @@
 #include "ledger/leader.h"
 
-#include "ledger/detour.h"
-
 namespace headroom::ledger {
 
 Leader::Leader(Office office, const Policies& policies, prices::Client& prices, std::uint32_t node,
@@ -19,49 +17,32 @@ Leader::Leader(Office office, const Policies& policies, prices::Client& prices, 
 
 // Each of these messages begins with its shard. That is read in place, since a node that leads
 // several would otherwise decode each message once for each.
-template <class Message, class Handler>
-bool Leader::take(Frame frame, Handler&& handler) {
-    std::uint32_t shard = office_.shard;
-    Bytes body = frame.body;
-    if (frame.type != Message::type || (wire::take(body, shard) && shard != office_.shard))
-        return false;
-    return office_.host.dispatch<Message>(frame, handler);
+template <class Message>
+bool Leader::take(Instant now, NodeId from, Frame frame, Handler<Message> handler) {
+    if (frame.type != Message::type) return false;
+    std::uint32_t shard = 0;
+    if (Bytes body = frame.body; wire::take(body, shard) && shard != office_.shard) return false;
+    return office_.host.dispatch<Message>(
+        frame, [&](const Message& message) { (this->*handler)(now, from, message); });
 }
 
 bool Leader::on_message(Instant now, NodeId from, Frame frame) {
-    const auto on_shard_query = [&](const ShardQuery& query) {
-        ShardView view = views_.of_shard(now, query);
-        view.opened = runs_.opened();
-        view.reports = reports_;
-        view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
-        office_.send(from, view);
-    };
-    office_.host.dispatch<WorkerStatus>(frame, [&](const WorkerStatus& status) {
+    // A risk worker's messages are for every shard on the node.
+    Host& host = office_.host;
+    host.dispatch<WorkerStatus>(frame, [&](const WorkerStatus& status) {
         const bool fresh = now < prices_.fresh_until();
         runs_.on_status(now, from, status, fresh ? prices_.prices() : std::span<const Price>{});
     });
-    office_.host.dispatch<RunReply>(frame,
-                                    [&](const RunReply& reply) { runs_.on_reply(now, reply); });
-    return take<BudgetReport>(frame, [&](const auto& report) { on_report(now, from, report); }) ||
-           take<DropBatch>(
-               frame, [&](const auto& batch) { drop_copies_.on_batch(now, from.index, batch); }) ||
-           take<DetouredBatch>(frame,
-                               [&](const auto& detoured) {
-                                   drop_copies_.on_batch(now, detoured.exchange, detoured.batch);
-                               }) ||
-           take<DetourTaken>(frame, [&](const auto&) { drop_copies_.on_detour_taken(now); }) ||
-           take<LeaderProbe>(frame,
-                             [&](const auto& probe) {
-                                 if (runs_.opened()) sessions_.on_probe(from, probe);
-                             }) ||
-           take<CommandRequest>(frame,
-                                [&](const auto& request) {
-                                    if (runs_.opened()) commands_.on_request(now, from, request);
-                                }) ||
-           take<ShardQuery>(frame, on_shard_query) ||
-           take<AccountQuery>(
-               frame,
-               [&](const auto& query) { office_.send(from, views_.of_accounts(now, query)); }) ||
+    host.dispatch<RunReply>(frame, [&](const RunReply& reply) { runs_.on_reply(now, reply); });
+
+    return take(now, from, frame, &Leader::on_report) ||
+           take(now, from, frame, &Leader::on_drop_batch) ||
+           take(now, from, frame, &Leader::on_detoured_batch) ||
+           take(now, from, frame, &Leader::on_detour_taken) ||
+           take(now, from, frame, &Leader::on_probe) ||
+           take(now, from, frame, &Leader::on_command) ||
+           take(now, from, frame, &Leader::on_shard_query) ||
+           take(now, from, frame, &Leader::on_account_query) ||
            recovery_.on_message(now, from, frame);
 }
 
@@ -77,6 +58,38 @@ void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
         office_.trace(make_trace(TraceKind::leading, office_.shard, *unannounced_node_));
         unannounced_node_.reset();
     }
+}
+
+void Leader::on_drop_batch(Instant now, NodeId from, const DropBatch& batch) {
+    drop_copies_.on_batch(now, from.index, batch);
+}
+
+void Leader::on_detoured_batch(Instant now, NodeId /*from*/, const DetouredBatch& detoured) {
+    drop_copies_.on_batch(now, detoured.exchange, detoured.batch);
+}
+
+void Leader::on_detour_taken(Instant now, NodeId /*from*/, const DetourTaken& /*taken*/) {
+    drop_copies_.on_detour_taken(now);
+}
+
+void Leader::on_probe(Instant /*now*/, NodeId from, const LeaderProbe& probe) {
+    if (runs_.opened()) sessions_.on_probe(from, probe);
+}
+
+void Leader::on_command(Instant now, NodeId from, const CommandRequest& request) {
+    if (runs_.opened()) commands_.on_request(now, from, request);
+}
+
+void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
+    ShardView view = views_.of_shard(now, query);
+    view.opened = runs_.opened();
+    view.reports = reports_;
+    view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
+    office_.send(from, view);
+}
+
+void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& query) {
+    office_.send(from, views_.of_accounts(now, query));
 }
 
 Instant Leader::on_tick(Instant now) {

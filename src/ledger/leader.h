@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/commands.h"
+#include "ledger/detour.h"
 #include "ledger/drop_copies.h"
 #include "ledger/runs.h"
 #include "ledger/views.h"
@@ -24,9 +25,19 @@ public:
     }
 
 private:
-    template <class Message, class Handler>
-    bool take(Frame frame, Handler&& handler);
+    template <class Message>
+    using Handler = void (Leader::*)(Instant now, NodeId from, const Message& message);
+    template <class Message>
+    bool take(Instant now, NodeId from, Frame frame, Handler<Message> handler);
+
     void on_report(Instant now, NodeId from, const BudgetReport& report);
+    void on_drop_batch(Instant now, NodeId from, const DropBatch& batch);
+    void on_detoured_batch(Instant now, NodeId from, const DetouredBatch& detoured);
+    void on_detour_taken(Instant now, NodeId from, const DetourTaken& taken);
+    void on_probe(Instant now, NodeId from, const LeaderProbe& probe);
+    void on_command(Instant now, NodeId from, const CommandRequest& request);
+    void on_shard_query(Instant now, NodeId from, const ShardQuery& query);
+    void on_account_query(Instant now, NodeId from, const AccountQuery& query);
 
     Office office_;
     prices::Client& prices_;

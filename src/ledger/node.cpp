@@ -133,8 +133,9 @@ public:
         const Topology& topology = settings.topology;
         for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
             for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
-                if (topology.ledger_of(shard, rank) == index)
+                if (topology.ledger_of(shard, rank) == index) {
                     shards_.emplace_back(premises_, disk, shard);
+                }
             }
         }
     }

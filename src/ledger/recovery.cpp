@@ -17,8 +17,9 @@ bool Recovery::on_message(Instant now, NodeId from, Frame frame) {
 
 void Recovery::on_proven_dead(Incarnation incarnation) {
     const auto seat = office_.books.seat_of(incarnation);
-    if (seat && office_.books.holders()[*seat].stage == Stage::live)
+    if (seat && office_.books.holders()[*seat].stage == Stage::live) {
         give_up(*seat, "it has a successor");
+    }
 }
 
 void Recovery::give_up(Seat seat, std::string_view why) {
@@ -37,8 +38,9 @@ bool Recovery::most_are_renewing(Instant now) const {
         if (office_.books.holders()[seat].stage != Stage::live) continue;
         const Session& session = sessions_.all()[seat];
         known.set(gateway_of(session.incarnation));
-        if (sessions_.is_responsive(now, session) && !sessions_.is_deaf(now, session))
+        if (sessions_.is_responsive(now, session) && !sessions_.is_deaf(now, session)) {
             renewing.set(gateway_of(session.incarnation));
+        }
     }
     return renewing.any() && 2 * renewing.count() >= known.count();
 }
@@ -67,8 +69,9 @@ void Recovery::advance(Instant now, const Holder& holder) {
     Case& open = cases_.try_emplace(holder.incarnation, Case{office_.appended()}).first->second;
     if (!office_.is_saved(open.given_up_by)) return;
     if (holder.stage == Stage::given_up) {
-        if (!open.sealer)
+        if (!open.sealer) {
             open.sealer = journal::make_sealer(office_.host, office_.settings, holder.incarnation);
+        }
         open.sealer->on_tick(now);
         if (!open.sealer->done()) return;
         // With no entry, or one that can't be read, the exchanges list all that they know.

@@ -80,8 +80,9 @@ void Sessions::confirm(Instant now, Session& session, std::uint64_t applied) {
          unconfirmed.pop_front()) {
         const Session::Sent& sent = unconfirmed.front();
         // Only an update with a new version is confirmed at once, and so measures the round trip.
-        if (sent.version != session.confirmed_version)
+        if (sent.version != session.confirmed_version) {
             round_trip_ += (now - sent.at - round_trip_) / 64;
+        }
         session.confirmed_version = sent.version;
     }
 }

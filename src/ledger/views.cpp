@@ -12,8 +12,9 @@ void drop_vacant(std::vector<HolderRow>& rows) {
 std::vector<HaltRow> halts_of(const Standing& standing) {
     std::vector<HaltRow> rows;
     const auto add = [&](Halt halt, Scope scope, std::uint32_t target, const std::string& desk) {
-        if (halt != Halt::none)
+        if (halt != Halt::none) {
             rows.push_back({scope, halt == Halt::stop_and_cancel, target, desk});
+        }
     };
     add(standing.firm, Scope::firm, 0, {});
     for (const auto& [desk, halt] : standing.desks) add(halt, Scope::desk, 0, desk);
@@ -74,9 +75,10 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .halts = halts_of(books.standing()),
                    .restricted = books.standing().rules.restricted,
                    .query = query};
-    if (query.with_commands != 0 && query.first_command < books.commands().size())
+    if (query.with_commands != 0 && query.first_command < books.commands().size()) {
         view.commands.assign(books.commands().begin() + query.first_command,
                              books.commands().end());
+    }
     if (query.brief != 0) return view;
     view.holders = empty_holders(now);
     const std::int64_t wall_ns = office_.host.wall_ns();
@@ -86,8 +88,9 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
         view.accounts_in_deficit += row.deficit;
         if (query.with_accounts != 0) view.accounts.push_back(row);
         add_to_holders(row.account, view.holders);
-        if (const Halt halt = books.account(row.account).halt; halt != Halt::none)
+        if (const Halt halt = books.account(row.account).halt; halt != Halt::none) {
             view.halts.push_back({Scope::account, halt == Halt::stop_and_cancel, raw(row.account)});
+        }
     }
     drop_vacant(view.holders);
     return view;

@@ -16,13 +16,15 @@ Result<std::unique_ptr<RingFile>> RingFile::open(const std::filesystem::path& fo
     std::filesystem::create_directories(folder, error);
     const std::string path = folder / "ring";
     std::unique_ptr<RingFile> file(new RingFile);
-    file->descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
+    file->descriptor_ =
+        Descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+    const int number = file->descriptor_.get();
     struct stat status {};
-    if (file->descriptor_ < 0 || fstat(file->descriptor_, &status) != 0) {
-        return failure("can't open {}: {}", path, std::strerror(errno));
+    if (!file->descriptor_ || fstat(number, &status) != 0) {
+        return failure("can't open {}: {}", path, last_error());
     }
     if (status.st_uid != geteuid()) return failure("{} belongs to another user", path);
-    if (flock(file->descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    if (flock(number, LOCK_EX | LOCK_NB) != 0) {
         return failure("{} is in use: this gateway is running already", path);
     }
     const auto named = [&](const std::string& cause) { return fmt::format("{}: {}", path, cause); };
@@ -34,22 +36,22 @@ Result<std::unique_ptr<RingFile>> RingFile::open(const std::filesystem::path& fo
         if (!ring) return tl::unexpected(named(ring.error()));
         if (found == wanted || ring->head() != ring->tail()) return file;
         munmap(std::exchange(file->memory_, {}).data(), found);
-        if (ftruncate(file->descriptor_, 0) != 0)
-            return tl::unexpected(named(std::strerror(errno)));
+        if (ftruncate(number, 0) != 0) return tl::unexpected(named(last_error()));
     }
-    if (const auto mapped = file->map(wanted); !mapped)
+    if (const auto mapped = file->map(wanted); !mapped) {
         return tl::unexpected(named(mapped.error()));
+    }
     return file;
 }
 
 // Every page is allocated and mapped for writing now, so that no check ever faults.
 Result<> RingFile::map(std::size_t size) {
-    if (const int error = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
+    if (const int error = posix_fallocate(descriptor_.get(), 0, static_cast<off_t>(size))) {
         return failure("can't reserve {} bytes: {}", size, std::strerror(error));
     }
-    void* start =
-        mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, descriptor_, 0);
-    if (start == MAP_FAILED) return failure("can't map it: {}", std::strerror(errno));
+    void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                       descriptor_.get(), 0);
+    if (start == MAP_FAILED) return failure("can't map it: {}", last_error());
     memory_ = {static_cast<std::byte*>(start), size};
     const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
     for (std::size_t offset = 0; offset < size; offset += page) {
@@ -61,7 +63,6 @@ Result<> RingFile::map(std::size_t size) {
 
 RingFile::~RingFile() {
     if (!memory_.empty()) munmap(memory_.data(), memory_.size());
-    if (descriptor_ >= 0) close(descriptor_);
 }
 
 }  // namespace headroom::library

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/descriptor.h"
 #include "gateway/ring.h"
 
 namespace headroom::library {
@@ -24,7 +25,7 @@ private:
     RingFile() = default;
     Result<> map(std::size_t size);
 
-    int descriptor_ = -1;
+    Descriptor descriptor_;
     std::span<std::byte> memory_;
 };
 
