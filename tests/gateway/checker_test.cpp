@@ -34,8 +34,9 @@ TEST(Check, BadInputIsNeverApproved) {
     order.instrument = InstrumentId{1};
     EXPECT_EQ(desk.reason_for(order), Reason::unknown_instrument);
     EXPECT_EQ(desk.free(), dollars(1e11));
-    for (const double price : {0.0, -5.0})
+    for (const double price : {0.0, -5.0}) {
         EXPECT_GT(desk.check(desk.order(1, price)).charge, Money{});
+    }
 }
 
 TEST(Check, EveryGuardRefusesAndPutsTheDebitBack) {

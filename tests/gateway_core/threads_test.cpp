@@ -20,15 +20,15 @@ protected:
             if (const auto answer = checker().submit(next, patience)) on_answer(next, *answer);
             if (random.chance(0.3)) cancel_oldest();
             checker().poll(*this);
-            std::this_thread::yield();
+            if (random.chance(0.2)) std::this_thread::yield();
         }
     }
 
-    // Each simulated millisecond overlaps at least one turn of the check thread.
-    void serve(Duration time) {
-        for (const Duration end = world().now() + time; world().now() < end;) {
+    // Each step overlaps at least one turn of the check thread, even on a single core.
+    void serve(int steps, Duration step) {
+        for (; steps > 0; --steps) {
             const std::uint64_t before = turns_.load(relaxed);
-            run_for(1ms);
+            run_for(step);
             while (turns_.load(relaxed) == before) std::this_thread::yield();
         }
     }
@@ -36,7 +36,7 @@ protected:
     void compete() {
         const Ticket& rival = cluster->gateway(0).send(
             {.account = tight, .quantity = 40, .price = price_near(100)}, 30ms);
-        serve(50ms);
+        serve(16, 2ms);
         if (rival.approved()) cluster->gateway(0).cancel(rival.answer.value_or(Answer{}).token);
     }
 
@@ -93,7 +93,7 @@ TEST_P(Threads, BudgetIsNeitherOverspentNorLost) {
     for (int life = 0; life < 3; ++life) {
         if (life > 0) {
             world().pause(node);
-            serve(2s);
+            serve(20, 100ms);
             world().resume(node);
         }
         for (int round = 0; round < 20; ++round) compete();
