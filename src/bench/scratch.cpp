@@ -29,12 +29,23 @@ std::uint64_t free_bytes(const fs::path& folder) {
     return error ? 0 : space.available;
 }
 
-// After a kill the nodes are still dying, and may add a file while their folder is emptied.
+bool is_named_by_a_process(const fs::path& folder) {
+    std::error_code error;
+    for (fs::directory_iterator at("/proc", error), end; !error && at != end; at.increment(error)) {
+        std::string words;
+        std::getline(std::ifstream(at->path() / "cmdline"), words);
+        if (words.find(folder.string()) != std::string::npos) return true;
+    }
+    return false;
+}
+
+// After a kill the nodes are still dying, and may add a file or make their folder again.
 void remove_patiently(const fs::path& folder) {
     for (int attempt = 0; attempt < 50; ++attempt) {
+        const bool in_use = is_named_by_a_process(folder);
         std::error_code error;
         fs::remove_all(folder, error);
-        if (!error) return;
+        if (!error && !in_use) return;
         std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
 }

@@ -6,7 +6,7 @@
 #include "cluster/sample.h"
 #include "cluster/status.h"
 #include "config/files.h"
-#include "config/secrets.h"
+#include "config/founding.h"
 #include "node/run.h"
 
 namespace headroom::cli {
@@ -39,7 +39,7 @@ Result<int> run_init(const Arguments& arguments) {
     if (!file) return tl::unexpected(file.error());
     return config::create_private_folder(file->data_folder)
         .and_then([&] { return config::create_private_folder(file->secrets_folder()); })
-        .and_then([&] { return config::create_secret(file->secret_path()); })
+        .and_then([&] { return config::create_cluster_secret(*file); })
         .map([&] {
             fmt::print("the cluster's secret is in {}\n", file->secret_path().string());
             return 0;

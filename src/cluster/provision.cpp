@@ -1,6 +1,5 @@
 #include "cluster/provision.h"
 
-#include "config/files.h"
 #include "config/founding.h"
 #include "csv/reference_files.h"
 #include "directory/certificates.h"
@@ -9,20 +8,11 @@
 namespace headroom::cluster {
 namespace {
 
-// Before there is a clients file, no FIX session can have existed. Only then may gateways take a
-// missing session for a new one, and not for one that was lost with their disk.
 Result<> admit_first_client(const config::ClusterFile& file) {
     std::error_code ignored;
     if (std::filesystem::exists(file.clients_path(), ignored)) return {};
-    for (const NodeId gateway : file.nodes(Role::gateway)) {
-        auto marked =
-            config::create_private_folder(file.gateway_ring_folder(gateway.index)).and_then([&] {
-                return config::replace_file(file.founding_mark(gateway.index), "",
-                                            config::Readers::owner);
-            });
-        if (!marked) return marked;
-    }
-    return frontend::create_clients_file(file.clients_path());
+    return config::mark_founding(file).and_then(
+        [&] { return frontend::create_clients_file(file.clients_path()); });
 }
 
 }  // namespace

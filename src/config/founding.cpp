@@ -114,9 +114,8 @@ Result<> prepare_secret(const ClusterFile& file) {
         return failure("{} is missing: run `headroom init {}` on one host, and copy it to all",
                        file.secret_path().string(), file.path.string());
     }
-    return create_secret(file.secret_path()).and_then([&] {
-        return read_secret(file.secret_path()).map([](const runtime::Secret&) {});
-    });
+    return create_cluster_secret(file).and_then(
+        [&] { return read_secret(file.secret_path()).map([](const runtime::Secret&) {}); });
 }
 
 }  // namespace
@@ -146,6 +145,25 @@ Result<Descriptor> found(ClusterFile& file) {
         return tl::unexpected(saved.error());
     }
     return claim;
+}
+
+Result<> mark_founding(const ClusterFile& file) {
+    Result<> marked = create_private_folder(file.rings_root());
+    for (const NodeId gateway : file.nodes(Role::gateway)) {
+        marked = marked
+                     .and_then([&] {
+                         return create_private_folder(file.gateway_ring_folder(gateway.index));
+                     })
+                     .and_then([&] {
+                         return replace_file(file.founding_mark(gateway.index), "", Readers::owner);
+                     });
+    }
+    return marked;
+}
+
+Result<> create_cluster_secret(const ClusterFile& file) {
+    if (std::error_code ignored; exists(file.secret_path(), ignored)) return {};
+    return mark_founding(file).and_then([&] { return create_secret(file.secret_path()); });
 }
 
 bool is_founded(const ClusterFile& file) {

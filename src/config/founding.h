@@ -23,4 +23,10 @@ std::uint16_t remembered_base_port(const ClusterFile& file);
 // Fails if something already listens where this process would.
 Result<> check_ports_free(const ClusterFile& file, const std::string& name);
 
+// Tells this machine's gateways that no FIX session has existed yet, so that a missing one is new
+// and was not lost with a disk. That is sure only before there is a secret, or a clients file.
+Result<> mark_founding(const ClusterFile& file);
+// Does nothing if the secret exists.
+Result<> create_cluster_secret(const ClusterFile& file);
+
 }  // namespace headroom::config

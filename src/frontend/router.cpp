@@ -133,6 +133,7 @@ void Router::on_acknowledged(std::uint64_t serial) {
 }
 
 void Router::on_foreign_report(const Report& report) {
+    if (report.kind != ReportKind::cancelled && report.kind != ReportKind::cancel_rejected) return;
     const auto first = foreign_cancels_.lower_bound(report.token);
     if (first == foreign_cancels_.end() || first->first != report.token) return;
     const std::optional<Connection> asker = first->second.asker;

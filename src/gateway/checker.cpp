@@ -168,7 +168,7 @@ bool Checker::cancel(const Token& token, AccountId account) {
                 .unit_charge = token.unit_charge,
                 .related = token.serial,
                 .account = account,
-                .entry = Entry::cancel});
+                .entry = token.incarnation == announced_ ? Entry::cancel : Entry::foreign_cancel});
     return true;
 }
 

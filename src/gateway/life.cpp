@@ -107,7 +107,8 @@ bool Life::read_ring(Instant now) {
         recorder_.add(serial, record);
         if (record.incarnation == incarnation_) {
             on_record(serial, record);
-        } else if (unseen && record.entry == Entry::cancel) {
+        } else if (unseen &&
+                   (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel)) {
             on_foreign_cancel(record);
         } else if (unseen && record.approves()) {
             // Its incarnation ended without seeing this debit, and so took too much off the Board.
@@ -131,6 +132,7 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::withdrawal:
             return on_held_settled(record);
         case Entry::cancel:
+        case Entry::foreign_cancel:
             return on_cancel(record.related);
         case Entry::report:
             if (!around_.own_exchange_connection) return;
@@ -156,8 +158,11 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
 
 void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
     purses_.release(record.account, record.charge);
-    on_report(
-        {.token = {incarnation_, serial, record.unit_charge}, .kind = ReportKind::amend_rejected});
+    const Report report{.token = {incarnation_, serial, record.unit_charge},
+                        .kind = ReportKind::amend_rejected};
+    recorder_.add(report);
+    if (record.entry != Entry::held_approval) return deliver(report);
+    held_rejections_.emplace(serial, report);
 }
 
 void Life::on_shortage(const RingRecord& record) {
@@ -170,6 +175,10 @@ void Life::on_shortage(const RingRecord& record) {
 }
 
 void Life::on_held_settled(const RingRecord& record) {
+    if (const auto rejection = held_rejections_.extract(record.related)) {
+        if (record.entry == Entry::release) deliver(rejection.mapped());
+        return;
+    }
     const auto held = held_.find(record.related);
     if (held == held_.end()) return;
     if (record.entry == Entry::withdrawal) {
@@ -204,8 +213,11 @@ void Life::on_reports(std::span<const Report> reports) {
 
 void Life::on_foreign_cancel(const RingRecord& record) {
     if (around_.own_exchange_connection) return;
-    foreign_cancels_.on_asked({record.incarnation, record.related, record.unit_charge},
-                              around_.settings.topology.exchanges);
+    // A caller that has not heard of the restart would take a report for its order's whole story.
+    if (record.entry == Entry::foreign_cancel) {
+        foreign_cancels_.on_asked({record.incarnation, record.related, record.unit_charge},
+                                  around_.settings.topology.exchanges);
+    }
     router_.route_to_all({.serial = record.related,
                           .replaces = raw(record.incarnation),
                           .unit_charge = record.unit_charge,

@@ -68,6 +68,7 @@ private:
     ForeignCancels foreign_cancels_;
     std::deque<ShardLink> links_;
     boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;  // By serial, until released.
+    std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     std::uint64_t next_position_;
     Instant swept_at_;
     bool known_to_a_shard_ = false;

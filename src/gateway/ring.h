@@ -23,7 +23,8 @@ enum class Entry : std::uint8_t {
     withdrawal,  // The held approval was turned into a refusal.
     wish,        // An order is waiting for budget.
     cancel,
-    report,  // From the caller's own exchange connection.
+    report,          // From the caller's own exchange connection.
+    foreign_cancel,  // The caller knew that the token is another incarnation's.
 };
 
 struct RingRecord {

@@ -32,7 +32,9 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
     } else if (event.kind == DropKind::resting) {
         trading_[event.token.serial].resting = event.quantity;
     } else if (event.kind == DropKind::released) {
-        trading_[event.token.serial].resting = 0;
+        // A late fill may follow. The order has not ended until that is counted too.
+        Quantity& resting = trading_[event.token.serial].resting;
+        resting = std::max<Quantity>(0, resting - event.quantity);
     } else if (fills_seen_.emplace(exchange, event.id).second) {
         Trading& trading = trading_[event.token.serial];
         trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);

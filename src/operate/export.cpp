@@ -61,7 +61,7 @@ Result<Strays> find_strays(Session& session, const std::vector<journal::JournalI
 Result<> write_approvals(Session& session, const std::vector<journal::JournalInfo>& journals,
                          Strays strays, Table& table) {
     const auto write = [&](const Record& record, std::string_view source) {
-        if (strays.voided.contains(Strays::key_of(record.token))) return;
+        if (strays.voided.contains(Strays::key_of(record.token))) source = "voided";
         write_order(table.out, *session.reference(), record);
         table.out.text(source);
         table.end_row();

@@ -132,6 +132,17 @@ TEST_F(Inquests, AnOrderThatOnlyAnExchangeKnewIsApprovedAndFollowed) {
     EXPECT_EQ(ask(1).average_price, Price{2'000'000});
 }
 
+TEST_F(Inquests, AnOrderDoesNotEndAheadOfItsLateFill) {
+    to_journal(dead, Kind::approval, 1);
+    drop(DropKind::resting, 1, 0, 10);
+    reclaim();
+    drop(DropKind::released, 1, 0, 9);
+    EXPECT_EQ(ask(1).resting, 1);
+    drop(DropKind::fill, 1, 1, 1);
+    EXPECT_EQ(ask(1).resting, 0);
+    EXPECT_EQ(ask(1).filled, 1);
+}
+
 TEST_F(Inquests, ASalvagedApprovalIsFoundInTheSuccessorsJournal) {
     to_shard(records::Joined{successor});
     to_journal(successor, Kind::approval, 1);

@@ -25,6 +25,21 @@ TEST_F(Budget, AFullAccountCanCloseButNotTwice) {
     EXPECT_EQ(reason((gateway + 1) % 3, closing(full, 100), 100ms), Reason::none);
 }
 
+TEST_F(Budget, AHeldAmendOfAnEndedOrderIsRejectedOnlyAfterItsAnswer) {
+    blueprint.settings.answer_when = AnswerWhen::saved;
+    start();
+    const Ticket* first = insist(0, order(roomy, 2), 1s);
+    ASSERT_TRUE(first);
+    Order amend = order(roomy, 1);
+    amend.replaces = {first->answer.value_or(Answer{}).token, 2};
+    cluster().gateway(0).cancel(amend.replaces.token);
+    world().run_for(200ms);
+    const Ticket& late = ask(0, amend);
+    ASSERT_TRUE(late.approved());
+    world().run_for(200ms);
+    EXPECT_EQ(late.last_report, ReportKind::amend_rejected);
+}
+
 TEST_F(Budget, AnOrderLargerThanAnyShareIsToldToRetryAndThenPasses) {
     start();
     for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {

@@ -47,6 +47,9 @@ def lost_approval(story):
     for request in story.requests.values():
         if request.approvals:
             continue
+        # The records may have called it approved before its gateway woke and withdrew it.
+        if request.voided and not (request.answer or request.fills):
+            continue
         if request.is_acknowledged:
             yield f"{request} was acknowledged, and is in no record"
         elif request.has_arrived or request.fills:

@@ -17,6 +17,7 @@ class Request:
     sent: dict
     events: dict = field(default_factory=lambda: collections.defaultdict(list))
     approvals: list = field(default_factory=list)  # Exported rows.
+    voided: list = field(default_factory=list)  # Rows of approvals withdrawn before they left.
     fills: list = field(default_factory=list)
     amends: list = field(default_factory=list)  # For a new order: all of its amends, in order.
     first: "Request" = None  # For an amend: the new order.
@@ -112,7 +113,8 @@ class Story:
         for table in ("approvals", "fills"):
             for row in self.tables[table]:
                 request = row["price"] and self.requests.get(firm.tag_of(firm.micros(row["price"])))
-                (getattr(request, table) if request else self.strays).append(row)
+                kind = "voided" if row.get("source") == "voided" else table
+                (getattr(request, kind) if request else self.strays).append(row)
         by_token = {each.token: each for each in self.requests.values() if each.token}
         for event in record.events:
             if "tag" in event and event["event"] != "sent":
