@@ -72,6 +72,33 @@ TEST_F(Caller, OnlyTheExchangeCanEndAnOrderOfTheBuiltInConnection) {
     EXPECT_EQ(open_orders(), 1U);
 }
 
+// The old incarnation's fills are never reported, so its order must not seem to end without them.
+TEST_F(Caller, ACancelIsCarriedOutButNotReportedUntilTheCallerKnowsOfTheRestart) {
+    start();
+    const Token before = approve(order(roomy, 10));
+    const Token after = approve(order(roomy, 10));
+    run_for(50ms);
+    world().pause(node);
+    run_for(3s);
+    world().resume(node);
+    run_for(500ms);
+
+    struct : Listener {
+        void on_report(const Report& report) override { kinds.push_back(report.kind); }
+        std::vector<ReportKind> kinds;
+    } heard;
+    ASSERT_TRUE(checker().cancel(before));
+    run_for(50ms);
+    checker().poll(heard);
+    EXPECT_TRUE(heard.kinds.empty());
+    for (const Token& token : {after, before}) {
+        ASSERT_TRUE(checker().cancel(token));
+        run_for(50ms);
+    }
+    checker().poll(heard);
+    EXPECT_EQ(heard.kinds, (std::vector{ReportKind::cancelled, ReportKind::cancel_rejected}));
+}
+
 TEST_F(Caller, ReportsThatAreNeverPolledStopOrdersAndNoneIsLost) {
     blueprint.settings.open_orders_max = 100;
     start();
