@@ -53,8 +53,15 @@ Result<> gateways_at_rest(const config::ClusterFile& file, runtime::Client& clie
 // A dead incarnation still looks leased until its term is over, and then there is one too many.
 Result<> shards_at_rest(const config::ClusterFile& file, runtime::Client& client) {
     for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
-        const auto reply = cluster::ask_shard(client, file, {.shard = shard}, answer_patience);
+        const auto reply =
+            cluster::ask_shard(client, file, {.shard = shard, .with_accounts = 1}, answer_patience);
         if (!reply) return tl::unexpected(reply.error());
+        // Budget keeps moving, so only a shard that has heard of every release gives exact books.
+        for (const AccountRow& row : reply->message.accounts) {
+            if (row.exposure == row.unabsorbed) continue;
+            return failure("shard {} still counts open orders of account {}", shard,
+                           raw(row.account));
+        }
         std::set<std::uint32_t> leased;
         for (const HolderRow& holder : reply->message.holders) {
             const std::uint32_t gateway = gateway_of(holder.incarnation);

@@ -48,6 +48,7 @@ public:
     }
 
     void on_tick(Instant now) override {
+        if (started_at_ == Instant{}) started_at_ = now;
         checkpoints_.on_tick(now);
         if (takeover_) run_takeover(now);
         if (leading_) invite_standby(now);
@@ -111,7 +112,11 @@ private:
     }
 
     void follow(Instant now) {
-        for (std::uint64_t bytes = 0; bytes < sizes_.applied_per_tick_bytes;) {
+        // A shard with no leader is worse off than one whose leader waits a few milliseconds.
+        const bool leaderless =
+            takeover_ || (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
+        const std::uint64_t bytes_max = sizes_.applied_per_tick_bytes * (leaderless ? 16 : 1);
+        for (std::uint64_t bytes = 0; bytes < bytes_max;) {
             const auto item = cursor_->next();
             if (!item) break;
             applied_ = item->stamp.index;
@@ -130,7 +135,7 @@ private:
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
-            if (!ahead_of_keepers()) bid(now);
+            if (!ahead_of_keepers() && (promised != 0 || had_time_to_found(now))) bid(now);
         } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
@@ -159,6 +164,12 @@ private:
         const std::uint32_t place =
             now < resigned_until_ ? settings_.topology.replicas() + 1 : rank_;
         return settings_.leader_timeout + place * settings_.leader_heartbeat;
+    }
+
+    // The keepers may have been up long before the ledgers, so their word alone would let whichever
+    // node starts first take every shard.
+    [[nodiscard]] bool had_time_to_found(Instant now) const {
+        return now - started_at_ >= patience(now, 0);
     }
 
     // Ranks differ, so that both standbys are never busy with one at the same moment.
@@ -215,6 +226,7 @@ private:
     std::optional<Takeover> takeover_;
     Index applied_ = 0;
     std::uint64_t bytes_since_checkpoint_ = 0;
+    Instant started_at_;
     Instant search_at_;
     Instant resigned_until_;
     Instant invite_at_;

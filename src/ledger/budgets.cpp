@@ -6,7 +6,16 @@ namespace {
 // The work of one call is bounded, so that renewals and fills never wait long behind it.
 constexpr std::size_t asked_per_call = 512;
 constexpr std::size_t others_per_call = 128;
+constexpr std::size_t first_updates_per_call = 4;
 constexpr Duration turn_interval = 500ms;
+
+// Most accounts are out of the cache, and levelling one reads kilobytes.
+template <class Item>
+void prefetch_all(const std::vector<Item>& items) {
+    const auto bytes = std::as_bytes(std::span(items));
+    for (std::size_t offset = 0; offset < bytes.size(); offset += 64)
+        __builtin_prefetch(&bytes[offset]);
+}
 
 }  // namespace
 
@@ -109,8 +118,10 @@ void Budgets::review(Instant now, AccountId id) {
 }
 
 void Budgets::level(Instant now, AccountId id) {
-    review(now, id);
     AccountState& account = state(id);
+    prefetch_all(account.seats);
+    prefetch_all(office_.books.account(id).stakes);
+    review(now, id);
     if (office_.books.account(id).run_completed != 0)
         leveller_.level(now, id, account, Limits::ceiling(account));
     office_.append_if_large(now);
@@ -207,10 +218,12 @@ void Budgets::send_updates(Instant now) {
     update_.lean = prices_.lean();
     const bool for_all = rules_changed_ || !update_.terms.empty() || !update_.prices.empty();
     if (for_all) sessions_.publish_version();
+    std::size_t first_updates = 0;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         Session& session = sessions_.all()[seat];
         if (!session.open || reviews_ < session.seeded_at_review) continue;
         if (session.owes_everything) {
+            if (++first_updates > first_updates_per_call) continue;
             BudgetUpdate first{.odometer = prices_.odometer(), .lean = prices_.lean()};
             fill_first_update(seat, first);
             sessions_.send(now, session, first);

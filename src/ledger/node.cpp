@@ -44,15 +44,12 @@ public:
     }
 
     void on_elected(Instant now, std::uint64_t epoch) override {
-        premises_.host.log(Severity::info,
-                           fmt::format("leading shard {} in epoch {}", shard_, epoch));
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             premises_.policies, premises_.prices, premises_.node, now);
     }
 
     void on_deposed() override {
-        premises_.host.log(Severity::warning, fmt::format("no longer leading shard {}", shard_));
         leader_.reset();
         resigned_at_.reset();
     }
