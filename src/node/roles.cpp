@@ -58,8 +58,8 @@ Result<> run_ledger(const Stage& stage) {
         reference->accounts().size() * topology.replicas() / topology.ledgers;
     runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
     return stage.open_disk().map([&](const auto& disk) {
-        stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, std::move(*reference),
-                                          stage.index()));
+        stage.loop.run(
+            *ledger::make_node(stage.loop, *disk, stage.settings, *reference, stage.index()));
     });
 }
 
