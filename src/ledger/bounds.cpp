@@ -134,8 +134,9 @@ const BoundCache::Cell& Bounds::bound(std::size_t rung) {
     const Lean lean = prices_.lean();
     const double moved = prices_.odometer() - cell.odometer;
     // Two holds may lean the same way, but from different prices.
-    if (cell.lean == lean && moved <= (lean == Lean::none ? reach_used_max * rungs[rung] : 0))
+    if (cell.lean == lean && moved <= (lean == Lean::none ? reach_used_max * rungs[rung] : 0)) {
         return cell;
+    }
     const double move = std::expm1(rungs[rung]);
     const double low = 1 - (lean == Lean::up ? std::min(move, lean_against_max) : move);
     const double high = 1 + (lean == Lean::down ? std::min(move, lean_against_max) : move);

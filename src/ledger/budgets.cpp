@@ -13,8 +13,9 @@ constexpr Duration turn_interval = 500ms;
 template <class Item>
 void prefetch_all(const std::vector<Item>& items) {
     const auto bytes = std::as_bytes(std::span(items));
-    for (std::size_t offset = 0; offset < bytes.size(); offset += 64)
+    for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
         __builtin_prefetch(&bytes[offset]);
+    }
 }
 
 }  // namespace
@@ -76,8 +77,9 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         if (report.sequence != 0 || usage.wanted > 0) touch(usage.account);
     }
     for (const ClosingUsage& usage : report.closings) {
-        if (books.owns(usage.key.account))
+        if (books.owns(usage.key.account)) {
             leveller_.on_closing_usage(seat, usage, state(usage.key.account));
+        }
     }
     if (report.remarked_at >= 0) marks_.on_sweep(now, seat, report.remarked_at, report.rises);
 }
@@ -113,8 +115,9 @@ void Budgets::review(Instant now, AccountId id) {
     limits_.review(now, id, account);
     office_.append_if_large(now);  // A review may complete a run, whose record is large.
     repricer_.on_reviewed(id, account);
-    if (Limits::is_waiting(account) && !std::exchange(account.waiting, true))
+    if (Limits::is_waiting(account) && !std::exchange(account.waiting, true)) {
         waiting_.push_back(id);
+    }
 }
 
 void Budgets::level(Instant now, AccountId id) {
@@ -122,8 +125,9 @@ void Budgets::level(Instant now, AccountId id) {
     prefetch_all(account.seats);
     prefetch_all(office_.books.account(id).stakes);
     review(now, id);
-    if (office_.books.account(id).run_completed != 0)
+    if (office_.books.account(id).run_completed != 0) {
         leveller_.level(now, id, account, Limits::ceiling(account));
+    }
     office_.append_if_large(now);
 }
 
@@ -154,8 +158,9 @@ bool Budgets::work(Instant now) {
         if (account.pending_ceiling ||
             account.awaited_version <= sessions_.confirmed_by_connected()) {
             account.waiting = false;
-            if (account.pending_ceiling || account.choice.capacity > account.capacity_in_force)
+            if (account.pending_ceiling || account.choice.capacity > account.capacity_in_force) {
                 touch(id);
+            }
         }
         return !account.waiting;
     });
@@ -205,8 +210,9 @@ void Budgets::fill_first_update(Seat seat, BudgetUpdate& update) {
         update.terms.push_back({.account = id, .terms = states_[place].terms});
         update.budgets.push_back(leveller_.take_budget(seat, id, states_[place]));
         for (const ClosingStake& stake : book.closings) {
-            if (stake.incarnation == session.incarnation)
+            if (stake.incarnation == session.incarnation) {
                 update.closings.push_back({stake.key, stake.granted});
+            }
         }
     }
 }

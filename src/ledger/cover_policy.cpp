@@ -65,8 +65,9 @@ std::optional<CoverChoice> widen(const Situation& situation, CoverChoice choice,
     auto footing = widest_holding(situation.bounds, wanted, std::max(reach_min, choice.reach));
     if (!footing) return std::nullopt;
     choice.aim = std::min(footing->capacity, choice.most);
-    if (footing->capacity < situation.held)
+    if (footing->capacity < situation.held) {
         footing = widest_holding(situation.bounds, situation.held, choice.reach);
+    }
     if (!footing) return choice;
     return CoverChoice{footing->reach, footing->capacity, choice.aim, choice.most};
 }
@@ -81,8 +82,9 @@ CoverChoice cover_from_bounds(const Situation& situation) {
     const Footing tightest =
         calm ? Footing{bounds.calm_capacity(), calm_reach} : bounds.at_rung(narrowest);
     CoverChoice choice{tightest.reach, tightest.capacity, tightest.capacity, tightest.capacity};
-    if (!calm && choice.most < bounds.limit())
+    if (!calm && choice.most < bounds.limit()) {
         choice.aim -= money_above(wavering_part * std::abs(to_double(choice.most)));
+    }
     const double spare = to_double(choice.aim - situation.exposure);
     if (spare <= 0) return choice;
 

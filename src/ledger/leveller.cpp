@@ -27,8 +27,9 @@ bool awaits_budget(const Share& share) {
 }  // namespace
 
 Money Leveller::free_of(const AccountBook& book, const AccountState& state, Seat seat) {
-    if (seat >= book.stakes.size() || seat >= state.seats.size() || !state.seats[seat].reported)
+    if (seat >= book.stakes.size() || seat >= state.seats.size() || !state.seats[seat].reported) {
         return {};
+    }
     return headroom::free_of(book.stakes[seat].granted, book.stakes[seat].returned,
                              state.seats[seat].used);
 }
@@ -117,8 +118,9 @@ void Leveller::on_closing_usage(Seat seat, const ClosingUsage& usage, const Acco
     if (granted != 0 || returned != 0) {
         office_.commit(records::ClosingMoved{usage.key, session.incarnation, granted, returned});
     }
-    if (may_grant && usage.wanted > 0)
+    if (may_grant && usage.wanted > 0) {
         session.closings.push_back({usage.key, own.granted + granted});
+    }
 }
 
 void Leveller::learn_flow(Instant now, AccountState& state) {
@@ -126,8 +128,9 @@ void Leveller::learn_flow(Instant now, AccountState& state) {
     const auto kept =
         static_cast<float>(state.flow.learn(std::exchange(state.unlearned, {}), elapsed_s));
     // Denormal floats are slow.
-    for (SeatState& seated : state.seats)
+    for (SeatState& seated : state.seats) {
         seated.weight = seated.weight > 1e-3 ? seated.weight * kept : 0;
+    }
 }
 
 // Most reports are from accounts with room, and end here, before any pass over the gateways.
@@ -155,8 +158,9 @@ double Leveller::fill_shares(const AccountBook& book, const AccountState& state)
     }
     for (const Want& want : state.wants.all()) {
         const auto found = std::lower_bound(seats_.begin(), seats_.end(), want.seat);
-        if (want.served && found != seats_.end() && *found == want.seat)
+        if (want.served && found != seats_.end() && *found == want.seat) {
             shares_[found - seats_.begin()].wanted = want.charge;
+        }
     }
     return all_free;
 }
@@ -328,8 +332,9 @@ void Leveller::set_watches(AccountId id, AccountState& state) {
         const Share& share = shares_[place];
         seated.low = static_cast<float>(low_of(share));
         const bool watched = state.watch.on && (seated.watched || share.spent > 0);
-        if (std::exchange(seated.watched, watched) != watched)
+        if (std::exchange(seated.watched, watched) != watched) {
             mark_changed(seats_[place], id, seated);
+        }
     }
 }
 

@@ -168,8 +168,9 @@ void Limits::watch_deficit(Instant now, AccountId id, AccountState& state) {
     }
     const bool has_open_orders = state.exposure(book) > book.unabsorbed;
     if (!account.cancel_on_deficit || !has_open_orders ||
-        now - state.cancelled_at < cancel_again_after)
+        now - state.cancelled_at < cancel_again_after) {
         return;
+    }
     if (state.shocked && now - state.deficit_since < doubtful_deficit_wait) return;
     state.cancelled_at = now;
     cancels.push_back({.account = id, .charge = std::min(excess, money_max - Money{1})});

@@ -41,8 +41,9 @@ bool OrderMarks::on_tick(Instant now, double odometer) {
     for (Seat seat = 0; seat < sweeps_.size(); ++seat) {
         if (books_.holders()[seat].stage == Stage::vacant) continue;
         Sweep& sweep = sweeps_[seat];
-        if (sweep.odometer >= odometer_ || sweep.awaited_since == Instant{})
+        if (sweep.odometer >= odometer_ || sweep.awaited_since == Instant{}) {
             sweep.awaited_since = now;
+        }
         if (now - sweep.awaited_since > sweep_wait_max) {
             lagging_.push_back(seat);
         } else {

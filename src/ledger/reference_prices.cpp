@@ -105,8 +105,9 @@ std::optional<ReferencePrices::Step> ReferencePrices::rebase(Instant now,
 }
 
 void ReferencePrices::list(std::vector<ReferencePrice>& prices) const {
-    for (const Underlying& each : underlyings_)
+    for (const Underlying& each : underlyings_) {
         prices.push_back({.underlying = each.id, .price = prices_[raw(each.id)]});
+    }
 }
 
 }  // namespace headroom::ledger

@@ -35,8 +35,9 @@ void Repricer::on_step(const ReferencePrices::Step& step) {
         const double spread = prices_.spread(state.groups);
         const bool spread_due = spread > state.review_at_spread;
         if (state.repricing || spread_due || state.review_at < prices_.odometer()) make_due(place);
-        if (state.terms.cover * cover_step > state.good_until - prices_.odometer())
+        if (state.terms.cover * cover_step > state.good_until - prices_.odometer()) {
             outreached_.push_back(static_cast<std::uint32_t>(place));
+        }
     }
 }
 
@@ -59,14 +60,16 @@ std::span<const AccountId> Repricer::take_due() {
 }
 
 void Repricer::narrow_covers() {
-    for (const std::uint32_t place : outreached_)
+    for (const std::uint32_t place : outreached_) {
         limits_.narrow_cover(books_.account_at(place), states_[place]);
+    }
     outreached_.clear();
 }
 
 void Repricer::on_reviewed(AccountId id, AccountState& state) {
-    if (marks_.unswept() > unswept_ordinary && !std::exchange(state.doubted, true))
+    if (marks_.unswept() > unswept_ordinary && !std::exchange(state.doubted, true)) {
         doubted_.push_back(static_cast<std::uint32_t>(books_.place_of(id)));
+    }
 }
 
 }  // namespace headroom::ledger

@@ -35,8 +35,9 @@ double orders_unblocked_per_cpu_second(const RunCandidate& candidate) {
         candidate.flow.orders_per_s * scarcity_of(candidate) * relief_of(candidate);
     double age_weight =
         candidate.shocked || candidate.spare < 0 ? shocked_age_weight : calm_age_weight;
-    if (candidate.shocked && candidate.open > 0 && candidate.spare + candidate.withheld < 0)
+    if (candidate.shocked && candidate.open > 0 && candidate.spare + candidate.withheld < 0) {
         age_weight = overdrawn_age_weight;
+    }
     return unblocked / candidate.cost_s + age_weight * candidate.age_s;
 }
 

@@ -138,8 +138,9 @@ std::size_t Runs::slots_offered(Instant now, NodeId worker, const WorkerStatus& 
     std::size_t load = status.jobs.size();
     for (auto& [id, job] : jobs_) {
         if (job.worker != worker || job.progress == Progress::lost ||
-            std::ranges::find(status.jobs, job.request.job) != status.jobs.end())
+            std::ranges::find(status.jobs, job.request.job) != status.jobs.end()) {
             continue;
+        }
         if (now - job.sent_at > worker_silence_max) {
             give_up_on(id, job, Progress::lost);
         } else {

@@ -190,8 +190,9 @@ PerShare<double> needs_of(const Pot& pot, double spare, std::span<const Share> s
     if (last.index == all.front().index) unserved = std::min(unserved, last.members - 1);
     for (const double free_max : {last.need / 2, HUGE_VAL}) {
         for (std::size_t place = 0; place < shares.size() && unserved > 0; ++place) {
-            if (graded[place] != last.index || needs[place] == 0 || shares[place].free > free_max)
+            if (graded[place] != last.index || needs[place] == 0 || shares[place].free > free_max) {
                 continue;
+            }
             needs[place] = 0;
             --unserved;
         }
@@ -216,7 +217,8 @@ void level_by_demand(const Pot& pot, std::span<Share> shares) {
     const PerShare<double> chances = chances_of(shares);
     const PerShare<double> needs = needs_of(pot, spare, shares, chances);
     const double needed = std::accumulate(needs.begin(), needs.end(), 0.0);
-    const bool roomy = needed<0.9 * spare&& * std::min_element(needs.begin(), needs.end())> 0;
+    const bool all_served = std::ranges::min(needs) > 0;
+    const bool roomy = all_served && needed < 0.9 * spare;
     const double scale = roomy ? 1 : spare / needed;
     const double leftover = roomy ? spare - needed : 0;
     for (std::size_t place = 0; place < shares.size(); ++place) {

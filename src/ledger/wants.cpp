@@ -28,8 +28,9 @@ void Wants::on_refusal(Instant now, Refusal refusal, const Flow& flow, double sp
     // Orders of the ordinary size repeat by chance.
     const bool again =
         (repeats(*want, refusal) || repeats(last_expired_, refusal)) && charge > 1.5 * flow.mean;
-    if (want->served && now < want->promised_until && (charge < want->charge || !fits) && !again)
+    if (want->served && now < want->promised_until && (charge < want->charge || !fits) && !again) {
         return;
+    }
 
     *want = {.seat = refusal.seat, .charge = charge, .promised_until = now + hold};
     want->until = want->promised_until;
