@@ -96,8 +96,10 @@ def wrong_record(story):
         sent, answer = request.sent, request.answer or {}
         for row in request.approvals:
             recorded = {"account": row["account"], "side": row["side"], "token": row["token"],
-                        "quantity": int(row["quantity"]), "price": firm.micros(row["price"]),
-                        "charge": firm.micros(row["charge"])}
+                        "quantity": int(row["quantity"]), "price": firm.micros(row["price"])}
+            # An exchange doesn't know what an amend added, and may say so with an empty charge.
+            if row["charge"] or row["source"] != "exchange":
+                recorded["charge"] = firm.micros(row["charge"])
             known = {**sent, **answer}
             if wrong := {key: value for key, value in recorded.items()
                          if known.get(key, value) != value}:

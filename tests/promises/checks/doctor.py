@@ -188,6 +188,7 @@ LIES = {
     fills.positions_unreadable: (shard_silent,),
 }
 # To save time, each lie is told in one account's part of the record.
+USUAL_ACCOUNT = "roomy-0"
 ACCOUNT_OF_LIE = {
     one_lot_over_the_limit: "cash-0", shock_ignored: "long-0", withdrawal_ignored: "cash-0",
     one_lot_closed_twice: "closing-0", approved_while_halted: "halted-0",
@@ -198,13 +199,15 @@ def _part(record, account):
     tags = {event["tag"] for event in record.events
             if event["event"] == "sent" and event["account"] == account}
     return Record(
-        [dict(event) for event in record.events if "tag" not in event or event["tag"] in tags],
-        {name: [dict(row) for row in rows if row["account"] == account]
+        [event for event in record.events if "tag" not in event or event["tag"] in tags],
+        {name: [row for row in rows if row["account"] == account]
          for name, rows in record.tables.items()})
 
 
-def _is_caught(check, lie, whole):
-    record = _part(whole, ACCOUNT_OF_LIE.get(lie, "roomy-0"))
+def _is_caught(check, lie, parts):
+    part = parts[ACCOUNT_OF_LIE.get(lie, USUAL_ACCOUNT)]
+    record = Record([dict(event) for event in part.events],
+                    {name: [dict(row) for row in rows] for name, rows in part.tables.items()})
     story = Story(record)
     before = set(check(story))
     lie(record, story)
@@ -212,8 +215,9 @@ def _is_caught(check, lie, whole):
 
 
 def report(record):
+    parts = {name: _part(record, name) for name in {USUAL_ACCOUNT, *ACCOUNT_OF_LIE.values()}}
     missed = [f"{check.__name__} missed {lie.__name__}" for check in CHECKS for lie in LIES[check]
-              if not _is_caught(check, lie, record)]
+              if not _is_caught(check, lie, parts)]
     for line in missed:
         print(f"FAILED  {line}")
     print(f"{sum(map(len, LIES.values())) - len(missed)} planted lies were caught")

@@ -80,7 +80,7 @@ def _limit_max(story, request, price):
 def _takes_budget(request):
     if "charge" in request.answer:
         return request.answer["charge"] > 0
-    return any(firm.micros(row["charge"]) > 0 for row in request.approvals)
+    return any(firm.micros(row["charge"] or 0) > 0 for row in request.approvals)
 
 
 def rooms(story):

@@ -65,6 +65,8 @@ def _figures(story):
         "orders in doubt that were settled": len(story.events["fate"]),
         "approvals lost with a machine, unacknowledged and unsent": sum(
             not each.approvals for each in story.approved),
+        "approvals recovered from an exchange alone": sum(
+            row["source"] == "exchange" for row in story.tables["approvals"]),
         "median check from Python, us": round(statistics.median(calls) * 1e6),
     }
 

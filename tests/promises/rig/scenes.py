@@ -24,6 +24,7 @@ class Director:
 
     def play(self, form, rounds):
         scenes = self._short() if form == "short" else self._long() * rounds
+        scenes.append(self.lose_unsaved)
         self._random.shuffle(scenes)
         scenes.insert(len(scenes) // 2, self.shock)
         self._rest()
@@ -44,6 +45,12 @@ class Director:
             (self._layout.folder / "shocked").touch()
             time.sleep(0.05)
             self._hold([("kill", LEADER)] if with_faults else [])
+
+    def lose_unsaved(self):
+        """A gateway loses its machine while nothing can be saved: only the exchanges know."""
+        with self._faults([("pause", "keeper:0"), ("pause", "keeper:1")]):
+            time.sleep(0.4)
+            self._hold([("wipe", "gateway:0")], 0.5)
 
     def _short(self):
         return [functools.partial(self._hold, faults) for faults in (
