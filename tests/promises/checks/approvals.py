@@ -111,7 +111,9 @@ def denied_but_live(story):
         reason = request.answer["reason"] if request.answer else "none"
         # A dead gateway's approval that never left may be both recorded and handed back.
         is_void = request.fate == "absent" or reason == "gateway_down"
-        is_denied = request.fate == "denied" or reason not in ("none", "gateway_down")
+        # So may one that was refused at its deadline, if the machine died before saying so on disk.
+        is_void |= reason == "deadline_passed" and bool(story.faults_after(request, DISK_LOSSES))
+        is_denied = request.fate == "denied" or reason != "none" and not is_void
         # An amend that reaches its exchange after the order has ended changes nothing.
         was_taken = (request.arrived_by < request.first.earliest_end if request.first
                      else request.has_arrived)

@@ -48,7 +48,7 @@ class Director:
 
     def lose_unsaved(self):
         """A gateway loses its machine while nothing can be saved: only the exchanges know."""
-        with self._faults([("pause", "keeper:0"), ("pause", "keeper:1")]):
+        with self._faults([("kill", f"keeper:{each}") for each in range(COUNTS["keeper"])]):
             time.sleep(0.4)
             self._hold([("wipe", "gateway:0")], 0.5)
 
