@@ -15,7 +15,7 @@ class FixLink:
         self.gateway = home
         self._trader = trader
         self._session = Session(plan["fix"][home], name, plan["secret"], f"HEADROOM{home}")
-        self._resets = 0
+        self._logons = 0
         self._unsettled = {}  # By tag, until it is denied or acknowledged.
         self._approved = set()
         self._traded = {}  # By OrderID: the count of resets at its first Trade, and its CumQty.
@@ -46,9 +46,8 @@ class FixLink:
     def poll(self, wait_s):
         for message in self._session.receive(wait_s):
             self._on_message(message)
-        if self._resets != self._session.resets:
-            self._resets = self._session.resets
-            self._trader.log.write("reset")
+        if self._logons != self._session.logons:
+            self._logons = self._session.logons
             for request in list(self._unsettled.values()):
                 kind, fields = self._message(request)
                 self._session.send(kind, {**POSS_RESEND, **fields})

@@ -19,7 +19,7 @@ class Session:
         self._must_reset = True
         self._sent_at = 0
         self.is_up = False
-        self.resets = 0
+        self.logons = self.resets = 0
 
     def send(self, kind, fields):
         self._sent.append((kind, fields, _now()))
@@ -62,8 +62,11 @@ class Session:
             self._must_reset = True
             raise ConnectionError("the gateway's sequence numbers are behind")
         if kind == "5":
+            # An older copy of the gateway's file may date from before the last reset.
+            self._must_reset = "too low" in message.get(58, "")
             raise ConnectionError(f"logged out: {message.get(58)}")
         if kind == "A":
+            self.logons += 1
             self.resets += self._must_reset
             self.is_up, self._must_reset = True, False
         elif kind == "1":
