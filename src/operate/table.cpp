@@ -22,11 +22,14 @@ Result<std::uint64_t> write_table(const config::Path& file, Header header,
 
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record) {
     out.text(client::text_of(record.token)).text(client::text_of(order_id_of(record)));
-    out.text(record.wall_us == 0 ? "" : time_text(record.wall_us * 1000));
+    // An exchange's list doesn't say when an order was approved, or whether it was an amend, which
+    // is charged only its extra.
+    const bool from_exchange = record.wall_us == 0;
+    out.text(from_exchange ? "" : time_text(record.wall_us * 1000));
     out.integer(gateway_of(record.token.incarnation));
     out.text(account_name(reference, record.account)).text(symbol_of(reference, record.instrument));
     out.text(side_name(record.side)).integer(record.quantity).micros(record.price.micros);
-    out.micros(record.charge.micros);
+    from_exchange ? out.blank() : out.micros(record.charge.micros);
     record.replaces == 0 ? out.blank() : out.integer(static_cast<std::int64_t>(record.replaces));
 }
 
