@@ -1,9 +1,10 @@
-# Separate machines: prepared, not yet run
+# Separate machines: the promises, but not the size
 
 Three claims need real machines: that syncs survive a power cut, that 60 gateways carry 2M and 4M
-orders a second, and that the audit can align many clocks. **None of them has been tested that way.**
+orders a second, and that the audit can align many clocks. **Only the first has been tested.**
 The plan was virtual machines on a tunnelled network, and three attempts to start 10 to 15 of them
-failed. What follows is the rehearsal of that run on one machine.
+failed. Six came up later, and `tests/promises` ran on them through real power loss: it lost no approval,
+and found that an amend known only from an exchange was exported with its whole charge. What follows is the rehearsal of that run on one machine.
 
 Every figure is from one run on a 32-core AMD EPYC virtual machine that was busy with other work, at
 a load average of 28 or more. Counts of orders mean more than times.

@@ -13,10 +13,16 @@ struct Counter final : Node {
     std::atomic<std::uint64_t> count = 0;
 };
 
+LoopOptions over_tcp(const Rig& rig) {
+    LoopOptions options = rig.options(left_id);
+    options.dial_nearby = false;
+    return options;
+}
+
 void measure_rate(std::uint64_t frames_per_send) {
     const Rig rig;
     Counter received, idle;
-    const auto left = must(Loop::open(rig.options(left_id)));
+    const auto left = must(Loop::open(over_tcp(rig)));
     const auto right = must(Loop::open(rig.options(right_id)));
     const std::jthread receiver([&] { right->run(received); });
     const Buffer body(100);
@@ -74,7 +80,7 @@ Duration plain_recovery(Duration partition) {
 
 Duration loop_recovery(Duration partition) {
     const Rig rig;
-    Peer left(rig.options(left_id)), right(rig.options(right_id));
+    Peer left(over_tcp(rig)), right(rig.options(right_id));
     left.send(right_id, {});
     right.wait_for(1);
     return recovery(

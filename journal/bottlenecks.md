@@ -1,0 +1,55 @@
+# Following the bottleneck
+
+The case is `peak`: 2M orders/s, 60 gateways and the whole cluster on one 32-core virtual machine.
+Ranges are three runs of 5 to 8 s on a quiet machine, with new seeds each time. Each row holds several
+changes, some to the split and the covers, so no row isolates one.
+
+| Step | Denied per million | `saved_us` p50 | Fill lag p50, ms |
+| --- | --- | --- | --- |
+| Baseline | 62,510 to 311,570 | 30,015 to 75,497 | 89 to 178 |
+| Levelling; the agent wakes once a tick; a journal entry grows while the last is in flight | 17,617 to 24,454 | 12,386 to 15,138 | 53 to 74 |
+| Unix sockets; open orders in a window on huge pages; memory taken ahead | 21,973 to 53,509 | 5,505 to 11,534 | 31 to 58 |
+| Cores of their own for ledgers and exchanges | 19,284 to 323,263 | 10,747 to 18,350 | 8 to 18 |
+| A gateway's tick grows with the number of gateways | 11,190 to 13,506 | 7,012 to 9,306 | 4 to 8 |
+| Cores for the keepers; leaders spread at founding | 13,681 to 14,319 | 4,850 to 5,308 | 3 to 4 |
+
+## It was never the check
+
+The check took 350 ns at the start and takes the same now. What denied orders was the round trip for
+budget, and that was long because the machine was full of *messages*. Loopback TCP cost about 7 us a
+send, and 60 gateways made some 20 sends and receives each in every 500 us.
+
+- **Unix sockets** between nodes on one machine. Shared-memory queues would be cheaper still, but
+  would be a second transport that no real deployment of 60 machines uses. Not built.
+- **A longer tick for the gateways only.** An agent's turn cost about 42 us, of which its orders were
+  perhaps 5: sixty threads take turns on a few cores, and each wakes to a cold cache. We expected a
+  longer tick to deny more, since it lengthens the round trip. It denied far less, because everything
+  else stopped queueing. This was the largest single gain.
+- **Hash maps.** Finding and erasing open orders was the top item in the profiles of both the agent
+  (12%) and the exchange (19%). Serials ascend, so a window indexed by serial replaced the map for
+  young orders. With millions open on one gateway most outlive the window, and the map is on top again.
+- **First touches.** Zeroing new pages showed as up to 17% of a thread. Ledgers, exchanges and gateways
+  now take their memory at the start.
+
+## What failed
+
+- Taking cores for the ledgers and exchanges fixed the fill lag, and left the keepers to fight 60 agents
+  on fewer cores. One run in three stopped saving for 2.4 s, and had 92,664 late fills. We suspected a
+  resend storm and found none in the code. It has not come back since the tick grew.
+- Those cores also come out of the risk tier, which now completes 7 to 10 runs in 6 s where the baseline
+  did 22 to 33. Tight accounts pay for that in longer runs. Real risk workers have their own machines.
+- A node with a single core has nowhere to go when another program takes it. A 15-minute soak that
+  shared the machine stopped renewing for up to 65 s. The longest stalls coincide with other benchmarks
+  that pinned busy threads, but we have not proved the cause.
+- Prefetching an account's stakes before levelling it did not move the profile.
+
+## Failover
+
+In `peak` a standby grants again in 295 to 406 ms. In `chaos` it takes 522 to 1,691 ms: the leader dies
+50 ms into the shock, and its successor is already saturated with its own shard. We let a standby catch
+up sixteen times faster once its leader is silent, and resynchronise four gateways in a turn rather than
+sixty. Before, three runs took 649 to 1,838 ms, so the gain is small. We also found that the first ledger
+to start could take several shards; founding now waits for each shard's own node.
+
+A node that comes back does not get its shard back. A standby that leads nothing, or handing back, is
+the next thing to try.
