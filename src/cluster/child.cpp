@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <deque>
 #include <fstream>
@@ -61,8 +62,15 @@ pid_t launch_child(Plan& plan) {
     pthread_sigmask(SIG_SETMASK, &all, &before);
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
     // The sanitizers' own state can't be shared. A failure then shows only as the exit status.
-    const pid_t pid = fork();
+    // The pipe closes once the child has tied its life to this thread, which must not end sooner.
+    std::array<int, 2> ends{};
+    const pid_t pid = pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
     if (pid == 0) _exit(become_child(&plan));
+    if (ends[0] != ends[1]) {
+        const Descriptor waited_on(ends[0]);
+        close(ends[1]);
+        for (char byte = 0; read(waited_on.get(), &byte, 1) > 0;) continue;
+    }
 #else
     const pid_t pid =
         clone(become_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &plan);
