@@ -8,7 +8,7 @@ already in it, because the books were simpler to write once than twice.
 At 200,000 orders/s, 60 gateways and 12,000 accounts it had no violations in three runs on a quiet
 machine, and missed 72,232 to 77,682 per million, with 13 to 22 risk runs in 5 s. On a machine that was
 also compiling, one generated run and the only replayed folder had late fills, so a clean replay was
-first shown on later commits.
+first shown on later commits (60 gateways, 200,000 orders/s, at 73440b9).
 
 At 2M orders/s on 60 gateways, for 6 s, seeds 900 to 902:
 
