@@ -1,2 +1,4 @@
-add_test(NAME pure_core COMMAND ${CMAKE_COMMAND} -P ${CMAKE_CURRENT_SOURCE_DIR}/pure_core.cmake
-         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+foreach(rule layers pure_core)
+    add_test(NAME ${rule} COMMAND ${CMAKE_COMMAND} -P ${CMAKE_CURRENT_SOURCE_DIR}/${rule}.cmake
+             WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+endforeach()

@@ -2,13 +2,13 @@
 # This follows every include from the core's folders, and fails on any that would allow one.
 cmake_minimum_required(VERSION 3.25)
 
-set(core gateway ledger journal prices protocol model)
+set(core protocol/ prices/ model/ journal/ records/ gateway/ ledger/ risk/worker venue/)
 set(forbidden_headers "^(sys/.*|netinet/.*|arpa/.*|boost/asio.*|spdlog/.*|(netdb|poll|unistd|fcntl|\
 dirent|pthread|time|stdio)\\.h|ctime|cstdio|filesystem|[fi]o?stream|thread|future)$")
 # <chrono> and <random> are needed for durations and seeded engines.
 set(forbidden_names "[a-z]_clock::now|random_device")
 
-list(TRANSFORM core REPLACE ".+" "src/\\0/*")
+list(TRANSFORM core REPLACE ".+" "src/\\0*")
 file(GLOB pending RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${core})
 list(FILTER pending INCLUDE REGEX "\\.(h|cpp)$")
 if(NOT pending)
