@@ -9,6 +9,7 @@
 
 #include "config/files.h"
 #include "config/secrets.h"
+#include "csv/reader.h"
 #include "runtime/socket.h"
 
 namespace headroom::config {
@@ -32,12 +33,9 @@ Result<std::string> reference_digest(const Path& folder) {
     std::array<std::uint8_t, 16> digest{};
     crypto_generichash_init(&state, nullptr, 0, digest.size());
     for (const std::string stem : {"instruments", "accounts", "positions"}) {
-        std::error_code ignored;
-        Path path = folder / (stem + ".csv");
-        const Path packed = folder / (stem + ".csv.zst");
-        if (!exists(path, ignored) && exists(packed, ignored)) path = packed;
-        if (stem == "positions" && !exists(path, ignored)) continue;
-        const auto contents = read_file(path);
+        const auto path = csv::find_table(folder, stem);
+        if (!path && stem == "positions") continue;
+        const auto contents = read_file(path.value_or(folder / (stem + ".csv")));
         if (!contents) return tl::unexpected(contents.error());
         crypto_generichash_update(&state, reinterpret_cast<const std::uint8_t*>(contents->data()),
                                   contents->size() + 1);

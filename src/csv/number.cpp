@@ -1,5 +1,7 @@
 #include "csv/number.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <charconv>
 #include <optional>
@@ -124,6 +126,15 @@ Result<Scaled> scale(std::string_view plain, int decimals) {
     if (overflow) return failure("'{}' is too large", plain.substr(0, 64));
     if (minus) scaled.value = -scaled.value;
     return scaled;
+}
+
+void append_micros(std::string& text, std::int64_t micros) {
+    const std::uint64_t size = micros < 0 ? -static_cast<std::uint64_t>(micros) : micros;
+    if (micros < 0) text += '-';
+    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{}.{:06}"), size / 1'000'000,
+                   size % 1'000'000);
+    while (text.back() == '0') text.pop_back();
+    if (text.back() == '.') text.pop_back();
 }
 
 }  // namespace headroom::csv

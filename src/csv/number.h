@@ -30,4 +30,7 @@ struct Scaled {
 // A plain number times 10^decimals, computed without floating point.
 Result<Scaled> scale(std::string_view plain, int decimals);
 
+// Writes millionths as a plain number, with no trailing zeros.
+void append_micros(std::string& text, std::int64_t micros);
+
 }  // namespace headroom::csv

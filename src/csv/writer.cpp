@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "csv/file.h"
+#include "csv/number.h"
 #include "csv/text.h"
 
 namespace headroom::csv {
@@ -61,14 +62,7 @@ Writer& Writer::integer(std::int64_t value) {
 }
 
 Writer& Writer::micros(std::int64_t millionths) {
-    const std::uint64_t size =
-        millionths < 0 ? -static_cast<std::uint64_t>(millionths) : millionths;
-    std::string& out = state_->next_field();
-    if (millionths < 0) out += '-';
-    fmt::format_to(std::back_inserter(out), FMT_COMPILE("{}.{:06}"), size / 1'000'000,
-                   size % 1'000'000);
-    while (out.back() == '0') out.pop_back();
-    if (out.back() == '.') out.pop_back();
+    append_micros(state_->next_field(), millionths);
     return *this;
 }
 
