@@ -1,18 +1,18 @@
 cmake_minimum_required(VERSION 3.25)
 project(headroom VERSION 0.1.0 LANGUAGES C CXX)
 
-option(HEADROOM_TESTS "Build the tests, examples and experiments" ON)
+option(HEADROOM_TESTS "Build the tests and experiments" ON)
 set(HEADROOM_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)
 
 headroom_add_folders(src)
+headroom_add_folders(examples)
 if(HEADROOM_TESTS)
-    headroom_add_folders(examples)
     if(NOT HEADROOM_SANITIZE)
         headroom_add_folders(experiments)
     endif()
     headroom_add_folders(tests)
 endif()
-include(cmake/install.cmake OPTIONAL)
+include(cmake/install.cmake)

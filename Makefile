@@ -7,7 +7,7 @@ JSPUREFIX := tests/clients/jspurefix
 build:
 	@scripts/install-packages scripts/packages.txt
 	@test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADROOM_TESTS=OFF
-	cmake --build build -j $(JOBS) --target headroom headroom_shared
+	cmake --build build -j $(JOBS) --target headroom headroom_shared example_fix
 
 build-all: build/compile_commands.json
 	cmake --build build -j $(JOBS)

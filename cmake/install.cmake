@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 
 install(TARGETS headroom)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/headroom.sysusers DESTINATION lib/sysusers.d RENAME headroom.conf)
 install(CODE "
@@ -12,7 +12,7 @@ install(CODE "
     set(bin_folder [[${CMAKE_INSTALL_BINDIR}]])
     set(doc_folder [[${CMAKE_INSTALL_DOCDIR}]])
     include([[${PROJECT_SOURCE_DIR}/packaging/units.cmake]])")
-include(cmake/library.cmake OPTIONAL)
+include(cmake/library.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,6 +1,6 @@
 // Sends an order to gateway 0 with QuickFIX's initiator, and cancels it once it is New.
 //
-//     HEADROOM_SECRET=... example_fix HOST PORT
+//     HEADROOM_SECRET=... example_fix HOST PORT [ACCOUNT SYMBOL PRICE]
 #include <quickfix/Application.h>
 #include <quickfix/MessageStore.h>
 #include <quickfix/Session.h>
@@ -14,6 +14,9 @@ namespace tag = FIX::FIELD;
 
 class Trader : public FIX::NullApplication {
 public:
+    std::string account = "A006";
+    std::string symbol = "ACME";
+    std::string price = "99.5";
     std::promise<int> status;
 
 private:
@@ -25,7 +28,7 @@ private:
     void onLogon(const FIX::SessionID& session) override {
         FIX::Message order = request(FIX::MsgType_NewOrderSingle, name_);
         order.setField(FIX::OrdType(FIX::OrdType_LIMIT));
-        order.setField(tag::Price, "99.5");
+        order.setField(tag::Price, price);
         order.setField(20002, "1000000");  // Wait up to a second for budget that is elsewhere.
         FIX::Session::sendToTarget(order, session);
     }
@@ -42,17 +45,21 @@ private:
             FIX::Session::sendToTarget(cancel, session);
         } else if (state != FIX::OrdStatus_PENDING_CANCEL) {
             const bool cancelled = state == FIX::OrdStatus_CANCELED;
-            std::cout << (cancelled ? "Canceled" : reply.toString()) << '\n';
+            const bool has_text = reply.isSetField(tag::Text);
+            std::cout << (cancelled  ? "Canceled"
+                          : has_text ? "Rejected: " + reply.getField(tag::Text)
+                                     : reply.toString())
+                      << '\n';
             status.set_value(cancelled ? 0 : 1);
         }
     }
 
-    static FIX::Message request(const char* type, const std::string& name) {
+    FIX::Message request(const char* type, const std::string& name) const {
         FIX::Message message;
         message.getHeader().setField(tag::MsgType, type);
         message.setField(tag::ClOrdID, name);
-        message.setField(tag::Account, "A006");
-        message.setField(tag::Symbol, "ACME");
+        message.setField(tag::Account, account);
+        message.setField(tag::Symbol, symbol);
         message.setField(FIX::Side(FIX::Side_BUY));
         message.setField(tag::OrderQty, "10");
         message.setField(FIX::TransactTime());
@@ -64,18 +71,27 @@ private:
 };
 
 int main(int count, char** arguments) {
-    if (count != 3 || std::getenv("HEADROOM_SECRET") == nullptr) return 2;
+    if ((count != 3 && count != 6) || std::getenv("HEADROOM_SECRET") == nullptr) {
+        std::cerr << "usage: HEADROOM_SECRET=... example_fix HOST PORT [ACCOUNT SYMBOL PRICE]\n";
+        return 2;
+    }
     std::stringstream text;
     text << "[DEFAULT]\nConnectionType=initiator\nStartTime=00:00:00\nEndTime=00:00:00\n"
          << "HeartBtInt=30\nReconnectInterval=1\nUseDataDictionary=N\nResetOnLogon=Y\n"
          << "[SESSION]\nBeginString=FIX.4.4\nSenderCompID=default\nTargetCompID=HEADROOM0\n"
          << "SocketConnectHost=" << arguments[1] << "\nSocketConnectPort=" << arguments[2] << '\n';
     Trader trader;
+    if (count == 6) {
+        trader.account = arguments[3];
+        trader.symbol = arguments[4];
+        trader.price = arguments[5];
+    }
     FIX::MemoryStoreFactory store;
     FIX::SocketInitiator initiator(trader, store, FIX::SessionSettings(text));
     auto status = trader.status.get_future();
     initiator.start();
     const bool done = status.wait_for(std::chrono::seconds(30)) == std::future_status::ready;
     initiator.stop();
+    if (!done) std::cerr << "No reply. If the Logon was refused, the gateway's log says why.\n";
     return done ? status.get() : 1;
 }

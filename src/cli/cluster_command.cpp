@@ -7,12 +7,11 @@
 #include "cluster/status.h"
 #include "config/files.h"
 #include "config/founding.h"
+#include "csv/reference_files.h"
 #include "node/run.h"
 
 namespace headroom::cli {
 namespace {
-
-constexpr const char* default_file = "cluster.toml";
 
 struct Arguments {
     std::string file;
@@ -20,7 +19,7 @@ struct Arguments {
     cluster::Selection selection;
     int timeout_s = 120;
 
-    [[nodiscard]] config::Path path() const { return file.empty() ? default_file : file; }
+    [[nodiscard]] config::Path path() const { return file.empty() ? default_cluster_file : file; }
 };
 
 Result<> create_if_missing(const config::Path& path) {
@@ -46,16 +45,29 @@ Result<int> run_init(const Arguments& arguments) {
         });
 }
 
+// The positions file is optional, so only the counts show that one with a wrong name was left out.
+Result<int> print_firm(const config::ClusterFile& file) {
+    return csv::load_reference(file.reference_folder).map([&](const Reference& firm) {
+        std::size_t positions = 0;
+        for (const Account& account : firm.accounts()) positions += account.positions.size();
+        fmt::print("logins     {}\n", file.clients_path().string());
+        fmt::print("firm       founded with {} accounts, {} instruments and {} positions\n",
+                   firm.accounts().size(), firm.instruments().size(), positions);
+        return 0;
+    });
+}
+
 // A file that was named but is missing is more likely a typing mistake than a wish for a sample.
 Result<int> run_up(const Arguments& arguments) {
-    const Result<> exists = arguments.file.empty() ? create_if_missing(default_file) : Result<>{};
+    const Result<> exists =
+        arguments.file.empty() ? create_if_missing(default_cluster_file) : Result<>{};
     auto file = exists.and_then([&] { return config::load(arguments.path()); });
     if (!file) return tl::unexpected(file.error());
     return cluster::up(*file, arguments.selection, arguments.timeout_s * 1s)
-        .map([&](std::size_t count) {
+        .and_then([&](std::size_t count) {
             fmt::print("up: started {} processes; data and logs are in {}\n{}", count,
                        file->data_folder.string(), cluster::entrances(*file));
-            return 0;
+            return print_firm(*file);
         });
 }
 
@@ -105,7 +117,8 @@ void add_cluster_commands(Commands& commands) {
         ->check(CLI::Range(1, 86'400))
         ->capture_default_str();
     for (CLI::App* command : {up, status, down, init, node}) {
-        command->add_option("file", arguments->file, "The cluster file")->default_str(default_file);
+        command->add_option("file", arguments->file, "The cluster file")
+            ->default_str(default_cluster_file);
     }
     cluster::Selection& selection = arguments->selection;
     for (CLI::App* command : {up, down}) {

@@ -1,11 +1,4 @@
-// How a subcommand joins the program: write NAME_command.cpp in this folder, with a function that
-// takes the Commands, and name that function in command_list.h.
-//
-//     void add_audit_command(Commands& commands) {
-//         auto folder = std::make_shared<std::string>();
-//         commands.add("audit", "Check a recorded history", [=] { return run_audit(*folder); })
-//             .add_option("folder", *folder)->required();
-//     }
+// What the subcommands of `headroom` share. Each NAME_command.cpp adds one group of them.
 #pragma once
 
 #include <functional>
@@ -18,6 +11,8 @@ class App;
 }
 
 namespace headroom::cli {
+
+inline constexpr const char* default_cluster_file = "cluster.toml";
 
 class Commands {
 public:
@@ -36,5 +31,16 @@ private:
     CLI::App& program_;
     Action chosen_;
 };
+
+// --cluster FILE
+void add_cluster_option(CLI::App& command, std::string& file);
+
+void add_cluster_commands(Commands& commands);
+void add_bench_commands(Commands& commands);
+void add_audit_command(Commands& commands);
+void add_simulate_command(Commands& commands);
+void add_order_command(Commands& commands);
+void add_operate_commands(Commands& commands);
+void add_prices_command(Commands& commands);
 
 }  // namespace headroom::cli

@@ -4,10 +4,6 @@
 
 namespace headroom::cli {
 
-#define COMMAND(function) void function(Commands& commands);
-#include "cli/command_list.h"
-#undef COMMAND
-
 CLI::App& Commands::add(const std::string& name, const std::string& help, Action action) {
     return add(program_, name, help, std::move(action));
 }
@@ -23,6 +19,11 @@ CLI::App& Commands::add(CLI::App& parent, const std::string& name, const std::st
     return *command;
 }
 
+void add_cluster_option(CLI::App& command, std::string& file) {
+    file = default_cluster_file;
+    command.add_option("--cluster", file, "The cluster file")->capture_default_str();
+}
+
 namespace {
 
 Result<int> run(int count, char** arguments) {
@@ -30,9 +31,13 @@ Result<int> run(int count, char** arguments) {
     program.set_version_flag("--version", HEADROOM_VERSION);
     program.require_subcommand(0, 1);
     Commands commands(program);
-#define COMMAND(function) function(commands);
-#include "cli/command_list.h"
-#undef COMMAND
+    add_cluster_commands(commands);
+    add_bench_commands(commands);
+    add_audit_command(commands);
+    add_simulate_command(commands);
+    add_order_command(commands);
+    add_operate_commands(commands);
+    add_prices_command(commands);
     try {
         program.parse(count, arguments);
     } catch (const CLI::ParseError& error) {

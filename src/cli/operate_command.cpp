@@ -23,7 +23,7 @@ constexpr int exit_not_in_force = 3;
 constexpr int exit_unknown = 4;
 
 struct Arguments {
-    std::string cluster = "cluster.toml";
+    std::string cluster;
     int timeout_s = 10;
     std::map<std::string, std::string> fields;
     csv::ReferenceFiles files;
@@ -69,8 +69,7 @@ public:
         };
         CLI::App& command = parent != nullptr ? commands_.add(*parent, name, help, action)
                                               : commands_.add(name, help, action);
-        command.add_option("--cluster", arguments_->cluster, "The cluster file")
-            ->capture_default_str();
+        add_cluster_option(command, arguments_->cluster);
         command.add_option("--timeout", arguments_->timeout_s, "Seconds to wait for the ledger")
             ->check(CLI::Range(1, 3600))
             ->capture_default_str();

@@ -16,7 +16,7 @@ constexpr int exit_blocked = 3;
 constexpr int exit_refused = 4;
 
 struct Arguments {
-    std::string cluster = "cluster.toml";
+    std::string cluster;
     std::string client = "default";
     std::uint32_t gateway = 0;
     double timeout_s = 10;
@@ -194,7 +194,7 @@ void add_order_command(Commands& commands) {
     const auto add = [&](const char* name, const char* help, const Task& task) -> CLI::App& {
         CLI::App& command = commands.add(order, name, help, [=] { return run(*arguments, task); });
         command.option_defaults()->always_capture_default();
-        command.add_option("--cluster", arguments->cluster, "The cluster file");
+        add_cluster_option(command, arguments->cluster);
         command.add_option("--client", arguments->client, "A name from the clients file");
         command.add_option("--timeout", arguments->timeout_s, "Seconds to wait");
         return command;

@@ -9,7 +9,7 @@ namespace headroom::cli {
 namespace {
 
 struct Arguments {
-    std::string cluster = "cluster.toml";
+    std::string cluster;
     double factor = 1;
     std::vector<std::string> symbols;
 };
@@ -55,7 +55,7 @@ void add_prices_command(Commands& commands) {
         ->required()
         ->check(CLI::Range(0.01, 100.0));
     command.add_option("symbols", arguments->symbols, "Stocks and futures; by default all");
-    command.add_option("--cluster", arguments->cluster, "The cluster file")->capture_default_str();
+    add_cluster_option(command, arguments->cluster);
 }
 
 }  // namespace headroom::cli

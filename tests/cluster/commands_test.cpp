@@ -12,24 +12,25 @@ protected:
     ~Commands() override {
         run("down");
         std::error_code ignored;
-        if (const auto file = config::load(folder_ / "cluster.toml"))
+        if (const auto file = config::load(home_ / "cluster.toml"))
             remove_all(file->rings_root(), ignored);
     }
 
     // What it printed, and then how it ended.
-    std::string run(const std::string& arguments) {
+    std::string run(const std::string& arguments) { return run_shell(R"(exec "$0" )" + arguments); }
+    std::string run_shell(const std::string& script) {
         const config::Path output = folder_ / "output";
         std::filesystem::remove(output);
         const config::Path program = own_program().parent_path() / "headroom";
-        Child child = must(Child::start(
-            {{"sh", "-c", R"(cd "$1" && exec "$0" )" + arguments, program, folder_.path()},
-             output}));
+        Child child =
+            must(Child::start({{"sh", "-ec", R"(cd "$1"; )" + script, program, home_}, output}));
         eventually([&] { return child.ending().has_value(); }, 200s);
         return must(config::read_file(output)) + child.ending().value_or("hangs");
     }
-    config::ClusterFile file() { return must(config::load(folder_ / "cluster.toml")); }
+    config::ClusterFile file() { return must(config::load(home_ / "cluster.toml")); }
 
     support::TemporaryFolder folder_;
+    config::Path home_ = folder_.path();  // Where commands run.
 };
 
 auto succeeds() { return testing::EndsWith("status 0"); }
@@ -52,6 +53,24 @@ TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     }
     EXPECT_FALSE(is_empty(file().disk_folder("keeper:0")));
     EXPECT_THAT(run("up"), succeeds());
+}
+
+TEST_F(Commands, TheReadmesFirstClusterWorksAsPrinted) {
+    const std::string readme = must(config::read_file(SOURCE_FOLDER "/README.md"));
+    const std::size_t start = readme.find("```\n", readme.find("## Your own firm"));
+    ASSERT_NE(start, std::string::npos);
+    const std::string script = readme.substr(start + 4, readme.find("```", start + 4) - start - 4);
+    create_directory_symlink(own_program().parent_path(), folder_ / "build");
+    create_directory_symlink(SOURCE_FOLDER "/examples", folder_ / "examples");
+
+    const std::string told = run_shell(script);
+    home_ /= "firm";
+    EXPECT_THAT(told, succeeds());
+    for (const char* line :
+         {"24 accounts, 12 instruments and 48 positions", "saved on two machines",
+          "New: acknowledged\nCanceled", "in force everywhere", "#token="}) {
+        EXPECT_THAT(told, HasSubstr(line));
+    }
 }
 
 TEST_F(Commands, MovedPricesReachTheGateways) {
