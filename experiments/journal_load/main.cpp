@@ -27,7 +27,7 @@ public:
             const MakeNode& make) {
         options.self = self;
         loop_ = runtime::Loop::open(std::move(options)).value();
-        disk_ = disk::open_file_disk(folder / runtime::node_name(self)).value();
+        disk_ = disk::open_file_disk(folder / node_name(self)).value();
         loop_->watch(disk_->wake_descriptor(), [this] {
             eventfd_t count = 0;
             eventfd_read(disk_->wake_descriptor(), &count);
@@ -111,7 +111,7 @@ void run(const std::filesystem::path& folder, std::uint32_t writers, std::size_t
     const Instant fault_at = runtime::now();
     const NodeId victim{fault == "leader" ? Role::ledger : Role::keeper, 0};
     if (fault != "none") machines.erase(victim);
-    if (fault == "wipe") std::filesystem::remove_all(folder / runtime::node_name(victim));
+    if (fault == "wipe") std::filesystem::remove_all(folder / node_name(victim));
     if (fault == "wipe" || fault == "restart") {
         start({Role::keeper, 0}, [&](Host& host, Disk& disk) {
             host.log(Severity::info, "Starting again");

@@ -2,6 +2,7 @@
 #include "audit/audit.h"
 #include "audit/clients.h"
 #include "csv/writer.h"
+#include "protocol/names.h"
 
 namespace headroom::audit {
 namespace {
@@ -12,8 +13,6 @@ template <class Id, std::size_t size>
 std::string_view word(const std::array<std::string_view, size>& words, Id id) {
     return raw(id) < size ? words[raw(id)] : "unknown";
 }
-
-std::string_view side_name(Side side) { return side == Side::buy ? "buy" : "sell"; }
 
 class Exporter {
 public:
@@ -91,10 +90,6 @@ public:
     }
 
     Result<> traces() {
-        constexpr std::array<std::string_view, 13> kinds{
-            "unknown",        "run_started",   "run_price",     "run_computed", "run_completed",
-            "run_closable",   "fill_saved",    "lease_renewed", "reclaimed",    "leading",
-            "update_applied", "entry_applied", "transfer_saved"};
         return table<TraceRecord>(
             "traces.csv",
             {"time_us", "node", "event", "subject", "value_1", "value_2", "value_3", "value_4"},
@@ -102,7 +97,7 @@ public:
                 const Trace& trace = record.trace;
                 out.text(fmt::format("{}:{}", node.role == Role::gateway ? "gateway" : "ledger",
                                      node.index));
-                out.text(word(kinds, trace.kind));
+                out.text(trace_name(trace.kind));
                 out.text(is_about_account(trace) ? account(AccountId{trace.subject})
                                                  : std::to_string(trace.subject));
                 for (const std::int64_t value : trace.values) out.integer(value);

@@ -1,7 +1,6 @@
 #include "bench/cores.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -101,26 +100,6 @@ std::vector<Descriptor> claim_cores(std::vector<int>& cpus, std::uint32_t count)
         claims.push_back(std::move(claim));
     }
     return claims;
-}
-
-std::vector<int> allowed_cpus() {
-    cpu_set_t set;
-    CPU_ZERO(&set);
-    sched_getaffinity(0, sizeof set, &set);
-    std::vector<int> cpus;
-    for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-        if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
-    }
-    return cpus;
-}
-
-void run_on(const std::vector<int>& cpus) {
-    if (cpus.empty()) return;
-    cpu_set_t set;
-    CPU_ZERO(&set);
-    for (const int cpu : cpus) CPU_SET(cpu, &set);
-    // Where it is refused, the run is still valid, and its floor shows the cost.
-    sched_setaffinity(0, sizeof set, &set);
 }
 
 }  // namespace headroom::bench

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "cluster/cpus.h"
 
 namespace headroom::bench {
 
@@ -52,8 +53,8 @@ void sort_by_interrupts(std::vector<int>& cpus, std::istream& proc_interrupts);
 // puts the check threads. They are this run's until the descriptors close.
 std::vector<Descriptor> claim_cores(std::vector<int>& cpus, std::uint32_t count);
 
-std::vector<int> allowed_cpus();
-// Confines the calling thread, and those that it starts later. An empty list changes nothing.
-void run_on(const std::vector<int>& cpus);
+// Where the kernel refuses run_on, a run is still valid, and its floor shows the cost.
+using cluster::allowed_cpus;
+using cluster::run_on;
 
 }  // namespace headroom::bench

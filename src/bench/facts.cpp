@@ -46,7 +46,7 @@ Json settings(const config::ClusterFile& file) {
         if constexpr (std::is_same_v<Value, Duration>) {
             keys[key + "_ms"] = static_cast<double>(value.count()) / 1e6;
         } else if constexpr (std::is_same_v<Value, AnswerWhen>) {
-            keys[key] = std::array{"recorded", "copied", "saved"}[raw(value)];
+            keys[key] = answer_when_names[raw(value)];
         } else {
             keys[key] = value;
         }

@@ -59,7 +59,7 @@ Result<> Injector::take_snapshots(const std::vector<workload::Fault>& faults) {
         if (fault.action != Action::rollback) continue;
         if (fault.node == leader_name) {
             for (const NodeId node : cluster_.file().replicas(0)) {
-                nodes.insert(runtime::node_name(node));
+                nodes.insert(node_name(node));
             }
         } else if (const auto node = cluster_.resolve(fault.node)) {
             nodes.insert(*node);
@@ -75,7 +75,7 @@ Result<std::string> Injector::resolve(const workload::Fault& fault) {
     if (fault.node != leader_name) return cluster_.resolve(fault.node);
     // While nobody leads, the fault goes to the node that led last.
     if (!is_repair(fault.action)) {
-        if (const auto leader = cluster_.leader(0, 1s)) last_leader_ = runtime::node_name(*leader);
+        if (const auto leader = cluster_.leader(0, 1s)) last_leader_ = node_name(*leader);
     }
     return last_leader_;
 }

@@ -64,7 +64,7 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     for (const Role role : {Role::ledger, Role::exchange}) {
         const std::vector<int> own = set_aside_cores(plan, file.count(role));
         for (std::uint32_t index = 0; index < own.size(); ++index) {
-            file.placements[runtime::node_name({role, index})].cpus = {own[index]};
+            file.placements[node_name({role, index})].cpus = {own[index]};
         }
     }
     // Their threads are many, short and waited for, so they share a few cores among themselves.

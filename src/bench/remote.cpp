@@ -56,11 +56,10 @@ Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how)
     const auto file = load_cluster(options);
     if (!file) return tl::unexpected(file.error());
     if (node.index >= file->count(node.role)) {
-        return failure("{} has no {}", file->path.string(), runtime::node_name(node));
+        return failure("{} has no {}", file->path.string(), node_name(node));
     }
-    const Stage stage(options.history / fmt::format("stage-{}-{}-{:.0f}",
-                                                    runtime::role_name(node.role), node.index,
-                                                    options.start_unix_s));
+    const Stage stage(options.history / fmt::format("stage-{}-{}-{:.0f}", role_name(node.role),
+                                                    node.index, options.start_unix_s));
     Board& board = stage.board();
     if (board.start_ns == 0) {
         const auto prepared = prepare(options.source, &stage, node);

@@ -23,13 +23,12 @@ Result<> exchanges_at_rest(const config::ClusterFile& file, runtime::Client& cli
         const auto reply = client.ask<venue::ExchangeView>(
             {exchange}, request, answer_patience,
             [&](const venue::ExchangeView& view) { return view.id == request.id; });
-        if (!reply) return failure("{} does not answer", runtime::node_name(exchange));
+        if (!reply) return failure("{} does not answer", node_name(exchange));
         const venue::ExchangeView& view = reply->message;
         if (view.open_orders + view.drop_backlog + view.report_backlog != 0) {
             return failure(
                 "{} has {} open orders, {} unsaved drop copies and {} unconfirmed reports",
-                runtime::node_name(exchange), view.open_orders, view.drop_backlog,
-                view.report_backlog);
+                node_name(exchange), view.open_orders, view.drop_backlog, view.report_backlog);
         }
     }
     return {};
@@ -40,11 +39,11 @@ Result<> gateways_at_rest(const config::ClusterFile& file, runtime::Client& clie
     const auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, answer_patience);
     for (const NodeId gateway : gateways) {
         const auto found = views.find(gateway);
-        if (found == views.end()) return failure("{} does not answer", runtime::node_name(gateway));
+        if (found == views.end()) return failure("{} does not answer", node_name(gateway));
         const GatewayView& view = found->second;
         if (view.open_orders + view.unsaved_records != 0) {
-            return failure("{} has {} open orders and {} unsaved records",
-                           runtime::node_name(gateway), view.open_orders, view.unsaved_records);
+            return failure("{} has {} open orders and {} unsaved records", node_name(gateway),
+                           view.open_orders, view.unsaved_records);
         }
     }
     return {};

@@ -1,8 +1,8 @@
 #include <CLI/CLI.hpp>
-#include <charconv>
 #include <fstream>
 
 #include "audit/audit.h"
+#include "base/parse.h"
 #include "cli/command.h"
 #include "history/cut.h"
 
@@ -22,13 +22,15 @@ struct Arguments {
 };
 
 Result<audit::Options> options_of(const Arguments& arguments) {
-    audit::Options options{.threads = arguments.threads};
-    const char* end = arguments.share.data() + arguments.share.size();
-    const auto index = std::from_chars(arguments.share.data(), end, options.share_index);
-    if (index.ec == std::errc{} && *index.ptr == '/') {
-        const auto count = std::from_chars(index.ptr + 1, end, options.share_count);
-        const bool is_whole = count.ec == std::errc{} && count.ptr == end;
-        if (is_whole && options.share_index < options.share_count) return options;
+    const std::string_view share = arguments.share;
+    const std::size_t slash = share.find('/');
+    const auto index = parse_number<std::uint32_t>(share.substr(0, slash));
+    const auto count = parse_number<std::uint32_t>(share.substr(slash + 1));
+    if (index && count && *index < *count) {
+        audit::Options options{.threads = arguments.threads};
+        options.share_index = *index;
+        options.share_count = *count;
+        return options;
     }
     return failure("--accounts-modulo takes K/N with K below N, such as 0/16");
 }

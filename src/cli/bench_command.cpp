@@ -113,10 +113,11 @@ void add_bench(Commands& commands) {
         ->check(CLI::Range(0.0, 1000.0));
     add_choice(command, "--waiting", options.waiting, bench::waitings_by_name(),
                "What a check thread does between orders");
-    add_choice(command, "--answer-when", options.answer_when,
-               std::map<std::string, AnswerWhen>{{"recorded", AnswerWhen::recorded},
-                                                 {"copied", AnswerWhen::copied},
-                                                 {"saved", AnswerWhen::saved}},
+    std::map<std::string, AnswerWhen> moments;
+    for (std::uint8_t moment = 0; moment < answer_when_names.size(); ++moment) {
+        moments.emplace(answer_when_names[moment], AnswerWhen{moment});
+    }
+    add_choice(command, "--answer-when", options.answer_when, moments,
                "How safe an approval is when it is answered");
     command.add_flag("--live", options.live, "Start the console, and print a line each second");
 }

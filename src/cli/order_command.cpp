@@ -191,8 +191,9 @@ Result<int> run(const Arguments& arguments, const Task& task) {
 void add_order_command(Commands& commands) {
     const auto arguments = std::make_shared<Arguments>();
     CLI::App& order = commands.add("order", "Send, cancel or look up one order by hand", {});
-    const auto add = [&](const char* name, const char* help, const Task& task) -> CLI::App& {
-        CLI::App& command = commands.add(order, name, help, [=] { return run(*arguments, task); });
+    const auto add = [&](std::string_view name, const char* help, const Task& task) -> CLI::App& {
+        CLI::App& command =
+            commands.add(order, std::string(name), help, [=] { return run(*arguments, task); });
         command.option_defaults()->always_capture_default();
         add_cluster_option(command, arguments->cluster);
         command.add_option("--client", arguments->client, "A name from the clients file");
@@ -200,7 +201,7 @@ void add_order_command(Commands& commands) {
         return command;
     };
     for (const Side side : {Side::buy, Side::sell}) {
-        CLI::App& send = add(side == Side::buy ? "buy" : "sell", "Check an order, and send it on",
+        CLI::App& send = add(side_name(side), "Check an order, and send it on",
                              [side](const Errand& errand) { return send_order(errand, side); });
         send.add_option("account", arguments->account)->required();
         send.add_option("symbol", arguments->symbol)->required();

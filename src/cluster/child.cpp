@@ -11,6 +11,8 @@
 #include <thread>
 
 #include "base/descriptor.h"
+#include "base/system_failure.h"
+#include "cluster/cpus.h"
 #include "runtime/clock.h"
 
 namespace headroom::cluster {
@@ -19,7 +21,6 @@ namespace {
 struct Plan {
     const Launch& launch;
     std::vector<char*> words;
-    cpu_set_t cpus{};
     int input = -1;
     int output = -1;
     pid_t parent = getpid();
@@ -36,15 +37,13 @@ int become_child(void* argument) {
     for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
     sigset_t none;
     sigemptyset(&none);
-    const bool ready =
-        (!launch.own_group || setpgid(0, 0) == 0) &&
-        (!launch.dies_with_thread ||
-         (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == plan.parent)) &&
-        (launch.cpus.empty() || sched_setaffinity(0, sizeof plan.cpus, &plan.cpus) == 0) &&
-        dup2(plan.input, STDIN_FILENO) >= 0 &&
-        (plan.output < 0 ||
-         (dup2(plan.output, STDOUT_FILENO) >= 0 && dup2(plan.output, STDERR_FILENO) >= 0)) &&
-        sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
+    const bool ready = (!launch.own_group || setpgid(0, 0) == 0) &&
+                       (!launch.dies_with_thread ||
+                        (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == plan.parent)) &&
+                       run_on(launch.cpus) && dup2(plan.input, STDIN_FILENO) >= 0 &&
+                       (plan.output < 0 || (dup2(plan.output, STDOUT_FILENO) >= 0 &&
+                                            dup2(plan.output, STDERR_FILENO) >= 0)) &&
+                       sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
     if (ready) {
         close_range(STDERR_FILENO + 1, ~0U, 0);
         execvp(plan.words.front(), plan.words.data());
@@ -88,13 +87,12 @@ Result<Child> Child::start(const Launch& launch) {
     if (!launch.log.empty()) {
         output =
             Descriptor(open(launch.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-        if (!output) return failure("{}: {}", launch.log.string(), last_error());
+        if (!output) return system_failure(launch.log);
     }
     Plan plan{.launch = launch, .input = input.get(), .output = output.get()};
     for (const std::string& word : launch.command)
         plan.words.push_back(const_cast<char*>(word.c_str()));
     plan.words.push_back(nullptr);
-    for (const int cpu : launch.cpus) CPU_SET(cpu, &plan.cpus);
 
     Child child;
     child.pid_ = std::max(launch_child(plan), 0);

@@ -151,11 +151,11 @@ public:
 
     Result<std::string> resolve(std::string_view node) override {
         if (node == leader_name) {
-            return leader(0, 2s).map([&](NodeId id) { return last_hit_ = runtime::node_name(id); });
+            return leader(0, 2s).map([&](NodeId id) { return last_hit_ = node_name(id); });
         }
         const auto parts = runtime::split_numbered(node);
         if (!parts) return failure("\"{}\" is not a node's name, such as keeper:0", node);
-        const auto role = runtime::parse_role(parts->name);
+        const auto role = parse_role(parts->name);
         const std::uint32_t count = parts->name == "etcd" ? file_.etcd_members
                                     : role                ? file_.count(*role)
                                                           : 0;

@@ -26,7 +26,7 @@ Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes) {
     const auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, look_timeout);
     for (const NodeId node : nodes) {
-        if (!pongs.contains(node)) return failure("{} does not answer", runtime::node_name(node));
+        if (!pongs.contains(node)) return failure("{} does not answer", node_name(node));
     }
     return {};
 }
@@ -43,7 +43,7 @@ Result<> check_opened(runtime::Client& client, const config::ClusterFile& file) 
 Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways) {
     auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, look_timeout);
     for (const NodeId gateway : gateways) {
-        if (!views[gateway].ready) return failure("{} is not ready", runtime::node_name(gateway));
+        if (!views[gateway].ready) return failure("{} is not ready", node_name(gateway));
     }
     return {};
 }

@@ -1,8 +1,7 @@
 #include "cluster/sample.h"
 
-#include <sched.h>
-
 #include "base/invariant.h"
+#include "cluster/cpus.h"
 #include "csv/reference_files.h"
 
 namespace headroom::cluster {
@@ -46,11 +45,6 @@ void add_options(Reference& reference, InstrumentId id) {
     }
 }
 
-std::uint32_t usable_cores() {
-    cpu_set_t cpus{};
-    return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
-
 }  // namespace
 
 Reference sample_reference(std::uint32_t accounts) {
@@ -79,7 +73,7 @@ Reference sample_reference(std::uint32_t accounts) {
 }
 
 Result<> write_sample_cluster(const config::Path& path) {
-    const std::uint32_t cores = usable_cores();
+    const auto cores = static_cast<std::uint32_t>(allowed_cpus().size());
     config::ClusterFile file;
     file.risk_slots = std::clamp(cores / 8, 1U, 4U);
     // On a small machine the nodes would spend their time waking each other.

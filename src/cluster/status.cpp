@@ -9,8 +9,6 @@
 namespace headroom::cluster {
 namespace {
 
-using runtime::node_name;
-
 constexpr Duration patience = 1s;
 
 void add_row(Status& status, const std::string& name, const runtime::Address& address,

@@ -6,15 +6,12 @@
 #include <array>
 
 #include "base/descriptor.h"
+#include "base/system_failure.h"
 
 namespace headroom::config {
 namespace {
 
 namespace fs = std::filesystem;
-
-tl::unexpected<std::string> file_failure(const fs::path& path) {
-    return failure("{}: {}", path.string(), last_error());
-}
 
 Result<> create_parents(const fs::path& path) {
     std::error_code error;
@@ -28,11 +25,11 @@ Result<> create_parents(const fs::path& path) {
 
 Result<std::string> read_file(const fs::path& path, std::size_t bytes_max) {
     const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return file_failure(path);
+    if (!file) return system_failure(path);
     std::string contents;
     std::array<char, 1 << 16> block;
     while (const ssize_t count = read(file.get(), block.data(), block.size())) {
-        if (count < 0) return file_failure(path);
+        if (count < 0) return system_failure(path);
         contents.append(block.data(), count);
         if (contents.size() > bytes_max) {
             return failure("{}: is larger than {} bytes", path.string(), bytes_max);
@@ -45,7 +42,7 @@ Result<> replace_file(const fs::path& path, std::string_view contents, Readers r
     if (auto created = create_parents(path); !created) return created;
     std::string draft = path.string() + ".XXXXXX";
     const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
-    if (!file) return file_failure(path);
+    if (!file) return system_failure(path);
     while (!contents.empty()) {
         const ssize_t count = write(file.get(), contents.data(), contents.size());
         if (count < 0) break;
@@ -53,12 +50,12 @@ Result<> replace_file(const fs::path& path, std::string_view contents, Readers r
     }
     if (!contents.empty() || fchmod(file.get(), readers == Readers::owner ? 0600 : 0644) != 0 ||
         fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
-        auto error = file_failure(path);
+        auto error = system_failure(path);
         unlink(draft.c_str());
         return error;
     }
     const Descriptor folder(open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (!folder || fsync(folder.get()) != 0) return file_failure(path);
+    if (!folder || fsync(folder.get()) != 0) return system_failure(path);
     return {};
 }
 
@@ -69,7 +66,7 @@ Result<> create_private_folder(const fs::path& folder) {
     }, target{};
     if ((mkdir(plain.c_str(), 0700) != 0 && errno != EEXIST) || lstat(plain.c_str(), &link) != 0 ||
         stat(plain.c_str(), &target) != 0) {
-        return file_failure(plain);
+        return system_failure(plain);
     }
     if (!S_ISDIR(target.st_mode)) return failure("{}: is not a folder", plain.string());
     for (const uid_t owner : {link.st_uid, target.st_uid}) {

@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "base/system_failure.h"
 #include "config/files.h"
 #include "config/secrets.h"
 #include "csv/reader.h"
@@ -123,7 +124,7 @@ Result<Descriptor> found(ClusterFile& file) {
     if (auto made = prepare_folders(file); !made) return tl::unexpected(made.error());
     const Descriptor turn(open(file.data_folder.c_str(), O_RDONLY | O_CLOEXEC));
     if (!turn || flock(turn.get(), LOCK_EX) != 0) {
-        return failure("{}: {}", file.data_folder.string(), last_error());
+        return system_failure(file.data_folder);
     }
     if (auto made = prepare_secret(file); !made) return tl::unexpected(made.error());
     const auto before = read_pins(file);

@@ -62,8 +62,6 @@ void visit_placement(std::string_view role, PlacementType& placement, Visitor&& 
 }
 
 // The words for an enumerated setting, in the order of its values.
-constexpr std::array<std::string_view, 3> words_of(AnswerWhen /*type*/) {
-    return {"recorded", "copied", "saved"};
-}
+constexpr auto words_of(AnswerWhen /*type*/) { return answer_when_names; }
 
 }  // namespace headroom::config

@@ -10,7 +10,6 @@ namespace headroom::config {
 namespace {
 
 using runtime::Address;
-using runtime::node_name;
 
 // Each comes after those that it would dial, so that few first attempts fail.
 constexpr std::array starting_order{Role::keeper, Role::feed, Role::prices,  Role::exchange,

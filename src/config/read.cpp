@@ -133,7 +133,7 @@ private:
         read_table("cpus", node, [&](auto visit) {
             visit("etcd", file_.cpus["etcd"]);
             for (std::uint32_t role = 0; role < raw(Role::tool); ++role) {
-                const std::string name(runtime::role_name(Role{role}));
+                const std::string name(role_name(Role{role}));
                 visit(name, file_.cpus[name]);
             }
         });

@@ -1,8 +1,8 @@
 #include "console/account_page.h"
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 
+#include "base/parse.h"
 #include "operate/words.h"
 
 namespace headroom::console {
@@ -21,13 +21,6 @@ const std::map<std::string, double (*)(Row)> sort_keys{
     {"room", [](Row row) { return to_double(row.limit - row.exposure); }},
     {"run_age_s", [](Row row) { return seconds_in(row.run_age); }}};
 
-std::optional<std::size_t> count_in(const std::string& text) {
-    std::size_t count = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
-    if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
-    return count;
-}
-
 bool has_flag(Row row, std::string_view flag) {
     const auto flags = operate::flags_of(row);
     return std::find(flags.begin(), flags.end(), flag) != flags.end();
@@ -45,8 +38,8 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
                                     std::map<std::string, std::string> query) {
     query.insert({{"sort", "usage"}, {"order", "desc"}, {"offset", "0"}, {"count", "100"}});
     const auto key = sort_keys.find(query["sort"]);
-    const auto offset = count_in(query["offset"]);
-    const auto count = count_in(query["count"]);
+    const auto offset = parse_number<std::size_t>(query["offset"]);
+    const auto count = parse_number<std::size_t>(query["count"]);
     const bool ascending = query["order"] == "asc";
     const std::string &search = query["search"], &desk = query["desk"], &flag = query["flag"];
     if (key == sort_keys.end()) return failure("accounts can't be sorted by '{}'", query["sort"]);

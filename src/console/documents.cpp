@@ -135,7 +135,7 @@ Json rules_of(const Snapshot& snapshot) {
 }
 
 Json json_of(const Shard& shard) {
-    return {{"leader", shard.leader ? Json(runtime::node_name(*shard.leader)) : Json()},
+    return {{"leader", shard.leader ? Json(node_name(*shard.leader)) : Json()},
             {"opened", shard.view.opened != 0},
             {"epoch", shard.view.epoch},
             {"risk_workers", shard.view.risk_workers},

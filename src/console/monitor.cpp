@@ -54,7 +54,7 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
     for (const NodeId node : nodes_) {
         const auto pong = pongs.find(node);
         const bool up = pong != pongs.end();
-        snapshot.nodes.push_back({runtime::node_name(node), up, up ? pong->second.uptime : 0s});
+        snapshot.nodes.push_back({node_name(node), up, up ? pong->second.uptime : 0s});
         if (node.role != Role::gateway) continue;
         snapshot.gateways[node.index] = std::nullopt;
         if (up) gateways.push_back(node);

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
-#include <charconv>
 
+#include "base/parse.h"
 #include "csv/file.h"
 #include "csv/header.h"
 #include "csv/number.h"
@@ -31,12 +31,6 @@ std::string printable(std::string_view cause) {
     std::replace_if(
         text.begin(), text.end(), [](unsigned char c) { return c < ' ' || c == 127; }, '?');
     return text;
-}
-
-template <class Number>
-bool parse_whole_text(std::string_view text, Number& value) {
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-    return error == std::errc{} && end == text.end();
 }
 
 }  // namespace
@@ -186,7 +180,9 @@ Result<> Reader::status() const {
 
 std::int64_t Reader::integer(std::size_t column, std::int64_t min, std::int64_t max) {
     std::int64_t value = 0;
-    if (!parse_whole_text(state_->field(column), value)) {
+    if (const auto plain = parse_number<std::int64_t>(state_->field(column))) {
+        value = *plain;
+    } else {
         const Scaled scaled = state_->scaled(column, 0);
         if (!scaled.exact) fail(column, fmt::format("'{}' is not a whole number", text(column)));
         value = scaled.value;
@@ -204,7 +200,9 @@ double Reader::number(std::size_t column) {
     const auto plain = plain_number(state_->field(column), state_->mark);
     if (!plain) {
         fail(column, plain.error());
-    } else if (!parse_whole_text(*plain, value)) {
+    } else if (const auto parsed = parse_number<double>(*plain)) {
+        value = *parsed;
+    } else {
         fail(column, fmt::format("'{}' is out of range", text(column).substr(0, 64)));
     }
     return value;

@@ -11,7 +11,7 @@ using nlohmann::json;
 
 constexpr std::string_view prefix = "/headroom/v1/nodes/";
 
-std::string key_of(NodeId node) { return std::string(prefix) + runtime::node_name(node); }
+std::string key_of(NodeId node) { return std::string(prefix) + node_name(node); }
 
 std::optional<Entry> parse_entry(const std::string& text) {
     try {

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/system_failure.h"
 #include "disk/files.h"
 
 namespace headroom::disk {

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/system_failure.h"
+
 namespace headroom::disk {
 
 using journal::DiskAction;
@@ -69,11 +71,6 @@ Bytes aligned_copy(Buffer& staging, Bytes data) {
 }
 
 }  // namespace
-
-tl::unexpected<std::string> system_failure(const std::filesystem::path& path) {
-    const std::string cause = last_error();
-    return failure("{}: {}", path.string(), cause);
-}
 
 Result<> settle(const std::filesystem::path& folder, int folder_descriptor) {
     // Only the newest files can have had a write under way, and each sync costs a disk flush.

@@ -10,9 +10,6 @@
 
 namespace headroom::disk {
 
-// Names the path and errno.
-tl::unexpected<std::string> system_failure(const std::filesystem::path& path);
-
 // Syncs what a killed process left unsynced, since its successor will vouch for all that it reads,
 // and removes unfinished replacements.
 Result<> settle(const std::filesystem::path& folder, int folder_descriptor);

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <random>
 
+#include "base/system_failure.h"
+
 namespace headroom::fix {
 namespace {
 
@@ -38,10 +40,6 @@ std::uint64_t this_boot() {
 }
 
 std::filesystem::path draft_of(std::filesystem::path path) { return path += ".new"; }
-
-tl::unexpected<std::string> system_failure(const std::filesystem::path& path) {
-    return failure("{}: {}", path.string(), last_error());
-}
 
 }  // namespace
 

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/descriptor.h"
+#include "base/system_failure.h"
 #include "config/files.h"
 
 namespace headroom::node {
@@ -75,7 +76,7 @@ private:
         if (auto saved = config::replace_file(path_, text, config::Readers::owner); !saved)
             return saved;
         file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-        if (!file_) return failure("{}: {}", path_.string(), last_error());
+        if (!file_) return system_failure(path_);
         unwritten_.clear();
         input_bytes_ = 0;
         checkpoint_bytes_ = bytes.size();

@@ -1,8 +1,8 @@
 #include "node/run.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 
+#include "cluster/cpus.h"
 #include "cluster/node_lock.h"
 #include "cluster/provision.h"
 #include "config/founding.h"
@@ -21,9 +21,7 @@ void allow_many_descriptors() {
 }
 
 Result<> confine(const std::vector<int>& cpus) {
-    cpu_set_t set{};
-    for (const int cpu : cpus) CPU_SET(cpu, &set);
-    if (cpus.empty() || sched_setaffinity(0, sizeof set, &set) == 0) return {};
+    if (cluster::run_on(cpus)) return {};
     return failure("this machine has none of its CPUs");
 }
 

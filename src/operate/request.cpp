@@ -1,8 +1,8 @@
 #include "operate/request.h"
 
-#include <charconv>
 #include <random>
 
+#include "base/parse.h"
 #include "client/names.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
@@ -69,12 +69,9 @@ Command new_command(std::string who, std::string why) {
 }
 
 std::uint64_t read_id(Fields& fields) {
-    const std::string text = fields.text("id");
-    std::uint64_t id = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
-    if (error != std::errc{} || end != text.data() + text.size())
-        fields.fail("'id' must be at most 16 hexadecimal digits");
-    return id;
+    const auto id = parse_number<std::uint64_t>(fields.text("id"), 16);
+    if (!id) fields.fail("'id' must be at most 16 hexadecimal digits");
+    return id.value_or(0);
 }
 
 std::uint32_t read_account(Fields& fields, const std::string& field, const Reference& reference) {

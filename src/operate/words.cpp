@@ -20,8 +20,6 @@ std::string time_text(std::int64_t wall_ns) {
 
 std::string id_text(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
-std::string_view side_name(Side side) { return side == Side::buy ? "buy" : "sell"; }
-
 std::string_view report_name(ReportKind kind) {
     constexpr std::array names{"fill",    "cancelled",      "rejected",
                                "amended", "amend_rejected", "cancel_rejected"};

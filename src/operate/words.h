@@ -3,6 +3,8 @@
 
 #include "operate/session.h"
 
+#include "protocol/names.h"
+
 namespace headroom::operate {
 
 // In the order of Scope.
@@ -11,7 +13,6 @@ inline constexpr std::array<std::string_view, 4> scope_names{"account", "desk", 
 std::string money_text(Money money);          // 1,234.50
 std::string time_text(std::int64_t wall_ns);  // 2027-01-05T12:00:00.000000Z
 std::string id_text(std::uint64_t id);
-std::string_view side_name(Side side);
 std::string_view report_name(ReportKind kind);
 // An id that the reference does not have is written as #12.
 std::string account_name(const Reference& reference, AccountId id);

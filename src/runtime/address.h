@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/node.h"
+#include "protocol/names.h"
 
 namespace headroom::runtime {
 
@@ -26,9 +26,7 @@ struct NumberedName {
 };
 std::optional<NumberedName> split_numbered(std::string_view text);
 
-std::string_view role_name(Role role);
-std::optional<Role> parse_role(std::string_view text);
-std::string node_name(NodeId node);  // "ledger:2"
 std::optional<NodeId> parse_node(std::string_view text);
+using headroom::node_name;
 
 }  // namespace headroom::runtime

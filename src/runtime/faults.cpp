@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/descriptor.h"
+#include "base/system_failure.h"
 
 namespace headroom::runtime {
 namespace {
@@ -63,7 +64,7 @@ Result<std::unique_ptr<FaultFile>> FaultFile::open(const std::filesystem::path& 
     if (file && ftruncate(file.get(), sizeof(Shared)) == 0) {
         memory = mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
     }
-    if (memory == MAP_FAILED) return failure("{}: {}", path.string(), last_error());
+    if (memory == MAP_FAILED) return system_failure(path);
     return std::make_unique<MappedFaultFile>(static_cast<Shared*>(memory));
 }
 

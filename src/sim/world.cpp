@@ -14,14 +14,6 @@ constexpr Duration spin_time = 5us;
 constexpr Duration boot_spacing = 1h;
 constexpr std::int64_t wall_origin_ns = 1'700'000'000'000'000'000;
 
-std::string_view name_of(TraceKind kind) {
-    constexpr std::array names{"trace",         "run_started",  "run_price",      "run_computed",
-                               "run_completed", "run_closable", "fill_saved",     "lease_renewed",
-                               "reclaimed",     "leading",      "update_applied", "entry_applied",
-                               "transfer_saved"};
-    return names[raw(kind) < names.size() ? raw(kind) : 0];
-}
-
 template <class T>
 std::uint32_t take_slot(std::vector<T>& slots, std::vector<std::uint32_t>& free) {
     if (free.empty()) {
@@ -35,19 +27,13 @@ std::uint32_t take_slot(std::vector<T>& slots, std::vector<std::uint32_t>& free)
 
 }  // namespace
 
-std::string label_of(NodeId node) {
-    constexpr std::array names{"gateway",  "ledger", "keeper",  "risk", "prices",
-                               "exchange", "feed",   "console", "tool"};
-    return fmt::format("{}:{}", names.at(raw(node.role)), node.index);
-}
-
 class World::Machine final : public Host {
 public:
     Machine(World& world, NodeId id, std::uint32_t number)
         : id(id),
           number(number),
           world_(world),
-          label_(label_of(id)),
+          label_(node_name(id)),
           random_(world.random_.split()) {
         reset_clock();
     }
@@ -62,8 +48,8 @@ public:
     }
     void trace(const Trace& event) override {
         const auto& [a, b, c, d] = event.values;
-        world_.narrate("{}: {} {} ({} {} {} {})", label_, name_of(event.kind), event.subject, a, b,
-                       c, d);
+        world_.narrate("{}: {} {} ({} {} {} {})", label_, trace_name(event.kind), event.subject, a,
+                       b, c, d);
         if (world_.on_trace) world_.on_trace(id, event);
     }
 

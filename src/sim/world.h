@@ -15,13 +15,11 @@
 #include <string>
 #include <vector>
 
+#include "protocol/names.h"
 #include "protocol/node.h"
 #include "sim/random.h"
 
 namespace headroom::sim {
-
-// Such as "ledger:2".
-std::string label_of(NodeId node);
 
 struct Network {
     Duration delay_min = 50us;

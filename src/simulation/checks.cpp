@@ -38,7 +38,7 @@ Result<> check_replicas_agree(const std::vector<Traced>& traces) {
         }
         if (entries.try_emplace({entry.subject, entry.values[0]}, events).first->second != events) {
             return failure("replicas_differ: {} has another entry {} of shard {}, at {:.6f} s",
-                           label_of(node), entry.values[0], entry.subject, seconds_in(time));
+                           node_name(node), entry.values[0], entry.subject, seconds_in(time));
         }
     }
     return {};

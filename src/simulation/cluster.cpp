@@ -197,7 +197,7 @@ void Cluster::on_trace(NodeId node, Trace trace) {
 void Cluster::record(Fault fault, NodeId node, std::string_view detail) {
     constexpr std::array names{"kill", "start", "pause",    "resume",     "cut",
                                "heal", "wipe",  "rollback", "power_loss", "degrade"};
-    world_->narrate("FAULT {} {} {}", names.at(raw(fault)), label_of(node), detail);
+    world_->narrate("FAULT {} {} {}", names.at(raw(fault)), node_name(node), detail);
     faults_.append({history_ns(world_->now()), node.index, target_of(node.role), fault});
 }
 

@@ -47,7 +47,7 @@ Result<> Cluster::settled() {
             return failure("the lower limit of account {} stays pending", raw(row.account));
         }
     }
-    if (!rejoining_.empty()) return failure("{} does not rejoin", label_of(*rejoining_.begin()));
+    if (!rejoining_.empty()) return failure("{} does not rejoin", node_name(*rejoining_.begin()));
     if (!tool_->idle()) return failure("a command never came into force");
     return {};
 }

@@ -141,7 +141,7 @@ void Faults::cut_partly(Duration length) {
         if (!hit.at(pattern)) continue;
         if ((ways & 1) != 0) world_.cut(peer, *node);
         if ((ways & 2) != 0) world_.cut(*node, peer);
-        detail += " " + label_of(peer);
+        detail += " " + node_name(peer);
     }
     cluster_.record(Fault::cut, *node, detail);
     heal_later(*node, length, [this, node] { world_.heal(*node); });
@@ -206,7 +206,7 @@ void Faults::disturb_fills(Duration length) {
         return heal_later(*node, length, [] {});
     }
     ++injected_;
-    world_.narrate("FAULT misbehaving fills on {}", label_of(*node));
+    world_.narrate("FAULT misbehaving fills on {}", node_name(*node));
     const venue::Mischief mischief{0.3, 0.3, 0.2, 0.1, random_.spread(1ms, 300ms)};
     cluster_.tool().control(node->index,
                             {.action = ExchangeAction::set_mischief, .mischief = mischief});

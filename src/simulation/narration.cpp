@@ -5,7 +5,7 @@
 namespace headroom::sim {
 
 void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
-    const auto link = [&] { return label_of(from) + " > " + label_of(to); };
+    const auto link = [&] { return node_name(from) + " > " + node_name(to); };
     const auto amount = [](Total total) { return to_double(total - Total{}); };
     world.host(to).dispatch<BudgetReport>(frame, [&](const BudgetReport& report) {
         for (const Usage& usage : report.usage) {

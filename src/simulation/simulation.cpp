@@ -135,8 +135,7 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
     cluster.world().narrate(
         "seed {}: {} gateways, {} shards, {} keepers, {} accounts, answers when {}", seed,
         settings.topology.gateways, settings.topology.shards, settings.topology.keepers,
-        cluster.firm().accounts().size(),
-        std::array{"recorded", "copied", "saved"}.at(raw(settings.answer_when)));
+        cluster.firm().accounts().size(), answer_when_names.at(raw(settings.answer_when)));
 
     Outcome outcome;
     if (const auto played = play(cluster, random, outcome); !played)

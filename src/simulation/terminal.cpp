@@ -80,7 +80,7 @@ private:
     }
 
     void on_acknowledged(std::uint64_t serial) override {
-        world_.narrate("{}: acknowledged {}", label_of(terminal_.id_), serial);
+        world_.narrate("{}: acknowledged {}", node_name(terminal_.id_), serial);
         log_.acknowledged(history_ns(world_.now()), serial);
     }
 
@@ -163,7 +163,7 @@ void Terminal::record(history::ClientLog& log, Ticket& ticket, Answer answer) {
     ticket.answer = answer;
     world_.narrate(
         "{}: order {}.{} account {} {:+} of {}{} replacing {}: {}{}, charge {:.2f}, token {:x}/{}",
-        label_of(id_), order.id.connection.number, order.id.sequence, raw(order.account),
+        node_name(id_), order.id.connection.number, order.id.sequence, raw(order.account),
         signed_quantity(order.side, order.quantity), raw(order.instrument),
         order.closes ? " to close" : "", order.replaces.token.serial,
         ticket.approved() ? "approved" : name_of(answer.reason), answer.repeated ? " again" : "",

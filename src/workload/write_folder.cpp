@@ -3,6 +3,7 @@
 #include "base/parallel.h"
 #include "csv/reference_files.h"
 #include "csv/writer.h"
+#include "protocol/names.h"
 #include "venue/script.h"
 #include "workload/faults.h"
 #include "workload/folder.h"
@@ -42,7 +43,7 @@ Result<> write_orders(const Generator& generator, const std::filesystem::path& f
         const venue::Script script = venue::unpack(order.venue_data);
         rows.integer(order.time_us).integer(gateway).text(reference.account(order.account).name);
         rows.text(reference.instruments()[raw(order.instrument)].symbol);
-        rows.text(order.side == Side::buy ? "buy" : "sell").integer(order.quantity);
+        rows.text(side_name(order.side)).integer(order.quantity);
         order.price == market_price ? rows.blank() : rows.micros(order.price.micros);
         rows.integer(script.life_us).integer(script.fill_quantity).end_row();
     });

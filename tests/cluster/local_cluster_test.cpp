@@ -92,7 +92,7 @@ TEST_F(ClusterTest, ACutLeaderIsReplacedWhileEtcdIsDown) {
     must(cluster_->cut(first));
     EXPECT_TRUE(eventually([&] {
         const auto reply = ask_shard(cluster_->client(), cluster_->file(), {0}, 1s);
-        return reply && reply->message.epoch > epoch && runtime::node_name(reply->from) != first;
+        return reply && reply->message.epoch > epoch && node_name(reply->from) != first;
     }));
     must(cluster_->heal(first));
     must(cluster_->wait_gateways_ready(120s));

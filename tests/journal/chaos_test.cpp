@@ -55,7 +55,7 @@ private:
         const NodeId node = any_node();
         const NodeId other = any_node();
         const std::uint32_t fault = below(16);
-        world_.narrate("fault {} on {} and {}", fault, sim::label_of(node), sim::label_of(other));
+        world_.narrate("fault {} on {} and {}", fault, node_name(node), node_name(other));
         switch (fault) {
             case 0:
                 site_.crash(node);

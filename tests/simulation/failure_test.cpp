@@ -154,7 +154,7 @@ TEST_F(Failure, LosingAKeeperARelayOrAWorkerDeniesNothing) {
     start();
     for (const Role role : {Role::keeper, Role::prices, Role::risk}) {
         cluster().apply(Fault::wipe, {role, 0});
-        EXPECT_EQ(denials_during(1500ms), 0U) << label_of({role, 0});
+        EXPECT_EQ(denials_during(1500ms), 0U) << node_name({role, 0});
         cluster().apply(Fault::start, {role, 0});
     }
 }
