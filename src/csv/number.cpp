@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <optional>
 
@@ -34,6 +35,15 @@ bool append_whole(std::string_view text, char mark, std::string& plain) {
     return true;
 }
 
+// Many countries group digits with some kind of space, and Switzerland with an apostrophe.
+bool append_spaced_whole(std::string_view text, std::string& plain) {
+    std::string spaced(text);
+    for (const char* mark : {"\u00A0", "\u202F", "\u2019", "'"}) {
+        boost::replace_all(spaced, mark, " ");
+    }
+    return append_whole(spaced, ' ', plain);
+}
+
 bool append_exponent(std::string_view text, std::string& plain) {
     plain += take_minus(text) ? "e-" : "e";
     plain += text;
@@ -62,8 +72,11 @@ std::optional<std::string> read_with(std::string_view text, char decimal) {
     const std::string_view whole = digits.substr(0, mark);
     const std::string_view fraction = mark == npos ? "" : digits.substr(mark + 1);
     if (whole.empty() && fraction.empty()) return std::nullopt;
-    if (!append_whole(whole, decimal == '.' ? ',' : '.', plain)) return std::nullopt;
-    if (!all_digits(fraction)) return std::nullopt;
+    const char group = decimal == '.' ? ',' : '.';
+    const bool is_whole = all_digits(whole) || whole.find(group) != npos
+                              ? append_whole(whole, group, plain)
+                              : append_spaced_whole(whole, plain);
+    if (!is_whole || !all_digits(fraction)) return std::nullopt;
     if (!fraction.empty()) plain.append(".").append(fraction);
     if (exponent != npos && !append_exponent(text.substr(exponent + 1), plain)) return std::nullopt;
     return plain;

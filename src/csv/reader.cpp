@@ -51,6 +51,7 @@ struct Reader::State {
         return splitter->field(row, header.field_of[column]);
     }
     Scaled scaled(std::size_t column, int decimals);
+    double real(std::size_t column, std::string_view digits, const char* exponent);
 
     std::string name;
     std::vector<Column> columns;
@@ -149,6 +150,14 @@ Scaled Reader::State::scaled(std::size_t column, int decimals) {
     return result.value_or(Scaled{});
 }
 
+double Reader::State::real(std::size_t column, std::string_view digits, const char* exponent) {
+    const auto plain = plain_number(digits, mark);
+    const auto value = plain ? parse_number<double>(*plain + exponent) : std::nullopt;
+    if (!plain) fail_field(column, plain.error());
+    if (!value) fail_field(column, fmt::format("'{}' is out of range", digits.substr(0, 64)));
+    return value.value_or(0);
+}
+
 std::optional<std::filesystem::path> find_table(const std::filesystem::path& folder,
                                                 std::string_view name) {
     for (const std::string_view extension : {".csv", ".csv.zst"}) {
@@ -196,16 +205,14 @@ std::int64_t Reader::integer(std::size_t column, std::int64_t min, std::int64_t 
 std::int64_t Reader::micros(std::size_t column) { return state_->scaled(column, 6).value; }
 
 double Reader::number(std::size_t column) {
-    double value = 0;
-    const auto plain = plain_number(state_->field(column), state_->mark);
-    if (!plain) {
-        fail(column, plain.error());
-    } else if (const auto parsed = parse_number<double>(*plain)) {
-        value = *parsed;
-    } else {
-        fail(column, fmt::format("'{}' is out of range", text(column).substr(0, 64)));
-    }
-    return value;
+    return state_->real(column, state_->field(column), "");
+}
+
+double Reader::fraction(std::size_t column) {
+    const std::string_view field = state_->field(column);
+    if (!field.ends_with('%')) return number(column);
+    // Dividing by 100 could miss the double that the same value gives as a decimal.
+    return state_->real(column, trimmed(field.substr(0, field.size() - 1)), "e-2");
 }
 
 std::size_t Reader::choice(std::size_t column, std::initializer_list<std::string_view> words) {

@@ -52,6 +52,8 @@ public:
     // A decimal number in millionths. Further digits round to the nearest.
     std::int64_t micros(std::size_t column);
     double number(std::size_t column);
+    // Like number(), but 12% is 0.12.
+    double fraction(std::size_t column);
     // The position of the field among `words`, whatever its letter case.
     std::size_t choice(std::size_t column, std::initializer_list<std::string_view> words);
 

@@ -33,11 +33,11 @@ InstrumentRow read_instrument(Reader& reader) {
     contract.kind = static_cast<InstrumentKind>(reader.choice(kind, instrument_kinds));
     contract.multiplier = reader.number(multiplier);
     if (!contract.is_option() || row.has_scan_range)
-        contract.scan_range = reader.number(scan_range);
+        contract.scan_range = reader.fraction(scan_range);
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
         contract.expiry_days = reader.number(days);
-        contract.volatility = reader.number(vol);
+        contract.volatility = reader.fraction(vol);
         return row;
     }
     contract.opening_price = Price{reader.micros(price)};

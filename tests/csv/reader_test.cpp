@@ -55,6 +55,26 @@ TEST_F(Table, OtherNumbersInTheFileDecideWhatAMarkMeans) {
     EXPECT_EQ(read("name,unit_price\nA,1.234\n"), "A=1234000 ");
 }
 
+TEST_F(Table, DigitsMayBeGroupedBySpacesOrApostrophes) {
+    EXPECT_EQ(read("name;unit_price\nA;1 234\nB;-1\u00A0234,567\nC;12\u202F000,5\nD;1'234\n"),
+              "A=1234000000 B=-1234567000 C=12000500000 D=1234000000 ");
+    for (const std::string text : {"1 2", "12 34", "1234 567", "1 234,567.8", "0,5 000"}) {
+        EXPECT_THAT(read("name;unit_price\nA;" + text), HasSubstr("is not a number")) << text;
+    }
+}
+
+TEST_F(Table, OnlyAFractionMayBeAPercentage) {
+    Reader reader(put("t.csv", "n;m\n0,07;\n7%;\n7,0\u00A0%;\n%;\n"), {{"n"}});
+    for (int row = 0; row < 3; ++row) {
+        ASSERT_TRUE(reader.next());
+        EXPECT_EQ(reader.fraction(0), 0.07);
+    }
+    ASSERT_TRUE(reader.next());
+    reader.fraction(0);
+    EXPECT_FALSE(reader.ok());
+    EXPECT_THAT(read("name,unit_price\nA,7%\n"), HasSubstr("'7%' is not a number"));
+}
+
 TEST_F(Table, AnAmbiguousNumberIsAnError) {
     EXPECT_THAT(read("name;unit_price\nA;1.234\n"), HasSubstr("write 1234 or 1.2340"));
     EXPECT_THAT(read("name,unit_price\nA,\"1,234\"\n"), HasSubstr("'1,234' is ambiguous"));
