@@ -33,8 +33,11 @@ constexpr auto raw(Id id) {
     return static_cast<std::underlying_type_t<Id>>(id);
 }
 
-// No limit, charge or balance is larger, which leaves room to add a few without overflow.
+// No limit, charge or transfer is larger, which leaves room to add a few without overflow.
 inline constexpr Money money_max{1'000'000'000'000'000'000};
+
+// Fills can take cash further, and nobody can refuse a fill. Beyond this it changes no limit.
+inline constexpr Money cash_max{4 * money_max.micros};
 
 constexpr double to_double(Money money) { return static_cast<double>(money.micros) * 1e-6; }
 constexpr double to_double(Price price) { return static_cast<double>(price.micros) * 1e-6; }

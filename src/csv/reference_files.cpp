@@ -138,6 +138,20 @@ Result<> read_positions(const Reference& names, std::vector<Account>& added, con
     return reader.status();
 }
 
+// The account's cash is its equity less what these are worth, and must be within cash_max.
+Result<> check_worth(const Reference& reference, const Account& account, const fs::path& file) {
+    double worth = 0;
+    for (const Position& position : account.positions) {
+        const Contract& contract = reference.contract(position.instrument);
+        const double price = std::max(std::abs(to_double(contract.opening_price)), contract.strike);
+        worth += std::abs(static_cast<double>(position.quantity)) * contract.multiplier * price;
+    }
+    const double worth_max = to_double(cash_max - money_max);
+    if (worth <= worth_max) return {};
+    return failure("{}: the positions of '{}' come to {:.3g}, and at most {:.0g} can be booked",
+                   file.string(), account.name, worth, worth_max);
+}
+
 Result<> add_accounts(Reference& reference, const ReferenceFiles& files) {
     const auto names = read_accounts(reference, files.accounts);
     if (!names) return tl::unexpected(names.error());
@@ -148,6 +162,7 @@ Result<> add_accounts(Reference& reference, const ReferenceFiles& files) {
     }
     for (Account& account : added) {
         std::erase_if(account.positions, [](const Position& each) { return each.quantity == 0; });
+        if (auto fits = check_worth(reference, account, files.positions); !fits) return fits;
         if (auto id = reference.add(std::move(account)); !id) return tl::unexpected(id.error());
     }
     return {};

@@ -49,6 +49,8 @@ void Purses::on_order(const RingRecord& record) {
 
 void Purses::release(AccountId account, Money amount) {
     Purse& purse = touch(account);
+    // A debt this deep stops the account for good, and any deeper one could wrap into a credit.
+    if (amount < Money{}) amount = std::max(amount, Money{} - cash_max - purse.free());
     purse.used += Money{} - amount;
     purse.unposted += amount;
     if (purse.worth_posting()) post(account);

@@ -75,7 +75,7 @@ void AccountBook::start_run() {
     ++run_started;
     snapshot_cash = cash;
     transfers_since_snapshot = {};
-    unabsorbed_in_snapshot = unabsorbed;
+    unabsorbed_in_snapshot = unabsorbed = capped(unabsorbed);
     own.start_run();
     for (Stake& each : stakes) each.spent.start_run();
     for (ClosingStake& each : closings) each.spent.start_run();
@@ -88,7 +88,8 @@ void AccountBook::absorb() {
     unabsorbed -= std::exchange(unabsorbed_in_snapshot, Money{});
     own.absorb();
     for (Stake& each : stakes) {
-        const Money absorbed = each.spent.absorb();
+        // Only fills beyond what was approved can take this below zero.
+        const Money absorbed = std::min(each.spent.absorb(), leased + money_max);
         each.held -= absorbed;
         leased -= absorbed;
     }

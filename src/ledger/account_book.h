@@ -7,6 +7,12 @@ namespace headroom::ledger {
 
 using records::Seat;
 
+// Fills that nobody approved can be charged any amount. A sum of charges stops here, which is
+// above every limit and leaves room to add a few such sums.
+inline constexpr Money spent_max{2 * money_max.micros};
+constexpr Money capped(Money spent) { return std::min(spent, spent_max); }
+constexpr Quantity capped(Quantity spent) { return spent; }
+
 // The part of an escrow that the ledger knows to be spent, in money or in closable quantity.
 template <class Amount>
 struct Spent {
@@ -15,13 +21,13 @@ struct Spent {
     Amount snapshot{};  // Fills that only the run in progress has seen.
 
     [[nodiscard]] Amount total() const { return resting + fresh + snapshot; }
-    void start_run() { snapshot += std::exchange(fresh, Amount{}); }
+    void start_run() { snapshot = capped(snapshot + std::exchange(fresh, Amount{})); }
     Amount absorb() { return std::exchange(snapshot, Amount{}); }
     void end_resting(Amount amount) { resting -= std::min(resting, amount); }
     void take_over(const Spent& other) {
-        resting += other.resting;
-        fresh += other.fresh;
-        snapshot += other.snapshot;
+        resting = capped(resting + other.resting);
+        fresh = capped(fresh + other.fresh);
+        snapshot = capped(snapshot + other.snapshot);
     }
 };
 
@@ -70,7 +76,7 @@ struct AccountBook {
 
     std::uint8_t opened = 0;
     Halt halt = Halt::none;
-    Money cash;
+    Money cash;  // Within cash_max. The Books keep any more.
     Money cap = money_max;
     Money transfers_since_snapshot;
     Money transfers_since_run;

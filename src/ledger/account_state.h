@@ -87,7 +87,7 @@ struct AccountState {
         Money known = exposure(book);
         for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
             if (seat < seats.size() && seats[seat].reported) continue;
-            known -= book.stakes[seat].held - book.stakes[seat].spent.total();
+            known = capped(known - book.stakes[seat].held + book.stakes[seat].spent.total());
         }
         return known;
     }

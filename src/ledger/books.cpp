@@ -4,8 +4,13 @@
 
 namespace headroom::ledger {
 namespace {
+
+// The state is followed by one pair for each account whose cash is beyond cash_max.
 constexpr std::uint8_t checkpoint_format = 1;
-}
+// No fill costs more than a quarter of the type's range, so a sum that stops here can't overflow.
+constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
+
+}  // namespace
 
 Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
     : shard_(shard), shards_(settings.topology.shards), reference_(std::move(founding)) {
@@ -21,6 +26,7 @@ void Books::make_room_for_accounts() {
 Buffer Books::checkpoint() const {
     Buffer bytes{checkpoint_format};
     wire::put(bytes, state_);
+    for (const auto& beyond : cash_beyond_) wire::put(bytes, beyond);
     return bytes;
 }
 
@@ -29,10 +35,15 @@ Result<> Books::restore(Bytes checkpoint) {
     if (checkpoint[0] != checkpoint_format) {
         return failure("a checkpoint has format {}, which this release can't read", checkpoint[0]);
     }
-    auto state = wire::decode<State>(checkpoint.subspan(1));
-    if (!state) return failure("a checkpoint of shard {} is damaged", shard_);
-    for (const Command& command : state->commands) apply_standing(command);
-    state_ = std::move(*state);
+    Bytes rest = checkpoint.subspan(1);
+    State state;
+    bool whole = wire::take(rest, state);
+    for (std::pair<AccountId, WideMicros> beyond; whole && !rest.empty();) {
+        whole = wire::take(rest, beyond) && cash_beyond_.insert(beyond).second;
+    }
+    if (!whole) return failure("a checkpoint of shard {} is damaged", shard_);
+    for (const Command& command : state.commands) apply_standing(command);
+    state_ = std::move(state);
     for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
         if (state_.holders[seat].stage != Stage::vacant) {
             seats_[state_.holders[seat].incarnation] = seat;
@@ -44,6 +55,17 @@ Result<> Books::restore(Bytes checkpoint) {
 AccountBook& Books::edit(AccountId id) {
     INVARIANT(owns(id));
     return state_.accounts[place_of(id)];
+}
+
+// Cutting a debt off at the bound would hand the account money when its positions are sold again.
+void Books::add_cash(AccountId id, WideMicros amount) {
+    Money& cash = edit(id).cash;
+    WideMicros total = cash.micros + amount;
+    if (const auto beyond = cash_beyond_.extract(id)) total += beyond.mapped();
+    total = std::clamp(total, -wide_micros_max, wide_micros_max);
+    cash.micros =
+        static_cast<std::int64_t>(std::clamp<WideMicros>(total, -cash_max.micros, cash_max.micros));
+    if (total != cash.micros) cash_beyond_[id] = total - cash.micros;
 }
 
 std::optional<Seat> Books::seat_of(Incarnation incarnation) const {
@@ -60,7 +82,7 @@ void Books::apply(const records::AccountOpened& record) {
     AccountBook& book = edit(record.account);
     INVARIANT(!book.opened);
     book.opened = 1;
-    book.cash += record.cash;
+    add_cash(record.account, record.cash.micros);
     for (const Position& position : record.positions) {
         book.add_position(position.instrument, position.quantity);
     }

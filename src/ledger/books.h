@@ -11,6 +11,8 @@
 
 namespace headroom::ledger {
 
+__extension__ using WideMicros = __int128;
+
 enum class Stage : std::uint8_t { vacant, live, given_up, sealed };
 
 struct Holder {
@@ -106,6 +108,7 @@ private:
     };
 
     AccountBook& edit(AccountId id);
+    void add_cash(AccountId id, WideMicros amount);
     void apply_standing(const Command& command);
     void book(std::uint32_t exchange, const DropEvent& event);
     void book_trade(std::uint32_t exchange, const DropEvent& event, Money charge);
@@ -116,6 +119,7 @@ private:
     std::uint32_t shard_;
     std::uint32_t shards_;
     State state_;
+    std::map<AccountId, WideMicros> cash_beyond_;  // What some accounts have or owe past cash_max.
     Reference reference_;
     Standing standing_;
     boost::unordered_flat_map<Incarnation, Seat> seats_;

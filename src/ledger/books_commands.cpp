@@ -17,7 +17,7 @@ void Books::apply(const Command& command) {
     const AccountId id{command.target};
     if (command.kind == CommandKind::transfer) {
         AccountBook& book = edit(id);
-        book.cash += command.amount;
+        add_cash(id, command.amount.micros);
         book.transfers_since_snapshot += command.amount;
         book.transfers_since_run += command.amount;
         traces_.push_back(

@@ -7,17 +7,18 @@ namespace {
 template <class Amount>
 void move_spent(Spent<Amount>& spent, DropKind kind, bool adopted, Amount amount) {
     if (kind == DropKind::resting) {
-        spent.resting += amount;
+        spent.resting = capped(spent.resting + amount);
         return;
     }
     if (adopted) spent.end_resting(amount);
-    if (kind == DropKind::fill) spent.fresh += amount;
+    if (kind == DropKind::fill) spent.fresh = capped(spent.fresh + amount);
 }
 
-// A long double holds every amount of money exactly, so only a fractional multiplier is rounded.
-Money cost_of(Quantity quantity, Price price, double multiplier) {
+// A long double holds all of Money's range exactly, so only a fractional multiplier is rounded.
+WideMicros cost_of(Quantity quantity, Price price, double multiplier) {
     const long double micros = static_cast<long double>(quantity) * price.micros * multiplier;
-    return {std::llround(std::clamp<long double>(micros, -money_max.micros, money_max.micros))};
+    if (std::abs(micros) <= cash_max.micros) return std::llround(micros);
+    return static_cast<WideMicros>(micros);
 }
 
 }  // namespace
@@ -82,8 +83,10 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event, Money cha
     AccountBook& book = edit(event.account);
     const Quantity quantity = signed_quantity(event.side, event.quantity);
     book.add_position(event.instrument, quantity);
-    book.cash -= cost_of(quantity, event.price, reference_.contract(event.instrument).multiplier);
-    book.unabsorbed += charge;
+    const double multiplier = reference_.contract(event.instrument).multiplier;
+    add_cash(event.account, -cost_of(quantity, event.price, multiplier));
+    const Money fresh = book.unabsorbed - book.unabsorbed_in_snapshot;
+    book.unabsorbed = book.unabsorbed_in_snapshot + capped(fresh + charge);
     ++state_.fills;
     const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};
     traces_.push_back(make_trace(TraceKind::fill_saved, event.account, exchange, event.id,

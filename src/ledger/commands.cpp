@@ -15,6 +15,23 @@ Result<> check_controls(const Controls& controls) {
     return {};
 }
 
+Result<> check_transfer(const AccountBook& book, Money amount) {
+    if (amount > money_max || amount < Money{} - money_max) {
+        return failure("a transfer may be at most {}", to_double(money_max));
+    }
+    const auto size = [](Money money) { return std::abs(money.micros); };
+    // Fills may have taken the balance further, and it must be possible to bring it back.
+    if (size(book.cash + amount) >= std::max(money_max.micros, size(book.cash))) {
+        return failure("the balance would be beyond {}", to_double(money_max));
+    }
+    if (std::max(size(book.transfers_since_run + amount),
+                 size(book.transfers_since_snapshot + amount)) > 2 * money_max.micros) {
+        return failure("transfers would come to more than {} before the account's next risk run",
+                       2 * to_double(money_max));
+    }
+    return {};
+}
+
 bool has_control_character(std::string_view text) {
     return std::any_of(text.begin(), text.end(),
                        [](unsigned char c) { return c < ' ' || c == 127; });
@@ -104,12 +121,7 @@ Result<> Commands::check_one(const Command& command) const {
             return {};
         }
         case CommandKind::transfer:
-            if (std::abs(to_double(command.amount) +
-                         to_double(books.account(AccountId{command.target}).cash)) >=
-                to_double(money_max)) {
-                return failure("the balance would be beyond {}", to_double(money_max));
-            }
-            return {};
+            return check_transfer(books.account(AccountId{command.target}), command.amount);
         case CommandKind::cap_limit:
             if (command.amount < Money{} || command.amount > money_max) {
                 return failure("a cap must be from 0 to {}", to_double(money_max));

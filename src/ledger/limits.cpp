@@ -20,6 +20,12 @@ double next_spread(double spread, double cover) {
     return std::clamp(spread + spread_lead, cover - spread_lead, cover - step_move);
 }
 
+// A run that gave the least limit may have meant any lower one, so no deposit can lift it.
+Money limit_after(const model::Outcome& outcome, Money transfers) {
+    const Money least = Money{} - money_max;
+    return outcome.limit <= least ? least : std::max(least, outcome.limit + transfers);
+}
+
 bool closings_fit(const AccountBook& book, const model::Outcome& outcome) {
     return std::all_of(book.closings.begin(), book.closings.end(), [&](const ClosingStake& stake) {
         return uncertified(book, outcome, stake, true) == 0;
@@ -51,8 +57,9 @@ void Limits::review(Instant now, AccountId id, AccountState& state) {
 void Limits::settle_limit(Instant now, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     auto& run = state.pending_run;
-    const Money limit = std::min(book.cap, run ? run->outcome.limit + book.transfers_since_snapshot
-                                               : book.outcome.limit + book.transfers_since_run);
+    const Money limit =
+        std::min(book.cap, run ? limit_after(run->outcome, book.transfers_since_snapshot)
+                               : limit_after(book.outcome, book.transfers_since_run));
     if (run || limit != book.limit) {
         const Money ceiling = limit + (run ? book.unabsorbed_in_snapshot : Money{});
         const bool closings_certified = !run || closings_fit(book, run->outcome);

@@ -60,7 +60,7 @@ Outcome outcome_of(Money cash, const Totals& totals) {
     if (!(std::abs(totals.value) < to_double(money_max) && margin < to_double(money_max))) {
         return {.limit = Money{} - money_max};
     }
-    const Money equity = saturated(saturated(cash) + money_below(totals.value));
+    const Money equity = saturated(cash + money_below(totals.value));
     return {equity, saturated(equity - money_above(margin))};
 }
 
@@ -122,7 +122,9 @@ Money opening_cash(const Reference& reference, const Account& account) {
         const Holding holding{.quantity = position.quantity, .contract = contract};
         value += units_of(holding) * value_of(contract, contract.opening_price);
     }
-    return saturated(account.equity - money_below(value));
+    const auto micros_max = static_cast<double>((cash_max - money_max).micros);
+    const double micros = std::clamp(std::floor(value * 1e6), -micros_max, micros_max);
+    return account.equity - Money{static_cast<std::int64_t>(micros)};
 }
 
 Portfolio opening_portfolio(const Reference& reference, const Account& account) {

@@ -24,7 +24,7 @@ inline double units_of(const Holding& holding) {
 // Equity is cash plus the sum of quantity x multiplier x value, for futures too. Each instrument
 // appears once, and all holdings on one underlying give it the same price.
 struct Portfolio {
-    Money cash;
+    Money cash;  // Within cash_max.
     std::vector<Holding> holdings;
 };
 

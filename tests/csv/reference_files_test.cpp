@@ -92,6 +92,8 @@ TEST_F(ReferenceFolder, BadAccountsAndPositionsAreNamed) {
     EXPECT_THAT(error(), HasSubstr("column symbol: 'NONE' is not a known symbol"));
     put("positions.csv", "account,symbol,quantity\nB,OIL,1e12\nB,OIL,1\n");
     EXPECT_THAT(error(), HasSubstr("line 3, column quantity: the rows add up"));
+    put("positions.csv", "account,symbol,quantity\nB,OIL,1e12\n");
+    EXPECT_THAT(error(), HasSubstr("positions.csv: the positions of 'B' come to"));
 }
 
 TEST_F(ReferenceFolder, AdditionsFollowWhatExists) {

@@ -118,5 +118,15 @@ TEST(Recall, NeverHandsBackMoneyThatACheckSpends) {
     EXPECT_EQ(granted - returned, spent + desk.free());
 }
 
+TEST_F(Books, FillsFarBeyondTheirOrdersNeverWrapIntoFreeBudget) {
+    std::vector<Token> tokens(12);
+    for (Token& token : tokens) token = approve(desk.order(1, 1000));
+    for (const Token& token : tokens) {
+        report(token, ReportKind::fill, INT32_MAX);
+        purses.settle();
+        ASSERT_LT(desk.free(), Money{});
+    }
+}
+
 }  // namespace
 }  // namespace headroom::gateway

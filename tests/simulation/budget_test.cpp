@@ -40,6 +40,20 @@ TEST_F(Budget, AHeldAmendOfAnEndedOrderIsRejectedOnlyAfterItsAnswer) {
     EXPECT_EQ(late.last_report, ReportKind::amend_rejected);
 }
 
+TEST_F(Budget, NoDepositOpensAnAccountThatIsTooLargeToCount) {
+    const auto huge = static_cast<AccountId>(blueprint.firm.accounts().size());
+    const Account account{.name = "huge", .desk = "desk", .positions = {{alfa, 0, 25'000'000'000}}};
+    ASSERT_TRUE(blueprint.firm.add(account));
+    start();
+    for (int count = 0; count < 2; ++count) {
+        command({.kind = CommandKind::transfer, .target = raw(huge), .amount = money_max});
+    }
+    const AccountRow row = detail(huge).row;
+    EXPECT_EQ(row.cash.micros, -money_max.micros / 2);
+    EXPECT_LT(row.limit, Money{});
+    EXPECT_NE(reason(0, order(huge, 1), 100ms), Reason::none);
+}
+
 TEST_F(Budget, AnOrderLargerThanAnyShareIsToldToRetryAndThenPasses) {
     start();
     for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {

@@ -1,0 +1,91 @@
+// Fills can't be refused, so the books must stay safe however large they are.
+#include <gtest/gtest.h>
+
+#include "ledger/books.h"
+
+namespace headroom::ledger {
+namespace {
+
+using namespace records;
+
+constexpr AccountId account{0};
+
+struct LargeAmounts : testing::Test {
+    static Books new_books() {
+        Reference reference;
+        (void)reference.add(
+            Instrument{"ACME", "tools", {.scan_range = 0.1, .opening_price = price_near(100)}});
+        (void)reference.add(Account{.name = "A", .desk = "D"});
+        return {Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, reference};
+    }
+
+    LargeAmounts() { books.apply(AccountOpened{account, Money{7}}); }
+
+    // Each is for a million lots, and has no token.
+    void fill(int count, Side side, double price, Money unit_charge = Money{1}) {
+        for (int each = 0; each < count; ++each) {
+            const DropEvent event{.token = {.unit_charge = unit_charge},
+                                  .price = price_near(price),
+                                  .id = ++fills,
+                                  .quantity = 1'000'000,
+                                  .side = side};
+            books.apply(Dropped{0, {event}});
+        }
+    }
+    void complete_run() { books.apply(RunCompleted{account, book().run_started}); }
+    const AccountBook& book() { return books.account(account); }
+
+    Books books = new_books();
+    std::uint64_t fills = 0;
+};
+
+TEST_F(LargeAmounts, ADebtOfAnySizeStaysADebtAndIsPaidBackExactly) {
+    for (int count = 0; count < 30; ++count) {
+        fill(1, Side::buy, 1e6);
+        ASSERT_LT(model::limit_from_tables({book().cash}), Money{});
+    }
+    Books copy = new_books();
+    ASSERT_TRUE(copy.restore(books.checkpoint()));
+    books = std::move(copy);
+    fill(29, Side::sell, 1e6);
+    EXPECT_EQ(book().cash, Money{7} - money_max);
+    fill(1, Side::sell, 1e6);
+    EXPECT_EQ(book().cash, Money{7});
+}
+
+TEST_F(LargeAmounts, OneFillIsBookedAtItsWholeCost) {
+    fill(1, Side::buy, 2e7);
+    fill(20, Side::sell, 1e6);
+    EXPECT_EQ(book().cash, Money{7});
+}
+
+TEST_F(LargeAmounts, ChargesStayAboveEveryLimitUntilARunHasSeenThem) {
+    for (int restart = 0; restart < 6; ++restart) {
+        books.apply(RunStarted{account});
+        fill(5, Side::buy, 1, money_max);
+        ASSERT_GT(book().held(), money_max);
+        ASSERT_GT(book().unabsorbed, money_max);
+    }
+    complete_run();
+    EXPECT_GT(book().held(), money_max);
+    books.apply(RunStarted{account});
+    complete_run();
+    EXPECT_EQ(book().held(), Money{});
+    EXPECT_EQ(book().unabsorbed, Money{});
+}
+
+TEST_F(LargeAmounts, ARunCountsADebtBeyondTheLargestLimit) {
+    const Contract& contract = books.reference().contract({});
+    const model::Holding holding{
+        .quantity = 9'000'000'000, .underlying_price = price_near(100), .contract = contract};
+    const Money cash{-3 * money_max.micros / 2};
+    EXPECT_NEAR(to_double(model::run_from_tables({cash, {holding}}).equity), -6e11, 1);
+}
+
+TEST_F(LargeAmounts, OpeningCashPaysForAllOfALargePosition) {
+    const Account large{.positions = {{.quantity = 25'000'000'000}}};
+    EXPECT_EQ(model::opening_cash(books.reference(), large), Money{-5 * money_max.micros / 2});
+}
+
+}  // namespace
+}  // namespace headroom::ledger
