@@ -24,8 +24,7 @@ It took ten times that: the record waits for the agent's tick. Sending from the 
 a system call on the check path, and would still lose on any real network, so we did not build it.
 
 The stricter settings cost more than time. An approval can be saved after its caller was refused at the
-deadline, so the journal needed a `voided` record, and an inquiry through another gateway can still
-say "approved" shortly before the withdrawal lands.
+deadline, so the records must also say which way it went ([orders-in-doubt.md](orders-in-doubt.md)).
 
 ## What the check thread does not do
 

@@ -33,6 +33,35 @@ Three smaller traps:
   checked.
 - A saved approval is not proof that the order was sent. So the outcome also gives what rests and what filled.
 
+## A fate that changed
+
+The first version could take an answer back, in two ways. Both came from reading what a *later* incarnation
+salvages from the ring, which can be saved at any time: an absent order turned up as approved, and under the
+stricter settings an approved one turned up as withdrawn. A fate now rests only on the sealed journal and
+the exchanges' lists, which can't change.
+
+That left the approval which is saved while it is still held, and whose gateway is lost before it can add
+"released" or "withdrawn". Its client may have been told either. No protocol closes that gap: the gateway
+must answer by a deadline, and can't know whether its last message arrived. Weighed by counter-example:
+
+| call it | why not |
+| --- | --- |
+| approved, as before | A paused gateway wakes and refuses the order that an inquiry has just called approved. |
+| denied | Under `saved` the answer is the acknowledgement, so an acknowledged approval would be denied. |
+| denied, and acknowledge only once the release is saved | Sound, but `saved` would no longer mean acknowledged, and the acknowledgement would take two syncs. |
+| `unsent`, unless an exchange got it | Chosen. It is true whichever answer was given. |
+
+It needed no new record. An entry's header already says up to which serial the journal is complete, and the
+exchanges list every order beyond that. The header now stops below the oldest approval that is still held.
+
+## A replacement that FIX forgot
+
+After a rollback of its disk, a FIX gateway looked up only the ids that it still knew. Nothing rested under
+those, so it reported Canceled while the replacement was live. A look-up now follows an order's amends. The
+journal names what each amend replaces, but the lost machine's last amends are known only to an exchange, so
+its list names that too. Matching them by account, instrument and side instead would have given one order
+another's fills.
+
 ## How it is checked
 
 `test_binary_live` and `test_fix_live` send orders that each fill one lot, and kill, wipe, pause or cut the

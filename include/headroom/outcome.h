@@ -5,12 +5,16 @@
 
 namespace headroom {
 
-// The numbers are sent, so they never change.
+// An order that is called approved is so for good. One with any other known fate is never live.
+// The numbers never change.
 enum class Fate : std::uint8_t {
     unknown = 0,   // It can't be told yet, and the order may be live. Ask again.
-    absent = 1,    // It has no approval in force or on record, and can never get one.
+    absent = 1,    // It has no acknowledged answer, reached no exchange, and never will.
     denied = 2,    // Its answer was a block or a refusal.
     approved = 3,  // Its approval is saved.
+    // Only under the stricter answer settings. Its record is saved, but its gateway was lost before
+    // it could add whether it had answered in time. It reached no exchange, and never will.
+    unsent = 4,
 };
 
 struct Outcome {

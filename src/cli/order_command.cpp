@@ -66,7 +66,8 @@ public:
     }
     void on_outcome(const OrderId& /*id*/, const Outcome& outcome) override {
         if (outcome.fate == Fate::absent) fmt::print("outcome       not approved, and not live\n");
-        if (outcome.fate != Fate::absent) print(outcome.answer);
+        if (outcome.fate == Fate::unsent) fmt::print("outcome       never sent, and not live\n");
+        if (outcome.fate == Fate::approved || outcome.fate == Fate::denied) print(outcome.answer);
         if (outcome.fate == Fate::approved && outcome.reclaimed) {
             fmt::print("outcome       {} filled, {} resting\n", outcome.filled, outcome.resting);
         }

@@ -51,7 +51,8 @@ void OrderTracker::on_outcome(const OrderId& id, const Outcome& outcome, bool li
 }
 
 void OrderTracker::settle(const Tracked& tracked, const Outcome& outcome) {
-    Answer answer = outcome.fate == Fate::absent ? Answer{} : outcome.answer;
+    const bool answered = outcome.fate == Fate::approved || outcome.fate == Fate::denied;
+    Answer answer = answered ? outcome.answer : Answer{};
     answer.repeated = true;
     if (!tracked.approval) listener_.on_answer(tracked.order, answer);
     if (outcome.fate == Fate::approved) {

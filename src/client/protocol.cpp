@@ -49,17 +49,20 @@ Answer from_wire(const Answered& message) {
 }
 
 Finding to_wire(const Inquiry& inquiry, const Outcome& outcome) {
+    const bool unsent = outcome.fate == Fate::unsent;
     return {.inquiry = inquiry,
             .answer = to_wire(inquiry.sequence, outcome.answer),
             .resting = outcome.resting,
             .filled = outcome.filled,
             .average_price = outcome.average_price,
-            .fate = outcome.fate,
-            .reclaimed = outcome.reclaimed};
+            .fate = unsent ? Fate::approved : outcome.fate,
+            .reclaimed = outcome.reclaimed,
+            .unsent = unsent};
 }
 
 Outcome from_wire(const Finding& message) {
-    return {.fate = message.fate <= Fate::approved ? message.fate : Fate::unknown,
+    const Fate fate = message.fate <= Fate::approved ? message.fate : Fate::unknown;
+    return {.fate = message.unsent != 0 ? Fate::unsent : fate,
             .reclaimed = message.reclaimed != 0,
             .answer = from_wire(message.answer),
             .resting = message.resting,

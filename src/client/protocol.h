@@ -140,7 +140,8 @@ struct Finding {
     Price average_price;
     Fate fate = Fate::unknown;
     std::uint8_t reclaimed = 0;
-    std::uint8_t padding[6]{};
+    std::uint8_t unsent = 0;  // Fate::unsent is sent as Fate::approved with this set.
+    std::uint8_t padding[5]{};
 };
 
 static_assert(sizeof(Greeting) == 40 && sizeof(Welcome) == 24 && sizeof(Submit) == 48);

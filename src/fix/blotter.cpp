@@ -265,6 +265,26 @@ void Blotter::adopt_orphans() {
     }
 }
 
+void Blotter::follow(Orphan& orphan, Ticket& ticket) {
+    frontend::Backend& backend = router_.backend();
+    const lookup::Reply first = backend.look_up(
+        {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
+    lifecycle_.recall_replacements(ticket, first);
+    std::vector<Outcome> outcomes{first.outcome};
+    for (const Leg& leg : std::span(ticket.legs).subspan(1)) {
+        outcomes.push_back(backend.look_up({leg.id, ticket.account_id}).outcome);
+    }
+    const auto is_settled = [](const Outcome& leg) {
+        return leg.fate == Fate::denied || (leg.fate != Fate::unknown && leg.reclaimed);
+    };
+    if (!std::ranges::all_of(outcomes, is_settled)) return;
+    lifecycle_.reconcile(ticket, outcomes);
+    // A cancel sent earlier may have died with its gateway, or overtaken the order.
+    if (ticket.cancel_name.empty() || std::exchange(orphan.cancel_repeated, true)) return;
+    const Reason reason = send_cancel(ticket);
+    if (reason != Reason::none) lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
+}
+
 // An orphan that still rests is followed in the records until it ends.
 void Blotter::on_tick() {
     store_.forget_a_few();
@@ -272,20 +292,7 @@ void Blotter::on_tick() {
         Orphan orphan = orphans_.front();
         Ticket& ticket = *store_.find(orphan.ticket);
         orphans_.pop_front();
-        std::vector<Outcome> outcomes;
-        for (const Leg& leg : ticket.legs) {
-            outcomes.push_back(router_.backend().look_up({leg.id, ticket.account_id}));
-        }
-        const bool known = std::all_of(outcomes.begin(), outcomes.end(), [](const Outcome& one) {
-            return one.fate == Fate::denied || (one.fate != Fate::unknown && one.reclaimed);
-        });
-        if (known) lifecycle_.reconcile(ticket, outcomes);
-        // A cancel sent earlier may have died with its gateway, or overtaken the order.
-        if (known && !ticket.cancel_name.empty() && !std::exchange(orphan.cancel_repeated, true)) {
-            const Reason reason = send_cancel(ticket);
-            if (reason != Reason::none)
-                lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
-        }
+        follow(orphan, ticket);
         if (!ticket.closed()) orphans_.push_back(orphan);
     }
 }

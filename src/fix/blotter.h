@@ -45,6 +45,7 @@ private:
     Result<> request_replace(Ticket& ticket, const Incoming& message);
     void check(Ticket& ticket, Terms terms);
     void adopt_orphans();
+    void follow(Orphan& orphan, Ticket& ticket);
     void release();
 
     void on_answer(const Order& order, const Answer& answer) override;

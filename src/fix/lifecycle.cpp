@@ -10,6 +10,11 @@ Reason denial_in(const Outcome& outcome) {
     return outcome.fate == Fate::denied ? outcome.answer.reason : Reason::gateway_down;
 }
 
+// The records can't tell how an unsent order was answered, but its leg can.
+bool was_approved(const Leg& leg, const Outcome& outcome) {
+    return outcome.fate == Fate::approved || (outcome.fate == Fate::unsent && leg.token != Token{});
+}
+
 }  // namespace
 
 // ExecIDs count on from the wall clock's nanoseconds, so a restart repeats none.
@@ -79,6 +84,30 @@ void Lifecycle::apply(Ticket& ticket, const Report& report) {
     }
 }
 
+void Lifecycle::recall_replacements(Ticket& ticket, const lookup::Reply& first_leg) {
+    // A connection's ids ascend, so what is forgotten lies beyond the last leg.
+    const std::vector<lookup::Amendment>& amends = first_leg.amends;
+    const auto forgotten = std::ranges::find_if(
+        amends, [&](const lookup::Amendment& amend) { return amend.id > ticket.legs.back().id; });
+    if (forgotten == amends.end()) return;
+
+    ticket.legs.front().token = first_leg.outcome.answer.token;
+    accept(ticket);
+    if (forgotten != amends.begin() && std::prev(forgotten)->id == ticket.legs.back().id) {
+        ticket.legs.back().token = std::prev(forgotten)->token;
+        replace(ticket);
+    }
+    refuse_replace(ticket, Objection::other, "a later replacement took effect instead");
+    // Their ClOrdIDs were only in the store, so the order keeps the last one that is known.
+    for (auto amend = forgotten; amend != amends.end(); ++amend) {
+        ticket.legs.push_back(
+            {ticket.legs.back().name, amend->id, amend->token, amend->quantity, amend->price});
+    }
+    announce(ticket, ExecType::restated,
+             {{tag::exec_restatement_reason, "99"},
+              {tag::text, "replaced by a request whose ClOrdID this gateway has lost"}});
+}
+
 void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
     if (ticket.replacing && (outcomes.back().resting > 0 || outcomes.back().filled > 0)) {
         // The crash may have come between the replacement's check and the storing of its token.
@@ -88,12 +117,13 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
     }
     if (ticket.replacing) refuse_lost_replace(ticket, outcomes);
     if (ticket.ended()) return;
-    if (outcomes.front().fate != Fate::approved) {
+    if (!was_approved(ticket.legs.front(), outcomes.front())) {
         const Reason reason = denial_in(outcomes.front());
         return reject(ticket, reason, text_of(reason));
     }
-    if (ticket.legs.front().token == Token{})
+    if (ticket.legs.front().token == Token{}) {
         ticket.legs.front().token = outcomes.front().answer.token;
+    }
     accept(ticket);
 
     Quantity resting = 0;
@@ -107,20 +137,14 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
     if (const Quantity missed = filled - ticket.filled; missed > 0) {
         fill(ticket, missed, price_near((value - ticket.value) / static_cast<double>(missed)));
     }
-    if (ticket.ended() || resting > 0) return;
-    if (store_.may_have_forgotten_any()) {
-        ticket.text =
-            "this gateway lost records of the session; a replacement that it has forgotten may "
-            "still be live";
-    }
-    cancel(ticket);
+    if (!ticket.ended() && resting == 0) cancel(ticket);
 }
 
 // Nothing rests or has traded under the replacement. If the order has ended, the records don't say
 // whether it was replaced first, and that makes no difference to its fills.
 void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const Outcome> outcomes) {
     const Outcome& replacement = outcomes.back();
-    if (replacement.fate != Fate::approved) {
+    if (!was_approved(ticket.legs.back(), replacement)) {
         return refuse_replace(ticket, Objection::other, text_of(denial_in(replacement)));
     }
     if (std::ranges::any_of(outcomes, [](const Outcome& leg) { return leg.resting > 0; })) {

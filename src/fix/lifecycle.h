@@ -7,7 +7,7 @@
 
 #include "fix/messages.h"
 #include "fix/store.h"
-#include "headroom/outcome.h"
+#include "lookup/question.h"
 
 namespace headroom::fix {
 
@@ -27,6 +27,8 @@ public:
     void begin_cancel(Ticket& ticket, const std::string& name);
     void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
     void apply(Ticket& ticket, const Report& report);
+    // Adds the replacements that took effect but that the store has lost.
+    void recall_replacements(Ticket& ticket, const lookup::Reply& first_leg);
     // Brings a ticket of a reclaimed incarnation up to date, given the outcome of each leg.
     void reconcile(Ticket& ticket, std::span<const Outcome> outcomes);
 

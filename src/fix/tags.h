@@ -36,6 +36,7 @@ inline constexpr int exec_type = 150;
 inline constexpr int leaves_qty = 151;
 inline constexpr int secondary_order_id = 198;
 inline constexpr int ref_msg_type = 372;
+inline constexpr int exec_restatement_reason = 378;
 inline constexpr int business_reject_ref_id = 379;
 inline constexpr int business_reject_reason = 380;
 inline constexpr int cxl_rej_response_to = 434;
@@ -65,6 +66,7 @@ enum class ExecType : char {
     replaced = '5',
     pending_cancel = '6',
     rejected = '8',
+    restated = 'D',
     pending_replace = 'E',
     trade = 'F',
     status = 'I',

@@ -12,6 +12,8 @@ public:
     virtual ~Backend() = default;
     [[nodiscard]] virtual bool ready() const = 0;
     [[nodiscard]] virtual Incarnation incarnation() const = 0;
+    // Whether one of the stricter answer settings is in force.
+    [[nodiscard]] virtual bool holds_answers() const = 0;
     virtual std::optional<AccountId> find_account(std::string_view name) = 0;
     virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
@@ -21,7 +23,7 @@ public:
     virtual bool cancel(const Token& token, AccountId account) = 0;
     virtual std::size_t poll(Listener& listener) = 0;
     // What is known so far. The first call starts the search, so ask again.
-    virtual Outcome look_up(const lookup::Question& question) = 0;
+    virtual lookup::Reply look_up(const lookup::Question& question) = 0;
 };
 
 }  // namespace headroom::frontend

@@ -59,7 +59,7 @@ public:
         }
         // A seat of this incarnation is dropped only when all its approvals are saved.
         const bool vouched = router.has_left(id.connection);
-        return router.backend().look_up({id, inquiry.account, vouched});
+        return router.backend().look_up({id, inquiry.account, vouched}).outcome;
     }
 
     Router& router;

@@ -129,6 +129,8 @@ void Router::on_answer(const Order& order, const Answer& given) {
 }
 
 void Router::on_acknowledged(std::uint64_t serial) {
+    // What the next incarnation saves of this one's ring may have been called absent already.
+    if (backend_.incarnation() != incarnation_) return;
     for (const auto& [number, trader] : traders_) trader->on_acknowledged(serial);
 }
 

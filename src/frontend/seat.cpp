@@ -70,12 +70,17 @@ Outcome Seat::inquire(const client::Inquiry& inquiry) {
     sequence_spent_ = std::max(sequence_spent_, inquiry.sequence);
     if (inquiry.sequence <= sequence_forgotten_) {
         const bool vouched = waiting_ == 0 && serial_saved_ >= serial_forgotten_;
-        return router_.backend().look_up({inquiry.id(), inquiry.account, vouched});
+        return router_.backend().look_up({inquiry.id(), inquiry.account, vouched}).outcome;
     }
     const Memory* memory = recall(inquiry.sequence);
     if (memory == nullptr) return {.fate = Fate::absent};
     if (memory->waiting) return {};
     const Answer answer = client::from_wire(memory->answer);
+    const bool spent = answer.reason == Reason::none || answer.reason == Reason::deadline_passed;
+    // Which way a held approval went is saved after it is answered, and could still be lost.
+    if (spent && router_.backend().holds_answers()) {
+        return router_.backend().look_up({inquiry.id(), inquiry.account}).outcome;
+    }
     if (answer.verdict != Verdict::approve) return {.fate = Fate::denied, .answer = answer};
     if (answer.token.serial > serial_saved_) return {};
     return {.fate = Fate::approved, .answer = answer};

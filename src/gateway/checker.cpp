@@ -207,9 +207,10 @@ bool Checker::settle_held(Waiting& waiting, Instant now) {
     const std::uint64_t safe = answer_when_ == AnswerWhen::saved
                                    ? ring_.tail()
                                    : board_.copied_serial.load(std::memory_order_acquire);
-    const bool alive = board_.incarnation.load() == answer.token.incarnation;
-    const bool passes = alive && answer.token.serial <= safe;
-    if (!passes && alive && now < waiting.deadline) return false;
+    // Past the deadline a safe record is not enough, as the client may have given the order up.
+    const bool passes =
+        now < waiting.deadline && board_.incarnation.load() == answer.token.incarnation;
+    if (passes && answer.token.serial > safe) return false;
     INVARIANT(ring_.has_room(1));
     ring_.push({.incarnation = answer.token.incarnation,
                 .related = answer.token.serial,
@@ -229,11 +230,11 @@ void Checker::remember(const Waiting& waiting) {
 
 std::size_t Checker::poll_waiting(Listener& listener) {
     std::size_t answered = 0;
-    const Instant now = clock_();
     for (std::size_t turns = std::min(waiting_.size(), poll_batch); turns > 0; --turns) {
         Waiting waiting = waiting_.front();
         waiting_.pop_front();
-        if (!advance(waiting, now)) {
+        // The listener may have taken any time over the last answer.
+        if (!advance(waiting, clock_())) {
             waiting_.push_back(waiting);
             continue;
         }

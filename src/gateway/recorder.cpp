@@ -24,6 +24,12 @@ bool Recorder::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Recorder::add(std::uint64_t serial, const RingRecord& record) {
+    if (record.entry == Entry::held_approval && record.incarnation == incarnation_) {
+        held_.insert(serial);
+    }
+    if (record.entry == Entry::release || record.entry == Entry::withdrawal) {
+        held_.erase(record.related);
+    }
     if (record.entry == Entry::withdrawal) {
         entry_.add({.kind = records::Kind::voided, .token = {record.incarnation, record.related}});
     }
@@ -57,7 +63,7 @@ void Recorder::flush(Instant now, std::uint64_t serial) {
     const bool due = unsaved_.empty() || now - unsaved_.back().appended >= gather_max_ ||
                      entry_.size() > entry_bytes_enough;
     if (due && (serial > appended_serial_ || entry_.size() > sizeof(records::EntryHeader))) {
-        const Bytes bytes = entry_.finish(serial);
+        const Bytes bytes = entry_.finish(held_.empty() ? serial : *held_.begin() - 1);
         counts_.journal_bytes += bytes.size();
         unsaved_.push_back({writer_->append(now, bytes), serial, now});
         appended_serial_ = serial;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "gateway/board.h"
 #include "gateway/ring.h"
@@ -43,6 +44,7 @@ private:
     std::unique_ptr<journal::Writer> writer_;
     records::EntryWriter entry_;
     std::deque<Unsaved> unsaved_;
+    std::set<std::uint64_t> held_;  // Approvals that are neither released nor withdrawn yet.
     const Duration gather_max_;
     std::uint64_t appended_serial_;
     std::int64_t wall_offset_ns_ = 0;

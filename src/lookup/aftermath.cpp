@@ -2,6 +2,23 @@
 
 namespace headroom::lookup {
 
+records::Record approval_of(const DropEvent& unsaved) {
+    return {.side = unsaved.side,
+            .token = unsaved.token,
+            .connection = unsaved.connection,
+            .sequence = unsaved.id,
+            .account = unsaved.account,
+            .instrument = unsaved.instrument,
+            .quantity = unsaved.quantity,
+            .price = unsaved.price,
+            .replaces = unsaved.replaces,
+            .charge = times(unsaved.token.unit_charge, unsaved.quantity).value_or(money_max)};
+}
+
+OrderId order_id_of(const records::Record& record) {
+    return {{record.token.incarnation, record.connection}, record.sequence};
+}
+
 Result<> Aftermath::apply(Bytes entry) {
     return records::for_each_record(entry, [this]<class Record>(const Record& record) {
         if constexpr (std::is_same_v<Record, records::Joined>) {
@@ -28,7 +45,9 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
     if (event.kind == DropKind::login_closed) {
         closed_.insert(exchange);
     } else if (event.kind == DropKind::unsaved) {
-        unsaved_[{{incarnation_, event.connection}, event.id}] = event;
+        const OrderId id{{incarnation_, event.connection}, event.id};
+        unsaved_[id] = event;
+        if (event.replaces != 0) unsaved_amends_.emplace(event.replaces, id);
     } else if (event.kind == DropKind::resting) {
         trading_[event.token.serial].resting = event.quantity;
     } else if (event.kind == DropKind::released) {
@@ -46,6 +65,14 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
 const DropEvent* Aftermath::unsaved(const OrderId& id) const {
     const auto found = unsaved_.find(id);
     return found == unsaved_.end() ? nullptr : &found->second;
+}
+
+std::vector<records::Record> Aftermath::unsaved_amends_of(std::uint64_t serial) const {
+    std::vector<records::Record> amends;
+    for (auto [each, end] = unsaved_amends_.equal_range(serial); each != end; ++each) {
+        amends.push_back(approval_of(unsaved_.at(each->second)));
+    }
+    return amends;
 }
 
 void Aftermath::add_trading(Outcome& outcome) const {

@@ -6,9 +6,15 @@
 #include <set>
 
 #include "headroom/outcome.h"
+#include "records/codec.h"
 #include "records/shard_records.h"
 
 namespace headroom::lookup {
+
+// All that an exchange knows of an order whose approval was never saved. It has only the token, so
+// an amend's charge is the whole and not the extra.
+records::Record approval_of(const DropEvent& unsaved);
+OrderId order_id_of(const records::Record& record);
 
 class Aftermath {
 public:
@@ -24,6 +30,10 @@ public:
     [[nodiscard]] const std::vector<Incarnation>& successors() const { return successors_; }
     // An order that reached an exchange although its approval was not saved.
     [[nodiscard]] const DropEvent* unsaved(const OrderId& id) const;
+    // Those of them that amend this serial.
+    [[nodiscard]] std::vector<records::Record> unsaved_amends_of(std::uint64_t serial) const;
+    // Something has filled under the serial, or rested when its login was closed.
+    [[nodiscard]] bool has_traded(std::uint64_t serial) const { return trading_.contains(serial); }
     // Sets what rests and what has filled under the token of the outcome's answer.
     void add_trading(Outcome& outcome) const;
 
@@ -44,6 +54,7 @@ private:
     std::set<std::uint32_t> closed_;
     std::vector<Incarnation> successors_;
     std::map<OrderId, DropEvent> unsaved_;
+    std::multimap<std::uint64_t, OrderId> unsaved_amends_;  // By the serial that they replace.
     std::set<std::pair<std::uint32_t, std::uint64_t>> fills_seen_;  // By exchange and id.
     std::map<std::uint64_t, Trading> trading_;                      // By serial.
 };

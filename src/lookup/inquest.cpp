@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration scan_every = 50ms;
 constexpr std::size_t entries_per_tick_max = 256;
-// A ring is salvaged by the next incarnation that lives long enough, so the first few will do.
-constexpr std::size_t successors_read_max = 3;
 
 Answer answer_of(const records::Record& record) {
     return {.verdict = verdict_of(record.reason),
@@ -17,47 +15,79 @@ Answer answer_of(const records::Record& record) {
             .worst_price = record.price};
 }
 
-// The exchange knows only the token, so for an amend the charge is the whole and not the extra.
-records::Record approval_of(const DropEvent& event) {
-    return {.token = event.token,
-            .account = event.account,
-            .price = event.price,
-            .charge = times(event.token.unit_charge, event.quantity).value_or(money_max)};
-}
-
 }  // namespace
 
-Outcome Inquest::ask(const Question& question) {
+Reply Inquest::ask(const Question& question) {
     const std::uint32_t number = settings_.topology.shard_of(question.account);
     if (!searches_.contains(question.id) && searches_.size() >= ids_max) return {};
-    Search& search = searches_.try_emplace(question.id, Search{.shard = number}).first->second;
+    Search& search = searches_[question.id];
+    search.shards.set(number);
     search.vouched = search.vouched || question.vouched;
+    search.with_amends = search.with_amends || question.with_amends;
     if (!shards_.contains(number)) {
         shards_.emplace(number, Shard{Aftermath(incarnation_, settings_.topology.exchanges),
                                       open_(journal::journal_of_shard(number), 1)});
     }
-    const Shard& shard = shards_.at(number);
 
-    std::optional<records::Record> record = stands(search) ? search.record : std::nullopt;
-    if (!record && search.concluded) {
-        if (!search.vouched && !shard.reclaimed()) return {};
-        const DropEvent* event = shard.aftermath.unsaved(question.id);
-        if (event == nullptr && archived_) return {};
-        if (event == nullptr) return {.fate = Fate::absent, .reclaimed = shard.reclaimed()};
-        record = approval_of(*event);
-    }
-    if (!record || record->account != question.account) return {};
-    Outcome outcome{.fate = record->reason == Reason::none ? Fate::approved : Fate::denied,
-                    .reclaimed = shard.reclaimed(),
-                    .answer = answer_of(*record)};
-    if (outcome.reclaimed && outcome.fate == Fate::approved) shard.aftermath.add_trading(outcome);
-    return outcome;
+    const Shard& shard = shards_.at(number);
+    const DropEvent* listed = shard.aftermath.unsaved(question.id);
+    std::optional<records::Record> record = search.record;
+    if (!record && listed != nullptr) record = approval_of(*listed);
+    if (record && record->account != question.account) return {};
+    const Fate fate = fate_of(search, listed != nullptr, number);
+    if (fate == Fate::unknown) return {};
+
+    Reply reply{{.fate = fate, .reclaimed = shard.reclaimed()}};
+    if (record) reply.outcome.answer = answer_of(*record);
+    if (fate != Fate::approved) return reply;
+    if (shard.reclaimed()) shard.aftermath.add_trading(reply.outcome);
+    if (!question.with_amends) return reply;
+    if (!search.scanned.reclaimed[number]) return {};
+    reply.amends = amends_of(reply.outcome.answer.token.serial, shard.aftermath);
+    return reply;
 }
 
-// Under the stricter answer settings, a later record can still void an approval.
-bool Inquest::stands(const Search& search) const {
-    return search.record && (search.concluded || search.record->reason != Reason::none ||
-                             settings_.answer_when == AnswerWhen::recorded);
+// `listed` says that an exchange got the order, although the journal did not say that it would.
+Fate Inquest::fate_of(const Search& search, bool listed, std::uint32_t shard) const {
+    if (search.record && search.decided) {
+        return search.record->reason == Reason::none ? Fate::approved : Fate::denied;
+    }
+    const bool complete = search.scanned.reclaimed[shard];
+    if (!search.record && !listed) {
+        return (complete || search.scanned.vouched) && !archived_ ? Fate::absent : Fate::unknown;
+    }
+    if (!complete) return Fate::unknown;
+    const bool sent = listed || shards_.at(shard).aftermath.has_traded(search.record->token.serial);
+    return sent ? Fate::approved : Fate::unsent;
+}
+
+std::vector<Amendment> Inquest::amends_of(std::uint64_t serial, const Aftermath& aftermath) const {
+    // An amend has a higher serial than what it replaces, so this visits each after that one.
+    std::map<std::uint64_t, records::Record> family{{serial, {}}};
+    for (const auto& [replaced, ignored] : family) {
+        if (const auto saved = amends_.find(replaced); saved != amends_.end()) {
+            family.insert(saved->second.begin(), saved->second.end());
+        }
+        for (const records::Record& unsaved : aftermath.unsaved_amends_of(replaced)) {
+            family.emplace(unsaved.token.serial, unsaved);
+        }
+    }
+    auto last = family.rbegin();
+    while (last->first != serial && !aftermath.has_traded(last->first)) ++last;
+    std::vector<Amendment> amends;
+    for (std::uint64_t at = last->first; at != serial; at = family.at(at).replaces) {
+        const records::Record& amend = family.at(at);
+        amends.push_back({order_id_of(amend), amend.token, amend.quantity,
+                          amend.is_market ? market_price : amend.price});
+    }
+    std::reverse(amends.begin(), amends.end());
+    return amends;
+}
+
+bool Inquest::Search::needs_scan() const {
+    if ((shards & ~scanned.reclaimed).none()) return false;
+    if (!record) return !scanned.vouched;
+    return !decided || (with_amends && record->reason == Reason::none);
 }
 
 bool Inquest::on_message(Instant now, NodeId from, Frame frame) {
@@ -88,24 +118,17 @@ Result<std::size_t> Inquest::on_tick(Instant now) {
 
 void Inquest::start_scan(Instant now) {
     scan_due_ = now + scan_every;
+    Shards reclaimed;
+    for (const auto& [number, shard] : shards_) reclaimed[number] = shard.reclaimed();
     std::optional<journal::Index> first;
-    std::set<Incarnation> successors;
     for (auto& [id, search] : searches_) {
-        if (search.concluded || stands(search)) continue;
-        const Shard& shard = shards_.at(search.shard);
-        search.in_scan = true;
-        search.final_scan = search.vouched || shard.reclaimed();
+        if (!search.needs_scan()) continue;
+        search.scanning = {search.vouched, reclaimed};
         first = std::min(first.value_or(search.next), search.next);
-        if (!shard.reclaimed()) continue;
-        const auto& later = shard.aftermath.successors();
-        successors.insert(later.begin(),
-                          later.begin() + std::min(later.size(), successors_read_max));
     }
     if (!first) return;
     scan_ = open_(journal::journal_of(incarnation_), *first);
     scan_next_ = *first;
-    scanning_own_ = true;
-    scan_later_.assign(successors.begin(), successors.end());
 }
 
 Result<std::size_t> Inquest::continue_scan() {
@@ -115,43 +138,52 @@ Result<std::size_t> Inquest::continue_scan() {
         if (!entry) break;
         const auto found = records::read_entry(entry->bytes);
         if (!found) return tl::unexpected(found.error());
+        decided_serial_ = records::read_header(entry->bytes)->last_serial;
         for (const records::Record& record : *found) note(record);
-        if (!scanning_own_) continue;
         archived_ = archived_ || entry->index != scan_next_;
         scan_next_ = entry->index + 1;
     }
-    if (!scan_->at_end()) return read;
-    if (scan_later_.empty()) {
-        end_scan();
-    } else {
-        scanning_own_ = false;
-        scan_ = open_(journal::journal_of(scan_later_.front()), 1);
-        scan_later_.pop_front();
-    }
+    if (scan_->at_end()) end_scan();
     return read;
 }
 
 void Inquest::end_scan() {
     scan_.reset();
     for (auto& [id, search] : searches_) {
-        if (!std::exchange(search.in_scan, false)) continue;
+        if (!search.scanning) continue;
+        search.scanned = *search.scanning;
+        search.scanning.reset();
         search.next = std::max(search.next, scan_next_);
-        search.concluded = search.final_scan;
+        if (search.record && search.record->token.serial <= decided_serial_) search.decided = true;
     }
 }
 
 void Inquest::note(const records::Record& record) {
     if (record.token.incarnation != incarnation_ || record.kind == records::Kind::report) return;
+    const std::uint64_t serial = record.token.serial;
     if (record.kind == records::Kind::voided) {
-        const auto approval = approvals_.find(record.token.serial);
+        const auto approval = approvals_.find(serial);
         if (approval == approvals_.end()) return;
-        searches_.at(approval->second).record->reason = Reason::deadline_passed;
+        Search& search = searches_.at(approval->second);
+        search.record->reason = Reason::deadline_passed;
+        search.decided = true;
         return;
     }
-    const auto found = searches_.find({{incarnation_, record.connection}, record.sequence});
-    if (found == searches_.end() || !found->second.in_scan || found->second.record) return;
+    const bool approves = record.kind == records::Kind::approval;
+    if (approves && amends_.contains(record.replaces)) {
+        amends_[record.replaces].emplace(serial, record);
+        amends_.try_emplace(serial);
+    }
+    const auto found = searches_.find(order_id_of(record));
+    if (found == searches_.end() || !found->second.scanning || found->second.record) return;
     found->second.record = record;
-    if (record.kind == records::Kind::approval) approvals_[record.token.serial] = found->first;
+    // Under a stricter setting it waits for the scan's end, because the headers of release 0.1
+    // run ahead of its voidings.
+    found->second.decided =
+        !approves || (settings_.answer_when == AnswerWhen::recorded && serial <= decided_serial_);
+    if (!approves) return;
+    approvals_[serial] = found->first;
+    amends_.try_emplace(serial);
 }
 
 }  // namespace headroom::lookup

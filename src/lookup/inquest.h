@@ -4,9 +4,13 @@
 // paused, and an order may be at an exchange although its approval was never saved. So an id is
 // absent only if its shard has reclaimed the incarnation, no exchange listed the id, and a reading
 // of the incarnation's journal that began after all that did not find it.
+//
+// A fate must never change, so it rests only on what can't: the incarnation's own journal and the
+// exchanges' lists. What a later incarnation salvages from the ring may be saved at any time, and
+// had reached no exchange unless one listed it, so it is left out.
 #pragma once
 
-#include <deque>
+#include <bitset>
 #include <functional>
 
 #include "journal/reader.h"
@@ -28,20 +32,31 @@ public:
         : settings_(settings), incarnation_(incarnation), open_(std::move(open)) {}
 
     // What is known so far. The first call for an id starts the search for it.
-    Outcome ask(const Question& question);
+    Reply ask(const Question& question);
     bool on_message(Instant now, NodeId from, Frame frame);
     // How many entries it read. After an error it must be dropped.
     Result<std::size_t> on_tick(Instant now);
 
 private:
+    // Only an account's own shard hears of its orders, so another's reclaim proves nothing.
+    using Shards = std::bitset<shards_max>;
+    // What held when a scan began, and so makes sure that it leaves nothing out.
+    struct Proof {
+        bool vouched = false;
+        Shards reclaimed;
+    };
+
     struct Search {
-        std::uint32_t shard = 0;
         std::optional<records::Record> record;
         journal::Index next = 1;  // The incarnation's journal has been read for it up to here.
+        bool decided = false;     // No later record can void the one that was found.
         bool vouched = false;
-        bool in_scan = false;
-        bool final_scan = false;  // The scan began when no record could be added any more.
-        bool concluded = false;   // Such a scan has ended.
+        bool with_amends = false;
+        Shards shards;  // Of the accounts that it was asked for.
+        std::optional<Proof> scanning;
+        Proof scanned;
+
+        [[nodiscard]] bool needs_scan() const;
     };
     struct Shard {
         Aftermath aftermath;
@@ -51,24 +66,27 @@ private:
         [[nodiscard]] bool reclaimed() const { return caught_up && aftermath.reclaimed(); }
     };
 
+    [[nodiscard]] Fate fate_of(const Search& search, bool listed, std::uint32_t shard) const;
+    [[nodiscard]] std::vector<Amendment> amends_of(std::uint64_t serial,
+                                                   const Aftermath& aftermath) const;
     void start_scan(Instant now);
     Result<std::size_t> continue_scan();
     void end_scan();
     void note(const records::Record& record);
-    [[nodiscard]] bool stands(const Search& search) const;
 
     const Settings& settings_;
     Incarnation incarnation_;
     OpenReader open_;
     std::map<OrderId, Search> searches_;
     std::map<std::uint64_t, OrderId> approvals_;  // Those found, by serial.
+    // For each of those, and for each amend in here: its own amends, by serial.
+    std::map<std::uint64_t, std::map<std::uint64_t, records::Record>> amends_;
     std::map<std::uint32_t, Shard> shards_;
 
     std::unique_ptr<journal::Reader> scan_;
-    bool scanning_own_ = false;
     bool archived_ = false;  // Entries have been deleted, so a missing record proves nothing.
-    std::deque<Incarnation> scan_later_;
     journal::Index scan_next_ = 1;
+    std::uint64_t decided_serial_ = 0;  // From the header of the entry that was read last.
     Instant scan_due_;
 };
 

@@ -22,20 +22,19 @@ public:
         thread_.join();
     }
 
-    Outcome ask(const Question& question) override {
+    Reply ask(const Question& question) override {
         // Replies that nobody came back for are dropped; whoever still cares asks again.
         if (known_.size() > 4 * queue_items_max) known_.clear();
-        replies_.consume_all([this](const Reply& reply) { known_[reply.key] = reply.outcome; });
+        replies_.consume_all([this](const Found& found) { known_[found.question] = found.reply; });
         questions_.push(question);
-        const auto reply = known_.extract({question.id, question.account});
-        return reply ? reply.mapped() : Outcome{};
+        auto known = known_.extract(question);
+        return known ? std::move(known.mapped()) : Reply{};
     }
 
 private:
-    using Key = std::pair<OrderId, AccountId>;
-    struct Reply {
-        Key key;
-        Outcome outcome;
+    struct Found {
+        Question question;
+        Reply reply;
     };
     struct Open {
         Inquest inquest;
@@ -73,16 +72,15 @@ private:
         }
         Open& open = inquests_.at(incarnation);
         open.asked_at = now;
-        const Outcome outcome = open.inquest.ask(question);
-        if (outcome.fate != Fate::unknown)
-            replies_.push({{question.id, question.account}, outcome});
+        const Reply reply = open.inquest.ask(question);
+        if (reply.outcome.fate != Fate::unknown) replies_.push({question, reply});
     }
 
     const Settings settings_;
     std::unique_ptr<runtime::Loop> loop_;
     boost::lockfree::spsc_queue<Question> questions_{queue_items_max};
-    boost::lockfree::spsc_queue<Reply> replies_{queue_items_max};
-    std::map<Key, Outcome> known_;          // The asker's.
+    boost::lockfree::spsc_queue<Found> replies_{queue_items_max};
+    std::map<Question, Reply> known_;       // The asker's.
     std::map<Incarnation, Open> inquests_;  // The thread's.
     std::thread thread_;
 };

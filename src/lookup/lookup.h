@@ -17,7 +17,7 @@ public:
     virtual ~Lookup() = default;
     // For one thread, which it never blocks. It returns what the last asking of the same question
     // has brought, so keep asking while the fate is unknown. A search ends when nobody asks.
-    virtual Outcome ask(const Question& question) = 0;
+    virtual Reply ask(const Question& question) = 0;
 };
 
 }  // namespace headroom::lookup

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "headroom/outcome.h"
 
 namespace headroom::lookup {
@@ -11,6 +13,24 @@ struct Question {
     // Only the order's own living incarnation may set this. It vouches that the id can no longer
     // be checked, and that any approval of it has been acknowledged.
     bool vouched = false;
+    // Also find its amends. An approved order is then unknown until its incarnation is reclaimed.
+    bool with_amends = false;
+
+    friend auto operator<=>(const Question&, const Question&) = default;
+};
+
+// An amend that is known to have taken effect: something rested or traded under it, or under a
+// later amend of it.
+struct Amendment {
+    OrderId id;
+    Token token;
+    Quantity quantity = 0;
+    Price price = market_price;
+};
+
+struct Reply {
+    Outcome outcome;
+    std::vector<Amendment> amends;  // Oldest first.
 };
 
 }  // namespace headroom::lookup

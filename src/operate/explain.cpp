@@ -8,6 +8,8 @@
 namespace headroom::operate {
 namespace {
 
+using lookup::approval_of;
+using lookup::order_id_of;
 using records::Kind;
 using records::Record;
 
@@ -20,7 +22,7 @@ struct Story {
 };
 
 Result<> search_journal(Session& session, Incarnation writer, const OrderId& id, Story& story) {
-    return read_gateway_records(session, writer, [&](const Record& record) {
+    const auto last = read_gateway_records(session, writer, [&](const Record& record, auto) {
         if (record.token.incarnation != id.connection.incarnation) return;
         if (record.kind == Kind::approval || record.kind == Kind::denial) {
             if (story.answer || order_id_of(record) != id) return;
@@ -30,6 +32,12 @@ Result<> search_journal(Session& session, Incarnation writer, const OrderId& id,
             if (record.kind == Kind::voided) story.answer->reason = Reason::deadline_passed;
             if (record.kind == Kind::report) story.reports.push_back(record);
         }
+    });
+    return last.map([&](const records::EntryHeader& header) {
+        if (!story.answer || story.answer->reason != Reason::none) return;
+        if (writer != id.connection.incarnation || !story.reports.empty()) return;
+        if (story.answer->token.serial <= header.last_serial) return;
+        story.source += ", which does not say whether it was answered in time or withdrawn";
     });
 }
 

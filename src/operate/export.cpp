@@ -2,6 +2,7 @@
 
 #include "client/names.h"
 #include "ledger/books.h"
+#include "lookup/aftermath.h"
 #include "operate/journals.h"
 #include "operate/table.h"
 #include "operate/words.h"
@@ -39,21 +40,25 @@ struct Strays {
 
     std::map<Key, std::pair<Record, std::string_view>> approvals;  // With where each was found.
     std::set<Key> voided;
+    std::set<Key> listed;                          // By an exchange, as beyond what was saved.
+    std::map<Incarnation, std::uint64_t> decided;  // The last serial that its journal had settled.
 };
 
 Result<Strays> find_strays(Session& session, const std::vector<journal::JournalInfo>& journals) {
     Strays strays;
     auto read = read_drop_copies(session, [&](auto, auto, const DropEvent& event) {
-        if (event.kind == DropKind::unsaved)
-            strays.approvals[Strays::key_of(event.token)] = {approval_of(event), "exchange"};
+        if (event.kind != DropKind::unsaved) return;
+        strays.approvals[Strays::key_of(event.token)] = {lookup::approval_of(event), "exchange"};
+        strays.listed.insert(Strays::key_of(event.token));
     });
     for (auto each = journals.begin(); read && each != journals.end(); ++each) {
         const Incarnation writer = journal::incarnation_of(each->journal);
-        read = read_gateway_records(session, writer, [&](const Record& record) {
+        const auto last = read_gateway_records(session, writer, [&](const Record& record, auto) {
             if (record.kind == Kind::voided) strays.voided.insert(Strays::key_of(record.token));
             if (record.kind == Kind::approval && record.token.incarnation != writer)
                 strays.approvals[Strays::key_of(record.token)] = {record, "ring"};
         });
+        read = last.map([&](const auto& header) { strays.decided[writer] = header.last_serial; });
     }
     return read.map([&] { return std::move(strays); });
 }
@@ -68,12 +73,14 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
     };
     for (const journal::JournalInfo& each : journals) {
         const Incarnation writer = journal::incarnation_of(each.journal);
-        auto read = read_gateway_records(session, writer, [&](const Record& record) {
+        auto read = read_gateway_records(session, writer, [&](const Record& record, auto header) {
             if (record.kind != Kind::approval || record.token.incarnation != writer) return;
-            strays.approvals.erase(Strays::key_of(record.token));
-            write(record, "journal");
+            const Strays::Key key = Strays::key_of(record.token);
+            strays.approvals.erase(key);
+            const bool decided = key.second <= std::max(header.last_serial, strays.decided[writer]);
+            write(record, decided || strays.listed.contains(key) ? "journal" : "held");
         });
-        if (!read) return read;
+        if (!read) return tl::unexpected(read.error());
     }
     for (const auto& [key, stray] : strays.approvals) write(stray.first, stray.second);
     return {};

@@ -71,29 +71,16 @@ Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index 
     return failure("too few keepers answer to delete from journal {:016x}", raw(incarnation));
 }
 
-Result<> read_gateway_records(Session& session, Incarnation incarnation,
-                              const std::function<void(const records::Record&)>& visit) {
-    return read_entries(session, journal::journal_of(incarnation), [&](Bytes entry) {
+Result<records::EntryHeader> read_gateway_records(Session& session, Incarnation incarnation,
+                                                  const RecordVisitor& visit) {
+    records::EntryHeader header;
+    const auto read = read_entries(session, journal::journal_of(incarnation), [&](Bytes entry) {
         return records::read_entry(entry).map([&](const std::vector<records::Record>& all) {
-            for (const records::Record& record : all) visit(record);
+            header = records::read_header(entry).value();
+            for (const records::Record& record : all) visit(record, header);
         });
     });
-}
-
-records::Record approval_of(const DropEvent& unsaved) {
-    return {.side = unsaved.side,
-            .token = unsaved.token,
-            .connection = unsaved.connection,
-            .sequence = unsaved.id,
-            .account = unsaved.account,
-            .instrument = unsaved.instrument,
-            .quantity = unsaved.quantity,
-            .price = unsaved.price,
-            .charge = times(unsaved.token.unit_charge, unsaved.quantity).value_or(money_max)};
-}
-
-OrderId order_id_of(const records::Record& record) {
-    return {{record.token.incarnation, record.connection}, record.sequence};
+    return read.map([&] { return header; });
 }
 
 }  // namespace headroom::operate

@@ -16,8 +16,10 @@ Result<> read_from(Session& session, journal::JournalId journal, journal::Index 
                    const std::function<Result<>(const journal::Entry&)>& visit);
 Result<> read_entries(Session& session, journal::JournalId journal,
                       const std::function<Result<>(Bytes)>& visit);
-Result<> read_gateway_records(Session& session, Incarnation incarnation,
-                              const std::function<void(const records::Record&)>& visit);
+// Gives each record with its entry's header, and returns the last header.
+using RecordVisitor = std::function<void(const records::Record&, const records::EntryHeader&)>;
+Result<records::EntryHeader> read_gateway_records(Session& session, Incarnation incarnation,
+                                                  const RecordVisitor& visit);
 
 // For good, up to and including `last`.
 Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last);
@@ -29,9 +31,5 @@ Result<> for_each(Bytes entry, Visitor&& visit) {
         if constexpr (std::is_same_v<Record, Wanted>) visit(record);
     });
 }
-
-// All that an exchange knows of an order whose approval was never saved.
-records::Record approval_of(const DropEvent& unsaved);
-OrderId order_id_of(const records::Record& record);
 
 }  // namespace headroom::operate

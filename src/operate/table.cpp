@@ -1,7 +1,7 @@
 #include "operate/table.h"
 
 #include "client/names.h"
-#include "operate/journals.h"
+#include "lookup/aftermath.h"
 #include "operate/words.h"
 
 namespace headroom::operate {
@@ -21,9 +21,9 @@ Result<std::uint64_t> write_table(const config::Path& file, Header header,
 }
 
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record) {
-    out.text(client::text_of(record.token)).text(client::text_of(order_id_of(record)));
-    // An exchange's list doesn't say when an order was approved, or whether it was an amend, which
-    // is charged only its extra.
+    out.text(client::text_of(record.token)).text(client::text_of(lookup::order_id_of(record)));
+    // An exchange's list doesn't say when an order was approved, or what extra an amend was
+    // charged.
     const bool from_exchange = record.wall_us == 0;
     out.text(from_exchange ? "" : time_text(record.wall_us * 1000));
     out.integer(gateway_of(record.token.incarnation));

@@ -78,8 +78,9 @@ struct DropEvent {
     std::uint32_t connection = 0;  // For an unsaved order.
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
-    std::uint8_t padding[6]{};
+    std::uint64_t replaces : 48 = 0;  // For an unsaved amend, the serial that it named.
 };
+static_assert(sizeof(DropEvent) == 64);
 
 // From the shard's leader, whenever more is saved and as a heartbeat. The exchange sends to the
 // sender with the highest `epoch`, and starts again from `saved` when that changes.

@@ -45,7 +45,9 @@ struct EntryHeader {
     std::uint8_t version = 1;
     std::uint8_t padding[7]{};
     Incarnation incarnation{};
-    std::uint64_t last_serial = 0;  // This entry and those before it hold all approvals up to it.
+    // This entry and those before it hold all approvals up to here, and any voiding of them. One
+    // above it was still held back by a stricter answer setting, and may have gone either way.
+    std::uint64_t last_serial = 0;
 };
 
 class EntryWriter {

@@ -14,11 +14,15 @@ namespace {
 
 class ClusterBackend final : public frontend::Backend {
 public:
-    ClusterBackend(const GatewayOptions& options, std::unique_ptr<lookup::Lookup> lookup)
-        : gateway_(options), lookup_(std::move(lookup)) {}
+    ClusterBackend(const config::ClusterFile& file, std::uint32_t index,
+                   std::unique_ptr<lookup::Lookup> lookup)
+        : gateway_({.cluster_file = file.path, .index = index}),
+          lookup_(std::move(lookup)),
+          holds_answers_(file.settings.answer_when != AnswerWhen::recorded) {}
 
     [[nodiscard]] bool ready() const override { return gateway_.ready(); }
     [[nodiscard]] Incarnation incarnation() const override { return gateway_.incarnation(); }
+    [[nodiscard]] bool holds_answers() const override { return holds_answers_; }
     std::optional<AccountId> find_account(std::string_view name) override {
         return gateway_.find_account(name);
     }
@@ -35,11 +39,14 @@ public:
         return gateway_.cancel(token, account);
     }
     std::size_t poll(Listener& listener) override { return gateway_.poll(listener); }
-    Outcome look_up(const lookup::Question& question) override { return lookup_->ask(question); }
+    lookup::Reply look_up(const lookup::Question& question) override {
+        return lookup_->ask(question);
+    }
 
 private:
     Gateway gateway_;
     std::unique_ptr<lookup::Lookup> lookup_;
+    bool holds_answers_;
 };
 
 // Orders come in bursts, and acknowledgements follow them, so the naps start short.
@@ -73,7 +80,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     });
     if (!lookup) return tl::unexpected(lookup.error());
 
-    ClusterBackend backend({.cluster_file = file.path, .index = index}, std::move(*lookup));
+    ClusterBackend backend(file, index, std::move(*lookup));
     // Reading the FIX sessions can take seconds, and the binary protocol need not wait for it.
     auto opening = std::async(std::launch::async, [&] {
         std::error_code ignored;

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-constexpr std::uint32_t saved_version = 1;
+// Version 1 lacks the list of amends, which comes first.
+constexpr std::uint32_t saved_version = 2;
 
 struct SavedExchange {
     std::vector<Logins::Saved> logins;
@@ -77,6 +78,7 @@ public:
 
     [[nodiscard]] Buffer save(Instant now) const override {
         Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
+        wire::put(bytes, logins_.save_amends());
         wire::put(bytes, SavedExchange{logins_.save(), clearing_.save(), market_.save(now)});
         return bytes;
     }
@@ -86,17 +88,22 @@ public:
         if (!wire::take(bytes, format) || format.first != saved_magic) {
             return failure("this is not an exchange's saved state");
         }
-        if (format.second != saved_version) {
+        if (format.second != 1 && format.second != saved_version) {
             return failure("the exchange's saved state has version {}, but this program reads {}",
                            format.second, saved_version);
         }
+        std::vector<RecentOrders::Amends> amends;
+        const bool whole = format.second == 1 || wire::take(bytes, amends);
         const auto saved = wire::decode<SavedExchange>(bytes);
-        if (!saved) return failure("the exchange's saved state is damaged");
+        if (!whole || !saved) return failure("the exchange's saved state is damaged");
         if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
             return failure("the exchange's saved state has {} shards, but the cluster has {}",
                            saved->clearing.drop_copies.size(), settings_.topology.shards);
         }
-        for (const Logins::Saved& login : saved->logins) logins_.restore(now, login);
+        amends.resize(saved->logins.size());
+        for (std::size_t place = 0; place < amends.size(); ++place) {
+            logins_.restore(now, saved->logins[place], amends[place]);
+        }
         clearing_.restore(saved->clearing);
         if (market_.restore(now, saved->market)) return {};
         return failure("the exchange's saved state has orders of unknown accounts or logins");

@@ -72,11 +72,19 @@ std::vector<Logins::Saved> Logins::save() const {
     return all;
 }
 
-void Logins::restore(Instant now, const Saved& saved) {
+std::vector<RecentOrders::Amends> Logins::save_amends() const {
+    std::vector<RecentOrders::Amends> all(logins_.size());
+    for (const Login& login : logins_) {
+        if (login.recent) all[login.place] = login.recent->save_amends();
+    }
+    return all;
+}
+
+void Logins::restore(Instant now, const Saved& saved, const RecentOrders::Amends& amends) {
     Login& login = named(saved.id);
     login.requests_wanted = saved.requests_wanted;
     if (login.session) login.session->reports = {saved.first_report, saved.reports};
-    if (login.recent) login.recent->restore(now, saved.recent);
+    if (login.recent) login.recent->restore(now, saved.recent, amends);
     for (std::uint32_t shard = 0; shard < shards_; ++shard) {
         if (saved.shards_answered >> shard & 1) close(login, shard);
     }

@@ -63,7 +63,8 @@ public:
     [[nodiscard]] std::uint64_t unconfirmed_reports() const;
 
     [[nodiscard]] std::vector<Saved> save() const;
-    void restore(Instant now, const Saved& saved);
+    [[nodiscard]] std::vector<RecentOrders::Amends> save_amends() const;  // In the same order.
+    void restore(Instant now, const Saved& saved, const RecentOrders::Amends& amends);
 
 private:
     std::uint32_t shards_;

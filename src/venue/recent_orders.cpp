@@ -15,6 +15,9 @@ void RecentOrders::add(Instant now, Duration keep, const OrderRequest& request) 
                                       request.client_sequence, request.connection, request.account,
                                       raw(request.instrument), request.side == Side::sell,
                                       request.quantity});
+    if (request.kind == RequestKind::amend) {
+        chunks_.back().amends.emplace_back(request.serial, request.replaces);
+    }
 }
 
 DropEvent RecentOrders::unsaved_event(Incarnation login, const Entry& entry) {
@@ -37,9 +40,17 @@ RecentOrders::Saved RecentOrders::save() const {
     return saved;
 }
 
-void RecentOrders::restore(Instant now, const Saved& saved) {
+RecentOrders::Amends RecentOrders::save_amends() const {
+    Amends amends;
+    for (const Chunk& chunk : chunks_) {
+        amends.insert(amends.end(), chunk.amends.begin(), chunk.amends.end());
+    }
+    return amends;
+}
+
+void RecentOrders::restore(Instant now, const Saved& saved, const Amends& amends) {
     forgotten_serial_ = saved.forgotten_serial;
-    if (!saved.entries.empty()) chunks_.push_back({now, saved.entries});
+    if (!saved.entries.empty()) chunks_.push_back({now, saved.entries, amends});
 }
 
 }  // namespace headroom::venue

@@ -31,14 +31,22 @@ public:
         std::vector<Entry> entries;
     };
 
+    // The serial of each amend, and the one that it replaces.
+    using Amends = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
+
     void add(Instant now, Duration keep, const OrderRequest& request);
 
     // Calls visit(DropEvent) for each one with a serial above `saved_serial`, oldest first.
     template <class Visitor>
     void visit_unsaved(Incarnation login, std::uint64_t saved_serial, Visitor&& visit) const {
         for (const Chunk& chunk : chunks_) {
+            auto amend = chunk.amends.begin();
             for (const Entry& entry : chunk.entries) {
-                if (entry.serial > saved_serial) visit(unsaved_event(login, entry));
+                DropEvent event = unsaved_event(login, entry);
+                if (amend != chunk.amends.end() && amend->first == entry.serial) {
+                    event.replaces = (amend++)->second;
+                }
+                if (entry.serial > saved_serial) visit(event);
             }
         }
     }
@@ -46,13 +54,15 @@ public:
     [[nodiscard]] std::uint64_t forgotten_serial() const { return forgotten_serial_; }
 
     [[nodiscard]] Saved save() const;
-    void restore(Instant now, const Saved& saved);
+    [[nodiscard]] Amends save_amends() const;
+    void restore(Instant now, const Saved& saved, const Amends& amends);
 
 private:
     static constexpr std::size_t chunk_entries = 256;
     struct Chunk {
         Instant last_at;
         std::vector<Entry> entries;
+        Amends amends;
     };
 
     static DropEvent unsaved_event(Incarnation login, const Entry& entry);

@@ -15,7 +15,8 @@ using testing::HasSubstr;
 
 class FixLive : public testing::Test {
 protected:
-    FixLive() {
+    explicit FixLive(bool resets_at_logon = false)
+        : peer(live.nodes->file().fix_address(0).port, live.options.secret, resets_at_logon) {
         EXPECT_TRUE(wait([&] { return peer.logged_on(); }));
     }
 
@@ -45,7 +46,11 @@ protected:
     }
 
     LiveCluster live;
-    Initiator peer{live.nodes->file().fix_address(0).port, live.options.secret};
+    Initiator peer;
+};
+
+struct FixLiveResetting : FixLive {
+    FixLiveResetting() : FixLive(/*resets_at_logon=*/true) {}
 };
 
 TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
@@ -74,6 +79,28 @@ TEST_F(FixLive, AnOrderIsCancelledAfterItsGatewayWasKilled) {
     live.start_gateway(0);
     send("F", "b", {{tag::orig_cl_ord_id, "a"}});
     expect_story("b", "64");
+}
+
+TEST_F(FixLiveResetting, AReplacementOutlivesTheLossOfItsRecordOnTheGateway) {
+    const auto file = live.nodes->file().disk_folder({Role::gateway, 0}) / "fix" / "default.fix";
+    send("D", "a", {});
+    expect_story("a", "A0");
+    std::filesystem::copy(file, live.folder / "backup");
+    send("G", "b", {{tag::orig_cl_ord_id, "a"}, {tag::order_qty, "5"}});
+    expect_story("b", "E5");
+    must(live.nodes->kill("gateway:0"));
+    std::filesystem::rename(live.folder / "backup", file);
+    live.start_gateway(0);
+
+    // A report that is made before the Logon goes with the old sequence numbers, so this asks.
+    ASSERT_TRUE(wait([&] {
+        if (peer.logged_on()) send("H", "a", {});
+        FixFields last = peer.received().back();
+        return last[tag::exec_type] == "I" && last[tag::order_qty] == "5";
+    }));
+    EXPECT_EQ(peer.received().back()[tag::leaves_qty], "5");
+    send("F", "c", {{tag::orig_cl_ord_id, "a"}});
+    expect_story("c", "64");
 }
 
 // Each order fills its one lot, so the ledger's position counts the orders that were really live.

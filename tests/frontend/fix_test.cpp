@@ -263,6 +263,48 @@ TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
     }
 }
 
+TEST_F(Fix, AnUnsentOrderEndsAsItWasAnswered) {
+    open_order("answered", 10);
+    send('D', "11=unanswered|38=10|20002=1000|" + terms);
+    const std::vector<Order> orders = backend->checked;
+    start(102);
+    log_on();
+    for (const Order& each : orders) {
+        backend->records[each.id] = {.fate = Fate::unsent, .reclaimed = true};
+    }
+    EXPECT_THAT(replies(), ElementsAre("A", "8 answered 4 4", "8 unanswered 8 8"));
+}
+
+TEST_F(Fix, AReplacementThatWasLostWithTheDiskIsFollowedAndCanBeCancelled) {
+    open_order("a", 10);
+    send('G', "11=b|41=a|38=20|" + terms);
+    replies();
+    std::filesystem::copy(folder / "firm.fix", folder / "backup");
+    backend->report(2, ReportKind::amended);
+    backend->acknowledge();
+    replies();
+    send('G', "11=c|41=b|38=30|" + terms);
+    const std::vector<Order> orders = backend->checked;
+    const std::array tokens{backend->token(2), backend->token(3)};
+    stop();
+    std::filesystem::rename(folder / "backup", folder / "firm.fix");
+    start(102);
+    sequence = 0;
+    log_on("141=Y|");
+
+    for (const Order& each : orders) backend->records[each.id] = {Fate::approved, true};
+    backend->records[orders.at(2).id] = {Fate::approved, true, {}, 26, 4, Price{1'000'000}};
+    backend->amends[orders[0].id] = {{orders[1].id, tokens[0], 20}, {orders[2].id, tokens[1], 30}};
+    EXPECT_THAT(replies(), ElementsAre("A", "8 b 5 0", "8 b D 0", "8 b F 1"));
+    EXPECT_EQ(last[38] + " " + last[151], "30 26");
+    send('F', "11=d|41=b|");
+    EXPECT_THAT(replies(), ElementsAre("8 d 6 6"));
+    EXPECT_THAT(backend->cancelled, ElementsAre(tokens[1]));
+    backend->records[orders[2].id].resting = 0;
+    EXPECT_THAT(replies(), ElementsAre("8 d 4 4"));
+    EXPECT_FALSE(last.contains(58));
+}
+
 TEST_F(Fix, AWrongPasswordOrASecondLogonLeavesTheSessionAlone) {
     const auto first = std::move(session);
     for (const std::string& secret : {std::string("not-the-right-secret!"), client.secret}) {

@@ -22,6 +22,7 @@ public:
 
     [[nodiscard]] bool ready() const override { return is_ready; }
     [[nodiscard]] Incarnation incarnation() const override { return life; }
+    [[nodiscard]] bool holds_answers() const override { return is_strict; }
     std::optional<AccountId> find_account(std::string_view name) override {
         for (std::uint32_t id = 0; id < desks_.size(); ++id) {
             if (name == "A" + std::to_string(id)) return AccountId{id};
@@ -52,7 +53,10 @@ public:
         for (const auto& event : events) event(listener);
         return events.size();
     }
-    Outcome look_up(const lookup::Question& question) override { return records[question.id]; }
+    lookup::Reply look_up(const lookup::Question& question) override {
+        if (!question.with_amends) return {records[question.id]};
+        return {records[question.id], amends[question.id]};
+    }
 
     [[nodiscard]] Token token(std::uint64_t serial) const { return {life, serial, Money{7}}; }
     void acknowledge() {
@@ -77,10 +81,12 @@ public:
 
     Incarnation life;
     bool is_ready = true;
+    bool is_strict = false;
     std::vector<Order> checked;
     std::vector<Token> cancelled;
     std::vector<AccountId> cancelled_for;
     std::map<OrderId, Outcome> records;
+    std::map<OrderId, std::vector<lookup::Amendment>> amends;
 
 private:
     Answer decide(const Order& order) {

@@ -59,6 +59,26 @@ TEST_F(Seats, AnApprovalIsNotReportedBeforeItIsSaved) {
     EXPECT_EQ(fate_of(1), Fate::approved);
 }
 
+TEST_F(Seats, AHeldApprovalIsLeftToTheRecords) {
+    backend.is_strict = true;
+    submit(1);
+    backend.acknowledge();
+    router.poll();
+    EXPECT_EQ(fate_of(1), Fate::unknown);
+    backend.records[{seat.connection(), 1}] = {.fate = Fate::approved};
+    EXPECT_EQ(fate_of(1), Fate::approved);
+}
+
+TEST_F(Seats, WhatTheNextIncarnationSalvagesIsNotAcknowledged) {
+    submit(1);
+    backend.acknowledge();
+    backend.restart(102);
+    output.clear();
+    router.poll();
+    Bytes in = output;
+    EXPECT_EQ(client::take_frame<client::Goodbye>(in, [](const auto&) {}), client::Parsed::handled);
+}
+
 TEST_F(Seats, AForgottenIdIsLeftToTheRecords) {
     for (std::uint64_t sequence = 1; sequence <= Seat::answers_max + 1; ++sequence)
         submit(sequence);

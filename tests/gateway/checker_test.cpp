@@ -206,6 +206,20 @@ TEST(Check, APatientOrderPassesWhenBudgetArrives) {
     EXPECT_EQ(desk.answers[0].verdict, Verdict::approve);
 }
 
+TEST(Check, ASafeApprovalThatIsPolledAfterItsDeadlineNeverLeaves) {
+    for (const AnswerWhen when : {AnswerWhen::copied, AnswerWhen::saved}) {
+        Desk desk(when);
+        desk.fund(1e6);
+        EXPECT_FALSE(desk.checker->submit(desk.order(1), {}));
+        desk.board.copied_serial = 1;
+        desk.ring.set_tail(1);
+        desk.now += desk.settings.answer_deadline;
+        desk.checker->poll(desk);
+        EXPECT_EQ(desk.answers.at(0).reason, Reason::deadline_passed);
+        EXPECT_EQ(desk.ring.at(desk.ring.head() - 1).entry, Entry::withdrawal);
+    }
+}
+
 TEST(Check, TheSavedSettingHoldsTheAnswerAndWithdrawsAtTheDeadline) {
     Desk desk(AnswerWhen::saved);
     desk.fund(1e6);

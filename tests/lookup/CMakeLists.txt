@@ -1,1 +1,1 @@
-headroom_test(lookup hr_lookup)
+headroom_test(lookup hr_lookup hr_simulation)

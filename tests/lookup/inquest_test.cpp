@@ -41,17 +41,28 @@ protected:
 
     void to_journal(Incarnation writer, Kind kind, std::uint64_t sequence,
                     Reason reason = Reason::none) {
+        to_journal(writer, record(kind, sequence, reason), sequence);
+    }
+    void to_journal(Incarnation writer, const records::Record& record, std::uint64_t last_serial) {
         records::EntryWriter entry;
         entry.begin(writer);
-        entry.add({.kind = kind,
-                   .reason = reason,
-                   .token = token(sequence),
-                   .connection = 1,
-                   .sequence = sequence,
-                   .account = account,
-                   .quantity = 10});
-        const Bytes bytes = entry.finish(sequence);
+        entry.add(record);
+        const Bytes bytes = entry.finish(last_serial);
         journals[journal::journal_of(writer)].emplace_back(bytes.begin(), bytes.end());
+    }
+    static records::Record record(Kind kind, std::uint64_t sequence, Reason reason = Reason::none) {
+        return {.kind = kind,
+                .reason = reason,
+                .token = token(sequence),
+                .connection = 1,
+                .sequence = sequence,
+                .account = account,
+                .quantity = 10};
+    }
+    void amend(std::uint64_t serial, std::uint64_t replaces) {
+        records::Record approval = record(Kind::approval, serial);
+        approval.replaces = replaces;
+        to_journal(dead, approval, serial);
     }
     template <class Record>
     void to_shard(const Record& record) {
@@ -70,7 +81,9 @@ protected:
     static Token token(std::uint64_t serial) { return {dead, serial, Money{5}}; }
 
     Outcome ask(std::uint64_t sequence, bool vouched = false, AccountId about = account) {
-        const Question question{{{dead, 1}, sequence}, about, vouched};
+        return ask({{{dead, 1}, sequence}, about, vouched}).outcome;
+    }
+    Reply ask(const Question& question) {
         for (int turn = 0; turn < 10; ++turn) {
             inquest.ask(question);
             EXPECT_TRUE(inquest.on_tick(now += 100ms));
@@ -143,12 +156,67 @@ TEST_F(Inquests, AnOrderDoesNotEndAheadOfItsLateFill) {
     EXPECT_EQ(ask(1).filled, 1);
 }
 
-TEST_F(Inquests, ASalvagedApprovalIsFoundInTheSuccessorsJournal) {
+TEST_F(Inquests, AnAbsentOrderStaysSoWhenItsRingIsSalvagedLater) {
+    reclaim();
+    EXPECT_EQ(ask(1).fate, Fate::absent);
     to_shard(records::Joined{successor});
     to_journal(successor, Kind::approval, 1);
+    to_journal(successor, Kind::approval, 2);
+    EXPECT_EQ(ask(1).fate, Fate::absent);
+    EXPECT_EQ(ask(2).fate, Fate::absent);
+}
+
+TEST_F(Inquests, AHeldApprovalIsUnknownUntilItsJournalSaysWhichWayItWent) {
+    settings.answer_when = AnswerWhen::saved;
+    for (const std::uint64_t serial : {1, 2}) to_journal(dead, record(Kind::approval, serial), 0);
+    EXPECT_EQ(ask(1, /*vouched=*/true).fate, Fate::unknown);
+    to_journal(dead, record(Kind::voided, 2), 2);
+    EXPECT_EQ(ask(1).fate, Fate::approved);
+    EXPECT_EQ(ask(2).answer.reason, Reason::deadline_passed);
+}
+
+TEST_F(Inquests, AnApprovalStillHeldAtTheSealIsApprovedOnlyIfAnExchangeGotIt) {
+    settings.answer_when = AnswerWhen::copied;
+    for (const std::uint64_t serial : {1, 2}) to_journal(dead, record(Kind::approval, serial), 0);
+    drop(DropKind::unsaved, 1, 1, 10);
     reclaim();
     EXPECT_EQ(ask(1).fate, Fate::approved);
-    EXPECT_EQ(ask(1).resting, 0);
+    EXPECT_EQ(ask(2).fate, Fate::unsent);
+    to_shard(records::Joined{successor});
+    to_journal(successor, Kind::voided, 2);
+    EXPECT_EQ(ask(2).fate, Fate::unsent);
+}
+
+TEST_F(Inquests, TheAmendsThatTookEffectAreFoundInTheJournalAndAtTheExchanges) {
+    to_journal(dead, Kind::approval, 1);
+    EXPECT_EQ(ask(1).fate, Fate::approved);
+    amend(2, 1);  // The exchange rejected this one.
+    amend(3, 1);
+    to_journal(dead, Kind::approval, 4);
+    amend(5, 4);
+    const Question question{.id = {{dead, 1}, 1}, .account = account, .with_amends = true};
+    EXPECT_EQ(ask(question).outcome.fate, Fate::unknown);
+
+    DropEvent unsaved{.token = token(6), .id = 6, .quantity = 30, .connection = 1};
+    unsaved.kind = DropKind::unsaved;
+    unsaved.replaces = 3;
+    to_shard(records::Dropped{0, {unsaved}});
+    drop(DropKind::resting, 5, 0, 10);
+    drop(DropKind::resting, 6, 0, 30);
+    reclaim();
+    const std::vector<Amendment> amends = ask(question).amends;
+    ASSERT_EQ(amends.size(), 2U);
+    EXPECT_EQ(amends[0].token, token(3));
+    EXPECT_EQ(amends[1].id.sequence, 6U);
+    EXPECT_EQ(amends[1].quantity, 30);
+}
+
+TEST_F(Inquests, AQuestionAboutAnotherShardsAccountHidesNothing) {
+    settings.topology.shards = 2;
+    drop(DropKind::unsaved, 7, 1, 10);
+    reclaim();
+    EXPECT_EQ(ask(1, false, AccountId{1}).fate, Fate::unknown);
+    EXPECT_EQ(ask(1).fate, Fate::approved);
 }
 
 TEST_F(Inquests, AnIdThatMayHaveBeenArchivedIsNotCalledAbsent) {
@@ -164,11 +232,11 @@ TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {
     EXPECT_EQ(ask(1, true).fate, Fate::absent);
 }
 
-TEST_F(Inquests, UnderAStricterSettingAnApprovalMayStillBeVoided) {
+TEST_F(Inquests, AnOlderJournalMayVoidAnApprovalThatItsHeaderCovers) {
     settings.answer_when = AnswerWhen::saved;
-    to_journal(dead, Kind::approval, 1);
-    EXPECT_EQ(ask(1).fate, Fate::unknown);
-    to_journal(dead, Kind::voided, 1);
+    for (std::uint64_t serial = 1; serial < 1000; ++serial)
+        to_journal(dead, Kind::approval, serial);
+    to_journal(dead, record(Kind::voided, 1), 1000);
     reclaim();
     EXPECT_EQ(ask(1).answer.reason, Reason::deadline_passed);
 }

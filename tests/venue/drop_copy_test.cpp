@@ -32,6 +32,8 @@ TEST_F(DropCopies, ClosingListsTheUnsavedAndTheRestingOfThatShardOnce) {
                                   "resting 5 x6", "login_closed 0 x0"}));
     EXPECT_EQ(drops_[0][0].id, 1003);
     EXPECT_EQ(drops_[0][0].connection, 7);
+    EXPECT_EQ(+drops_[0][1].replaces, 0);
+    EXPECT_EQ(+drops_[0][2].replaces, 4);
     EXPECT_EQ(new_drops(1), Lines{});
 }
 
@@ -139,7 +141,20 @@ TEST_F(DropCopies, ARestoredExchangeCarriesOnWhereItStopped) {
     EXPECT_EQ(new_drops(), (Lines{"fill 1 x10", "fill 2 x3", "unsaved 5 x7", "resting 5 x7",
                                   "login_closed 0 x0"}));
     EXPECT_EQ(drops_[0][1].id, 2);
+    EXPECT_EQ(+drops_[0][2].replaces, 4);
     EXPECT_THAT(control().net_fills, testing::ElementsAre(NetFill{{}, {}, 13}));
+}
+
+TEST_F(DropCopies, StateOfTheFirstVersionStillOpens) {
+    request({order(1, 10)});
+    const Buffer saved = exchange_->save(now_);
+    Buffer older = saved;
+    older[8] = 1;
+    // The amends follow the version: one login, with none.
+    older.erase(older.begin() + 12, older.begin() + 20);
+    exchange_ = make_exchange(*this, settings_, reference_);
+    ASSERT_TRUE(exchange_->restore(now_, older));
+    EXPECT_EQ(exchange_->save(now_), saved);
 }
 
 TEST_F(DropCopies, UnfitSavedStateIsRefused) {
@@ -150,7 +165,7 @@ TEST_F(DropCopies, UnfitSavedStateIsRefused) {
     Buffer newer = saved;
     ++newer[8];
     EXPECT_THAT(error({}), testing::HasSubstr("not an exchange's"));
-    EXPECT_THAT(error(newer), testing::HasSubstr("version 2"));
+    EXPECT_THAT(error(newer), testing::HasSubstr("version 3"));
     EXPECT_THAT(error({saved.begin(), saved.end() - 1}), testing::HasSubstr("damaged"));
     settings_.topology.shards = 3;
     EXPECT_THAT(error(saved), testing::HasSubstr("has 2 shards"));
