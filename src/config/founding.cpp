@@ -162,6 +162,13 @@ Result<> mark_founding(const ClusterFile& file) {
 
 Result<> create_cluster_secret(const ClusterFile& file) {
     if (std::error_code ignored; exists(file.secret_path(), ignored)) return {};
+    // The default rings lie outside the data folder, so they outlive a cluster that was deleted.
+    // Its unsaved approvals must not be salvaged into the records of a new one in the same place.
+    if (file.ring_folder.empty() && !is_founded(file)) {
+        std::error_code error;
+        remove_all(file.rings_root(), error);
+        if (error) return failure("{}: {}", file.rings_root().string(), error.message());
+    }
     return mark_founding(file).and_then([&] { return create_secret(file.secret_path()); });
 }
 

@@ -26,7 +26,7 @@ Result<> check_ports_free(const ClusterFile& file, const std::string& name);
 // Tells this machine's gateways that no FIX session has existed yet, so that a missing one is new
 // and was not lost with a disk. That is sure only before there is a secret, or a clients file.
 Result<> mark_founding(const ClusterFile& file);
-// Does nothing if the secret exists.
+// Does nothing if the secret exists. For a new cluster, it removes an earlier one's default rings.
 Result<> create_cluster_secret(const ClusterFile& file);
 
 }  // namespace headroom::config

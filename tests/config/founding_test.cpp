@@ -36,6 +36,24 @@ protected:
     support::TemporaryFolder folder_;
 };
 
+TEST_F(Founding, ANewClusterDropsTheRingsOfADeletedOneButANewSecretDoesNot) {
+    write("cluster.toml", "");
+    ClusterFile file = must(load(folder_ / "cluster.toml"));
+    must(found(file));
+    const Path ring = file.gateway_ring_folder(0) / "ring";
+    must(replace_file(ring, "unsaved", Readers::owner));
+
+    fs::remove(file.secret_path());
+    must(found(file));
+    EXPECT_TRUE(exists(ring));
+
+    fs::remove_all(file.data_folder);
+    must(found(file));
+    EXPECT_FALSE(exists(ring));
+    EXPECT_TRUE(exists(file.founding_mark(0)));
+    fs::remove_all(file.rings_root());
+}
+
 TEST_F(Founding, RemembersItsPortsAndItsSecret) {
     ClusterFile file = loaded();
     EXPECT_THAT(error_of(loop_options(file, {})), HasSubstr("never been started"));
