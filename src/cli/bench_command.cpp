@@ -134,7 +134,14 @@ Result<int> run_demo(double seconds) {
     if (auto valid = validate(recipe); !valid) return tl::unexpected(valid.error());
     fmt::print("A made-up firm sends {} orders a second. After {:.0f} s, all prices fall 5%.\n",
                recipe.orders_per_s, seconds / 3);
-    return bench::run({.source = {"shock", recipe, recipe.gateways}, .live = true}).map(exit_code);
+    const auto clean = bench::run({.source = {"shock", recipe, recipe.gateways}, .live = true});
+    if (clean && cores < 8) {
+        fmt::print(
+            "All processes shared {} cores, so \"late\" mostly counts orders that waited for "
+            "one.\n",
+            cores);
+    }
+    return clean.map(exit_code);
 }
 
 void add_generate(Commands& commands) {

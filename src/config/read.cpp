@@ -195,6 +195,10 @@ Result<ClusterFile> parse(std::string_view text, const Path& path) {
 }
 
 Result<ClusterFile> load(const Path& path) {
+    if (std::error_code error; !exists(path, error) && !error) {
+        return failure("{}: No such file; go to the cluster's folder, or run `headroom init`",
+                       path.string());
+    }
     const auto text = read_file(path, 1 << 20);
     if (!text) return tl::unexpected(text.error());
     auto file = parse(*text, path);
