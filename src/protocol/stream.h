@@ -2,6 +2,9 @@
 //
 // Items are numbered from 0. A batch says where it starts; the receiver keeps the part that is next
 // and answers with the number that it wants next.
+//
+// Silence more often means a receiver that is behind than a loss, and sending everything again
+// would bury it. So one item goes again first, and the answer tells which it was.
 #pragma once
 
 #include <deque>
@@ -30,18 +33,28 @@ public:
         if (position <= first_ || position > end()) return;
         items_.erase(items_.begin(),
                      items_.begin() + static_cast<std::ptrdiff_t>(position - first_));
+        const bool was_lost = probing_ && position == first_ + 1;
         first_ = position;
-        next_ = std::max(next_, position);
+        next_ = was_lost ? position : std::max(next_, position);
+        probing_ = false;
         progress_at_ = now;
     }
 
     // Sends everything unconfirmed again, as for a new receiver.
-    void rewind() { next_ = first_; }
+    void rewind() {
+        next_ = first_;
+        probing_ = false;
+    }
 
     // Fills `batch` with what is due, if anything, and returns the number of its first item.
     std::uint64_t take_batch(Instant now, std::vector<Item>& batch) {
-        if (next_ > first_ && now - progress_at_ > resend_after) rewind();
-        if (next_ == first_) progress_at_ = now;
+        if (in_flight() && now - progress_at_ > resend_after) {
+            probing_ = true;
+            progress_at_ = now;
+            batch.assign(1, items_.front());
+            return first_;
+        }
+        if (!in_flight()) progress_at_ = now;
         const std::uint64_t start = next_;
         next_ = std::min({end(), start + batch_items_max, first_ + window_items_max});
         batch.assign(items_.begin() + static_cast<std::ptrdiff_t>(start - first_),
@@ -59,6 +72,7 @@ private:
     std::uint64_t first_ = 0;
     std::uint64_t next_ = 0;
     Instant progress_at_;
+    bool probing_ = false;
 };
 
 // The part of a batch that a receiver, which wants `wanted` next, should apply.

@@ -30,10 +30,30 @@ TEST(Stream, ResendsWhatWasLostAndDeliversOnce) {
     sender.push(11);
     EXPECT_TRUE(fresh_part(0, sender.take_batch(start, batch), batch).empty());
     EXPECT_EQ(sender.take_batch(start + 1s, batch), 0U);
-    EXPECT_EQ(fresh_part(0, 0, batch).size(), 2U);
-    EXPECT_EQ(fresh_part(1, 0, batch)[0], 11);
+    EXPECT_EQ(batch, std::vector{10});
+    EXPECT_TRUE(fresh_part(1, 0, batch).empty());
+    sender.confirm(start + 1s, 1);
+    EXPECT_EQ(sender.take_batch(start + 1s, batch), 1U);
+    EXPECT_EQ(batch, std::vector{11});
+    EXPECT_EQ(fresh_part(1, 0, std::vector{10, 11}).size(), 1U);
     sender.confirm(start + 1s, 2);
     EXPECT_TRUE(sender.unconfirmed().empty());
+}
+
+TEST(Stream, DoesNotBuryAReceiverThatIsOnlyBehind) {
+    StreamSender<int> sender;
+    std::vector<int> batch;
+    std::size_t sent = 0;
+    const auto send_all = [&](Instant now) {
+        for (sender.take_batch(now, batch); !batch.empty(); sender.take_batch(now, batch)) {
+            sent += batch.size();
+        }
+    };
+    for (int item = 0; item < 50'000; ++item) sender.push(item);
+    for (int second = 1; second <= 5; ++second) send_all(Instant{second * 1s});
+    sender.confirm(Instant{5s}, 4096);
+    send_all(Instant{5s});
+    EXPECT_EQ(sent, 50'004U);
 }
 
 }  // namespace
