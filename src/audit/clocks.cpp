@@ -154,6 +154,9 @@ private:
                 led->second.clear();
             }
         }
+        each_trace(TraceKind::entry_applied, [&](const Trace& trace, Stamp stamp) {
+            precedes(entries, {trace.subject, trace.values[0]}, stamp);
+        });
         each_trace(TraceKind::update_applied, [&](const Trace& trace, Stamp stamp) {
             precedes(entries, {trace.subject, trace.values[1]}, stamp);
             gateway_clocks_[trace.values[0]] = stamp.clock;
@@ -173,9 +176,13 @@ private:
         for (const auto& segment : history_.segments) {
             const Header& header = segment->header();
             if (header.count == 0 || header.type == RecordType::approval) continue;
-            if (header.type == RecordType::fault) continue;
+            if (header.type == RecordType::fault || header.type == RecordType::trace) continue;
             (header.type == RecordType::tick ? feeds : traders).push_back(clock_of(header));
         }
+        // A ledger that never leads causes nothing, so its clock is bounded on one side only. That
+        // side is enough: it is never the first to tell of an entry.
+        each_trace(TraceKind::leading,
+                   [&](const Trace&, Stamp stamp) { traders.push_back(stamp.clock); });
         // Seen from any one clock, the middles of the ranges satisfy every bound. The mean of
         // several such views does too, and is nearer the truth.
         std::vector<std::int64_t> offsets(clocks_.size());
