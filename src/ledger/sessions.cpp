@@ -58,7 +58,7 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
         session.gateway = from;
         session.number = report.session;
         session.open = session.owes_everything = true;
-        session.reports = session.updates = 0;
+        session.reports = session.updates = session.updates_left = 0;
         session.renewed_request = {};
         session.unconfirmed.clear();
     }
@@ -108,8 +108,19 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
                                  nanos(update.lease_renewed)));
     }
     office_.send(session.gateway, update);
-    session.unconfirmed.push_back({update.sequence, version_, now});
+    session.unconfirmed.push_back({update.sequence, version_, update.journal_index, now});
     session.owes_answer = session.owes_everything = false;
+}
+
+// A slow journal must not make every gateway look deaf.
+void Sessions::note_departures(Instant now, Session& session) const {
+    const std::uint64_t first = session.updates - session.unconfirmed.size();
+    std::uint64_t& next = session.updates_left;
+    for (next = std::max(next, first); next < session.updates; ++next) {
+        Session::Sent& sent = session.unconfirmed[next - first];
+        if (!office_.is_saved(sent.rests_on)) return;
+        sent.left_at = now;
+    }
 }
 
 void Sessions::on_tick(Instant now) {
@@ -119,6 +130,7 @@ void Sessions::on_tick(Instant now) {
             session.open = false;
             continue;
         }
+        note_departures(now, session);
         confirmed_ = std::min(confirmed_, session.confirmed_version);
         if (now - session.heard_at > silence_max_ || is_deaf(now, session)) continue;
         confirmed_by_connected_ = std::min(confirmed_by_connected_, session.confirmed_version);

@@ -12,7 +12,9 @@ struct Session {
     struct Sent {
         std::uint64_t sequence = 0;
         std::uint64_t version = 0;
+        journal::Index rests_on = 0;
         Instant at;
+        Instant left_at = Instant::max();  // It leaves only once what it rests on is saved.
     };
 
     Incarnation incarnation{};
@@ -25,6 +27,7 @@ struct Session {
     std::uint64_t reports = 0;
     std::uint64_t updates = 0;
     std::deque<Sent> unconfirmed;
+    std::uint64_t updates_left = 0;
     std::uint64_t confirmed_version = 0;
     Instant heard_at;
     Instant lease_until;
@@ -63,7 +66,8 @@ public:
     }
     // It has left an update unconfirmed for so long that it seems not to hear us.
     [[nodiscard]] bool is_deaf(Instant now, const Session& session) const {
-        return !session.unconfirmed.empty() && now - session.unconfirmed.front().at > silence_max_;
+        return !session.unconfirmed.empty() &&
+               session.unconfirmed.front().left_at < now - silence_max_;
     }
     [[nodiscard]] Duration round_trip() const { return round_trip_; }
     [[nodiscard]] std::vector<Session>& all() { return sessions_; }
@@ -74,6 +78,7 @@ private:
     void invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session);
     Seat seat_for(Instant now, Incarnation incarnation);
     void confirm(Instant now, Session& session, std::uint64_t applied);
+    void note_departures(Instant now, Session& session) const;
     void renew(Instant now, Session& session, Instant request);
 
     Office& office_;
