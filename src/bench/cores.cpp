@@ -61,7 +61,9 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
 
 std::vector<int> set_aside_cores(CorePlan& plan, std::uint32_t count) {
     std::vector<int>& shared = plan.service_cpus;
-    if (shared.size() < count + std::max(plan.risk_cores, cores_to_divide_min)) return {};
+    const std::size_t kept = std::max(plan.risk_cores, cores_to_divide_min);
+    if (shared.size() < kept + (count + 1) / 2) return {};
+    count = std::min<std::size_t>(count, shared.size() - kept);
     std::vector<int> taken(shared.end() - count, shared.end());
     shared.resize(shared.size() - count);
     return taken;

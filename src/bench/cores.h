@@ -41,8 +41,9 @@ struct CoreWishes {
 CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
                     CoreWishes wishes = {});
 
-// Takes `count` cores from the services, each for one thread that all gateways wait for. Among 60
-// agent threads it would get no more time than one of them. Empty if too few would be left.
+// Takes up to `count` cores from the services, for threads that all gateways wait for. Among 60
+// agent threads each would get no more time than one of those. Empty if not even half can be
+// spared.
 std::vector<int> set_aside_cores(CorePlan& plan, std::uint32_t count);
 
 // Puts the cores that take most device interrupts first, away from the check threads. The kernel

@@ -18,6 +18,8 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
     if (options.round_trip_ms != 0) {
         file->link_delay = Duration(static_cast<std::int64_t>(options.round_trip_ms * 1e6 / 2));
     }
+    // What docs/operations.md advises for a firm's peak: a standby that leads nothing.
+    if (options.config.empty()) topology.ledgers = std::min(2 * topology.shards, shards_max);
     topology.ledgers = std::max(topology.ledgers, 3U);
     topology.keepers = std::max(topology.keepers, 3U);
     topology.price_relays = std::max(topology.price_relays, 2U);
@@ -61,15 +63,13 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     // The other roles inherit the driver's cores.
     file.cpus.clear();
     if (!plan.risk_cpus.empty()) file.cpus["risk"] = plan.risk_cpus;
-    for (const Role role : {Role::ledger, Role::exchange}) {
-        const std::vector<int> own = set_aside_cores(plan, file.count(role));
-        for (std::uint32_t index = 0; index < own.size(); ++index) {
-            file.placements[node_name({role, index})].cpus = {own[index]};
-        }
-    }
-    // Their threads are many, short and waited for, so they share a few cores among themselves.
-    if (const auto cpus = set_aside_cores(plan, topology.keepers); !cpus.empty()) {
-        file.cpus["keeper"] = file.cpus["prices"] = file.cpus["feed"] = cpus;
+    // Everything waits for these, so they never queue behind the many agent threads. They share
+    // their cores, since each role's busy moments are short and a stopped node leaves its core.
+    const std::uint32_t centre =
+        std::min(topology.shards, topology.ledgers) + topology.exchanges + topology.keepers;
+    if (const auto cpus = set_aside_cores(plan, centre); !cpus.empty()) {
+        for (const char* role : {"ledger", "exchange", "keeper", "prices", "feed"})
+            file.cpus[role] = cpus;
     }
 }
 

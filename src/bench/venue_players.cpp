@@ -44,9 +44,8 @@ Result<> serve(const config::ClusterFile& file, NodeId self, Instant leave_at, c
     if (!member) return tl::unexpected(member.error());
     runtime::Loop& loop = (*member)->loop();
     const auto node = make(loop, (*member)->settings(), *reference);
-    for (Instant now = runtime::now(); now < leave_at; now = runtime::now()) {
-        loop.turn(*node, now + 100ms);
-    }
+    const bool gathers = self.role == Role::exchange;
+    loop.run(*node, gathers ? (*member)->settings().centre_gather() : Duration{}, leave_at);
     return {};
 }
 

@@ -73,6 +73,8 @@ public:
     // Invites each standby in turn to take over now. This node leads until one has, and then stands
     // last for a few seconds. It never calls the state machine, and may be repeated.
     virtual void resign(Instant now) = 0;
+    // Takes over from a leader that is well, if this node can do so at once. True if it tries.
+    virtual bool relieve(Instant now) = 0;
 };
 std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
                                       std::uint32_t node, std::uint32_t shard, StateMachine& state);

@@ -22,10 +22,9 @@ constexpr Index warm_lag_entries = 200;
 constexpr Duration resigned_for = 5s;
 
 std::uint32_t rank_of(const Topology& topology, std::uint32_t node, std::uint32_t shard) {
-    std::uint32_t rank = 0;
-    while (rank < topology.replicas() && topology.ledger_of(shard, rank) != node) ++rank;
-    INVARIANT(rank < topology.replicas());
-    return rank;
+    const auto rank = topology.rank_of(shard, node);
+    INVARIANT(rank.has_value());
+    return rank.value_or(0);
 }
 
 class ShardReplica final : public Replica {
@@ -75,13 +74,21 @@ public:
         if (uninvited_ == 0) uninvited_ = settings_.topology.replicas() - 1;
     }
 
+    bool relieve(Instant now) override {
+        const bool ready = ballot_ && !checkpoints_.searching() && now >= resigned_until_ &&
+                           applied_ + warm_lag_entries >= ballot_->highest_saved() &&
+                           ballot_->silent_for({});
+        if (ready) bid(now);
+        return ready;
+    }
+
 private:
     void invite_standby(Instant now) {
         if (uninvited_ == 0 || now < invite_at_) return;
         invite_at_ = now + settings_.leader_timeout / 2;
         const Topology& topology = settings_.topology;
-        const std::uint32_t rank =
-            (rank_ + topology.replicas() - uninvited_--) % topology.replicas();
+        std::uint32_t rank = topology.replicas() - 1 - uninvited_--;
+        if (rank >= rank_) ++rank;
         host_.send({Role::ledger, topology.ledger_of(raw(journal_), rank)},
                    Invitation{journal_, takeover_->appender().lineage().end().epoch});
     }
@@ -90,12 +97,7 @@ private:
         if (frame.type != Invitation::type) return false;
         const auto invitation = wire::decode<Invitation>(frame.body);
         if (!invitation || invitation->journal != journal_) return false;
-        // It must be warm, in touch with the keepers, and invited by the present leader.
-        if (ballot_ && !checkpoints_.searching() && now >= resigned_until_ &&
-            applied_ + warm_lag_entries >= ballot_->highest_saved() && ballot_->silent_for({}) &&
-            ballot_->highest_promise() == invitation->epoch) {
-            bid(now);
-        }
+        if (ballot_ && ballot_->highest_promise() == invitation->epoch) relieve(now);
         return true;
     }
 
@@ -120,6 +122,7 @@ private:
             const auto item = cursor_->next();
             if (!item) break;
             applied_ = item->stamp.index;
+            applied_at_ = now;
             if (!item->bytes.empty()) state_.apply(now, applied_, item->bytes);
             bytes += item->bytes.size() + sizeof(RecordHeader);
             bytes_since_checkpoint_ += item->bytes.size() + sizeof(RecordHeader);
@@ -135,7 +138,7 @@ private:
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
-            if (!ahead_of_keepers() && (promised != 0 || had_time_to_found(now))) bid(now);
+            if (!ahead_of_keepers(now) && (promised != 0 || had_time_to_found(now))) bid(now);
         } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
@@ -146,11 +149,12 @@ private:
     }
 
     // The keepers have lost saved entries, or the checkpoint is from another cluster.
-    bool ahead_of_keepers() {
+    bool ahead_of_keepers(Instant now) {
         const auto best = ballot_->best_of_quorum([](const Vote&) { return true; });
         const Index last = ballot_->votes()[*best].state.lineage.last;
         if (applied_ <= last) return false;
-        if (!std::exchange(alerted_, true)) {
+        // The votes may only be older than the last entry that was read.
+        if (now - applied_at_ > settings_.leader_timeout && !std::exchange(alerted_, true)) {
             host_.log(Severity::alert,
                       fmt::format("Refusing to lead shard {}: this node has applied {} entries, "
                                   "but the keepers hold only {}",
@@ -227,6 +231,7 @@ private:
     Index applied_ = 0;
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant started_at_;
+    Instant applied_at_;
     Instant search_at_;
     Instant resigned_until_;
     Instant invite_at_;

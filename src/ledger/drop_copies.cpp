@@ -65,8 +65,7 @@ void DropCopies::charge_if_tokenless(DropEvent& event) {
 void DropCopies::choose_route(Instant now, Stream& stream) const {
     const Topology& topology = office_.settings.topology;
     if (now - std::max(stream.heard_at, stream.via_since) > silence_max) {
-        std::uint32_t rank = 0;
-        while (topology.ledger_of(office_.shard, rank) != stream.via) ++rank;
+        const std::uint32_t rank = topology.rank_of(office_.shard, stream.via).value_or(0);
         stream.via = topology.ledger_of(office_.shard, (rank + 1) % topology.replicas());
         ++stream.routes_failed;
         stream.via_since = now;

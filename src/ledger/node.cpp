@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "ledger/detour.h"
+#include "ledger/handback.h"
 #include "ledger/leader.h"
 
 namespace headroom::ledger {
@@ -47,6 +48,7 @@ public:
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             premises_.policies, premises_.prices, premises_.node, now);
+        if (now < relieving_until_) leader_->expect_gateways(now);
     }
 
     void on_deposed() override {
@@ -58,6 +60,23 @@ public:
         return (replica_ && replica_->on_message(now, from, frame)) ||
                (leader_ && leader_->on_message(now, from, frame));
     }
+
+    void on_offer(Instant now, const HandbackOffer& offer) {
+        if (offer.shard == shard_ && replica_ && handback_.accepts(now) && replica_->relieve(now)) {
+            relieving_until_ = now + premises_.settings.lease_term;
+        }
+    }
+
+    void offer_back(Instant now, bool crowded) {
+        const std::uint32_t home = premises_.settings.topology.ledger_of(shard_, 0);
+        const bool worthwhile =
+            crowded && home != premises_.node && leader_ && leader_->is_at_ease(now);
+        if (handback_.offer_due(now, worthwhile)) {
+            premises_.host.send({Role::ledger, home}, HandbackOffer{shard_});
+        }
+    }
+
+    [[nodiscard]] bool leads() const { return leader_ != nullptr; }
 
     Instant on_tick(Instant now, std::span<const InstrumentId> changed_prices) {
         Instant next = now + premises_.settings.tick;
@@ -89,6 +108,7 @@ private:
                                            "and the standbys, can't be reached",
                                            shard_));
             replica_->resign(now);
+            if (now < relieving_until_ + settings.lease_term) handback_.on_cut_off(now);
             resigned_at_ = now;
         } else if (now - *resigned_at_ > settings.leader_timeout) {
             on_deposed();
@@ -111,6 +131,8 @@ private:
     std::unique_ptr<Leader> leader_;
     std::optional<Instant> resigned_at_;
     Instant away_until_;
+    Handback handback_;
+    Instant relieving_until_;
 };
 
 class LedgerNode final : public Node {
@@ -127,13 +149,8 @@ public:
                     prices::Client(host, settings,
                                    reference.opening_prices(settings.additions_max))},
           detour_(host, settings.topology) {
-        const Topology& topology = settings.topology;
-        for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
-            for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
-                if (topology.ledger_of(shard, rank) == index) {
-                    shards_.emplace_back(premises_, disk, shard);
-                }
-            }
+        for (const std::uint32_t shard : settings.topology.shards_on(index)) {
+            shards_.emplace_back(premises_, disk, shard);
         }
     }
 
@@ -142,6 +159,9 @@ public:
         for (Shard& shard : shards_) {
             if (shard.on_message(now, from, frame)) return;
         }
+        premises_.host.dispatch<HandbackOffer>(frame, [&](const HandbackOffer& offer) {
+            for (Shard& shard : shards_) shard.on_offer(now, offer);
+        });
         detour_.on_message(from, frame);
     }
 
@@ -149,6 +169,10 @@ public:
         Instant next = premises_.prices.on_tick(now);
         premises_.prices.take_changed(changed_prices_);
         for (Shard& shard : shards_) next = std::min(next, shard.on_tick(now, changed_prices_));
+        const Topology& topology = premises_.settings.topology;
+        const std::ptrdiff_t share = (topology.shards + topology.ledgers - 1) / topology.ledgers;
+        const bool crowded = std::ranges::count_if(shards_, &Shard::leads) > share;
+        for (Shard& shard : shards_) shard.offer_back(now, crowded);
         return next;
     }
 

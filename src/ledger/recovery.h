@@ -15,6 +15,8 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     // A successor on the same machine has proved that the incarnation approves nothing more.
     void on_proven_dead(Incarnation incarnation);
+    // The last leader was reaching the gateways, so failing to is this node's own fault.
+    void expect_gateways(Instant now) { renewing_at_ = now + office_.settings.leader_timeout; }
     // Call it when all that was committed has been appended.
     void on_tick(Instant now);
 
@@ -22,6 +24,7 @@ public:
     // Most gateways were renewing earlier in this term, and have stopped. A successor that never
     // reaches them either won't say so, and so the lead doesn't go round while they are down.
     [[nodiscard]] bool has_lost_most(Instant now) const;
+    [[nodiscard]] bool most_are_renewing(Instant now) const;
 
 private:
     struct Case {
@@ -30,7 +33,6 @@ private:
         Instant asked_at;
     };
 
-    bool most_are_renewing(Instant now) const;
     void give_up(Seat seat, std::string_view why);
     void advance(Instant now, const Holder& holder);
 

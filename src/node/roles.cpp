@@ -45,7 +45,8 @@ struct Stage {
 
 Result<> run_keeper(const Stage& stage) {
     return stage.open_disk().map([&](const auto& disk) {
-        stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()));
+        stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()),
+                       stage.settings.centre_gather());
     });
 }
 
@@ -55,11 +56,12 @@ Result<> run_ledger(const Stage& stage) {
     // About what an account's books come to, with a stake for each gateway.
     const Topology& topology = stage.settings.topology;
     const std::size_t accounts =
-        reference->accounts().size() * topology.replicas() / topology.ledgers;
+        reference->accounts().size() * topology.shards_on(stage.index()).size() / topology.shards;
     runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(
-            *ledger::make_node(stage.loop, *disk, stage.settings, *reference, stage.index()));
+            *ledger::make_node(stage.loop, *disk, stage.settings, *reference, stage.index()),
+            stage.settings.centre_gather());
     });
 }
 
@@ -89,7 +91,7 @@ Result<> run_exchange(const Stage& stage) {
         stage.loop, runtime::now(), stage.file.disk_folder(stage.loop.self()) / "books",
         [&](Host& host) { return venue::make_exchange(host, stage.settings, *reference); });
     if (!exchange) return tl::unexpected(exchange.error());
-    stage.loop.run(**exchange);
+    stage.loop.run(**exchange, stage.settings.centre_gather());
     return (*exchange)->checkpoint(runtime::now());
 }
 

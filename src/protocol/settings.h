@@ -1,6 +1,9 @@
 // What every node of a cluster must agree on.
 #pragma once
 
+#include <optional>
+#include <vector>
+
 #include "base/units.h"
 
 namespace headroom {
@@ -19,10 +22,23 @@ struct Topology {
 
     [[nodiscard]] std::uint32_t shard_of(AccountId account) const { return raw(account) % shards; }
     [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const { return raw(id) % exchanges; }
-    // The ledger nodes of a shard. Rank 0 leads when all are well.
+    // The ledger nodes of a shard. Rank 0 leads when all are well. With two nodes for each shard,
+    // rank 1 leads nothing, and so has a whole core to take over with.
     [[nodiscard]] std::uint32_t replicas() const { return std::min(ledgers, 3U); }
     [[nodiscard]] std::uint32_t ledger_of(std::uint32_t shard, std::uint32_t rank) const {
-        return (shard + rank) % ledgers;
+        return (shard * std::max(ledgers, shards) / shards + rank) % ledgers;
+    }
+    [[nodiscard]] std::optional<std::uint32_t> rank_of(std::uint32_t shard,
+                                                       std::uint32_t ledger) const {
+        const std::uint32_t rank = (ledger + ledgers - ledger_of(shard, 0)) % ledgers;
+        return rank < replicas() ? std::optional(rank) : std::nullopt;
+    }
+    [[nodiscard]] std::vector<std::uint32_t> shards_on(std::uint32_t ledger) const {
+        std::vector<std::uint32_t> held;
+        for (std::uint32_t shard = 0; shard < shards; ++shard) {
+            if (rank_of(shard, ledger)) held.push_back(shard);
+        }
+        return held;
     }
 };
 inline constexpr std::uint32_t shards_max = 32;
@@ -76,6 +92,11 @@ struct Settings {
     // more than its contents. So many gateways each batch for longer, and the total stays level.
     [[nodiscard]] Duration gateway_tick() const {
         return std::max<Duration>(tick, topology.gateways * 20us);
+    }
+    // Waking a process costs its caller more than the message does. So the nodes that hear from
+    // every gateway look at their sockets at most this often.
+    [[nodiscard]] Duration centre_gather() const {
+        return std::min<Duration>(tick / 2, topology.gateways * 3us);
     }
 };
 

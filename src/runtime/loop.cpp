@@ -58,11 +58,11 @@ public:
         return own == addresses.end() ? Result<>{} : network_.listen(own->second);
     }
 
-    void run(Node& node, Duration gather) override {
+    void run(Node& node, Duration gather, Instant deadline) override {
         // The default slack of 50 us would be a tenth of a tick.
         prctl(PR_SET_TIMERSLACK, 1000UL);
-        while (!stopping_.load(std::memory_order_acquire)) {
-            turn(node, Instant::max());
+        while (!stopping_.load(std::memory_order_acquire) && now() < deadline) {
+            turn(node, deadline);
             if (gather == Duration{}) continue;
             const Instant node_now = faults_.node_time(now());
             std::this_thread::sleep_for(

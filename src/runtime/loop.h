@@ -37,11 +37,11 @@ class Loop : public Host {
 public:
     static Result<std::unique_ptr<Loop>> open(LoopOptions options);
 
-    // Calls the node until stop(), and sends what it has queued before returning.
+    // Calls the node until stop() or the deadline, and then sends what it has queued.
     // Turns begin at least `gather` apart, unless the node asks for one sooner. Input that comes in
     // between wakes nobody, which saves both sides a good part of a message's cost.
-    virtual void run(Node& node, Duration gather) = 0;
-    void run(Node& node) { run(node, {}); }
+    virtual void run(Node& node, Duration gather, Instant deadline) = 0;
+    void run(Node& node, Duration gather = {}) { run(node, gather, Instant::max()); }
     // One turn: sends what is queued, waits for input but not beyond `deadline` or the instant that
     // the node asked for, delivers it, calls on_tick and sends again. A past deadline polls.
     virtual void turn(Node& node, Instant deadline) = 0;

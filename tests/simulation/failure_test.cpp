@@ -99,6 +99,62 @@ TEST_F(Failure, AStandbyTakesOverWithNoLapsedLease) {
     EXPECT_EQ(denials_during(2s), 0U);
 }
 
+TEST_F(Failure, WithTwoLedgersForEachShardTheSuccessorLedNothing) {
+    blueprint.settings.topology.ledgers = 2 * blueprint.settings.topology.shards;
+    start();
+    const NodeId first = cluster().leader(0);
+    const NodeId other = cluster().leader(1);
+    cluster().apply(Fault::wipe, first);
+    EXPECT_EQ(denials_during(1s), 0U);
+    EXPECT_NE(cluster().leader(0), first);
+    EXPECT_NE(cluster().leader(0), other);
+    cluster().apply(Fault::start, first);
+}
+
+TEST_F(Failure, AShardReturnsToItsNodeWithNoDenial) {
+    start();
+    const NodeId home = cluster().leader(0);
+    cluster().apply(Fault::wipe, home);
+    world().run_for(1s);
+    ASSERT_EQ(cluster().leader(0), cluster().leader(1));
+    cluster().apply(Fault::start, home);
+    EXPECT_EQ(denials_during(5s), 0U);
+    EXPECT_EQ(cluster().leader(0), home);
+}
+
+TEST_F(Failure, ANodeThatGatewaysCannotReachGivesItsShardUpAgainAndStopsTrying) {
+    start();
+    const NodeId home = cluster().leader(0);
+    cluster().apply(Fault::kill, home);
+    world().run_for(1s);
+    cluster().apply(Fault::start, home);
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.gateways; ++index) {
+        world().cut(home, gateway_node(index));
+        world().cut(gateway_node(index), home);
+    }
+    cluster().record(Fault::cut, home);
+    const Duration cut_at = world().now();
+    EXPECT_EQ(denials_during(20s), 0U);
+    EXPECT_NE(cluster().leader(0), home);
+    EXPECT_EQ(traced(TraceKind::leading, cut_at).size(), 1U);
+    cluster().apply(Fault::heal, home);
+}
+
+TEST_F(Failure, SlowDisksOnAllKeepersUnseatNobody) {
+    start();
+    const Duration slow_at = world().now();
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        cluster().record(Fault::degrade, {Role::keeper, index});
+        cluster().disk({Role::keeper, index}).set_latency(300ms);
+    }
+    world().run_for(3s);
+    EXPECT_TRUE(traced(TraceKind::leading, slow_at).empty());
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        cluster().disk({Role::keeper, index}).set_latency(200us);
+        cluster().record(Fault::heal, {Role::keeper, index});
+    }
+}
+
 TEST_F(Failure, ALeaderCutOffOneWayIsReplacedInTimeEvenWithAKeeperAway) {
     start();
     for (const bool inbound : {true, false}) {
