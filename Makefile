@@ -10,7 +10,7 @@ build:
 	cmake --build build -j $(JOBS) --target headroom headroom_shared example_fix
 
 build-all: build/compile_commands.json
-	@scripts/install-packages scripts/packages-experiments.txt
+	@scripts/install-packages scripts/packages-plot.txt
 	cmake --build build -j $(JOBS)
 
 demo: build
