@@ -14,10 +14,23 @@ OPENING_PRICE = 20_000 * UNIT
 SHOCKED_PRICE = 19_000 * UNIT
 SCAN_RANGE_PERCENT = 10
 
-# The product's defaults (docs/configuration.md), and the brief's deadline for fills.
+# The product's defaults (docs/configuration.md), and the promised deadlines.
 LEASE_TERM_S = 1.0
+LEASE_MARGIN_S = 0.05
 PRICE_AGE_MAX_S = 0.25
 FILL_DEADLINE_S = 2.0
+ANSWER_DEADLINE_NS = 50_000
+
+# What a slow disk adds to each sync.
+SLOW_SYNC_S = 0.1
+
+# The reasons of headroom/types.h, each in the order of its numbers: from 1, and from 64.
+BLOCKS = ("unknown_account", "unknown_instrument", "invalid_order", "no_headroom", "deficit",
+          "kill_switch", "restricted", "order_too_large", "price_collar", "duplicate_order",
+          "message_rate", "not_permitted", "no_price")
+REFUSALS = ("budget_elsewhere", "lease_expired", "prices_stale", "price_move", "recalled",
+            "journal_behind", "too_many_orders", "stale_connection", "id_too_old",
+            "deadline_passed", "gateway_down")
 
 # Each request's price ends in a number of its own, its tag. That finds the request again in any
 # record, whichever protocol carried it and whether or not it was ever answered.

@@ -29,13 +29,15 @@ def parse_options():
     add("--form", choices=("short", "long", "outside"), default="short",
         help="which faults; with outside, they are yours to apply")
     add("--rounds", type=int, default=1, help="times through the long form's faults")
-    add("--seconds", type=float, default=120, help="length of the outside form")
+    add("--seconds", type=float, default=120,
+        help="length of the outside form, unless you create FOLDER/mended sooner")
+    add("--shock-at", type=float, help="when prices fall in the outside form; by default, halfway")
     add("--seed", type=int, default=1, help="decides the orders, and the faults' order and targets")
     add("--rate", type=int, default=150, choices=range(50, 1001), metavar="50..1000",
         help="requests a second from each of five clients")
     add("--answer-when", choices=("recorded", "copied", "saved"), default="recorded",
         help="the cluster's setting")
-    add("--host", default="127.0.0.1", help="this machine, as the others reach it")
+    add("--host", help="this machine, as the others reach it; by default, a loopback address")
     add("--place", nargs="*", default=[], metavar="NODE=HOST", help="nodes that you start")
     add("--base-port", type=int, help="by default, a free range")
     add("--ring-folder", help="emptied at the end; by default, inside the folder")
@@ -56,10 +58,10 @@ def main():
     options = parse_options()
     is_scratch = options.folder is None
     options.folder = options.folder or Path(tempfile.mkdtemp(prefix="promises-"))
-    print(f"seed {options.seed}, in {options.folder}", flush=True)
     if "prepare" in options.steps:
         prepare(options)
     if "drive" in options.steps:
+        print(f"seed {options.seed}, in {options.folder}", flush=True)
         drive(Layout(options.folder, options.build), options)
     if "check" in options.steps and not check(options):
         return 3

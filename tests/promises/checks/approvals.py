@@ -3,9 +3,10 @@
 import collections
 
 import firm
-from checks.story import DISK_LOSSES
+from checks.story import DEATHS, DISK_LOSSES, decided_within
 
-DEATHS = ("kill", *DISK_LOSSES)
+KEEPERS = {"keeper:0", "keeper:1", "keeper:2"}
+REASONS = {"none", *firm.BLOCKS, *firm.REFUSALS}
 
 
 def _died_with_its_client(story, request):
@@ -23,6 +24,8 @@ def unanswered(story):
                 or request.is_acknowledged or _died_with_its_client(story, request)
                 or request.events["status"] and _fix_store_lost(story, request)):
             yield f"{request} has no answer"
+        elif request.answer and request.answer["reason"] not in REASONS and not request.first:
+            yield f"{request} got {request.answer['reason']!r}, which is none of the three answers"
     for event in story.events["declined"]:
         request = story.requests[event["tag"]]
         gateway = f"gateway:{request.sent['gateway']}"
@@ -37,44 +40,74 @@ def unanswered(story):
 def unacknowledged(story):
     for request in story.approved:
         is_refused_amend = request.sent["way"] == "fix" and request.reports("amend_rejected")
-        if not (request.is_acknowledged or request.fate == "absent" or is_refused_amend
+        if not (request.is_acknowledged or request.fate in ("absent", "unsent") or is_refused_amend
                 or _died_with_its_client(story, request) or _fix_store_lost(story, request)):
             yield f"{request} was approved, and then neither acknowledged nor handed back"
 
 
+def _may_die_with_its_machine(story, request):
+    losses = story.faults_after(request, DISK_LOSSES)
+    if story.answer_when == "copied":
+        # One keeper had it too, in memory, so losing it takes a second failure.
+        return any(request.sent["at"] - 1 < fault["at"] and fault["began"] < loss["at"] + 1
+                   for loss in losses for fault in story.keeper_faults())
+    return bool(losses) and story.answer_when == "recorded"
+
+
 def lost_approval(story):
-    is_strict = story.events["start"][0]["answer_when"] == "saved"
     for request in story.requests.values():
-        if request.approvals:
-            continue
-        # The records may have called it approved before its gateway woke and withdrew it.
-        if request.voided and not (request.answer or request.fills):
+        if request.approvals or request.held:
             continue
         if request.is_acknowledged:
             yield f"{request} was acknowledged, and is in no record"
         elif request.has_arrived or request.fills:
             yield f"{request} reached an exchange, and is in no record"
-        elif request.is_approved and (is_strict or not story.faults_after(request, DISK_LOSSES)):
-            yield f"{request} was answered by a machine that survived, and is in no record"
+        elif request.is_approved and not _may_die_with_its_machine(story, request):
+            yield f"{request} was answered, should have outlived its faults, and is in no record"
 
 
-def unsaved_windows(story):
-    for faults, nodes in story.outages():
-        if sum(node.startswith("keeper") for node in nodes) >= 2:
-            yield faults[0]["held"], faults[0]["undone"]
+def _said_saved(story):
+    """Yields (request, when its client first heard that it was saved)."""
+    for request in story.requests.values():
+        events = request.events["acknowledged"]
+        if story.answer_when == "saved" and request.is_approved:
+            events = [request.answer, *events]
+        if events:
+            yield request, min(event["at"] for event in events)
+
+
+def _slow_windows(story):
+    slow = collections.defaultdict(list)
+    for fault in story.events["fault"]:
+        if fault["action"] == "slow_disk":
+            slow[fault["began"]].append(fault)
+    # The head start lets a sync that was under way end.
+    return [(faults[0]["held"] + 0.25, faults[0]["undone"])
+            for faults in slow.values() if len(faults) >= 2]
 
 
 def acknowledged_early(story):
-    for start, end in unsaved_windows(story):
-        for event in story.events["acknowledged"]:
-            if start < story.requests[event["tag"]].sent["at"] and event["at"] < end:
-                yield f"{story.requests[event['tag']]} was acknowledged with two keepers down"
+    unsaved, slow = list(story.unsaved_windows()), _slow_windows(story)
+    for request, at in _said_saved(story):
+        sent_at = request.sent["at"]
+        if any(start < sent_at and at < end for start, end in unsaved):
+            yield f"{request} was called saved with two keepers out"
+        if at - sent_at < firm.SLOW_SYNC_S and any(
+                start < sent_at and at < end for start, end in slow):
+            yield f"{request} was called saved before a second disk could have synced it"
+
+
+def answered_uncopied(story):
+    for faults, nodes in story.outages():
+        if story.answer_when != "recorded" and KEEPERS <= nodes:
+            for request in decided_within(story.approved, faults[0]["held"], faults[0]["undone"]):
+                yield f"{request} was approved with no keeper to copy it to"
 
 
 def double_charge(story):
     for request in story.requests.values():
-        if len(request.approvals) > 1:
-            yield f"{request} was approved {len(request.approvals)} times"
+        if len(request.rows) > 1:
+            yield f"{request} was approved {len(request.rows)} times"
     serials = collections.Counter(row["token"].rsplit("-", 1)[0]
                                   for row in story.tables["approvals"])
     yield from (f"token {name} was given {count} times" for name, count in serials.items()
@@ -89,12 +122,20 @@ def changed_answer(story):
             yield f"{request} got different answers: {sorted(answers, key=str)}"
 
 
+def changed_fate(story):
+    """The other fates may turn into each other: all say that the order is not live."""
+    for request in story.requests.values():
+        fates = [event["fate"] for event in request.events["fate"]]
+        if "approved" in fates and len(set(fates)) > 1:
+            yield f"{request} was called {', then '.join(fates)}"
+
+
 def wrong_record(story):
     for stray in story.strays:
         yield f"no client asked for {stray}"
     for request in story.requests.values():
         sent, answer = request.sent, request.answer or {}
-        for row in request.approvals:
+        for row in request.rows:
             recorded = {"account": row["account"], "side": row["side"], "token": row["token"],
                         "quantity": int(row["quantity"]), "price": firm.micros(row["price"])}
             # An exchange doesn't know what an amend added, and may say so with an empty charge.
@@ -106,20 +147,40 @@ def wrong_record(story):
                 yield f"{request} is recorded with {wrong}, not as in {known}"
 
 
+def _was_taken(request):
+    if request.fills:
+        return True
+    if request.first:
+        # An amend that reaches its exchange after the order has ended changes nothing.
+        return request.arrived_by < request.first.earliest_end
+    return request.has_arrived
+
+
 def denied_but_live(story):
     for request in story.requests.values():
         reason = request.answer["reason"] if request.answer else "none"
-        # A dead gateway's approval that never left may be both recorded and handed back.
-        is_void = request.fate == "absent" or reason == "gateway_down"
-        # So may one that was refused at its deadline, if the machine died before saying so on disk.
-        is_void |= reason == "deadline_passed" and bool(story.faults_after(request, DISK_LOSSES))
-        is_denied = request.fate == "denied" or reason != "none" and not is_void
-        # An amend that reaches its exchange after the order has ended changes nothing.
-        was_taken = (request.arrived_by < request.first.earliest_end if request.first
-                     else request.has_arrived)
-        is_live = request.fills or was_taken or request.is_acknowledged
-        if is_denied and request.approvals or (is_void or is_denied) and is_live:
+        if reason == "none" and request.fate in (None, "approved"):
+            continue
+        if request.fate == "absent" or reason == "gateway_down":
+            # It was handed back, but a restart may have found it in the ring (docs/clients.md).
+            is_recorded = any(row["source"] != "ring" for row in request.approvals)
+        else:
+            is_recorded = bool(request.approvals)
+        if is_recorded or request.is_acknowledged or _was_taken(request):
             yield f"{request} was called {request.fate or reason}, but was approved"
+
+
+def withdrawn_but_live(story):
+    """The export's `voided` and `held` rows are of orders that never left."""
+    for request in story.requests.values():
+        if not (request.voided or request.held):
+            continue
+        if story.answer_when == "recorded":
+            yield f"{request} is exported as held back, and this setting holds nothing back"
+        elif _was_taken(request) or request.fate == "approved":
+            yield f"{request} was live, and is exported as never sent"
+        elif request.voided and request.is_approved:
+            yield f"{request} was approved, and is exported as refused"
 
 
 def fix_out_of_order(story):

@@ -1,10 +1,13 @@
 """Shows that each check can fail: it plants one small lie in the record for each."""
 
 import math
+import multiprocessing
+import os
+import sys
 
 import firm
-from checks import approvals, fills, limits, stops
-from checks.story import Story
+from checks import approvals, fills, limits, reports, rules, stops
+from checks.story import DEATHS, Story
 from checks.verdict import CHECKS
 from record import Record
 
@@ -13,7 +16,7 @@ def _approved(story, wanted=lambda request: True):
     """An ordinary order that all went well for."""
     return next(order for order in story.orders if order.is_approved and order.approvals
                 and order.is_acknowledged and not order.amends and not order.fate
-                and not story.faults_after(order, approvals.DEATHS) and wanted(order))
+                and not story.faults_after(order, DEATHS) and wanted(order))
 
 
 def _filled(story):
@@ -25,10 +28,15 @@ def _without(record, events):
     record.events[:] = [event for event in record.events if id(event) not in gone]
 
 
-def _fault_around(record, request, action, *nodes):
-    start, end = request.sent["at"] - firm.LEASE_TERM_S - 0.001, math.inf
+def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
+    start, end = request.sent["at"] - lead_s - 0.001, math.inf
     record.events += [{"event": "fault", "action": action, "node": node, "began": start,
                        "held": start, "undone": end, "at": end} for node in nodes]
+
+
+def _rule_throughout(record, kind, target, **fields):
+    record.events.append({"event": "rule", "kind": kind, "target": target, "began": 0, "held": 0,
+                          "undone": math.inf, "at": math.inf, **fields})
 
 
 def one_lot_over_the_limit(record, story):
@@ -50,6 +58,10 @@ def withdrawal_ignored(record, story):
     record.events.append({**withdrawal, "amount": -firm.ACCOUNTS[withdrawal["account"]].equity})
 
 
+def cap_ignored(record, story):
+    _rule_throughout(record, "cap", "cash-0", amount=0)
+
+
 def charged_too_little(record, story):
     order = _approved(story, lambda order: order.account.kind == "roomy")
     order.approvals[0]["token"] = f"{order.token.rsplit('-', 1)[0]}-{order.unit_charge * 9 // 10}"
@@ -67,14 +79,50 @@ def approved_while_cut_off(record, story):
     _fault_around(record, order, "cut", f"gateway:{order.sent['gateway']}")
 
 
+def approved_with_nothing_saved(record, story):
+    _fault_around(record, _approved(story), "pause", "keeper:0", "keeper:1")
+
+
 def approved_with_no_feed(record, story):
-    _fault_around(record, _approved(story), "pause", "feed:0")
+    _fault_around(record, _approved(story), "pause", "feed:0", lead_s=firm.PRICE_AGE_MAX_S)
+
+
+def approved_while_deaf(record, story):
+    order = _approved(story)
+    _fault_around(record, order, "cut_in", f"gateway:{order.sent['gateway']}",
+                  lead_s=firm.PRICE_AGE_MAX_S)
+
+
+def given_up_in_a_brief_pause(record, story):
+    for fault in story.events["fault"]:
+        if fault["node"].startswith("gateway"):
+            fault.update(action="pause", at=fault["began"] + firm.LEASE_TERM_S / 4)
 
 
 def approved_while_halted(record, story):
-    order = _approved(story, lambda order: order.account.kind == "halted")
-    story.events["halt"][0]["at"] = order.sent["at"] - 0.001
-    story.events["reviving"][0]["at"] = order.answer["at"] + 0.001
+    _rule_throughout(record, "desk", "roomy")
+
+
+def approved_while_restricted(record, story):
+    _rule_throughout(record, "symbol", _approved(story).account.symbol)
+
+
+def approved_though_too_large(record, story):
+    _rule_throughout(record, "quantity", max(each.sent["quantity"] for each in story.approved) - 1)
+
+
+def blocked_with_room(record, story):
+    _approved(story).answer["reason"] = "no_headroom"
+
+
+def blocked_by_a_lifted_rule(record, story):
+    calm_at = story.events["calm"][0]["at"]
+    _approved(story, lambda order: order.sent["at"] > calm_at).answer["reason"] = "kill_switch"
+
+
+def action_dropped(record, story):
+    listing = story.events["actions"][0]
+    listing["text"] = listing["text"].replace(story.events["command"][0]["why"], "")
 
 
 def order_left_after_a_deficit(record, story):
@@ -102,6 +150,10 @@ def answer_dropped(record, story):
     _without(record, order.events["answer"] + order.events["acknowledged"])
 
 
+def answer_garbled(record, story):
+    _approved(story).answer["reason"] = "perhaps"
+
+
 def acknowledgement_dropped(record, story):
     _without(record, _approved(story).events["acknowledged"])
 
@@ -114,6 +166,47 @@ def acknowledged_with_one_keeper(record, story):
     _fault_around(record, _approved(story), "pause", "keeper:0", "keeper:1")
 
 
+def acknowledged_before_the_sync(record, story):
+    order = _approved(story)
+    order.events["acknowledged"][0]["at"] = order.sent["at"] + firm.SLOW_SYNC_S - 0.001
+    _fault_around(record, order, "slow_disk", "keeper:0", "keeper:1")
+
+
+def copied_to_nobody(record, story):
+    story.events["start"][0]["answer_when"] = "copied"
+    _fault_around(record, _approved(story), "kill", *approvals.KEEPERS, lead_s=0)
+
+
+def copy_lost_with_the_gateway(record, story):
+    story.events["start"][0]["answer_when"] = "copied"
+    order = _approved(story, lambda order: not order.fills)
+    record.tables["approvals"].remove(order.approvals[0])
+    order.answer.pop("token", None)
+    _without(record, story.events["fault"] + order.events["acknowledged"] + order.events["report"])
+    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}", lead_s=-0.1)
+
+
+def fill_unreported(record, story):
+    order = next(each for each in reports.owed_reports(story) if each.told)
+    _without(record, order.reports("fill"))
+
+
+def end_unreported(record, story):
+    order = next(each for each in reports.owed_reports(story)
+                 if each.sent["way"] == "binary" and not each.told)
+    _without(record, order.reports("cancelled", "rejected"))
+
+
+def cancel_dropped(record, story):
+    order = next(each for each in reports.timely_cancels(story) if each.reports("cancelled"))
+    for report in order.reports("cancelled"):
+        report["at"] = order.scripted_end
+
+
+def sequence_numbers_forgotten(record, story):
+    record.events.append({"event": "reset", "gateway": 0, "at": story.events["start"][0]["at"]})
+
+
 def repeat_approved_afresh(record, story):
     record.tables["approvals"].append({**_approved(story).approvals[0], "token": "1-1-1"})
 
@@ -122,12 +215,29 @@ def repeat_answered_differently(record, story):
     record.events.append({**_approved(story).answer, "reason": "no_headroom"})
 
 
+def called_approved_then_denied(record, story):
+    answer = _approved(story).answer
+    record.events += [{**answer, "event": "fate", "fate": fate} for fate in ("approved", "denied")]
+
+
 def quantity_misrecorded(record, story):
     _approved(story).approvals[0]["quantity"] += "0"
 
 
 def filled_order_handed_back(record, story):
     record.events.append({**_filled(story).answer, "event": "fate", "fate": "absent"})
+
+
+def refusal_exported_as_an_approval(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "binary")
+    order.answer["reason"] = "deadline_passed"
+    _without(record, order.events["acknowledged"])
+    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}", lead_s=-0.1)
+
+
+def filled_order_exported_as_held(record, story):
+    story.events["start"][0]["answer_when"] = "saved"
+    _filled(story).approvals[0]["source"] = "held"
 
 
 def trade_before_new(record, story):
@@ -162,36 +272,47 @@ def shard_silent(record, story):
 
 
 LIES = {
-    limits.overspend: (one_lot_over_the_limit, shock_ignored, withdrawal_ignored),
+    limits.overspend: (one_lot_over_the_limit, shock_ignored, withdrawal_ignored, cap_ignored),
     limits.undercharge: (charged_too_little,),
     limits.closed_twice: (one_lot_closed_twice,),
-    stops.approval_without_lease: (approved_while_cut_off,),
-    stops.approval_on_stale_prices: (approved_with_no_feed,),
-    stops.approval_despite_kill_switch: (approved_while_halted,),
+    stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
+    stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
+    stops.given_up_without_cause: (given_up_in_a_brief_pause,),
     stops.not_swept: (order_left_after_a_deficit,),
     stops.cancelled_without_cause: (cancelled_early,),
     stops.stalled: (refused_after_the_faults,),
-    approvals.unanswered: (answer_dropped,),
+    rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
+                                  approved_though_too_large),
+    rules.blocked_without_cause: (blocked_with_room, blocked_by_a_lifted_rule),
+    rules.action_unlogged: (action_dropped,),
+    approvals.unanswered: (answer_dropped, answer_garbled),
     approvals.unacknowledged: (acknowledgement_dropped,),
-    approvals.lost_approval: (record_dropped,),
-    approvals.acknowledged_early: (acknowledged_with_one_keeper,),
+    approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway),
+    approvals.acknowledged_early: (acknowledged_with_one_keeper, acknowledged_before_the_sync),
+    approvals.answered_uncopied: (copied_to_nobody,),
     approvals.double_charge: (repeat_approved_afresh,),
     approvals.changed_answer: (repeat_answered_differently,),
+    approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
-    approvals.denied_but_live: (filled_order_handed_back,),
+    approvals.denied_but_live: (filled_order_handed_back, refusal_exported_as_an_approval),
+    approvals.withdrawn_but_live: (filled_order_exported_as_held,),
     approvals.fix_out_of_order: (trade_before_new,),
     approvals.leaked_budget: (budget_never_returned,),
     approvals.wrong_exposure_shown: (exposure_left_over,),
+    reports.missed_report: (fill_unreported, end_unreported),
+    reports.cancel_ignored: (cancel_dropped,),
+    reports.fix_session_reset: (sequence_numbers_forgotten,),
     fills.fill_count: (fill_booked_twice, fill_never_booked),
     fills.wrong_books: (position_one_lot_out,),
     fills.fill_late: (one_lot_late,),
     fills.positions_unreadable: (shard_silent,),
 }
+CHILDREN_MAX = 8
 # To save time, each lie is told in one account's part of the record.
 USUAL_ACCOUNT = "roomy-0"
 ACCOUNT_OF_LIE = {
     one_lot_over_the_limit: "cash-0", shock_ignored: "long-0", withdrawal_ignored: "cash-0",
-    one_lot_closed_twice: "closing-0", approved_while_halted: "halted-0",
+    cap_ignored: "cash-0", one_lot_closed_twice: "closing-0",
 }
 
 
@@ -204,21 +325,30 @@ def _part(record, account):
          for name, rows in record.tables.items()})
 
 
-def _is_caught(check, lie, parts):
-    part = parts[ACCOUNT_OF_LIE.get(lie, USUAL_ACCOUNT)]
-    record = Record([dict(event) for event in part.events],
-                    {name: [dict(row) for row in rows] for name, rows in part.tables.items()})
-    story = Story(record)
+def _try_lie(check, lie, part):
+    """Runs in a child process, whose copy of the record is its own to spoil."""
+    story = Story(part)
     before = set(check(story))
-    lie(record, story)
-    return bool(set(check(Story(record))) - before)
+    lie(part, story)
+    sys.exit(0 if set(check(Story(part))) - before else 1)
 
 
 def report(record):
     parts = {name: _part(record, name) for name in {USUAL_ACCOUNT, *ACCOUNT_OF_LIE.values()}}
-    missed = [f"{check.__name__} missed {lie.__name__}" for check in CHECKS for lie in LIES[check]
-              if not _is_caught(check, lie, parts)]
-    for line in missed:
-        print(f"FAILED  {line}")
-    print(f"{sum(map(len, LIES.values())) - len(missed)} planted lies were caught")
+    trials = [(check, lie, parts[ACCOUNT_OF_LIE.get(lie, USUAL_ACCOUNT)])
+              for check in CHECKS for lie in LIES[check]]
+    missed, width = 0, min(len(os.sched_getaffinity(0)), CHILDREN_MAX)
+    sys.stdout.flush()
+    for first in range(0, len(trials), width):
+        batch = trials[first:first + width]
+        children = [multiprocessing.get_context("fork").Process(target=_try_lie, args=trial)
+                    for trial in batch]
+        for child in children:
+            child.start()
+        for (check, lie, _), child in zip(batch, children):
+            child.join()
+            if child.exitcode:
+                missed += 1
+                print(f"FAILED  {check.__name__} missed {lie.__name__}", flush=True)
+    print(f"{len(trials) - missed} planted lies were caught")
     return not missed

@@ -10,26 +10,20 @@ import firm
 
 def _scripted_fill(order):
     """What must have filled, or None if a cancel or an amend may have changed that."""
-    if order.has_arrived and not order.amends and not order.events["cancel"]:
+    if order.has_arrived and not order.is_interfered_with:
         return order.sent["fill"]
     return None
-
-
-def _has_missed_reports(order):
-    """A binary cancel through another connection tells of the end, and not of the fills."""
-    return order.sent["way"] == "binary" and any(
-        "is_orphan" in cancel for each in order.chain for cancel in each.events["cancel"])
 
 
 def fill_count(story):
     ids = collections.Counter(row["fill"] for row in story.tables["fills"])
     yield from (f"fill {name} is booked {count} times" for name, count in ids.items() if count > 1)
     for order in story.orders:
-        told = sum(report["quantity"] for report in order.reports("fill"))
+        told = order.told
         least, most = told, order.sent["fill"]
         if _scripted_fill(order) is not None:
             least = max(told, _scripted_fill(order))
-        if order.reports("cancelled", "rejected") and not _has_missed_reports(order):
+        if order.reports("cancelled", "rejected") and not order.is_cancelled_from_elsewhere:
             most = min(most, told)
         if not least <= order.filled <= most:
             yield (f"{order} has {order.filled} lots booked; its script says "
@@ -78,12 +72,6 @@ def _fills_by_latest_time(order):
     return told
 
 
-def _is_one_machine_at_most(story, start, end):
-    machines = {fault.get("machine") or fault["node"] for fault in story.events["fault"]
-                if fault["began"] < end and start < fault["at"]}
-    return len(machines) <= 1
-
-
 def sightings(story):
     """Yields each reading of a position, with the least and the most that it may be."""
     for account in firm.accounts_of("roomy"):
@@ -93,7 +81,7 @@ def sightings(story):
         for seen in story.events["seen"]:
             if seen["account"] == account.name:
                 since = seen["began"] - firm.FILL_DEADLINE_S
-                is_promised = _is_one_machine_at_most(story, since, seen["at"])
+                is_promised = story.is_one_failure_at_most(since, seen["at"])
                 yield seen, due.at(since) if is_promised else 0, possible.at(seen["at"])
 
 
@@ -109,7 +97,6 @@ def positions_unreadable(story):
     for account in firm.accounts_of("roomy"):
         seen = [each for each in story.events["seen"] if each["account"] == account.name]
         for before, after in zip(seen, seen[1:]):
-            gap = after["at"] - before["at"]
-            if gap > firm.FILL_DEADLINE_S and _is_one_machine_at_most(story, before["at"],
-                                                                      after["at"]):
+            span, gap = (before["at"], after["at"]), after["at"] - before["at"]
+            if gap > firm.FILL_DEADLINE_S and story.is_one_failure_at_most(*span):
                 yield f"{account.name} could not be read for {gap:.1f} s from {before['at']:.3f}"

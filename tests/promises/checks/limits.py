@@ -10,6 +10,7 @@ import collections
 import math
 
 import firm
+from checks.story import decided_within
 
 
 def _open_spans(order):
@@ -68,13 +69,16 @@ def _exposures(story, account, price):
 
 
 def _limit_max(story, request, price):
-    """A deposit may count once it is asked for, and a withdrawal must once it is in force."""
+    """A deposit may count once it is asked for, and a withdrawal or cap must once in force."""
     account = request.account
     moved = sum(each["amount"] for each in story.events["transfer"]
                 if each["account"] == account.name
                 and (each["began"] <= request.answer["at"] if each["amount"] > 0
                      else each["at"] <= request.sent["at"]))
-    return firm.limit_of(account.opening_cash + moved, account.position, price)
+    caps = [rule["amount"] for rule in story.events["rule"]
+            if rule["kind"] == "cap" and rule["target"] == account.name
+            and decided_within([request], rule["held"], rule["undone"])]
+    return min([firm.limit_of(account.opening_cash + moved, account.position, price), *caps])
 
 
 def _takes_budget(request):

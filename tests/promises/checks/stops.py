@@ -1,55 +1,68 @@
 """When approvals must stop, and when they must not."""
 
+import collections
+
 import firm
+from checks.story import CUTS, DEATHS, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
+USABLE_TERM_S = firm.LEASE_TERM_S - firm.LEASE_MARGIN_S
 
 
-def _decided_within(requests, start, end):
-    return [each for each in requests if start < each.sent["at"] and each.answer["at"] < end]
+def _gateways_cut(faults, actions):
+    return [int(fault["node"].split(":")[1]) for fault in faults
+            if fault["action"] in actions and fault["node"].startswith("gateway")]
+
+
+def _approved_within(story, gateway, start, end):
+    return [request for request in decided_within(story.approved, start, end)
+            if gateway in (None, request.sent["gateway"])]
 
 
 def lease_windows(story):
     """Yields (gateway or None for all, from, until) while no lease can be running."""
     for faults, nodes in story.outages():
-        span = faults[0]["held"] + firm.LEASE_TERM_S, faults[0]["undone"]
-        if LEDGERS <= nodes:
-            yield None, *span
-        for fault in faults:
-            if fault["action"] == "cut" and fault["node"].startswith("gateway"):
-                yield int(fault["node"].split(":")[1]), *span
+        for gateway in [None] if LEDGERS <= nodes else _gateways_cut(faults, CUTS):
+            yield gateway, faults[0]["held"] + USABLE_TERM_S, faults[0]["undone"]
+    # A renewal is saved before it is sent.
+    for start, end in story.unsaved_windows():
+        yield None, start + USABLE_TERM_S, end
 
 
 def approval_without_lease(story):
     for gateway, start, end in lease_windows(story):
-        for request in _decided_within(story.approved, start, end):
-            if gateway in (None, request.sent["gateway"]):
-                yield f"{request} was approved {request.sent['at'] - start:.3f} s past its lease"
-
-
-def stale_price_windows(story):
-    for faults, nodes in story.outages():
-        if "feed:0" in nodes or {"prices:0", "prices:1"} <= nodes:
-            yield faults[0]["held"] + firm.PRICE_AGE_MAX_S, faults[0]["undone"]
+        for request in _approved_within(story, gateway, start, end):
+            yield f"{request} was approved {request.sent['at'] - start:.3f} s past its lease"
 
 
 def approval_on_stale_prices(story):
-    for start, end in stale_price_windows(story):
-        for request in _decided_within(story.approved, start, end):
-            yield f"{request} was approved with no feed"
+    for faults, nodes in story.outages():
+        is_blind = "feed:0" in nodes or {"prices:0", "prices:1"} <= nodes
+        start, end = faults[0]["held"] + firm.PRICE_AGE_MAX_S, faults[0]["undone"]
+        for gateway in [None] if is_blind else _gateways_cut(faults, ("cut", "cut_in", "cut_out")):
+            for request in _approved_within(story, gateway, start, end):
+                yield f"{request} was approved with no prices"
 
 
-def halt_windows(story):
-    return [(halt["at"], reviving["at"])
-            for halt, reviving in zip(story.events["halt"], story.events["reviving"])]
+def _excuses_a_new_life(fault):
+    return fault["action"] in DEATHS or fault["at"] - fault["began"] > firm.LEASE_TERM_S / 2
 
 
-def approval_despite_kill_switch(story):
-    halted = [each for each in story.approved if each.account.kind == "halted"]
-    for start, end in halt_windows(story):
-        for request in _decided_within(halted, start, end):
-            yield f"{request} was approved after the kill switch was in force"
+def given_up_without_cause(story):
+    """A gateway keeps its incarnation through others' failures, and through a brief one."""
+    lives = collections.defaultdict(list)
+    for request in story.approved:
+        if "token" in request.answer:
+            lives[request.sent["source"], request.sent["gateway"]].append(request)
+    for requests in lives.values():
+        for before, after in zip(requests, requests[1:]):
+            # One shard may give it up while another's lease still lets it approve.
+            span = before.sent["at"] - firm.LEASE_TERM_S / 2, after.answer["at"]
+            # With no fault at all, the host must have starved it.
+            if before.incarnation != after.incarnation and story.faults_between(*span):
+                if not any(map(_excuses_a_new_life, story.gateway_faults(after, *span))):
+                    yield f"{after} found its gateway given up for dead"
 
 
 def not_swept(story):
@@ -75,11 +88,12 @@ def stalled(story):
     saved = [each for each in story.approved if each.is_acknowledged]
     for faults, nodes in story.outages():
         fault = faults[0]
-        is_minor = len(nodes) == 1 or all(node.startswith("etcd") for node in nodes)
+        is_minor = (story.is_one_failure_at_most(fault["began"], fault["undone"])
+                    or all(node.startswith("etcd") for node in nodes))
         if is_minor and fault["node"].startswith(DISPENSABLE_ROLES):
             # By then every lease from before the fault has run out.
             start, end = fault["held"] + firm.LEASE_TERM_S, fault["undone"]
-            if end - start > 0.5 and not _decided_within(saved, start, end):
+            if end - start > 0.5 and not decided_within(saved, start, end):
                 yield f"nothing was approved late in the {fault['action']} of {sorted(nodes)}"
     calm_at = story.events["calm"][0]["at"]
     trading = {each.sent["source"] for each in saved if each.sent["at"] > calm_at}

@@ -1,13 +1,21 @@
 """Gathers a record's events and exported rows under the request that each belongs to."""
 
 import collections
+import itertools
 import math
 from dataclasses import dataclass, field
 
 import firm
 
 DISK_LOSSES = ("wipe", "rollback", "power_loss")
+DEATHS = ("kill", "damage", *DISK_LOSSES)
+CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers")
+HANDICAPS = ("drift", "slow_disk")  # The node goes on working.
 EXCHANGE_REPORTS = ("fill", "cancelled", "rejected", "amended", "amend_rejected")
+
+
+def decided_within(requests, start, end):
+    return [each for each in requests if start < each.sent["at"] and each.answer["at"] < end]
 
 
 @dataclass
@@ -18,6 +26,7 @@ class Request:
     events: dict = field(default_factory=lambda: collections.defaultdict(list))
     approvals: list = field(default_factory=list)  # Exported rows.
     voided: list = field(default_factory=list)  # Rows of approvals withdrawn before they left.
+    held: list = field(default_factory=list)  # Rows whose gateway was lost before it decided.
     fills: list = field(default_factory=list)
     amends: list = field(default_factory=list)  # For a new order: all of its amends, in order.
     first: "Request" = None  # For an amend: the new order.
@@ -49,8 +58,16 @@ class Request:
         return bool(self.events["acknowledged"]) or self.fate == "approved"
 
     @property
+    def rows(self):
+        return self.approvals + self.voided + self.held
+
+    @property
     def token(self):
         return self.approvals[0]["token"] if self.approvals else (self.answer or {}).get("token")
+
+    @property
+    def incarnation(self):
+        return self.token.split("-")[0]
 
     @property
     def unit_charge(self):
@@ -69,10 +86,31 @@ class Request:
                 if report["kind"] in kinds]
 
     @property
+    def told(self):
+        """The lots that its client heard had filled."""
+        return sum(report["quantity"] for report in self.reports("fill"))
+
+    @property
+    def cancels(self):
+        return [cancel for each in self.chain for cancel in each.events["cancel"]]
+
+    @property
+    def is_interfered_with(self):
+        return bool(self.amends or self.cancels)
+
+    @property
+    def is_cancelled_from_elsewhere(self):
+        """A binary cancel through another connection tells of the end, and not of the fills."""
+        return self.sent["way"] == "binary" and any("is_orphan" in each for each in self.cancels)
+
+    @property
+    def scripted_end(self):
+        return self.sent["at"] + self.sent["life_s"]
+
+    @property
     def earliest_end(self):
         """Before this, neither its script nor its client gave the exchange a cause to end it."""
-        cancels = [cancel["at"] for each in self.chain for cancel in each.events["cancel"]]
-        return min([self.sent["at"] + self.sent["life_s"], *cancels])
+        return min([self.scripted_end, *(cancel["at"] for cancel in self.cancels)])
 
 
 class Story:
@@ -84,6 +122,7 @@ class Story:
         self.requests = {event["tag"]: Request(event) for event in self.events["sent"]}
         self.orders = [each for each in self.requests.values() if not each.sent["replaces"]]
         self.shock_at = min((event["at"] for event in self.events["shock"]), default=math.inf)
+        self.answer_when = self.events["start"][0]["answer_when"]
         self.strays = []  # Rows and reports that belong to no request.
         self._gather(record)
         self._link_amends()
@@ -91,29 +130,54 @@ class Story:
         self.approved = [each for each in self.requests.values() if each.is_approved]
 
     def outages(self):
-        """Faults that began together: a list of (the faults, the set of their nodes)."""
+        """Faults that stopped nodes together: a list of (the faults, the set of their nodes)."""
         groups = collections.defaultdict(list)
         for fault in self.events["fault"]:
-            groups[fault["began"]].append(fault)
+            if fault["action"] not in HANDICAPS:
+                groups[fault["began"]].append(fault)
         return [(faults, {fault["node"] for fault in faults}) for faults in groups.values()]
+
+    def faults_between(self, start, end):
+        return [fault for fault in self.events["fault"]
+                if fault["began"] <= end and start <= fault["at"]]
+
+    def is_one_failure_at_most(self, start, end):
+        return len({fault.get("machine") or fault["node"]
+                    for fault in self.faults_between(start, end)}) <= 1
+
+    def gateway_faults(self, request, start, end):
+        gateway = f"gateway:{request.sent['gateway']}"
+        return [fault for fault in self.faults_between(start, end) if fault["node"] == gateway]
 
     def faults_after(self, request, actions):
         """Faults of the request's gateway that came while it could still be under way."""
-        sent = request.sent
+        sent_at = request.sent["at"]
+        return [fault for fault in self.gateway_faults(request, sent_at - 1, sent_at + 5)
+                if fault["action"] in actions]
+
+    def keeper_faults(self):
         return [fault for fault in self.events["fault"]
-                if fault["action"] in actions and fault["node"] == f"gateway:{sent['gateway']}"
-                and fault["began"] - 5 <= sent["at"] <= fault["at"] + 1]
+                if fault["node"].startswith("keeper") and fault["action"] not in HANDICAPS]
+
+    def unsaved_windows(self):
+        """Yields (from, until) while two keepers are out."""
+        for pair in itertools.combinations(self.keeper_faults(), 2):
+            first, last = sorted(pair, key=lambda fault: fault["undone"])
+            start = max(first["held"], last["held"])
+            if first["node"] != last["node"] and start < first["undone"]:
+                # A restarted keeper counts for nothing until it has heard from both of its peers.
+                yield start, (last if first["action"] in DEATHS else first)["undone"]
 
     def prices_between(self, start, end):
-        """The prices that a gateway may be acting on. A cut-off one has a lease to notice."""
-        return ([firm.OPENING_PRICE] * (start < self.shock_at + firm.LEASE_TERM_S)
+        """The prices that a gateway may be acting on. It must not approve on older ones."""
+        return ([firm.OPENING_PRICE] * (start < self.shock_at + firm.PRICE_AGE_MAX_S)
                 + [firm.SHOCKED_PRICE] * (end >= self.shock_at))
 
     def _gather(self, record):
         for table in ("approvals", "fills"):
             for row in self.tables[table]:
                 request = row["price"] and self.requests.get(firm.tag_of(firm.micros(row["price"])))
-                kind = "voided" if row.get("source") == "voided" else table
+                kind = row["source"] if row.get("source") in ("voided", "held") else table
                 (getattr(request, kind) if request else self.strays).append(row)
         by_token = {each.token: each for each in self.requests.values() if each.token}
         for event in record.events:

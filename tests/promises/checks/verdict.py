@@ -1,20 +1,21 @@
 """Runs every check, and makes sure that the run gave each something to judge."""
 
 import collections
-import statistics
 
-from checks import approvals, fills, limits, stops
+from checks import approvals, fills, latency, limits, reports, rules, stops
 from checks.story import Story
 
 CHECKS = (
     limits.overspend, limits.undercharge, limits.closed_twice,
     stops.approval_without_lease, stops.approval_on_stale_prices,
-    stops.approval_despite_kill_switch, stops.not_swept, stops.cancelled_without_cause,
-    stops.stalled,
+    stops.given_up_without_cause, stops.not_swept, stops.cancelled_without_cause, stops.stalled,
+    rules.approval_despite_rule, rules.blocked_without_cause, rules.action_unlogged,
     approvals.unanswered, approvals.unacknowledged, approvals.lost_approval,
-    approvals.acknowledged_early, approvals.double_charge, approvals.changed_answer,
-    approvals.wrong_record, approvals.denied_but_live, approvals.fix_out_of_order,
-    approvals.leaked_budget, approvals.wrong_exposure_shown,
+    approvals.acknowledged_early, approvals.answered_uncopied,
+    approvals.double_charge, approvals.changed_answer, approvals.changed_fate,
+    approvals.wrong_record, approvals.denied_but_live, approvals.withdrawn_but_live,
+    approvals.fix_out_of_order, approvals.leaked_budget, approvals.wrong_exposure_shown,
+    reports.missed_report, reports.cancel_ignored, reports.fix_session_reset,
     fills.fill_count, fills.wrong_books, fills.fill_late, fills.positions_unreadable,
 )
 WAYS = ("binary", "fix", "embedded")
@@ -31,20 +32,22 @@ def _coverage(story):
     """A run in which any of these is zero proves too little."""
     near = [request for request, exposure, limit in limits.rooms(story) if exposure > 0.8 * limit]
     ways = collections.Counter(each.sent["way"] for each in story.approved if each.is_acknowledged)
+    reasons = collections.Counter(each["reason"] for each in story.events["answer"])
+    owed = collections.Counter(order.sent["way"] for order in reports.owed_reports(story))
     cancels = collections.Counter(
         order.sent["way"] for order in story.orders for report in order.reports("cancelled")
-        if report["at"] < order.sent["at"] + order.sent["life_s"])
+        if report["at"] < order.scripted_end)
     return {
         **{f"acknowledged through {way}": ways[way] for way in WAYS},
         "approvals proved to be above 80% of the limit": len(near),
         "the same, after the shock": sum(each.sent["at"] > story.shock_at for each in near),
         "closing approvals proved to be above 80% of the position": sum(
             lots > 0.8 * request.account.position for request, lots in limits.closed_lots(story)),
-        "blocks for want of headroom": sum(
-            each["reason"] == "no_headroom" for each in story.events["answer"]),
-        "blocks by the kill switch": sum(
-            each["reason"] == "kill_switch" for each in story.events["answer"]),
+        **{f"blocks with {reason}": reasons[reason]
+           for reason in ("no_headroom", "kill_switch", "restricted", "order_too_large")},
         **{f"cancels that took effect through {way}": cancels[way] for way in WAYS},
+        "cancels proved to be in time": len(list(reports.timely_cancels(story))),
+        **{f"orders whose end was owed through {way}": owed[way] for way in WAYS},
         "amends that took effect": sum(
             each["kind"] == "amended" for each in story.events["report"]),
         "repeated ids": len(story.events["repeat"]),
@@ -58,16 +61,19 @@ def _coverage(story):
 
 
 def _figures(story):
-    calls = [each["call_s"] for each in story.events["answer"] if "call_s" in each]
     return {
         "requests": len(story.requests),
         "approved": len(story.approved),
-        "orders in doubt that were settled": len(story.events["fate"]),
+        "orders in doubt that were settled": sum(
+            bool(each.fate) for each in story.requests.values()),
         "approvals lost with a machine, unacknowledged and unsent": sum(
-            not each.approvals for each in story.approved),
+            not each.rows for each in story.approved),
         "approvals recovered from an exchange alone": sum(
             row["source"] == "exchange" for row in story.tables["approvals"]),
-        "median check from Python, us": round(statistics.median(calls) * 1e6),
+        "approvals withdrawn before they left": sum(
+            bool(each.voided) for each in story.requests.values()),
+        "approvals still held back when their gateway was lost": sum(
+            bool(each.held) for each in story.requests.values()),
     }
 
 
@@ -76,6 +82,7 @@ def report(record):
     coverage = _coverage(story)
     for name, count in {**_figures(story), **coverage}.items():
         print(f"{count:8}  {name}")
+    print(*latency.lines(story), sep="\n")
     is_clean = all(coverage.values())
     if not is_clean:
         print("FAILED  the run proves too little:", *(k for k, v in coverage.items() if not v))

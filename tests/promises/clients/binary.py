@@ -1,5 +1,6 @@
 """A client of the binary protocol that fails over, resumes, and settles its orders in doubt."""
 
+import collections
 import struct
 import time
 
@@ -9,6 +10,8 @@ from clients.trader import venue_data
 
 # It then hangs up, whatever is under way, and goes back to its own gateway.
 STAY_S = 3.7
+# By then the gateway that caused a doubt is back, and may have more to tell.
+ASK_AGAIN_S = 3.0
 
 
 class BinaryLink:
@@ -30,6 +33,8 @@ class BinaryLink:
         self._unsettled = {}  # By tag: its Inquiry, until it is denied or acknowledged.
         self._serials = {}  # By tag, for approvals not yet acknowledged.
         self._doubts = {}
+        self._settled = set()
+        self._to_ask_again = collections.deque()  # When, the tag and its Inquiry.
 
     @property
     def is_up(self):
@@ -37,7 +42,7 @@ class BinaryLink:
 
     @property
     def is_settled(self):
-        return not self._unsettled and not self._doubts
+        return not (self._unsettled or self._doubts or self._to_ask_again)
 
     def send(self, request):
         session, tag = self._session, request["tag"]
@@ -71,6 +76,7 @@ class BinaryLink:
             self._connect()
         now = time.monotonic()
         if now > self._leave_at:
+            self._trader.log.write("disconnected", cause="the client hung up")
             self._hang_up()
             # Only its own gateway can settle a doubt about an incarnation that is alive.
             is_stuck = self._doubts and self.gateway == self._home
@@ -79,6 +85,9 @@ class BinaryLink:
         if now > self._chores_at:
             self._chores_at = now + 0.05
             self._session.send(wire.HEARTBEAT, bytes(4))
+            while self._to_ask_again and self._to_ask_again[0][0] < now:
+                _, tag, inquiry = self._to_ask_again.popleft()
+                self._doubts[tag] = inquiry
             for inquiry in list(self._doubts.values())[:200]:
                 self._session.send(wire.INQUIRY, inquiry)
         for kind, body in self._session.receive(wait_s):
@@ -145,6 +154,10 @@ class BinaryLink:
 
     def _on_finding(self, body):
         tag = self._tags[struct.unpack_from("<Q", body, 8)[0]]
-        fate = wire.FATES[body[-8]]
-        if fate != "unknown" and self._doubts.pop(tag, None):
+        fate, _, is_unsent = body[-8:-5]
+        fate = "unsent" if is_unsent else wire.FATES[fate]
+        if fate != "unknown" and (inquiry := self._doubts.pop(tag, None)):
             self._trader.log.write("fate", tag=tag, fate=fate)
+            if tag not in self._settled:
+                self._settled.add(tag)
+                self._to_ask_again.append((time.monotonic() + ASK_AGAIN_S, tag, inquiry))

@@ -11,10 +11,7 @@ SUBMIT, AMEND, CANCEL, INQUIRY = range(10, 14)
 ANSWERED, ACKNOWLEDGED, REPORTED, CANCEL_REFUSED, FINDING = range(20, 25)
 REPORT_KINDS = ("fill", "cancelled", "rejected", "amended", "amend_rejected", "not_open")
 FATES = ("unknown", "absent", "denied", "approved")
-REASONS = {0: "none", 3: "invalid_order", 4: "no_headroom", 5: "deficit", 6: "kill_switch",
-           64: "budget_elsewhere", 65: "lease_expired", 66: "prices_stale", 67: "price_move",
-           68: "recalled", 69: "journal_behind", 71: "stale_connection",
-           72: "id_too_old", 73: "deadline_passed", 74: "gateway_down"}
+REASONS = {0: "none", **dict(enumerate(firm.BLOCKS, 1)), **dict(enumerate(firm.REFUSALS, 64))}
 TOKEN = struct.Struct("<QQq")
 
 

@@ -6,6 +6,7 @@ import headroom
 
 import firm
 from clients.binary_wire import token_name
+from clients.stopwatch import Stopwatch
 from clients.trader import venue_data
 
 
@@ -21,6 +22,7 @@ class EmbeddedLink:
         self.gateway = home
         self._trader = trader
         self._library = headroom.Gateway(plan["cluster_file"], home)
+        self._stopwatch = Stopwatch(headroom._native.library())
         self._approvals = {}  # By tag: the token and its quantity.
         self._tag_of_token = {}
         self._waiting = set()
@@ -37,13 +39,12 @@ class EmbeddedLink:
             firm.decimal(request["price"]), self._approvals.get(request["replaces"]),
             request["closes"], venue_data(request))
         self._waiting.add(request["tag"])
-        began = time.monotonic()
         if request["patience_us"]:
             if answer := self._library.submit(order, request["patience_us"] / 1e6):
                 self._on_answer(order, answer)
         else:
             answer = self._library.check(order)
-            self._on_answer(order, answer, call_s=time.monotonic() - began)
+            self._on_answer(order, answer, **self._stopwatch.reading)
 
     def repeat(self, request):
         """The package numbers its own orders, so it can't repeat one."""

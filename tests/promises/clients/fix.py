@@ -16,6 +16,7 @@ class FixLink:
         self._trader = trader
         self._session = Session(plan["fix"][home], name, plan["secret"], f"HEADROOM{home}")
         self._logons = 0
+        self._resets = 1  # The first Logon has one.
         self._unsettled = {}  # By tag, until it is denied or acknowledged.
         self._approved = set()
         self._traded = {}  # By OrderID: the count of resets at its first Trade, and its CumQty.
@@ -46,6 +47,9 @@ class FixLink:
     def poll(self, wait_s):
         for message in self._session.receive(wait_s):
             self._on_message(message)
+        if self._resets < self._session.resets:
+            self._resets = self._session.resets
+            self._trader.log.write("reset", gateway=self.gateway)
         if self._logons != self._session.logons:
             self._logons = self._session.logons
             for request in list(self._unsettled.values()):
@@ -97,11 +101,9 @@ class FixLink:
                 trader.on_report(tag, "amended")
         elif kind == "F":
             self._on_trade(tag, message)
-        elif kind == "4" and message.get(58):
-            trader.log.write("status", tag=tag, status="4", text=message[58])
         elif kind == "4":
             trader.on_report(tag, "cancelled")
-        elif kind == "I" or kind == "8" and message.get(103) == DUPLICATE_ORDER:
+        elif kind in "ID" or kind == "8" and message.get(103) == DUPLICATE_ORDER:
             trader.log.write("status", tag=tag, status=message[39])
         elif kind == "8":
             self._on_rejection(tag, message.get(58, ""), "rejected")
@@ -123,7 +125,7 @@ class FixLink:
             self._trader.log.write("fate", tag=tag, fate="absent")
         elif text.startswith("approved, but"):
             self._trader.log.write("fate", tag=tag, fate="approved")
-        elif verdict in ("block", "refuse-unavailable"):
+        elif reason in {"block": firm.BLOCKS, "refuse-unavailable": firm.REFUSALS}.get(verdict, ()):
             self._trader.on_answer(tag, reason)
         elif tag in self._approved:
             self._trader.on_report(tag, report, text=text)

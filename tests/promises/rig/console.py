@@ -42,4 +42,6 @@ class Console:
                 if sum(each["state"] == "ready" for each in view["gateways"]) >= gateways:
                     return view["shards"][0]["leader"]
             time.sleep(0.1)
-        raise RuntimeError(f"the cluster was not ready within {timeout_s} s: {view}")
+        state = view and ([node["name"] for node in view["nodes"] if not node["up"]],
+                          [each["state"] for each in view["gateways"]], view["shards"])
+        raise RuntimeError(f"not ready within {timeout_s} s. Down, gateways, shards: {state}")

@@ -1,5 +1,6 @@
-"""The risk desk: it moves money, throws the kill switch, watches positions and closes the books."""
+"""The risk desk: it moves money, sets and lifts rules, watches positions and closes the books."""
 
+import contextlib
 import itertools
 import time
 
@@ -9,6 +10,22 @@ from rig.console import Console
 
 PATIENCE_S = 60
 WITHDRAWAL = 120_000 * firm.UNIT
+CAP = 130_000 * firm.UNIT
+BANS = (("account", "halted-0"), ("symbol", "BBB"), ("gateway", 1), ("desk", "halted"),
+        ("quantity", 7))
+
+
+def _words_of_rule(kind, target):
+    """The commands that set it and lift it."""
+    if kind == "symbol":
+        return ["restrict", target], ["unrestrict", target]
+    if kind == "quantity":
+        return ["controls", "--quantity-max", target], ["controls", "--quantity-max", 0]
+    if kind == "cap":
+        return ["cap", target, firm.decimal(CAP)], ["cap", target, "none"]
+    scope = [kind] if kind == "firm" else [kind, target]
+    # Only the halted account's orders may end before their scripts say.
+    return ["kill", *scope, *["--cancel"] * (kind in ("account", "desk"))], ["revive", *scope]
 
 
 class Operator:
@@ -19,36 +36,50 @@ class Operator:
 
     def work(self, stop):
         for turn, account in enumerate(itertools.cycle(firm.accounts_of("cash"))):
-            self._transfer(account, -WITHDRAWAL)
-            self.halt(("account", "halted-0") if turn % 2 else ("desk", "halted"), stop)
-            self._transfer(account, WITHDRAWAL)
+            lower_limit = self.rule("cap", account.name) if turn % 2 else self._withdrawal(account)
+            with lower_limit, self.rule(*BANS[turn % len(BANS)]):
+                stop.wait(0.7)
             if turn == 2:
                 self._transfer(firm.ACCOUNTS["deficit-0"], -2 * firm.ACCOUNTS["deficit-0"].equity)
             if stop.wait(0.7):
                 return
 
-    def halt(self, scope, stop):
-        self._command("halt", ["kill", *scope, "--cancel"])
-        stop.wait(0.7)
-        self._log.write("reviving")
-        self._command("revive", ["revive", *scope])
+    @contextlib.contextmanager
+    def rule(self, kind, target=None):
+        """Its times mean the same as a fault's."""
+        setting, lifting = _words_of_rule(kind, target)
+        began, held = self._command(setting)
+        yield
+        undone, at = self._command(lifting)
+        self._log.write("rule", kind=kind, target=target, began=began, held=held, undone=undone,
+                        at=at, **{"amount": CAP} if kind == "cap" else {})
+
+    @contextlib.contextmanager
+    def _withdrawal(self, account):
+        self._transfer(account, -WITHDRAWAL)
+        yield
+        self._transfer(account, WITHDRAWAL)
 
     def _transfer(self, account, amount):
         words = ["deposit" if amount > 0 else "withdraw", account.name, firm.decimal(abs(amount))]
         # The second time must change nothing.
-        self._command("transfer", words, times=2, account=account.name, amount=amount)
+        began, at = self._command(words, times=2)
+        self._log.write("transfer", began=began, at=at, account=account.name, amount=amount)
 
-    def _command(self, event, words, times=1, **fields):
+    def _command(self, words, times=1):
+        """Returns when it was first asked for, and when it was first in force."""
         identity = f"{next(self._ids):x}"
-        began = time.monotonic()
-        for time_number in range(times):
-            while (done := self._layout.command(*words, "--why", "test", "--id", identity,
-                                                "--timeout", 3)).returncode:
-                if time.monotonic() > began + PATIENCE_S:
-                    raise RuntimeError(f"{words} never took effect: {done.stdout}{done.stderr}")
+        why, began, in_force = f"test-{identity}-end", time.monotonic(), []
+        while len(in_force) < times:
+            done = self._layout.command(*words, "--why", why, "--id", identity, "--timeout", 3)
+            if done.returncode == 0:
+                in_force.append(time.monotonic())
+            elif time.monotonic() > began + PATIENCE_S:
+                raise RuntimeError(f"{words} never took effect: {done.stdout}{done.stderr}")
+            else:
                 time.sleep(0.1)
-            if time_number == 0:
-                self._log.write(event, began=began, **fields)
+        self._log.write("command", words=" ".join(map(str, words)), why=why)
+        return began, in_force[0]
 
 
 def watch(layout, name, stop):
@@ -69,6 +100,7 @@ def close_books(layout):
         log.write("final", **books)
     log.write("left_open", orders=sum(each["open_orders"]
                                       for each in console.get("overview")["gateways"]))
+    log.write("actions", text=layout.command("actions").stdout)
     for table in record.TABLES:
         done = layout.command("export", table, layout.record / f"{table}.csv")
         if done.returncode:

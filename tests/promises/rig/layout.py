@@ -38,6 +38,11 @@ def write_reference(folder):
               [(each.name, each.symbol, each.position) for each in accounts if each.position])
 
 
+def _own_loopback_address():
+    """A port is free while its node is down, so runs that shared an address could take it."""
+    return "127." + ".".join(str(2 + secrets.randbelow(250)) for _ in range(3))
+
+
 def _free_base_port(host):
     for base in random.SystemRandom().sample(range(20_000, 32_000), 100):
         with contextlib.suppress(OSError):
@@ -49,13 +54,13 @@ def _free_base_port(host):
 
 def prepare(options):
     """Writes all that a machine needs. For several machines, copy the folder to each."""
-    folder = options.folder
+    folder, home = options.folder, options.host or _own_loopback_address()
     write_reference(folder / "reference")
     placed = "".join(f'"{node}".host = "{host}"\n'
                      for node, host in (place.split("=") for place in options.place))
     (folder / "cluster.toml").write_text(
-        f'[cluster]\nhost = "{options.host}"\n'
-        f"base_port = {options.base_port or _free_base_port(options.host)}\n"
+        f'[cluster]\nhost = "{home}"\n'
+        f"base_port = {options.base_port or _free_base_port(home)}\n"
         f'ring_folder = "{options.ring_folder or "rings"}"\n'
         f'[topology]\ngateways = {COUNTS["gateway"]}\n'
         f'[settings]\nanswer_when = "{options.answer_when}"\n'

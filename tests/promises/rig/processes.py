@@ -3,17 +3,17 @@
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import firm
+from rig import hooks
 from rig.layout import CLIENTS, EMBEDDED, write_csv, write_reference
 
 SUITE = Path(__file__).resolve().parents[1]
-REPAIRS = {"kill": "start", "wipe": "start", "rollback": "start", "pause": "resume", "cut": "heal"}
+DAMAGE_SPACING_BYTES = 300_000
 
 
 class Processes:
@@ -62,6 +62,23 @@ class Processes:
         self.start("feed:0")
         return shock_at
 
+    def apply(self, action, node):
+        if action in hooks.HOOKS:
+            hooks.write(self._hooks_of(node), *hooks.HOOKS[action])
+        else:
+            getattr(self, action)(node)
+
+    def repair(self, action, node):
+        if action in hooks.HOOKS:
+            hooks.write(self._hooks_of(node), *hooks.HEALED)
+        elif action == "pause":
+            self._signal(node, signal.SIGCONT)
+        else:
+            self.start(node)
+
+    def log_of(self, node):
+        return self._layout.folder / "logs" / f"{_folder_name(node)}.log"
+
     def kill(self, node):
         self._signal(node, signal.SIGKILL)
         self._running.pop(node).wait()
@@ -70,19 +87,17 @@ class Processes:
         self._signal(node, signal.SIGSTOP)
         os.waitid(os.P_PID, self._running[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
-    def resume(self, node):
-        self._signal(node, signal.SIGCONT)
-
-    def cut(self, node, is_cut=True):
-        """Uses the hook that `testing.fault_hooks` turns on (docs/simulators.md)."""
-        with open(self._layout.data / "run" / f"{_folder_name(node)}.faults", "r+b", 0) as file:
-            count, = struct.unpack("<Q", file.read(8))
-            os.pwrite(file.fileno(), struct.pack("<Q", count + 1), 0)
-            os.pwrite(file.fileno(), bytes([is_cut, is_cut]), 8)
-            os.pwrite(file.fileno(), struct.pack("<Q", count + 2), 0)
-
-    def heal(self, node):
-        self.cut(node, is_cut=False)
+    def damage(self, node):
+        """Kills a keeper, and flips bits all through its segments (docs/journals.md)."""
+        self.kill(node)
+        segments = list((self._layout.data / _folder_name(node)).rglob("*.log"))
+        if not segments:
+            raise RuntimeError(f"{node} has no segment to damage")
+        for segment in segments:
+            content = bytearray(segment.read_bytes())
+            for offset in range(DAMAGE_SPACING_BYTES, len(content), DAMAGE_SPACING_BYTES):
+                content[offset] ^= 1
+            segment.write_bytes(content)
 
     def wipe(self, node):
         self.kill(node)
@@ -104,6 +119,9 @@ class Processes:
             self.kill(node)
         shutil.rmtree(self._layout.rings, ignore_errors=True)
 
+    def _hooks_of(self, node):
+        return self._layout.data / "run" / f"{_folder_name(node)}.faults"
+
     def _copy_of(self, node):
         return self._layout.folder / "copies" / _folder_name(node)
 
@@ -115,7 +133,7 @@ class Processes:
     def _spawn(self, name, *words):
         environment = {**os.environ, "PYTHONPATH": str(SUITE.parents[1] / "python"),
                        "HEADROOM_LIBRARY": str(self._layout.build / "libheadroom.so")}
-        with open(self._layout.folder / "logs" / f"{_folder_name(name)}.log", "ab") as log:
+        with open(self.log_of(name), "ab") as log:
             self._running[name] = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", *map(str, words)], cwd=SUITE, env=environment,
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)

@@ -5,18 +5,29 @@ import functools
 import random
 import time
 
+from rig.console import Console
 from rig.layout import COUNTS, NODES, OUTSIDE_WORLD
-from rig.processes import REPAIRS
 
 LEADER = "ledger:leader"
 LEDGERS = ("ledger:0", "ledger:1", "ledger:2")
+KEEPERS = ("keeper:0", "keeper:1", "keeper:2")
+SITE = [node for node in NODES if node not in OUTSIDE_WORLD]
+ACTIONS = ("kill", "wipe", "rollback", "pause", "cut")
 # Longer than a lease and its margins, so that a silent gateway is given up for dead.
 HOLD_S = 1.7
+BRIEF_S = 0.3
+SHOCK_NOTICE_S = 2.0
+REBUILT = b"Every copy is whole again"
+
+
+def _each(action, nodes):
+    return [(action, node) for node in nodes]
 
 
 class Director:
-    def __init__(self, layout, processes, console, log, seed):
-        self._layout, self._processes, self._console, self._log = layout, processes, console, log
+    def __init__(self, layout, processes, operator, log, seed):
+        self._layout, self._processes, self._operator, self._log = layout, processes, operator, log
+        self._console = Console(layout)
         self._random = random.Random(seed)
         self._leader = None
         # Journals allow for the loss of one disk in three, so only this keeper loses its own.
@@ -27,6 +38,8 @@ class Director:
         scenes.append(self.lose_unsaved)
         self._random.shuffle(scenes)
         scenes.insert(len(scenes) // 2, self.shock)
+        if form == "long":
+            scenes.append(self.replace_every_keeper)
         self._rest()
         for node in NODES:
             if node.startswith(("gateway", "keeper", "ledger")):
@@ -37,7 +50,7 @@ class Director:
 
     def shock(self, with_faults=True):
         """Prices fall 5% just after a gateway is cut off, and a leader dies just after that."""
-        shock_at = self._processes.plan_shock(2.0)
+        shock_at = self._processes.plan_shock(SHOCK_NOTICE_S)
         time.sleep(max(0, shock_at - 0.05 - time.monotonic()))
         with self._faults([("cut", self._any("gateway"))] if with_faults else []):
             time.sleep(max(0, shock_at - time.monotonic()))
@@ -48,9 +61,32 @@ class Director:
 
     def lose_unsaved(self):
         """A gateway loses its machine while nothing can be saved: only the exchanges know."""
-        with self._faults([("kill", f"keeper:{each}") for each in range(COUNTS["keeper"])]):
+        with self._faults(_each("kill", KEEPERS)):
             time.sleep(0.4)
             self._hold([("wipe", "gateway:0")], 0.5)
+
+    def restart_beside_absent_keeper(self):
+        with self._faults([("pause", "keeper:0")]):
+            self._hold([("kill", "keeper:1")], 0.1)
+            time.sleep(HOLD_S)
+
+    def restart_while_halted(self):
+        with self._operator.rule("firm"):
+            self._hold(_each("kill", SITE))
+            self._rest()
+
+    def replace_every_keeper(self):
+        """Afterwards, all that was saved before exists only in rebuilt copies."""
+        # The first may still have damage that nobody has read.
+        for keeper in sorted(KEEPERS, key=lambda each: each != self._keeper):
+            log = self._processes.log_of(keeper)
+            before = log.read_bytes().count(REBUILT)
+            self._hold([("wipe", keeper)], BRIEF_S)
+            give_up = time.monotonic() + 60
+            while log.read_bytes().count(REBUILT) == before:
+                if time.monotonic() > give_up:
+                    raise RuntimeError(f"{keeper} never rebuilt its copies")
+                time.sleep(0.1)
 
     def _short(self):
         return [functools.partial(self._hold, faults) for faults in (
@@ -65,21 +101,36 @@ class Director:
             *self._outages())]
 
     def _long(self):
-        singles = [[(action, self._target(action, role))] for action in REPAIRS
+        singles = [[(action, self._target(action, role))] for action in ACTIONS
                    for role in ("gateway", "gateway", "leader", "ledger", "keeper", "risk",
                                 "prices", "etcd") if (action, role) != ("cut", "etcd")]
-        mixed = [[(action := self._random.choice(list(REPAIRS)), self._target(action, role))
+        mixed = [[(action := self._random.choice(ACTIONS), self._target(action, role))
                   for role in ("gateway", "leader", "keeper", "risk", "prices")] for _ in range(5)]
-        held = singles + self._outages() + [[("kill", f"etcd:{each}") for each in range(3)]]
+        brief = [[(action, self._any("gateway"))] for action in ("pause", "cut")]
+        held = singles + self._outages() + self._oddities()
         return ([functools.partial(self._hold, faults) for faults in held]
+                + [functools.partial(self._hold, faults, BRIEF_S) for faults in brief]
+                + [self.restart_beside_absent_keeper, self.restart_while_halted]
                 + [functools.partial(self._hold, faults, self._random.uniform(0.05, 3))
                    for faults in mixed + self._random.sample(singles, 8)])
 
     def _outages(self):
-        return [[("pause", ledger) for ledger in LEDGERS],
-                [("pause", "keeper:0"), ("pause", "keeper:2")],
+        return [_each("pause", LEDGERS),
+                _each("pause", ("keeper:0", "keeper:2")),
+                _each("slow_disk", ("keeper:0", "keeper:1")),
                 [("pause", "feed:0")],
-                [("kill", node) for node in NODES if node not in OUTSIDE_WORLD]]
+                _each("kill", SITE)]
+
+    def _oddities(self):
+        one_way = [[(action, self._target(action, role))] for action in ("cut_in", "cut_out")
+                   for role in ("gateway", "leader", "keeper")]
+        return [*one_way,
+                _each("kill", ("etcd:0", "etcd:1", "etcd:2")),
+                _each("kill", LEDGERS + KEEPERS),
+                _each("pause", ("prices:0", "prices:1")),
+                [("damage", self._keeper)],
+                [("cut", "exchange:0"), ("wipe", self._any("gateway"))],
+                [*_each("drift", LEDGERS), ("cut_from_ledgers", self._any("gateway"))]]
 
     def _target(self, action, role):
         if role == "keeper" and action in ("wipe", "rollback"):
@@ -98,12 +149,12 @@ class Director:
         faults = [(action, self._leader if node == LEADER else node) for action, node in faults]
         began = time.monotonic()
         for action, node in faults:
-            getattr(self._processes, action)(node)
+            self._processes.apply(action, node)
         held = time.monotonic()
         yield
         undone = time.monotonic()
         for action, node in faults:
-            getattr(self._processes, REPAIRS[action])(node)
+            self._processes.repair(action, node)
             self._log.write("fault", action=action, node=node, began=began, held=held,
                             undone=undone)
 

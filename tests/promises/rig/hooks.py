@@ -1,0 +1,29 @@
+"""The faults that a node inflicts on itself under `testing.fault_hooks` (docs/simulators.md)."""
+
+import os
+import struct
+
+import firm
+
+LEDGER_ROLE, WHOLE_ROLE = 1, 2**32 - 1
+# Just inside what the promises assume: twice the lease margin over one term.
+DRIFT_PPM = 90_000
+
+# The offset and the bytes of each.
+HOOKS = {
+    "cut": (8, bytes([1, 1])),
+    "cut_in": (8, bytes([1, 0])),
+    "cut_out": (8, bytes([0, 1])),
+    "cut_from_ledgers": (8, struct.pack("<BBHiII", 1, 1, 1, 0, LEDGER_ROLE, WHOLE_ROLE)),
+    "drift": (12, struct.pack("<i", DRIFT_PPM)),
+    "slow_disk": (152, struct.pack("<q", round(firm.SLOW_SYNC_S * 1e9))),
+}
+HEALED = (8, bytes(152))
+
+
+def write(path, offset, fields):
+    with open(path, "r+b", 0) as file:
+        changes, = struct.unpack("<Q", file.read(8))
+        os.pwrite(file.fileno(), struct.pack("<Q", changes + 1), 0)
+        os.pwrite(file.fileno(), fields, offset)
+        os.pwrite(file.fileno(), struct.pack("<Q", changes + 2), 0)
