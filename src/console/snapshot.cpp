@@ -94,8 +94,6 @@ std::uint64_t Traffic::count(Verdict verdict) const {
     return count;
 }
 
-std::uint64_t Traffic::orders() const { return sum_of(answers); }
-
 double Traffic::per_s(std::uint64_t count) const {
     return seconds > 0 ? static_cast<double>(count) / seconds : 0;
 }

@@ -21,7 +21,6 @@ struct Traffic {
     static std::optional<Traffic> between(const GatewayView& before, const GatewayView& after);
     void add_counts(const Traffic& other);
     [[nodiscard]] std::uint64_t count(Verdict verdict) const;
-    [[nodiscard]] std::uint64_t orders() const;
     [[nodiscard]] double per_s(std::uint64_t count) const;
 };
 
