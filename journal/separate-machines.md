@@ -1,86 +1,128 @@
-# Separate machines: the promises, but not the size
+# Separate machines: the size holds, and the links gave way first
 
 Three claims need real machines: that syncs survive a power cut, that 60 gateways carry 2M and 4M
-orders a second, and that the audit can align many clocks. **Only the first has been tested.**
-The plan was virtual machines on a tunnelled network, and three attempts to start 10 to 15 of them
-failed. Six came up later, and `tests/promises` ran on them through real power loss: it lost no approval,
-and found that an amend known only from an exchange was exported with its whole charge. What follows is the rehearsal of that run on one machine.
+orders a second, and that the audit can align many clocks. All three held. But **two runs without
+faults failed their audit**, and the runs showed faults that loopback had hidden.
 
-Every figure is from one run on a 32-core AMD EPYC virtual machine that was busy with other work, at
-a load average of 28 or more. Counts of orders mean more than times.
+Every figure is from one run at 345792d, on up to 84 AMD EPYC virtual machines: 60 gateways with 2
+cores (a few with 3 or 4), and with 4 cores each, 6 ledgers, 6 keepers, 4 or 6 exchanges and 3 price
+relays. Risk had 14 cores. Traffic went through tunnels that use the machines' own cores, with a round
+trip of 2 ms or longer, and processors can differ by a factor of two. So counts mean more than times.
+[benchmarks.md](../docs/benchmarks.md#several-machines) has the commands.
 
-## The rehearsal
+## Power cuts in a shock
 
-Fifteen pretend machines each had a loopback address, a data folder and a history folder. Nodes ran
-under `headroom node` and `headroom play`, then `headroom settle`, and the whole history was audited.
-A fault was SIGKILL or SIGSTOP, and a killed gateway lost its ring. **A kill keeps the page cache, so
-it tests no sync**, and all nodes read one clock. No partition was rehearsed.
+The busiest gateway's machine lost power at the shock, and later that of the first shard's leader.
+Each was started again after 1.2 to 1.6 s, without its unsynced writes and its shared memory.
 
-At 63f2b3f: `shock`, 4 gateways, 3,000 accounts, 50,000 orders/s, a `tick` of 1 ms and 3 ms added to
-each round trip.
+| `shock` | 2M orders/s for 20 s | 4M for 12 s |
+| --- | --- | --- |
+| orders, all audited | 41,982,021 | 52,139,274 |
+| violations | 0 | 0 |
+| clocks, and the doubt between them | 71, 6.5 ms | 73, 4.5 ms |
+| `unacknowledged_lost` | 1,885 | 1,562 |
+| `failover_ms_max`, `reclaim_ms_max` | 369, 1,523 | 498, 1,729 |
+| `denied_valid_ppm`, `yield` | 36,380, 0.982 | 95,400, 0.920 |
+| `late_ppm` (an empty check's) | 92,820 (6,546) | 106,200 (7,507) |
+| check p50, p99 | 301 ns, 1,047 ns | 291 ns, 875 ns |
+| `shock_reaction_ms` | 6 | 38 |
+| `approved_over_true_limit_after_reaction` | 0 | 27 |
 
-| faults | orders | violations | `unacknowledged_lost` | `failover_ms_max` | `reclaim_ms_max` | worst fill lag, ms |
-| --- | --- | --- | --- | --- | --- | --- |
-| In turn: a gateway, a leader and a keeper killed; a gateway and a ledger paused | 1,051,079 | 0 | 12 | 285 | 1,086 | 271 |
-| All but the exchanges and the feed killed for 1.3 to 1.7 s, across the shock | 649,501 | 0 | 103 | 1,717 | 2,866 | 1,754 |
+After the leader's cut, one healthy gateway at 2M and three at 4M lost their leases and began new
+lives. The reaction to the shock varies: without faults it took 35 ms at 2M and 138 ms at 4M, and let
+133 and 450 orders over the true limit after the 5 ms allowed.
 
-The second row's times include the outage.
+In another run one keeper's machine of six was destroyed 10 s into 100 s, at 130,000 orders/s on four
+gateways. The audit was clean, nothing was refused for it, and the slowest save took 34 ms. No machine
+came up to replace it, so repair is untested here. Earlier, `tests/promises` ran through power cuts
+on six machines, and found an amend known only from an exchange exported with its whole charge.
 
-It showed three gaps in the tools:
+## The late answers were mostly the machines'
 
-- A cluster needs the workload's reference files on every machine, and `generate` wrote them only
-  along with every order. `generate --reference-only` takes 0.6 s on two cores for a 60M-order workload.
-- Late answers had no floor to be read against. `play --floor` gives each gateway its own.
-- We assumed that only a gateway's history had to outlive its machine. Deleting a leader's along with
-  its disk gave 5,445 false `stale_approval`s, since only the leader traces its renewals. Excusing them
-  would blind the audit at a failover, so the rule stays and the history must be copied off first. A
-  shorter run that did so was clean.
+With `peak` at 2M, 85,000 answers in a million were late, against 6,600 for an empty check. In a
+`shock` run, 4,265 of the check threads' 4,689 stalls of over 1 ms ended at one point, fixed for each
+machine, of a 100 ms cycle. That is the mark of a host's CPU quota, which a spinning thread and a
+tunnel together exceed, and which an empty check, sending no orders, doesn't. We mixed sizes in one
+run, at 44,000 to 97,000 orders/s a gateway:
+
+| cores | answers later than 100 us, per million, on four machines each |
+| --- | --- |
+| 2 | 122,480; 123,056; 167,865; 171,615 |
+| 3 | 65; 747; 2,322; 11,151 |
+| 4 | 454; 1,145; 1,610; 45,617 |
+
+The last machine stalled for about 45 ms once a second, as Linux makes a spinning `SCHED_FIFO` thread
+do. At ordinary priority, the four 4-core gateways of the keeper run had a `late_ppm` of 6,566, against
+3,880 for an empty check.
+
+## A slow exchange started a storm
+
+Fill lag p99 was 7 ms with 15 gateways and 120 ms with 60. The simulated exchanges were full: six in
+place of four took it to 31 ms. At 4M six were full too, and gateways refused orders with
+`prices_stale`. We suspected the relays, then the quota. But the refusals fell mostly on the busiest
+gateways, even with 4 cores, and their traffic doubled at those moments. A stream that made no progress
+for 100 ms sent its whole window again, up to 131,072 orders, every 100 ms. One seed of `shock` at 4M:
+
+| resend after | `prices_stale` | slowest save | `denied_valid_ppm` |
+| --- | --- | --- | --- |
+| 100 ms | 174,578 | 592 ms | 62,510 |
+| 2 s | 1,167 | 99 ms | 51,770 |
+
+A long wait would slow every real recovery, so since 8594d80 a sender probes first.
 
 ## The three answer settings
 
-At 25e4fc8. The second run of each setting wipes three gateways in turn, each for 0.5 s. All audits
-were clean.
+`peak` at 270,000 orders/s on eight gateways of 3 or 4 cores, with a deadline of 100 ms. The busiest
+one lost power for 1.4 s, which caused about 31,000 of the denials per million.
 
-```
-headroom bench peak --gateways 4 --rate 130000 --tick-rate 50000 --seconds 9 --risk-cores 2 \
-  --round-trip-ms 3 --answer-when SETTING [--faults wipes.csv]
-```
-
-| setting | answer p50 | answer p99 | `denied_valid_ppm` | `late_ppm` (floor) | wiped: `unacknowledged_lost` | wiped: outcome unknown to the client |
+| setting | answer p50 | answer p99 | `missed_ppm` | `denied_valid_ppm` | `unacknowledged_lost` | outcome unknown to the client |
 | --- | --- | --- | --- | --- | --- | --- |
-| `recorded` | 279 ns | 4.2 ms | 11,697 | 59,059 (1,103) | 87 | 0 |
-| `copied` | 3.8 ms | 13.4 ms | 11,178 | 985,792 (11,689) | 0 | 167 |
-| `saved` | 4.3 ms | 7.7 ms | 10,403 | 985,758 (570) | 0 | 228 |
+| `recorded` | 371 ns | 1.1 ms | 64,590 | 39,390 | 107 | 0 |
+| `copied` | 2.1 ms | 18 ms | 1,000,000 | 40,160 | 0 | 229 |
+| `saved` | 4.5 ms | 20 ms | 1,000,000 | 39,500 | 0 | 193 |
 
-The stricter settings lose no approval, but every approval is late, and the orders that were waiting
-at the crash end with an unknown outcome. On this disk `saved` costs only 0.5 ms more than `copied`.
-The tails follow the machine's other work: nothing makes `copied` slower than `saved`.
-
-The same six runs without added delay were clean too, but in five of them an empty check was late
-for over half of the orders, so their times say nothing.
+The stricter settings lose no approval, but every approval is late. A rehearsal on one machine, at
+130,000 orders/s with a 3 ms round trip and three wiped gateways, agreed: 87 lost, against 0 and 0.
 
 ## More gateways and more shards
 
-At 63f2b3f: `peak` for 8 s at only 300,000 orders/s and 100,000 ticks/s, 12,000 accounts, a `tick` of
-2 ms and a 3 ms round trip. Check threads slept between orders and the load average passed 300, so
-late answers are left out. All audits were clean.
+`peak` at 33,000 orders/s a gateway, with six exchanges. Check threads slept between orders, so that
+two gateways could share a machine, and lateness is left out.
 
-| gateways | shards | `denied_valid_ppm` | `yield` | refill messages/s | cores of a ledger node: mean, most | fill lag p99, ms | `saved_us` p99 |
+| gateways | shards | `denied_valid_ppm` | save p50, p99, ms | fill lag p99, ms | refills/s | busiest ledger, cores | audit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 15 | 3 | 12,300 | 0.994 | 12,150 | 0.29, 0.29 | 15 | 15,990 |
-| 60 | 3 | 17,640 | 0.985 | 27,130 | 0.33, 0.53 | 62 | 31,720 |
-| 120 | 3 | 24,770 | 0.973 | 34,710 | 0.41, 0.41 | 213 | 89,130 |
-| 60 | 1 | 17,800 | 0.985 | 9,153 | 0.24, 0.58 | 67 | 23,330 |
-| 60 | 6, on 6 nodes | 17,070 | 0.985 | 48,790 | 0.29, 0.42 | 49 | 25,690 |
+| 15 | 6 | 10,800 | 8.7, 32 | 11 | 24,140 | 0.39 | clean |
+| 60 | 6 | 12,820 | 9.0, 25 | 32 | 70,480 | 0.50 | clean |
+| 120 | 6 | 37,640 | 13, 145 | 172 | 108,800 | 0.83 | **failed** |
+| 60 | 1 | 13,140 | 7.9, 16 | 160 | 11,330 | 0.93 | clean |
+| 60 | 3 | 12,350 | 8.0, 17 | 55 | 45,030 | 0.69 | **failed** |
+| 60 | 3, again | 12,690 | 8.3, 19 | 58 | 33,040 | 0.66 | clean |
+| 60 | 12 | 14,280 | 9.2, 25 | 45 | 98,080 | 0.61 | clean |
 
-- Orders denied with room double from 15 to 120 gateways, and over 99% are `budget_elsewhere`. Some of
-  that growth may come from the starved processes.
-- At this rate more shards deny no fewer orders. Six send five times the messages of one, and the
-  busiest ledger node still uses 0.42 cores against 0.58.
-- The shared machine gave out before any node did, so these runs don't show what limits a real cluster.
+More shards deny no fewer orders. One shard carries 2M a second, but on a full core and with late
+fills. With 12, on six nodes, one gateway lost its lease without a fault. With 120 gateways the storm
+caused over a quarter of the denials.
 
-## Still to run
+## The failed audits
 
-Real power cuts of a gateway, a leader, a keeper and all machines; a destroyed keeper and ledger;
-partitions; 60 gateways at 2M and 4M orders/s; and the two tables above on a real network.
-[benchmarks.md](../docs/benchmarks.md#several-machines) has the commands.
+Both runs were still unsettled 30 s after their end. The books were then read while exchanges went on
+trading, and the audit found 1,226 and 1,042 `fill_count`, and 1 and 205 `leaked_budget`. It found no
+overspend.
+
+With 120 gateways, a few links from a gateway to an exchange stood still for seconds: the last orders of
+an 8 s run arrived at 39 s. The storm may explain that. It hardly explains the run with three shards,
+which showed no sign of overload, yet ended with 5,239 reports unconfirmed at one exchange. The same
+seed did not do it again. **We don't know whether a tunnel or our own link stalled.** A third run failed
+only because two of its gateways never took part.
+
+## Smaller findings
+
+- A ledger node that never leads has its clock bounded on one side only. That raised the doubt from 5 ms
+  to 98 to 205 ms, so the audits of `recorded`, `copied`, the mixed sizes, and 1, 3 and 12 shards were
+  weaker than the rest. Since 8d51206 such a clock is left out.
+- In 6 of 20 first starts a ledger raised the false alert that the keepers had lost an entry.
+- Only a leader traces its renewals, so its history must outlive its machine. Deleting it in a rehearsal
+  gave 5,445 false `stale_approval`s. Excusing them would blind the audit at a failover.
+
+Not run at this size: partitions, a replaced keeper or ledger, a cut of every machine at once, and
+the fixes named above.
