@@ -114,8 +114,8 @@ void add_bench(Commands& commands) {
     add_choice(command, "--waiting", options.waiting, bench::waitings_by_name(),
                "What a check thread does between orders");
     std::map<std::string, AnswerWhen> moments;
-    for (std::uint8_t moment = 0; moment < answer_when_names.size(); ++moment) {
-        moments.emplace(answer_when_names[moment], AnswerWhen{moment});
+    for (std::size_t moment = 0; moment < answer_when_names.size(); ++moment) {
+        moments.emplace(answer_when_names[moment], static_cast<AnswerWhen>(moment));
     }
     add_choice(command, "--answer-when", options.answer_when, moments,
                "How safe an approval is when it is answered");
