@@ -1,5 +1,7 @@
 #include "records/codec.h"
 
+#include "base/prefetch.h"
+
 namespace headroom::records {
 namespace {
 
@@ -14,6 +16,27 @@ constexpr std::uint8_t new_connection = 1 << 5;
 constexpr std::uint8_t own_charge = 1 << 6;  // The charge is not quantity x unit charge.
 constexpr std::uint8_t new_incarnation = 1 << 7;
 constexpr int report_shift = 2;  // Reports use bits 2 to 4 for their kind.
+constexpr std::uint8_t fill_tag = raw(Kind::report) | raw(ReportKind::fill) << report_shift;
+
+constexpr std::uint64_t zigzag(std::uint64_t number) { return number << 1 ^ (0 - (number >> 63)); }
+
+// Moves each seven of the low 56 bits to a byte of their own.
+constexpr std::uint64_t spread(std::uint64_t bits) {
+    bits = (bits & 0x0000'0000'0fff'ffff) | (bits & 0x00ff'ffff'f000'0000) << 4;
+    bits = (bits & 0x0000'3fff'0000'3fff) | (bits & 0x0fff'c000'0fff'c000) << 2;
+    return (bits & 0x007f'007f'007f'007f) | (bits & 0x3f80'3f80'3f80'3f80) << 1;
+}
+
+// Lengths can't be predicted, so a loop over the bytes would spend its time on wrong branches.
+// This may overwrite seven bytes beyond the end that it returns.
+[[gnu::always_inline]] inline std::uint8_t* put_number(std::uint8_t* out, std::uint64_t number) {
+    for (; number >> 56 != 0; number >>= 7) *out++ = static_cast<std::uint8_t>(number | 128);
+    const auto continued = static_cast<unsigned>(std::bit_width(number | 1) - 1) / 7;
+    const std::uint64_t marks = 0x8080'8080'8080'8080 & ~(UINT64_MAX << 8 * continued);
+    const std::uint64_t bytes = spread(number) | marks;
+    std::memcpy(out, &bytes, sizeof bytes);
+    return out + continued + 1;
+}
 
 // The writer and the reader walk a record with the same function, transcribe(), so that they
 // can't disagree. Each field goes as its zigzag difference from `base`, seven bits to a byte.
@@ -21,11 +44,18 @@ struct Put {
     std::uint8_t* out;
 
     template <class Field>
-    void operator()(const Field& field, std::uint64_t base = 0) {
-        const std::uint64_t difference = static_cast<std::uint64_t>(field) - base;
-        std::uint64_t rest = difference << 1 ^ (0 - (difference >> 63));
-        for (; rest >= 128; rest >>= 7) *out++ = static_cast<std::uint8_t>(rest | 128);
-        *out++ = static_cast<std::uint8_t>(rest);
+    [[gnu::always_inline]] void operator()(const Field& field) {
+        out = put_number(out, zigzag(static_cast<std::uint64_t>(field)));
+    }
+    // A field that has a base is nearly always close to it.
+    template <class Field>
+    [[gnu::always_inline]] void operator()(const Field& field, std::uint64_t base) {
+        const std::uint64_t number = zigzag(static_cast<std::uint64_t>(field) - base);
+        if (number < 128) {
+            *out++ = static_cast<std::uint8_t>(number);
+        } else {
+            out = put_number(out, number);
+        }
     }
 };
 
@@ -52,14 +82,15 @@ std::int64_t plain_charge(const Record& record) {
 }
 
 template <class Code, class RecordType>
-void transcribe(Code& code, std::uint8_t tag, RecordType& record, Record& previous) {
+[[gnu::always_inline]] inline void transcribe(Code& code, std::uint8_t tag, RecordType& record,
+                                              Record& previous) {
     if (tag & new_incarnation) {
         code(record.token.incarnation);
         previous.token.incarnation = record.token.incarnation;
     }
     code(record.token.serial, previous.token.serial);
     if (!is_answer(record.kind)) {
-        if (record.kind == Kind::report && record.report == ReportKind::fill) {
+        if ((tag & ~new_incarnation) == fill_tag) {
             code(record.quantity);
             code(record.price.micros);
         }
@@ -86,8 +117,7 @@ std::uint8_t tag_of(const Record& record, const Record& previous) {
     std::uint8_t tag = raw(record.kind);
     if (record.token.incarnation != previous.token.incarnation) tag |= new_incarnation;
     if (!is_answer(record.kind)) return tag | raw(record.report) << report_shift;
-    if (record.side == Side::sell) tag |= sells;
-    if (record.is_market) tag |= at_market;
+    tag |= (record.side == Side::sell) * sells | record.is_market * at_market;
     if (record.replaces != 0) tag |= amends;
     if (record.connection != previous.connection) tag |= new_connection;
     if (record.charge.micros != plain_charge(record)) tag |= own_charge;
@@ -124,6 +154,7 @@ void EntryWriter::add(const Record& record) {
     if (bytes_.size() < size_ + record_bytes_max) bytes_.resize(2 * size_ + record_bytes_max);
     const std::uint8_t tag = tag_of(record, previous_);
     bytes_[size_] = tag;
+    prefetch_to_write(&bytes_[size_ + record_bytes_max - 1]);
     Put put{&bytes_[size_ + 1]};
     transcribe(put, tag, record, previous_);
     size_ = static_cast<std::size_t>(put.out - bytes_.data());

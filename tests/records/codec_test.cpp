@@ -49,6 +49,20 @@ TEST(Codec, EveryKindOfRecordComesBackTheSame) {
     EXPECT_EQ(read_entry(entry).value(), samples());
 }
 
+TEST(Codec, NumbersOfEveryLengthTakeSevenBitsToAByte) {
+    const auto fill_of = [](Quantity quantity) {
+        return Record{.kind = Kind::report, .token = {ours}, .quantity = quantity};
+    };
+    const std::size_t shortest = entry_of({fill_of(0)}).size();
+    for (std::size_t bits = 0; bits < 63; ++bits) {
+        for (const Quantity quantity : {(Quantity{1} << bits) - 1, -(Quantity{1} << bits)}) {
+            const Buffer entry = entry_of({fill_of(quantity)});
+            EXPECT_EQ(entry.size(), shortest + bits / 7) << quantity;
+            EXPECT_EQ(read_entry(entry).value(), std::vector{fill_of(quantity)});
+        }
+    }
+}
+
 TEST(Codec, ACutOrNewerEntryIsRefused) {
     Buffer entry = entry_of(samples());
     EXPECT_FALSE(read_entry(Bytes(entry).first(entry.size() - 1)));

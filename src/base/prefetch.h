@@ -1,0 +1,23 @@
+// Hints that start a cache miss early, so that it overlaps with other work. Any address is safe.
+#pragma once
+
+#include <cstddef>
+
+namespace headroom {
+
+inline constexpr std::size_t cache_line_bytes = 64;
+
+inline void prefetch_to_read(const void* address) { __builtin_prefetch(address); }
+
+// A line that was fetched for reading must be asked for again before a store, if another core has
+// it too. For baseline x86-64 the compiler fetches only for reading, though a processor that lacks
+// this instruction ignores it.
+inline void prefetch_to_write(const void* address) {
+#ifdef __x86_64__
+    asm volatile("prefetchw (%0)" : : "r"(address));
+#else
+    __builtin_prefetch(address, 1);
+#endif
+}
+
+}  // namespace headroom
