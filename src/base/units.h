@@ -58,7 +58,7 @@ inline Price price_near(double amount) { return {std::llround(amount * 1e6)}; }
 }
 
 constexpr Quantity signed_quantity(Side side, Quantity quantity) {
-    return side == Side::buy ? quantity : -quantity;
+    return quantity * (1 - 2 * Quantity{side != Side::buy});
 }
 
 }  // namespace headroom

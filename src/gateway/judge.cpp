@@ -11,7 +11,7 @@ constexpr double price_max = 1e9;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
-    return side == Side::buy ? to_double(price) - mark : mark - to_double(price);
+    return (to_double(price) - mark) * static_cast<double>(signed_quantity(side, 1));
 }
 
 Reason check_size(const ShardLine& shard, const Order& order, double lot_value) {

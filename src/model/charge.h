@@ -2,6 +2,8 @@
 // against the market that its price locks in.
 #pragma once
 
+#include <array>
+
 #include "protocol/reference.h"
 
 namespace headroom::model {
@@ -17,6 +19,9 @@ struct alignas(8) SideQuote {
 struct Quote {
     SideQuote buy;
     SideQuote sell;
+
+    // An index, since a branch on the side would be wrong half of the time.
+    [[nodiscard]] SideQuote of(Side side) const { return std::array{buy, sell}[raw(side) & 1]; }
 };
 
 double quote_band(const Contract& contract);
@@ -25,7 +30,8 @@ Quote quote_for(const Contract& contract, Price underlying_price);
 // Always above zero. It saturates at money_max.
 inline Money unit_charge(SideQuote quote, double multiplier, Side side, Price price) {
     const double over_mark = to_double(price) - quote.mark;
-    const double locked_loss = std::max(0.0, side == Side::buy ? over_mark : -over_mark);
+    const double through = over_mark * static_cast<double>(signed_quantity(side, 1));
+    const double locked_loss = (through + std::abs(through)) / 2;  // Or zero, with no branch.
     return std::max(Money{1}, money_above((quote.loss + locked_loss) * multiplier));
 }
 
