@@ -81,7 +81,8 @@ public:
     // False if the gateway's queue is full: call again.
     [[nodiscard]] bool report(const Report& report);
 
-    // Delivers a bounded batch of events, and returns how many.
+    // Delivers a bounded batch of events, and returns how many. It also keeps the check's data in
+    // the cache, so checks are fastest on a thread that polls whenever it has no order.
     std::size_t poll(Listener& listener);
 
 private:

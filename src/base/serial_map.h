@@ -1,14 +1,17 @@
 // Finds an open order's place from its serial.
 //
-// Serials ascend and most orders are short-lived, so the latest ones sit in a window that the
-// serial indexes directly: adding is sequential, and finding is one load that can be prefetched. An
-// order that outlives the window moves to a hash map.
+// With millions open, a hash map misses the cache twice for each look, at addresses that can't be
+// prefetched. But serials ascend, so the recent ones index a window directly: adding is sequential,
+// and finding is one load from a known address. The window is as long as the number of entries pays
+// for, and only the few orders that outlive it move to a hash map.
 #pragma once
 
-#include <bit>
+#include <array>
 #include <cstdint>
+#include <deque>
 
 #include "base/huge_pages.h"
+#include "base/prefetch.h"
 #include "base/split_map.h"
 
 namespace headroom {
@@ -18,59 +21,65 @@ public:
     using Place = std::uint32_t;
     static constexpr Place none = UINT32_MAX;
 
-    explicit SerialMap(std::size_t window_cells = 64) : window_(std::bit_ceil(window_cells)) {}
+    // It expects to be given about one serial in `stride`.
+    explicit SerialMap(std::size_t stride = 1) : cells_per_entry_(4 + 4 * stride) {}
+
+    SerialMap(const SerialMap&) = delete;
+    SerialMap& operator=(const SerialMap&) = delete;
+
+    // Takes the memory for so many more serials now.
+    void reserve(std::size_t serials);
 
     // The serial must not be in the map.
     void add(std::uint64_t serial, Place place) {
-        if (cell(serial).place != none && evicted_ * 8 > added_ && evicted_ > window_.size() / 16) {
-            widen();
+        if (page_of(serial) >= first_page_ + pages_.size()) extend_to(page_of(serial));
+        ++size_;
+        if (Place* taken = cell(serial)) {
+            *taken = place;
+        } else {
+            old_[serial] = place;
         }
-        Cell& taken = cell(serial);
-        if (taken.place != none) {
-            old_[taken.serial] = taken.place;
-            ++evicted_;
-        }
-        taken = {serial, place};
-        ++added_;
     }
 
+    // The serial must be in the map.
     void erase(std::uint64_t serial) {
-        if (Cell& taken = cell(serial); taken.holds(serial)) {
-            taken.place = none;
+        --size_;
+        if (Place* taken = cell(serial)) {
+            *taken = none;
         } else {
             old_.erase(serial);
         }
     }
 
     [[nodiscard]] Place find(std::uint64_t serial) const {
-        if (const Cell& taken = window_[index_of(serial)]; taken.holds(serial)) return taken.place;
+        if (const Place* taken = cell(serial)) return *taken;
         const Place* found = old_.find(serial);
         return found == nullptr ? none : *found;
     }
-    void prefetch(std::uint64_t serial) const { __builtin_prefetch(&window_[index_of(serial)], 1); }
+    void prefetch(std::uint64_t serial) const { prefetch_to_write(cell(serial)); }
 
     [[nodiscard]] std::vector<std::pair<std::uint64_t, Place>> sorted() const;
 
 private:
-    struct [[gnu::packed]] Cell {
-        std::uint64_t serial = 0;
-        Place place = none;
+    static constexpr std::size_t page_cells = 1024;
+    using Page = std::array<Place, page_cells>;
 
-        [[nodiscard]] bool holds(std::uint64_t wanted) const {
-            return serial == wanted && place != none;
-        }
-    };
-
-    [[nodiscard]] std::size_t index_of(std::uint64_t serial) const {
-        return serial & (window_.size() - 1);
+    static std::uint64_t page_of(std::uint64_t serial) { return serial / page_cells; }
+    // Null outside the window.
+    [[nodiscard]] Place* cell(std::uint64_t serial) const {
+        const std::uint64_t page = page_of(serial) - first_page_;
+        return page < pages_.size() ? &(*pages_[page])[serial % page_cells] : nullptr;
     }
-    Cell& cell(std::uint64_t serial) { return window_[index_of(serial)]; }
-    void widen();
+    void extend_to(std::uint64_t page);
+    void retire_first_page();
 
-    Table<Cell> window_;
-    SplitMap<Place> old_;
-    std::size_t added_ = 0;  // These two count from when the window last grew.
-    std::size_t evicted_ = 0;
+    std::size_t cells_per_entry_;
+    std::vector<Table<Page>> memory_;
+    std::vector<Page*> spare_;
+    std::deque<Page*> pages_;
+    std::uint64_t first_page_ = 0;
+    SplitMap<Place> old_;  // Its serials are all below the window.
+    std::size_t size_ = 0;
 };
 
 }  // namespace headroom

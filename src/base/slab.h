@@ -2,9 +2,11 @@
 // never copies. The place that was freed last is used first, while it is still in the cache.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/huge_pages.h"
+#include "base/prefetch.h"
 
 namespace headroom {
 
@@ -20,15 +22,18 @@ public:
         }
     }
 
-    Place add(const T& object) {
-        if (free_.empty()) {
-            if (locate(places_).first == pages_.size()) {
-                pages_.emplace_back(page_size(pages_.size()));
-            }
-            free_.push_back(places_++);
-        }
+    // The caller fills the place in.
+    Place take() {
+        if (free_.empty()) add_free_places();
         const Place place = free_.back();
         free_.pop_back();
+        if (free_.size() >= prefetch_ahead) {
+            prefetch_to_write(&(*this)[free_[free_.size() - prefetch_ahead]]);
+        }
+        return place;
+    }
+    Place add(const T& object) {
+        const Place place = take();
         (*this)[place] = object;
         return place;
     }
@@ -41,14 +46,22 @@ public:
     }
 
     [[nodiscard]] std::size_t size() const { return places_ - free_.size(); }
-    // Every place below this has been used.
+    // Every place below this is in use or free.
     [[nodiscard]] Place places() const { return places_; }
 
 private:
     // The first page is small, for the sake of small systems. The others fill a huge page.
     static constexpr Place first_size = 256;
     static constexpr Place later_size = huge_page_bytes / sizeof(T);
+    static constexpr Place prefetch_ahead = 8;
 
+    void add_free_places() {
+        const auto [page, offset] = locate(places_);
+        if (page == pages_.size()) pages_.emplace_back(page_size(page));
+        const Place count = std::min(first_size, page_size(page) - offset);
+        for (Place place = places_ + count; place > places_;) free_.push_back(--place);
+        places_ += count;
+    }
     static Place page_size(std::size_t page) { return page == 0 ? first_size : later_size; }
     static std::pair<std::size_t, Place> locate(Place place) {
         const Place later = place - first_size;

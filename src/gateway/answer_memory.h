@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "headroom/types.h"
 
 namespace headroom::gateway {
@@ -29,8 +30,9 @@ public:
 
     void add(std::uint64_t sequence, const Answer& answer, bool waiting) {
         last_sequence_ = sequence;
-        at(count_++) = {sequence, answer, waiting};
-        __builtin_prefetch(&at(count_ + 2), 1);
+        new (&at(count_++)) Entry{sequence, answer, waiting};
+        prefetch_to_write(&at(count_ + 2));
+        prefetch_to_write(&at(count_ + 2).waiting);
     }
 
     // Null if the sequence was skipped or has been forgotten.

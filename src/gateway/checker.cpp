@@ -27,6 +27,7 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
       reports_(reports),
       clock_(std::move(clock)),
       judge_(board, settings, clock_),
+      warmer_(board),
       answer_when_(settings.answer_when),
       answer_deadline_(settings.answer_deadline),
       answers_remembered_(settings.answers_remembered),
@@ -64,7 +65,19 @@ AnswerMemory* Checker::memory_of(Connection connection) {
 
 Answer Checker::check(const Order& order) {
     const std::size_t others = waiting_.size();
-    if (const auto answer = submit(order, {})) return *answer;
+    Answer answer;
+    if (!answer_at_once(order, {}, answer)) answer = spin_for_answer(others);
+    return answer;
+}
+
+std::optional<Answer> Checker::submit(const Order& order, Duration patience) {
+    std::optional<Answer> answer(std::in_place);
+    if (!answer_at_once(order, patience, *answer)) answer.reset();
+    return answer;
+}
+
+// `others` were waiting before this order came.
+Answer Checker::spin_for_answer(std::size_t others) {
     // A repeat of an id that is still waiting: its outcome can't be told yet.
     if (waiting_.size() == others) return refusal(Reason::id_too_old, clock_());
     Waiting waiting = waiting_.back();
@@ -74,23 +87,30 @@ Answer Checker::check(const Order& order) {
     return waiting.answer;
 }
 
-std::optional<Answer> Checker::submit(const Order& order, Duration patience) {
+// For an id that can't be checked afresh. False if its first answer is still awaited.
+bool Checker::answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer& answer) {
+    if (memory == nullptr) {
+        answer = refusal(Reason::stale_connection, clock_());
+    } else if (const AnswerMemory::Entry* first = memory->find(sequence)) {
+        if (first->waiting) return false;
+        answer = first->answer;
+        answer.repeated = true;
+    } else {
+        answer = refusal(sequence == 0 ? Reason::invalid_order : Reason::id_too_old, clock_());
+    }
+    return true;
+}
+
+// The answer is built where the caller wants it: a copy of fields that were just written must wait
+// for every earlier store. False if the order waits.
+bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answer) {
+    warmer_.on_order(order);
     AnswerMemory* memory = memory_of(order.id.connection);
-    if (memory == nullptr) return refusal(Reason::stale_connection, clock_());
-    if (!memory->is_new(order.id.sequence)) {
-        const AnswerMemory::Entry* first = memory->find(order.id.sequence);
-        if (first == nullptr) {
-            return refusal(order.id.sequence == 0 ? Reason::invalid_order : Reason::id_too_old,
-                           clock_());
-        }
-        if (first->waiting) return std::nullopt;
-        Answer again = first->answer;
-        again.repeated = true;
-        return again;
+    if (memory == nullptr || !memory->is_new(order.id.sequence)) {
+        return answer_again(memory, order.id.sequence, answer);
     }
     if (++checks_ % timed_one_in == 0) timed_from_ = clock_();
 
-    Answer answer;
     Reason reason = judge_.price(order, answer, /*counts=*/true);
     if (reason == Reason::none) {
         reason = try_to_spend(order, answer);
@@ -108,10 +128,10 @@ std::optional<Answer> Checker::submit(const Order& order, Duration patience) {
     }
     const bool waits = patient || (reason == Reason::none && answer_when_ != AnswerWhen::recorded);
     memory->add(order.id.sequence, answer, waits);
-    if (!waits) return answer;
+    if (!waits) return true;
     const Instant now{Duration{answer.decided_ns}};
     waiting_.push_back({order, answer, after(now, patient ? patience : answer_deadline_), now});
-    return std::nullopt;
+    return false;
 }
 
 Reason Checker::try_to_spend(const Order& order, Answer& answer) {
@@ -136,7 +156,7 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
     if (!ring_.has_room(reserve_ + 1)) return;
     Duration took{};
     if (timed_from_ != Instant{}) took = clock_() - std::exchange(timed_from_, Instant{});
-    const std::uint64_t serial = ring_.push({
+    new (ring_.next()) RingRecord{
         .incarnation = order.id.connection.incarnation,
         .decided = Instant{Duration{answer.decided_ns}},
         .price = answer.worst_price,
@@ -156,7 +176,8 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
         .side = order.side,
         .is_market = order.price == market_price,
         .closes = order.closes,
-    });
+    };
+    const std::uint64_t serial = ring_.commit();
     if (answer.reason != Reason::none) return;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
@@ -269,6 +290,8 @@ std::size_t Checker::poll(Listener& listener) {
         listener.on_restart(incarnation);
         ++events;
     }
+    ring_.prefetch_head();
+    warmer_.step();
     return events;
 }
 

@@ -10,6 +10,7 @@
 #include "gateway/answer_memory.h"
 #include "gateway/judge.h"
 #include "gateway/ring.h"
+#include "gateway/warmer.h"
 #include "headroom/gateway.h"
 
 namespace headroom::gateway {
@@ -39,6 +40,9 @@ private:
     };
 
     AnswerMemory* memory_of(Connection connection);
+    bool answer_at_once(const Order& order, Duration patience, Answer& answer);
+    bool answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer& answer);
+    Answer spin_for_answer(std::size_t others);
     Reason try_to_spend(const Order& order, Answer& answer);
     void conclude(const Order& order, Reason reason, Answer& answer);
     void record(Entry entry, const Order& order, Answer& answer);
@@ -52,6 +56,7 @@ private:
     ReportQueue& reports_;
     const Clock clock_;
     Judge judge_;
+    Warmer warmer_;
     const AnswerWhen answer_when_;
     const Duration answer_deadline_;
     const std::uint32_t answers_remembered_;

@@ -4,8 +4,10 @@ namespace headroom::gateway {
 namespace {
 
 constexpr std::uint64_t ring_batch = 8192;
-constexpr std::uint64_t prefetch_ahead = 8;
-constexpr std::size_t report_batch = 32;
+constexpr std::uint64_t records_ahead = 64;
+constexpr std::uint64_t purses_ahead = 12;
+// A ring is sized for a second of orders, and an order is open for about two.
+constexpr std::uint64_t open_orders_per_ring_record = 2;
 // Rises shrink as their orders end, so they are counted again even if prices stand still.
 constexpr Duration sweep_again_after = 100ms;
 
@@ -17,7 +19,7 @@ Life::Life(Surroundings& around, Incarnation incarnation)
       incarnation_(incarnation),
       purses_(around.board),
       closings_(around.board),
-      orders_(purses_, closings_, around.ring.capacity() / 2),
+      orders_(purses_, closings_, around.ring.capacity() * open_orders_per_ring_record),
       remarker_(around.board.accounts.size()),
       recorder_(around.host, around.settings, incarnation, around.ring, around.board,
                 around.counts),
@@ -41,8 +43,9 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
         return message.incarnation == incarnation_ && message.shard < links_.size();
     };
     if (recorder_.on_message(now, from, frame)) return;
-    host.dispatch<ReportBatch>(
-        frame, [&](const ReportBatch& batch) { on_reports(router_.on_reports(now, from, batch)); });
+    host.dispatch<ReportBatch>(frame, [&](const ReportBatch& batch) {
+        on_reports(now, router_.on_reports(now, from, batch));
+    });
     host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
         if (is_ours(update) && links_[update.shard].accept(now, update)) on_update(now, update);
     });
@@ -92,31 +95,40 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }
 
-bool Life::read_ring(Instant now) {
+bool Life::read_ring(Instant now) { return read_records(now, ring_batch) == ring_batch; }
+
+std::uint64_t Life::read_records(Instant now, std::uint64_t count_max) {
     const Ring& ring = around_.ring;
-    const std::uint64_t head = ring.head();
-    const std::uint64_t end = std::min(head, next_position_ + ring_batch);
-    if (next_position_ != end) recorder_.set_clocks(now, around_.host.wall_ns());
-    while (next_position_ < end) {
-        if (next_position_ + prefetch_ahead < end) {
-            purses_.prefetch(ring.at(next_position_ + prefetch_ahead).account);
+    const std::uint64_t count = std::min(ring.head() - next_position_, count_max);
+    if (count == 0) return 0;
+    recorder_.set_clocks(now, around_.host.wall_ns());
+    const std::uint64_t end = next_position_ + count;
+    // Nothing beyond the head is fetched, as that would take lines from the check thread.
+    for (std::uint64_t fetched = next_position_; next_position_ < end;) {
+        while (fetched < std::min(end, next_position_ + records_ahead)) ring.prefetch(fetched++);
+        if (next_position_ + purses_ahead < end) {
+            purses_.prefetch(ring.at(next_position_ + purses_ahead).account);
         }
         const RingRecord& record = ring.at(next_position_);
-        const bool unseen = next_position_ >= around_.first_unseen;
         const std::uint64_t serial = ++next_position_;
         recorder_.add(serial, record);
         if (record.incarnation == incarnation_) {
             on_record(serial, record);
-        } else if (unseen &&
-                   (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel)) {
-            on_foreign_cancel(record);
-        } else if (unseen && record.approves()) {
-            // Its incarnation ended without seeing this debit, and so took too much off the Board.
-            around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
+        } else if (serial > around_.first_unseen) {
+            on_foreign_record(record);
         }
     }
     around_.first_unseen = std::max(around_.first_unseen, end);
-    return end < head;
+    return count;
+}
+
+void Life::on_foreign_record(const RingRecord& record) {
+    if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
+        on_foreign_cancel(record);
+    } else if (record.approves()) {
+        // Its incarnation ended without seeing this debit, and so took too much off the Board.
+        around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
+    }
 }
 
 void Life::on_record(std::uint64_t serial, const RingRecord& record) {
@@ -152,7 +164,7 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
     if (record.entry == Entry::held_approval) {
         held_.emplace(serial, Router::request_for(serial, record));
     } else if (!around_.own_exchange_connection) {
-        router_.route(Router::request_for(serial, record));
+        router_.route(serial, record);
     }
 }
 
@@ -193,7 +205,7 @@ void Life::on_held_settled(const RingRecord& record) {
 void Life::on_cancel(std::uint64_t serial) {
     const OpenOrder* order = orders_.find(serial);
     if (order == nullptr || around_.own_exchange_connection) return;
-    for (const std::uint64_t token : {order->serial, order->amend_serial}) {
+    for (const std::uint64_t token : orders_.serials_of(serial)) {
         if (token == 0) continue;
         router_.route({.serial = token,
                        .account = order->account,
@@ -202,13 +214,16 @@ void Life::on_cancel(std::uint64_t serial) {
     }
 }
 
-void Life::on_reports(std::span<const Report> reports) {
+void Life::on_reports(Instant now, std::span<const Report> reports) {
+    const std::size_t count = reports.size();
     while (!reports.empty()) {
-        const auto some = reports.first(std::min(reports.size(), report_batch));
+        const auto some = reports.first(std::min(reports.size(), OpenOrders::prefetch_reports_max));
         orders_.prefetch(some);
         for (const Report& report : some) on_report(report);
         reports = reports.subspan(some.size());
     }
+    // New orders take the places of those that ended, while they are still in the cache.
+    if (!ended()) read_records(now, 2 * count);
 }
 
 void Life::on_foreign_cancel(const RingRecord& record) {
@@ -287,8 +302,8 @@ GatewayView Life::view(Instant now, bool with_accounts) const {
         view.accounts.push_back({.account = AccountId{id}, .free = purses_.free(AccountId{id})});
     }
     for (std::uint32_t place = 0; place < orders_.places().places(); ++place) {
-        const OpenOrder& order = orders_.places()[place];
-        if (order.serial != 0) view.accounts[raw(order.account)].open += order.held;
+        const Money held = orders_.held(place);
+        if (held != Money{}) view.accounts[raw(orders_.places()[place].account)].open += held;
     }
     return view;
 }

@@ -44,14 +44,16 @@ public:
     [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
 
 private:
+    std::uint64_t read_records(Instant now, std::uint64_t count_max);
     void on_record(std::uint64_t serial, const RingRecord& record);
+    void on_foreign_record(const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     void on_foreign_cancel(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
-    void on_reports(std::span<const Report> reports);
+    void on_reports(Instant now, std::span<const Report> reports);
     void on_report(const Report& report);
     void deliver(const Report& report);
     void on_update(Instant now, const BudgetUpdate& update);

@@ -1,10 +1,11 @@
 #include "gateway/open_orders.h"
 
+#include <boost/container/static_vector.hpp>
+
+#include "base/invariant.h"
+
 namespace headroom::gateway {
 namespace {
-
-// The check has already refused any order for which this would overflow.
-Money cost(Money unit_charge, Quantity quantity) { return {unit_charge.micros * quantity}; }
 
 bool trade_alike(const OpenOrder& order, const auto& other) {
     return order.account == other.account && order.instrument == other.instrument &&
@@ -13,34 +14,34 @@ bool trade_alike(const OpenOrder& order, const auto& other) {
 
 }  // namespace
 
+// The order is built in place, as a copy of it would wait for every earlier store.
 void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
-    const Money held = cost(approval.unit_charge, approval.quantity);
+    const Place place = places_.take();
+    const auto* order = new (&places_[place]) OpenOrder{.unit_charge = approval.unit_charge,
+                                                        .price = approval.price,
+                                                        .account = approval.account,
+                                                        .instrument = approval.instrument,
+                                                        .side = approval.side,
+                                                        .quantity = approval.quantity};
+    const Money held = order->cost_of(order->quantity);
     if (held != approval.charge) purses_.release(approval.account, approval.charge - held);
-    const auto place = places_.add({.serial = serial,
-                                    .unit_charge = approval.unit_charge,
-                                    .price = approval.price,
-                                    .held = held,
-                                    .account = approval.account,
-                                    .instrument = approval.instrument,
-                                    .quantity = approval.quantity,
-                                    .side = approval.side});
     by_serial_.add(serial, place);
 }
 
 bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
-    const auto place = by_serial_.find(approval.related);
+    const Place place = by_serial_.find(approval.related);
     if (place == SerialMap::none) return false;
     OpenOrder& order = places_[place];
     const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
                               std::max(order.quantity, approval.quantity) - order.filled);
-    if (order.amend_serial != 0 || !trade_alike(order, approval) || !needed ||
-        order.held + approval.charge < *needed) {
+    if (order.amending || !trade_alike(order, approval) || !needed ||
+        held(place) + approval.charge < *needed) {
         return false;
     }
-    order.amend_serial = serial;
-    order.held += approval.charge;
+    order.amending = true;
     by_serial_.add(serial, place);
-    amends_.emplace(serial, Amend{approval.unit_charge, approval.price, approval.quantity});
+    amends_.emplace(place, Amend{approval.related, serial, approval.charge, approval.unit_charge,
+                                 approval.price, approval.quantity});
     return true;
 }
 
@@ -50,87 +51,110 @@ void OpenOrders::add_unfitting_amend(std::uint64_t serial, const RingRecord& app
 }
 
 void OpenOrders::on_report(const Report& report) {
-    const auto place = by_serial_.find(report.token.serial);
+    const std::uint64_t serial = report.token.serial;
+    const Place place = by_serial_.find(serial);
     if (place == SerialMap::none) return;
     OpenOrder& order = places_[place];
     const bool refused =
         report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
-    if (report.token.serial == order.amend_serial) {
-        settle_amend(order, !refused);
+    if (order.amending && amends_.at(place).serial == serial) {
+        settle_amend(place, !refused);
         if (refused) return;
-    } else if (!unfitting_.empty() && unfitting_.contains(order.serial)) {
-        const std::uint64_t replaced_serial = unfitting_.at(order.serial);
-        unfitting_.erase(order.serial);
-        if (refused) return end(place);
+    } else if (!unfitting_.empty() && unfitting_.contains(serial)) {
+        const std::uint64_t replaced_serial = unfitting_.at(serial);
+        unfitting_.erase(serial);
+        if (refused) return end(place, serial);
         take_over(order, replaced_serial);
     }
 
-    if (report.kind == ReportKind::fill && report.quantity > 0) {
-        // The ledger will absorb all that the fill says, even if that is more than was open.
-        const Quantity within =
-            std::min<Quantity>(report.quantity, std::max<Quantity>(order.open(), 0));
-        order.filled += static_cast<std::int32_t>(within);
-        order.held -= times(order.unit_charge, report.quantity).value_or(money_max);
-    }
+    if (report.kind == ReportKind::fill && report.quantity > 0) on_fill(order, report.quantity);
     const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
-    if (ended || order.open() <= 0) end(place);
+    if (ended || order.open() == 0) end(place, serial);
 }
 
-void OpenOrders::settle_amend(OpenOrder& order, bool accepted) {
-    const std::uint64_t serial = std::exchange(order.amend_serial, 0);
-    const Amend amend = amends_.at(serial);
-    amends_.erase(serial);
-    by_serial_.erase(accepted ? order.serial : serial);
+// The ledger will absorb all that the fill says, so whatever was not open is a debt.
+void OpenOrders::on_fill(OpenOrder& order, Quantity quantity) {
+    const Quantity within = std::min(quantity, order.open());
+    order.filled += static_cast<std::int32_t>(within);
+    if (within == quantity) return;
+    const Money absorbed = times(order.unit_charge, quantity).value_or(money_max);
+    purses_.release(order.account, order.cost_of(within) - absorbed);
+}
+
+void OpenOrders::settle_amend(Place place, bool accepted) {
+    const Money held_before = held(place);
+    const Amend amend = amends_.at(place);
+    amends_.erase(place);
+    by_serial_.erase(accepted ? amend.replaces : amend.serial);
+    OpenOrder& order = places_[place];
+    order.amending = false;
     if (accepted) {
         give_back_closable(order);
-        order.serial = serial;
         order.unit_charge = amend.unit_charge;
         order.price = amend.price;
         order.quantity = amend.quantity;
     }
-    const Money needed = cost(order.unit_charge, std::max<Quantity>(order.open(), 0));
-    purses_.release(order.account, std::exchange(order.held, needed) - needed);
+    purses_.release(order.account, held_before - held(place));
 }
 
 // An amend's quantity includes what has filled, and that stays charged at the old order's rate.
 void OpenOrders::take_over(OpenOrder& order, std::uint64_t replaced_serial) {
-    const auto place = by_serial_.find(replaced_serial);
+    const Place place = by_serial_.find(replaced_serial);
     if (place == SerialMap::none || &places_[place] == &order) return;
     const OpenOrder& replaced = places_[place];
     if (!trade_alike(replaced, order)) return;
     order.filled = std::min(replaced.filled, order.quantity);
-    const Money charged_twice = cost(order.unit_charge, order.filled);
-    order.held -= charged_twice;
-    purses_.release(order.account, charged_twice);
-    end(place);
+    purses_.release(order.account, order.cost_of(order.filled));
+    end(place, replaced_serial);
 }
 
-void OpenOrders::end(std::uint32_t place) {
+// `serial` is either of the order's.
+void OpenOrders::end(Place place, std::uint64_t serial) {
     OpenOrder& order = places_[place];
-    if (order.amend_serial != 0) settle_amend(order, false);
-    purses_.release(order.account, order.held);
+    if (order.amending) {
+        serial = amends_.at(place).replaces;
+        settle_amend(place, false);
+    }
+    purses_.release(order.account, order.cost_of(order.open()));
     give_back_closable(order);
-    if (!unfitting_.empty()) unfitting_.erase(order.serial);
-    by_serial_.erase(std::exchange(order.serial, 0));
+    if (!unfitting_.empty()) unfitting_.erase(serial);
+    by_serial_.erase(serial);
+    order.unit_charge = {};
     places_.remove(place);
 }
 
 void OpenOrders::give_back_closable(const OpenOrder& order) {
-    if (order.unit_charge != Money{} || order.open() <= 0) return;
+    if (order.unit_charge != Money{}) return;
     closings_.give_back({order.account, order.instrument, order.side}, order.open());
 }
 
 const OpenOrder* OpenOrders::find(std::uint64_t serial) const {
-    const auto place = by_serial_.find(serial);
+    const Place place = by_serial_.find(serial);
     return place == SerialMap::none ? nullptr : &places_[place];
 }
 
+std::array<std::uint64_t, 2> OpenOrders::serials_of(std::uint64_t serial) const {
+    const auto amend = amends_.find(by_serial_.find(serial));
+    if (amend == amends_.end()) return {serial, 0};
+    return {amend->second.replaces, amend->second.serial};
+}
+
+Money OpenOrders::held(Place place) const {
+    const OpenOrder& order = places_[place];
+    return order.cost_of(order.open()) + (order.amending ? amends_.at(place).charge : Money{});
+}
+
 void OpenOrders::prefetch(std::span<const Report> reports) const {
+    INVARIANT(reports.size() <= prefetch_reports_max);
     for (const Report& report : reports) by_serial_.prefetch(report.token.serial);
-    for (const Report& report : reports) __builtin_prefetch(find(report.token.serial), 1);
+    boost::container::static_vector<const OpenOrder*, prefetch_reports_max> orders;
     for (const Report& report : reports) {
-        if (const OpenOrder* order = find(report.token.serial)) purses_.prefetch(order->account);
+        const Place place = by_serial_.find(report.token.serial);
+        if (place == SerialMap::none) continue;
+        orders.push_back(&places_[place]);
+        prefetch_to_write(orders.back());
     }
+    for (const OpenOrder* order : orders) purses_.prefetch(order->account);
 }
 
 }  // namespace headroom::gateway

@@ -13,26 +13,33 @@
 
 namespace headroom::gateway {
 
-struct alignas(64) OpenOrder {
-    std::uint64_t serial = 0;        // The token in force. Zero marks a free place.
-    std::uint64_t amend_serial = 0;  // Of the pending amend, if there is one.
-    Money unit_charge;               // Zero if it rests on closable quantity.
+// There are millions, so it has nothing that only a pending amend needs, and not its own serial.
+struct alignas(32) OpenOrder {
+    Money unit_charge;  // Zero if it rests on closable quantity, and in a free place.
     Price price;
-    Money held;
     AccountId account{};
-    InstrumentId instrument{};
+    InstrumentId instrument : 30 {};
+    Side side : 1 = Side::buy;
+    bool amending : 1 = false;
     std::int32_t quantity = 0;
     std::int32_t filled = 0;
-    Side side = Side::buy;
 
-    [[nodiscard]] Quantity open() const { return quantity - filled; }
+    [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }
+    // The check has already refused any order for which this would overflow.
+    [[nodiscard]] Money cost_of(Quantity lots) const { return {unit_charge.micros * lots}; }
 };
+static_assert(sizeof(OpenOrder) == 32);
 
 class OpenOrders {
 public:
+    using Place = SerialMap::Place;
+    static constexpr std::size_t prefetch_reports_max = 64;
+
     // Memory for `expected` orders is taken at once.
     OpenOrders(Purses& purses, Closings& closings, std::size_t expected)
-        : purses_(purses), closings_(closings), places_(expected), by_serial_(2 * expected) {}
+        : purses_(purses), closings_(closings), places_(expected) {
+        by_serial_.reserve(2 * expected);
+    }
 
     void add(std::uint64_t serial, const RingRecord& approval);
     // False unless the amend fits an open order that has no other amend pending, and was charged
@@ -49,27 +56,35 @@ public:
 
     // By the serial in force, or that of its pending amend.
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
+    // Both of those, for an open order. The second is zero if no amend is pending.
+    [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
+    // The charge that the order in this place still holds.
+    [[nodiscard]] Money held(Place place) const;
     [[nodiscard]] std::size_t size() const { return places_.size(); }
     // With free places among them. An order never moves, so a sweep may go on across changes.
     [[nodiscard]] const Slab<OpenOrder>& places() const { return places_; }
 
 private:
     struct Amend {
+        std::uint64_t replaces = 0;
+        std::uint64_t serial = 0;
+        Money charge;  // Held on top of the order's own.
         Money unit_charge;
         Price price;
         std::int32_t quantity = 0;
     };
 
-    void settle_amend(OpenOrder& order, bool accepted);
+    void on_fill(OpenOrder& order, Quantity quantity);
+    void settle_amend(Place place, bool accepted);
     void take_over(OpenOrder& order, std::uint64_t replaced_serial);
-    void end(std::uint32_t place);
+    void end(Place place, std::uint64_t serial);
     void give_back_closable(const OpenOrder& order);
 
     Purses& purses_;
     Closings& closings_;
     Slab<OpenOrder> places_;
     SerialMap by_serial_;
-    boost::unordered_flat_map<std::uint64_t, Amend> amends_;
+    boost::unordered_flat_map<Place, Amend> amends_;
     // The serial that each unfitting amend replaces, until the exchange has answered it.
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;
 };

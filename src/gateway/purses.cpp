@@ -23,7 +23,7 @@ Purses::~Purses() {
     }
 }
 
-Purses::Purse& Purses::touch(AccountId account) {
+inline Purses::Purse& Purses::touch(AccountId account) {
     Purse& purse = purses_[raw(account)];
     if (!std::exchange(purse.touched, true)) touched_.push_back(account);
     return purse;
@@ -83,6 +83,7 @@ void Purses::on_budget(const Budget& budget) {
 }
 
 void Purses::settle() {
+    for (const AccountId account : touched_) prefetch(account);
     for (const AccountId account : touched_) {
         Purse& purse = purses_[raw(account)];
         purse.touched = false;

@@ -15,7 +15,7 @@ bool Remarker::step(const OpenOrders& orders, const model::QuoteBook& quotes) {
     const std::size_t end = std::min<std::size_t>(places.places(), next_place_ + slice_orders);
     for (; next_place_ < end; ++next_place_) {
         const OpenOrder& order = places[next_place_];
-        if (order.serial == 0 || order.unit_charge == Money{}) continue;
+        if (order.unit_charge == Money{}) continue;
         const double rise = rise_of(order.unit_charge,
                                     quotes.unit_charge(order.instrument, order.side, order.price));
         if (rise == 0) continue;

@@ -7,10 +7,12 @@
 // the tail only past records that are saved, so the tail is also the last acknowledged serial.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <span>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "base/units.h"
 
@@ -67,15 +69,20 @@ public:
         tail_seen_ = tail();
         return head_ + records <= tail_seen_ + capacity_;
     }
-    // Returns the record's serial. The caller has made sure that there is room.
-    std::uint64_t push(const RingRecord& record) {
-        records_[head_ & (capacity_ - 1)] = record;
+    // Where the next record is built. The caller has made sure that there is room.
+    [[nodiscard]] RingRecord* next() { return &records_[head_ & (capacity_ - 1)]; }
+    // Returns the serial of the record that was built.
+    std::uint64_t commit() {
         header_->head.store(++head_, std::memory_order_release);
-        const auto* ahead = reinterpret_cast<const char*>(&at(head_ + 4));
-        __builtin_prefetch(ahead, 1);
-        __builtin_prefetch(ahead + 64, 1);
+        for (const void* line : lines_of(head_ + prefetch_ahead)) prefetch_to_write(line);
         return head_;
     }
+    std::uint64_t push(const RingRecord& record) {
+        *next() = record;
+        return commit();
+    }
+    // The agent takes this line whenever it looks for records.
+    void prefetch_head() const { prefetch_to_write(&header_->head); }
 
     // For both threads, each through its own copy of the Ring.
     [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
@@ -90,6 +97,9 @@ public:
     }
 
     // For the agent.
+    void prefetch(std::uint64_t position) const {
+        for (const void* line : lines_of(position)) prefetch_to_read(line);
+    }
     void set_tail(std::uint64_t position) {
         header_->tail.store(position, std::memory_order_release);
     }
@@ -97,12 +107,20 @@ public:
     Incarnation hand_to(Incarnation next) { return std::exchange(header_->incarnation, next); }
 
 private:
+    static constexpr std::uint64_t prefetch_ahead = 4;
+
     struct Header {
         alignas(64) std::uint64_t format;
         Incarnation incarnation;
         alignas(64) std::atomic<std::uint64_t> head;
         alignas(64) std::atomic<std::uint64_t> tail;
     };
+
+    // A third line, if the record has one, is the first of the next record.
+    [[nodiscard]] std::array<const void*, 2> lines_of(std::uint64_t position) const {
+        const auto* start = reinterpret_cast<const std::byte*>(&at(position));
+        return {start, start + cache_line_bytes};
+    }
 
     Header* header_ = nullptr;
     RingRecord* records_ = nullptr;

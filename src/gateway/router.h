@@ -21,6 +21,13 @@ public:
     void route(const OrderRequest& request) {
         logins_[topology_.exchange_of(request.instrument)].requests.push(request);
     }
+    // Faster than route(request_for()), whose copy waits for every earlier store.
+    void route(std::uint64_t serial, const RingRecord& approval) {
+        OrderRequest* request =
+            &logins_[topology_.exchange_of(approval.instrument)].requests.push();
+        new (request) OrderRequest(request_for(serial, approval));
+        prefetch_to_write(request + 4);
+    }
     void route_to_all(const OrderRequest& request) {
         for (Login& login : logins_) login.requests.push(request);
     }

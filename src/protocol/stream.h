@@ -7,7 +7,7 @@
 // would bury it. So one item goes again first, and the answer tells which it was.
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <span>
 #include <vector>
 
@@ -22,11 +22,17 @@ public:
     static constexpr std::size_t window_items_max = 1 << 17;
     static constexpr Duration resend_after = 100ms;
 
+    // std::deque would allocate for every few items.
+    using Items = boost::container::deque<
+        Item, void, boost::container::deque_options_t<boost::container::block_bytes<8192>>>;
+
     StreamSender() = default;
     StreamSender(std::uint64_t first, std::span<const Item> items)
         : items_(items.begin(), items.end()), first_(first), next_(first) {}
 
     void push(const Item& item) { items_.push_back(item); }
+    // A blank item, to be filled in where it will stay.
+    Item& push() { return items_.emplace_back(); }
 
     // The receiver has, for good, all items before `position`.
     void confirm(Instant now, std::uint64_t position) {
@@ -65,10 +71,10 @@ public:
     [[nodiscard]] bool in_flight() const { return next_ > first_; }
     [[nodiscard]] std::uint64_t first() const { return first_; }
     [[nodiscard]] std::uint64_t end() const { return first_ + items_.size(); }
-    [[nodiscard]] const std::deque<Item>& unconfirmed() const { return items_; }
+    [[nodiscard]] const Items& unconfirmed() const { return items_; }
 
 private:
-    std::deque<Item> items_;
+    Items items_;
     std::uint64_t first_ = 0;
     std::uint64_t next_ = 0;
     Instant progress_at_;

@@ -183,7 +183,7 @@ void Market::release(Instant now, const OpenOrder& order, EventKind kind) {
 Slot Market::add(const OpenOrder& order) {
     const Slot slot = book_.add(order);
     Login& login = logins_[order.login];
-    if (!login.slots) login.slots = std::make_unique<SerialMap>();
+    if (!login.slots) login.slots = std::make_unique<SerialMap>(topology_.exchanges);
     login.slots->add(order.serial, slot);
     if (order.alias != order.serial) login.slots->add(order.alias, slot);
     ++login.open_orders;

@@ -70,6 +70,16 @@ TEST_F(Books, AnAmendThatLosesTheRaceToAFillCostsNothing) {
     EXPECT_EQ(used(), 10 * old.unit_charge.micros);
 }
 
+TEST_F(Books, AFillBeyondTheOpenQuantityIsChargedInFullDespiteAPendingAmend) {
+    const Token old = approve(desk.order(10));
+    const Token larger = amend(old, 10, 50, 100);
+    EXPECT_EQ(orders.serials_of(larger.serial), (std::array{old.serial, larger.serial}));
+    report(old, ReportKind::fill, 12);
+    EXPECT_EQ(used(), 12 * old.unit_charge.micros);
+    EXPECT_EQ(orders.find(old.serial), nullptr);
+    EXPECT_EQ(orders.find(larger.serial), nullptr);
+}
+
 TEST_F(Books, AnAmendThatMisstatesTheOldOrderIsNotTaken) {
     const Token old = approve(desk.order(10));
     Order order = desk.order(500);

@@ -1,0 +1,2 @@
+add_executable(experiment_gateway_costs main.cpp)
+target_link_libraries(experiment_gateway_costs PRIVATE hr_gateway hr_workload)
