@@ -22,26 +22,41 @@ Checkpoints::Checkpoints(Host& host, Disk& disk, const Topology& topology, std::
 }
 
 Bytes Checkpoints::state() const {
-    return record_.empty() ? Bytes{} : Bytes(record_).subspan(sizeof(RecordHeader));
+    return record_ ? record().subspan(sizeof(RecordHeader)) : Bytes{};
 }
 
-void Checkpoints::keep(Index index, Bytes state) {
-    record_.clear();
-    put_record(
-        record_,
-        {.kind = RecordKind::checkpoint, .journal = journal_of_shard(shard_), .index = index},
-        state);
+bool Checkpoints::draft(Index index, const StateMachine& state, std::size_t bytes_expected) {
+    if (!drafting()) {
+        // Growing would copy it all at once. Pages that are never written cost nothing.
+        draft_.reserve(std::max(2 * record().size(), bytes_expected));
+        wire::put(draft_, RecordHeader{.kind = RecordKind::checkpoint,
+                                       .journal = journal_of_shard(shard_),
+                                       .index = index});
+    }
+    if (!state.checkpoint_part(parts_drafted_++, draft_)) return false;
+    close_record(draft_, 0);
     index_ = index;
-    save();
+    keep(std::exchange(draft_, {}));
+    parts_drafted_ = 0;
+    return true;
 }
 
-// A checkpoint only shortens a replay, so nothing waits for it to reach the disk.
-void Checkpoints::save() {
-    if (job_) return;
-    job_ = disk_.start({.action = DiskAction::replace, .file = file_, .data = record_});
+void Checkpoints::drop_draft() {
+    draft_.clear();
+    parts_drafted_ = 0;
 }
 
-bool Checkpoints::adopt(Buffer record) {
+// A checkpoint only shortens a replay, so nothing waits for it, and a busy disk goes without.
+void Checkpoints::keep(Buffer record) {
+    DiskRequest request{.action = DiskAction::replace, .file = file_, .data = std::move(record)};
+    if (job_) {
+        record_ = std::make_shared<DiskJob>(std::move(request));
+    } else {
+        record_ = job_ = disk_.start(std::move(request));
+    }
+}
+
+bool Checkpoints::adopt(Bytes record) {
     const auto parsed = parse_record(record, 0);
     if (!parsed || parsed->size() != record.size() || parsed->header.version != format_version ||
         parsed->header.kind != RecordKind::checkpoint ||
@@ -51,7 +66,6 @@ bool Checkpoints::adopt(Buffer record) {
         return false;
     }
     index_ = parsed->header.index;
-    record_ = std::move(record);
     return true;
 }
 
@@ -63,7 +77,7 @@ void Checkpoints::on_tick(Instant now) {
     if (job_ && job_->done()) {
         const Job job = std::move(job_);
         if (stage_ == Stage::reading) {
-            if (job->error.empty()) adopt(std::move(job->data));
+            if (job->error.empty() && adopt(job->data)) record_ = job;
             stage_ = Stage::starting;
         } else if (!job->error.empty()) {
             host_.log(Severity::warning, fmt::format("Can't save a checkpoint: {}", job->error));
@@ -105,9 +119,9 @@ bool Checkpoints::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Checkpoints::answer(NodeId from, const CheckpointQuery& query) {
-    CheckpointPart part{query.client, index_, record_.size(), query.offset};
-    if (query.index == index_ && query.offset < record_.size()) {
-        const Bytes rest = Bytes(record_).subspan(query.offset);
+    CheckpointPart part{query.client, index_, record().size(), query.offset};
+    if (query.index == index_ && query.offset < record().size()) {
+        const Bytes rest = record().subspan(query.offset);
         wire::put_bytes(part.bytes, rest.data(), std::min(rest.size(), part_bytes));
     }
     host_.send(from, part);
@@ -127,7 +141,7 @@ void Checkpoints::on_part(Instant now, NodeId from, const CheckpointPart& part) 
     retries_ = 0;
     if (pulled_.size() < part.size) return pull(now);
     stage_ = Stage::idle;
-    if (adopt(std::move(pulled_))) save();
+    if (adopt(pulled_)) keep(std::exchange(pulled_, {}));
 }
 
 }  // namespace headroom::journal

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "journal/disk.h"
+#include "journal/journal.h"
 #include "journal/messages.h"
 #include "journal/record.h"
 
@@ -21,7 +22,12 @@ public:
 
     [[nodiscard]] Index index() const { return index_; }
     [[nodiscard]] Bytes state() const;  // Empty if there is no checkpoint.
-    void keep(Index index, Bytes state);
+
+    // A checkpoint is tens of megabytes, and the same thread may be leading another shard. So it is
+    // drafted one part at a time, while the state stands still. True once it is whole and kept.
+    bool draft(Index index, const StateMachine& state, std::size_t bytes_expected);
+    [[nodiscard]] bool drafting() const { return parts_drafted_ != 0; }
+    void drop_draft();
 
 private:
     enum class Stage : std::uint8_t { reading, starting, asking, pulling, idle };
@@ -29,8 +35,9 @@ private:
     void answer(NodeId from, const CheckpointQuery& query);
     void on_part(Instant now, NodeId from, const CheckpointPart& part);
     void pull(Instant now);
-    bool adopt(Buffer record);
-    void save();
+    bool adopt(Bytes record);
+    void keep(Buffer record);
+    [[nodiscard]] Bytes record() const { return record_ ? Bytes(record_->data) : Bytes{}; }
 
     Host& host_;
     Disk& disk_;
@@ -38,9 +45,11 @@ private:
     std::string file_;
     std::vector<NodeId> peers_;
     ClientId client_ = 0;
-    Buffer record_;
+    Job record_;  // The job that read or saves it holds the only copy.
     Index index_ = 0;
     Job job_;
+    Buffer draft_;
+    std::size_t parts_drafted_ = 0;
 
     Stage stage_ = Stage::reading;
     Instant deadline_;

@@ -50,7 +50,7 @@ struct FileInfo {
     std::uint64_t size = 0;
 };
 
-// All else belongs to the disk until done().
+// All else belongs to the disk until done(), but the `data` of a change may be read meanwhile.
 struct DiskJob : DiskRequest {
     explicit DiskJob(DiskRequest request) : DiskRequest(std::move(request)) {}
     [[nodiscard]] bool done() const { return finished.load(std::memory_order_acquire); }

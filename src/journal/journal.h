@@ -50,8 +50,9 @@ public:
     virtual ~StateMachine() = default;
     // A saved entry that this node did not append in its present term. Never an empty one.
     virtual void apply(Instant now, Index index, Bytes entry) = 0;
-    // Called only while following, when the state holds nothing unsaved.
-    [[nodiscard]] virtual Buffer checkpoint() const = 0;
+    // Adds one small part of a checkpoint, counting from zero, and says whether it was the last.
+    // Called only while following, with nothing unsaved and nothing applied between the parts.
+    [[nodiscard]] virtual bool checkpoint_part(std::size_t part, Buffer& out) const = 0;
     // Replaces the state with a checkpoint's or, given no bytes, with the empty state.
     virtual void restore(Instant now, Bytes checkpoint) = 0;
     // All of the journal is applied, and this node may append. Epochs ascend.

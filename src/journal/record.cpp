@@ -15,9 +15,14 @@ std::uint64_t checksum_of(Bytes record, std::size_t offset) {
 
 void put_record(Buffer& file, RecordHeader header, Bytes payload) {
     const std::size_t offset = file.size();
-    header.size = static_cast<std::uint32_t>(payload.size());
     wire::put(file, header);
     wire::put_bytes(file, payload.data(), payload.size());
+    close_record(file, offset);
+}
+
+void close_record(Buffer& file, std::size_t offset) {
+    const auto size = static_cast<std::uint32_t>(file.size() - offset - sizeof(RecordHeader));
+    std::memcpy(&file[offset + offsetof(RecordHeader, size)], &size, sizeof size);
     const std::uint64_t checksum = checksum_of(Bytes(file).subspan(offset), offset);
     std::memcpy(&file[offset], &checksum, sizeof checksum);
 }

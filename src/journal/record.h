@@ -45,6 +45,8 @@ struct Record {
 
 // Adds a record to the end of a file's contents. It fills in the size and the checksum.
 void put_record(Buffer& file, RecordHeader header, Bytes payload);
+// Fills in those two, for a header at `offset` whose payload runs to the end of the file.
+void close_record(Buffer& file, std::size_t offset);
 
 // The record, of any version, at the front of `bytes`, which were read from `offset`.
 std::optional<Record> parse_record(Bytes bytes, std::size_t offset);

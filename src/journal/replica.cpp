@@ -53,7 +53,8 @@ public:
         if (leading_) invite_standby(now);
         if (leading_ || checkpoints_.searching()) return;
         if (!cursor_ || checkpoints_.index() > applied_) restore(now);
-        follow(now);
+        if (is_leaderless()) checkpoints_.drop_draft();
+        if (!checkpoints_.drafting()) follow(now);
         if (!takeover_) {
             watch_leader(now);
         } else if (takeover_->won()) {
@@ -107,17 +108,20 @@ private:
     }
 
     void restore(Instant now) {
+        checkpoints_.drop_draft();
         state_.restore(now, checkpoints_.state());
         applied_ = checkpoints_.index();
         bytes_since_checkpoint_ = 0;
         cursor_.emplace(host_, settings_.topology, journal_, applied_ + 1);
     }
 
+    [[nodiscard]] bool is_leaderless() const {
+        return takeover_ || (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
+    }
+
     void follow(Instant now) {
         // A shard with no leader is worse off than one whose leader waits a few milliseconds.
-        const bool leaderless =
-            takeover_ || (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
-        const std::uint64_t bytes_max = sizes_.applied_per_tick_bytes * (leaderless ? 16 : 1);
+        const std::uint64_t bytes_max = sizes_.applied_per_tick_bytes * (is_leaderless() ? 16 : 1);
         for (std::uint64_t bytes = 0; bytes < bytes_max;) {
             const auto item = cursor_->next();
             if (!item) break;
@@ -142,8 +146,8 @@ private:
         } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
-        } else if (checkpoint_due()) {
-            checkpoints_.keep(applied_, state_.checkpoint());
+        } else if (checkpoint_due() && !is_leaderless() &&
+                   checkpoints_.draft(applied_, state_, sizes_.checkpoint_every_bytes / 2)) {
             bytes_since_checkpoint_ = 0;
         }
     }

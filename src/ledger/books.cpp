@@ -7,6 +7,7 @@ namespace {
 
 // The state is followed by one pair for each account whose cash is beyond cash_max.
 constexpr std::uint8_t checkpoint_format = 1;
+constexpr std::size_t accounts_per_part = 32;
 // No fill costs more than a quarter of the type's range, so a sum that stops here can't overflow.
 constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
 
@@ -23,11 +24,19 @@ void Books::make_room_for_accounts() {
     state_.accounts.resize((reference_.accounts().size() + shards_ - 1 - shard_) / shards_);
 }
 
-Buffer Books::checkpoint() const {
-    Buffer bytes{checkpoint_format};
-    wire::put(bytes, state_);
-    for (const auto& beyond : cash_beyond_) wire::put(bytes, beyond);
-    return bytes;
+// Together the parts are the encoding of the state, whose first field is the list of accounts.
+bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
+    if (part == 0) wire::put(out, std::pair{checkpoint_format, static_cast<std::uint32_t>(size())});
+    const std::size_t end = std::min(size(), (part + 1) * accounts_per_part);
+    for (std::size_t place = part * accounts_per_part; place < end; ++place) {
+        wire::put(out, state_.accounts[place]);
+    }
+    if (end < size()) return false;
+    boost::pfr::for_each_field(state_, [&](const auto& field, std::size_t number) {
+        if (number != 0) wire::put(out, field);
+    });
+    for (const auto& beyond : cash_beyond_) wire::put(out, beyond);
+    return true;
 }
 
 Result<> Books::restore(Bytes checkpoint) {

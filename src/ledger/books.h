@@ -47,7 +47,8 @@ class Books {
 public:
     Books(const Settings& settings, std::uint32_t shard, Reference founding);
 
-    [[nodiscard]] Buffer checkpoint() const;
+    // Adds the part of a checkpoint with this number, and says whether it was the last.
+    [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const;
     // The books must be new.
     Result<> restore(Bytes checkpoint);
 

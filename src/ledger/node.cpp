@@ -37,7 +37,9 @@ public:
         for (const Trace& event : traces) premises_.host.trace(event);
     }
 
-    [[nodiscard]] Buffer checkpoint() const override { return books_->checkpoint(); }
+    [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const override {
+        return books_->checkpoint_part(part, out);
+    }
 
     void restore(Instant /*now*/, Bytes checkpoint) override {
         books_ = std::make_unique<Books>(premises_.settings, shard_, premises_.founding);

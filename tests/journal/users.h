@@ -84,15 +84,17 @@ public:
     }
 
     // Large enough to travel in several parts.
-    [[nodiscard]] Buffer checkpoint() const override {
+    [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const override {
         EXPECT_TRUE(restored_ && !leading_);
-        Buffer bytes = wire::encode(digest_);
-        bytes.resize(digest_ % 16 == 0 ? 1'100'000 : 100);
-        return bytes;
+        wire::put(out, digest_);
+        if (part < 2) return false;
+        out.resize(out.size() + (digest_ % 16 == 0 ? 1'100'000 : 100));
+        return true;
     }
 
     void restore(Instant /*now*/, Bytes checkpoint) override {
         digest_ = checkpoint.empty() ? 0 : word(checkpoint, 0);
+        EXPECT_TRUE(checkpoint.empty() || word(checkpoint, 2) == digest_);
         restored_ = true;
     }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "checkpoint.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -78,9 +80,15 @@ TEST_F(Shard, ACheckpointGivesTheSameBooks) {
     books.apply(Command{
         .kind = CommandKind::add_accounts, .target = 1, .accounts = {{.name = "B", .desk = "E"}}});
     books.apply(Command{.kind = CommandKind::kill, .scope = Scope::desk, .desk = "E"});
+    Command enough_for_several_parts{.kind = CommandKind::add_accounts, .target = 2};
+    for (int number = 0; number < 100; ++number) {
+        enough_for_several_parts.accounts.push_back({.name = std::to_string(number), .desk = "F"});
+    }
+    books.apply(enough_for_several_parts);
+    ASSERT_EQ(books.size(), 102U);
     Books copy = new_books();
-    ASSERT_TRUE(copy.restore(books.checkpoint()));
-    EXPECT_EQ(copy.checkpoint(), books.checkpoint());
+    ASSERT_TRUE(copy.restore(checkpoint_of(books)));
+    EXPECT_EQ(checkpoint_of(copy), checkpoint_of(books));
     EXPECT_EQ(copy.seat_of(life), 0U);
     EXPECT_EQ(copy.halt_of(AccountId{1}), Halt::stop);
     EXPECT_EQ(copy.halt_of(account), Halt::none);

@@ -1,6 +1,8 @@
 // Fills can't be refused, so the books must stay safe however large they are.
 #include <gtest/gtest.h>
 
+#include "checkpoint.h"
+
 #include "ledger/books.h"
 
 namespace headroom::ledger {
@@ -45,7 +47,7 @@ TEST_F(LargeAmounts, ADebtOfAnySizeStaysADebtAndIsPaidBackExactly) {
         ASSERT_LT(model::limit_from_tables({book().cash}), Money{});
     }
     Books copy = new_books();
-    ASSERT_TRUE(copy.restore(books.checkpoint()));
+    ASSERT_TRUE(copy.restore(checkpoint_of(books)));
     books = std::move(copy);
     fill(29, Side::sell, 1e6);
     EXPECT_EQ(book().cash, Money{7} - money_max);
