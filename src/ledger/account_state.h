@@ -8,17 +8,21 @@
 namespace headroom::ledger {
 
 struct SeatState {
-    Total used;       // As last reported.
+    // These two follow from the seat's stake and its last report. With them here, a pass over the
+    // gateways reads one small array.
+    Money free;
+    float spent = 0;
     float keep = -1;  // These two go out as a Budget, and are negative until set.
     float room = -1;
     float low = 0;  // With more free than this, a report needs no answer.
     float weight = 0;
-    bool reported = false;    // `used` is known.
-    bool changed = false;     // Its budget goes out with the next update.
-    bool knows_room = false;  // Its `room` is below the limit.
-    bool watched = false;     // It reports every change.
-    bool recalling = false;   // A recall has not been answered yet.
+    bool reported : 1 = false;    // `free` is known.
+    bool changed : 1 = false;     // Its budget goes out with the next update.
+    bool knows_room : 1 = false;  // Its `room` is below the limit.
+    bool watched : 1 = false;     // It reports every change.
+    bool recalling : 1 = false;   // A recall has not been answered yet.
 };
+static_assert(sizeof(SeatState) == 32);
 
 // The last split of an account, which stands until something has changed enough.
 struct LastSplit {
@@ -27,6 +31,7 @@ struct LastSplit {
     double spare = 0;
     Money pool;
     Money limit;
+    std::uint64_t run = 0;
     Instant again_at;
 };
 
@@ -47,9 +52,7 @@ struct AccountState {
     LastSplit split;
     Wants wants;
     Watch watch;
-    bool queued = false;  // These three say which of the leader's lists it is on.
-    bool shrunk = false;
-    bool waiting = false;
+    bool waiting = false;  // It is on the list of those that wait for a confirmation.
 
     // Every step of the reference prices reads these, for every account.
     std::uint64_t groups = 0;

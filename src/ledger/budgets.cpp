@@ -4,19 +4,12 @@ namespace headroom::ledger {
 namespace {
 
 // The work of one call is bounded, so that renewals and fills never wait long behind it.
-constexpr std::size_t asked_per_call = 512;
-constexpr std::size_t others_per_call = 128;
+constexpr std::size_t levels_per_call = 192;
+constexpr std::size_t turns_per_call = 64;
 constexpr std::size_t first_updates_per_call = 4;
 constexpr Duration turn_interval = 500ms;
-
-// Most accounts are out of the cache, and levelling one reads kilobytes.
-template <class Item>
-void prefetch_all(const std::vector<Item>& items) {
-    const auto bytes = std::as_bytes(std::span(items));
-    for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
-        __builtin_prefetch(&bytes[offset]);
-    }
-}
+// However quiet an account is, it waits no longer than this behind busier ones.
+constexpr double wait_s_max = 0.05;
 
 }  // namespace
 
@@ -54,7 +47,7 @@ void Budgets::on_standing_changed(Instant now) {
 
 void Budgets::on_account_changed(Instant now, AccountId id) {
     review(now, id);
-    touch(id);
+    touch(now, id);
     rules_changed_ = true;  // The command waits for a new version, even if no terms have changed.
 }
 
@@ -74,7 +67,8 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         if (!books.owns(usage.account)) continue;
         AccountState& account = state(usage.account);
         leveller_.on_usage(now, seat, usage, account);
-        if (report.sequence != 0 || usage.wanted > 0) touch(usage.account);
+        if (usage.wanted > 0) agenda_.add(now, books.place_of(usage.account));
+        if (report.sequence != 0) touch(now, usage.account);
     }
     for (const ClosingUsage& usage : report.closings) {
         if (books.owns(usage.key.account)) {
@@ -88,24 +82,20 @@ void Budgets::on_run(Instant now, records::RunCompleted run) {
     const AccountId id = run.account;
     state(id).pending_run = std::move(run);
     review(now, id);
-    touch(id);
+    touch(now, id);
 }
 
-void Budgets::touch(AccountId id) {
-    if (!std::exchange(state(id).queued, true)) asked_.push_back(id);
+void Budgets::touch(Instant now, AccountId id) {
+    const double wait_s = 1 / std::max(state(id).flow.orders_per_s, 1 / wait_s_max);
+    agenda_.add(now + std::chrono::round<Duration>(1s * wait_s), office_.books.place_of(id));
 }
 
 void Budgets::on_reclaimed(Seat seat) {
     marks_.on_reclaimed(seat);
     sessions_.all()[seat] = {};
-    for (std::size_t place = 0; place < states_.size(); ++place) {
-        AccountState& account = states_[place];
-        if (seat < account.seats.size()) account.seats[seat] = {};
-        account.free = {};
-        for (Seat other = 0; other < account.seats.size(); ++other) {
-            account.free += Leveller::free_of(
-                office_.books.account(office_.books.account_at(place)), account, other);
-        }
+    for (AccountState& account : states_) {
+        if (seat < account.seats.size())
+            account.free -= std::exchange(account.seats[seat], {}).free;
     }
     hurry_until_review_ = reviews_ + states_.size();
 }
@@ -122,8 +112,6 @@ void Budgets::review(Instant now, AccountId id) {
 
 void Budgets::level(Instant now, AccountId id) {
     AccountState& account = state(id);
-    prefetch_all(account.seats);
-    prefetch_all(office_.books.account(id).stakes);
     review(now, id);
     if (office_.books.account(id).run_completed != 0) {
         leveller_.level(now, id, account, Limits::ceiling(account));
@@ -140,11 +128,9 @@ void Budgets::follow_prices(Instant now) {
         const bool was_short = account.terms.stop != Reason::none || account.review_at_spread > 0;
         review(now, id);
         const bool holds_too_much = office_.books.account(id).held() > Limits::ceiling(account);
-        if (account.terms.stop == Reason::price_move) {
-            touch(id);
-        } else if ((holds_too_much ? account.free > Money{} : was_short) &&
-                   !std::exchange(account.shrunk, true)) {
-            shrunk_.push_back(id);
+        if (account.terms.stop == Reason::price_move ||
+            (holds_too_much ? account.free > Money{} : was_short)) {
+            touch(now, id);
         }
     }
     repricer_.narrow_covers();
@@ -159,29 +145,24 @@ bool Budgets::work(Instant now) {
             account.awaited_version <= sessions_.confirmed_by_connected()) {
             account.waiting = false;
             if (account.pending_ceiling || account.choice.capacity > account.capacity_in_force) {
-                touch(id);
+                touch(now, id);
             }
         }
         return !account.waiting;
     });
-    while (const auto id = leveller_.take_due(now)) touch(*id);
-    for (std::size_t left = asked_per_call; left > 0 && !asked_.empty();
-         --left, asked_.pop_front()) {
-        state(asked_.front()).queued = false;
-        level(now, asked_.front());
+    while (const auto id = leveller_.take_due(now)) touch(now, *id);
+    for (std::size_t left = levels_per_call; left > 0; --left) {
+        const auto place = agenda_.take();
+        if (!place) break;
+        level(now, office_.books.account_at(*place));
     }
-    for (std::size_t left = others_per_call; left > 0 && !shrunk_.empty();
-         --left, shrunk_.pop_front()) {
-        state(shrunk_.front()).shrunk = false;
-        level(now, shrunk_.front());
-    }
-    return review_in_turn(now) || !asked_.empty() || !shrunk_.empty() || repricer_.is_behind();
+    return review_in_turn(now) || !agenda_.empty() || repricer_.is_behind();
 }
 
 bool Budgets::review_in_turn(Instant now) {
     if (states_.empty()) return false;
     turn_due_ = std::max(turn_due_, now - turn_interval);
-    for (std::size_t left = others_per_call; left > 0; --left) {
+    for (std::size_t left = turns_per_call; left > 0; --left) {
         if (reviews_ >= hurry_until_review_) {
             if (now < turn_due_) break;
             turn_due_ += Duration{turn_interval} / states_.size();

@@ -3,6 +3,7 @@
 // However many accounts are short, a gateway gets one message a tick.
 #pragma once
 
+#include "ledger/agenda.h"
 #include "ledger/leveller.h"
 #include "ledger/repricer.h"
 #include "prices/client.h"
@@ -20,7 +21,7 @@ public:
     }
     void on_run(Instant now, records::RunCompleted run);
     // Has the account levelled soon, as when the ledger has charged it itself.
-    void touch(AccountId id);
+    void touch(Instant now, AccountId id);
     // An operator has changed this account and no other.
     void on_account_changed(Instant now, AccountId id);
     // An operator has changed the rules or the reference data, or halted many accounts.
@@ -55,8 +56,7 @@ private:
     Leveller leveller_;
     std::vector<AccountState> states_;
     Repricer repricer_;
-    std::deque<AccountId> asked_;     // A gateway waits for these.
-    std::deque<AccountId> shrunk_;    // Prices have left these holding more than they should.
+    Agenda agenda_;
     std::vector<AccountId> waiting_;  // These wait for a confirmation or a recall.
     std::uint64_t reviews_ = 0;       // Every account also has its turn.
     std::uint64_t hurry_until_review_ = 0;

@@ -41,7 +41,8 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
         }
         if (!books.owns(event.account)) continue;
         const bool is_short = budgets_.state(event.account).terms.stop != Reason::none;
-        if (is_short || event.token.incarnation == Incarnation{}) budgets_.touch(event.account);
+        if (is_short || event.token.incarnation == Incarnation{})
+            budgets_.touch(now, event.account);
     }
     office_.append_if_large(now);
 }

@@ -12,6 +12,7 @@ constexpr Duration stale_after = 1s;
 constexpr double move_part_min = 0.1;
 constexpr Duration watch_for = 1s;
 // For each gateway.
+constexpr double inherited_orders_max = 32;
 constexpr double visits_prior = 4;
 constexpr double visits_remembered = 1000;
 
@@ -24,15 +25,23 @@ bool awaits_budget(const Share& share) {
            share.free < std::min(share.target, share.wanted * (1 + float_error));
 }
 
-}  // namespace
-
-Money Leveller::free_of(const AccountBook& book, const AccountState& state, Seat seat) {
-    if (seat >= book.stakes.size() || seat >= state.seats.size() || !state.seats[seat].reported) {
-        return {};
-    }
-    return headroom::free_of(book.stakes[seat].granted, book.stakes[seat].returned,
-                             state.seats[seat].used);
+Stake stake_of(const AccountBook& book, Seat seat) {
+    return seat < book.stakes.size() ? book.stakes[seat] : Stake{};
 }
+
+void set_use(AccountState& state, Seat seat, const Stake& stake, Total used) {
+    SeatState& seated = state.seats[seat];
+    const Money free = free_of(stake.granted, stake.returned, used);
+    state.free += free - std::exchange(seated.free, free);
+    seated.spent = static_cast<float>(to_double(stake.held - free));
+}
+
+// What a gateway takes the room to be until it is told better.
+float plain_room(Money limit) {
+    return static_cast<float>(std::max(0.0, to_double(limit)) * (1 + float_error));
+}
+
+}  // namespace
 
 void Leveller::begin_round(Instant now) {
     std::vector<Seat> seats;
@@ -68,23 +77,23 @@ void Leveller::on_session(Seat seat, AccountId id, AccountState& state) {
     SeatState& seated = state.seats[seat];
     seated.keep = -1;
     seated.recalling = false;
-    if (std::exchange(seated.reported, true)) return;
-    state.free += free_of(book, state, seat);
+    if (seated.reported) return;
+    seated.reported = true;
+    if (book.run_completed != 0) seated.room = plain_room(book.limit);
+    set_use(state, seat, stake_of(book, seat), {});
 }
 
 void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, AccountState& state) {
     const AccountBook& book = office_.books.account(usage.account);
     SeatState& seated = state.seats[seat];
-    state.free -= free_of(book, state, seat);
-    const Money returned =
-        usage.returned - (seat < book.stakes.size() ? book.stakes[seat].returned : Total{});
+    const Stake before = stake_of(book, seat);
+    const Money returned = usage.returned - before.returned;
     if (returned > Money{}) office_.commit(records::Returned{usage.account, seat, returned});
-    state.wants.on_spent(seat, to_double(usage.used - seated.used));
-    seated.used = usage.used;
+    state.wants.on_spent(
+        seat, to_double(seated.free - free_of(before.granted, before.returned, usage.used)));
+    set_use(state, seat, stake_of(book, seat), usage.used);
     if (usage.recalled != 0) seated.recalling = seated.keep >= 0;
-    const Money free = free_of(book, state, seat);
-    state.free += free;
-    if (to_double(free) < seated.low || usage.wanted > 0) state.split.settled = false;
+    if (to_double(seated.free) < seated.low || usage.wanted > 0) state.split.settled = false;
 
     if (usage.orders > 0 && seated.weight < 0.5 && seat < visits_.size()) ++visits_[seat];
     seated.weight += static_cast<float>(usage.orders);
@@ -123,10 +132,24 @@ void Leveller::on_closing_usage(Seat seat, const ClosingUsage& usage, const Acco
     }
 }
 
-void Leveller::learn_flow(Instant now, AccountState& state) {
+void Leveller::learn_flow(Instant now, const AccountBook& book, AccountState& state) {
+    if (std::exchange(state.split.run, book.run_completed) != book.run_completed) {
+        for (Seat seat = 0; seat < state.seats.size(); ++seat) {
+            SeatState& seated = state.seats[seat];
+            seated.spent = static_cast<float>(to_double(stake_of(book, seat).held - seated.free));
+        }
+    }
+    const bool was_blind = state.flow.mean <= 0;
     const double elapsed_s = seconds_in(now - std::exchange(state.flow_at, now));
     const auto kept =
         static_cast<float>(state.flow.learn(std::exchange(state.unlearned, {}), elapsed_s));
+    // A new leader has seen no orders, but what gateways have spent shows where they came.
+    if (was_blind && state.flow.mean > 0) {
+        for (SeatState& seated : state.seats) {
+            const double orders = std::min(seated.spent / state.flow.mean, inherited_orders_max);
+            seated.weight = std::max(seated.weight, static_cast<float>(orders));
+        }
+    }
     // Denormal floats are slow.
     for (SeatState& seated : state.seats) {
         seated.weight = seated.weight > 1e-3 ? seated.weight * kept : 0;
@@ -145,16 +168,15 @@ bool Leveller::split_stands(Instant now, const AccountBook& book, const AccountS
 }
 
 // Returns the shares' free budget.
-double Leveller::fill_shares(const AccountBook& book, const AccountState& state) {
+double Leveller::fill_shares(const AccountState& state) {
     shares_ = blank_shares_;
     double all_free = 0;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
-        const Seat seat = seats_[place];
+        const SeatState& seated = state.seats[seats_[place]];
         Share& share = shares_[place];
-        share.weight = state.seats[seat].weight;
-        if (seat >= book.stakes.size()) continue;
-        all_free += share.free = to_double(free_of(book, state, seat));
-        share.spent = to_double(book.stakes[seat].held) - share.free;
+        share.weight = seated.weight;
+        share.spent = seated.spent;
+        all_free += share.free = to_double(seated.free);
     }
     for (const Want& want : state.wants.all()) {
         const auto found = std::lower_bound(seats_.begin(), seats_.end(), want.seat);
@@ -169,10 +191,15 @@ void Leveller::level(Instant now, AccountId id, AccountState& state, Money ceili
     const AccountBook& book = office_.books.account(id);
     Money pool = ceiling - book.held();
     if (split_stands(now, book, state, pool)) return;
-    learn_flow(now, state);
+    learn_flow(now, book, state);
     if (seats_.empty()) return;
     state.wants.expire(now);
-    double spare = std::max(to_double(pool) + fill_shares(book, state), 0.0);
+    // The last leader's split knew more than a blind one would.
+    const bool inherited = state.flow.mean <= 0 && state.exposure(book) > Money{};
+    if (inherited && pool >= Money{} && pool <= state.free && state.wants.all().empty()) {
+        return advise_of_room(now, id, state);
+    }
+    double spare = std::max(to_double(pool) + fill_shares(state), 0.0);
     // An account that holds a hair too much must not be left so by rounding.
     if (pool < Money{}) spare *= 1 - 100 * float_error;
     const Pot pot{spare, seconds_in(sessions_.round_trip()), state.flow};
@@ -228,6 +255,7 @@ void Leveller::recall(AccountId id, AccountState& state, double amount, bool ove
     // Orders spend some of what is recalled on its way, and a second recall would come too late.
     if (pressing) amount *= 1.25;
     gaps_.clear();
+    double surpluses = 0;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const Share& share = shares_[place];
         const double surplus = share.free - share.target;
@@ -238,10 +266,11 @@ void Leveller::recall(AccountId id, AccountState& state, double amount, bool ove
             amount -= surplus;
         } else {
             gaps_.push_back({.amount = surplus, .place = place});
+            surpluses += surplus;
         }
     }
     if (amount <= 0) return;
-    std::sort(gaps_.begin(), gaps_.end(), std::greater<>());
+    if (surpluses > amount) std::sort(gaps_.begin(), gaps_.end(), std::greater<>());
     for (const Gap& gap : gaps_) {
         if (amount <= 0) break;
         amount -= gap.amount;
@@ -281,6 +310,7 @@ Money Leveller::grant(AccountId id, AccountState& state, Money pool, double rese
         office_.commit(records::Granted{id, seats_[place], amount});
         pool -= amount;
         state.free += amount;
+        state.seats[seats_[place]].free += amount;
         share.free += to_double(amount);
         mark_changed(seats_[place], id, state.seats[seats_[place]]);
     }
@@ -293,8 +323,8 @@ Money Leveller::grant(AccountId id, AccountState& state, Money pool, double rese
 void Leveller::advise_of_room(Instant now, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     const double room = std::max(0.0, to_double(state.choice.most - state.known_exposure(book)));
-    const auto limit =
-        static_cast<float>(std::max(room, to_double(book.limit)) * (1 + float_error));
+    const float limit =
+        std::max(plain_room(book.limit), static_cast<float>(room * (1 + float_error)));
     Watch& watch = state.watch;
     if (watch.on && room < state.flow.size_at(3)) watch.until = now + watch_for;
     watch.on = watch.on && now < watch.until;
@@ -332,14 +362,15 @@ void Leveller::set_watches(AccountId id, AccountState& state) {
         const Share& share = shares_[place];
         seated.low = static_cast<float>(low_of(share));
         const bool watched = state.watch.on && (seated.watched || share.spent > 0);
-        if (std::exchange(seated.watched, watched) != watched) {
-            mark_changed(seats_[place], id, seated);
-        }
+        if (seated.watched == watched) continue;
+        seated.watched = watched;
+        mark_changed(seats_[place], id, seated);
     }
 }
 
 void Leveller::mark_changed(Seat seat, AccountId id, SeatState& state) {
-    if (!std::exchange(state.changed, true)) sessions_.all()[seat].changed_budgets.push_back(id);
+    if (!state.changed) sessions_.all()[seat].changed_budgets.push_back(id);
+    state.changed = true;
 }
 
 Budget Leveller::take_budget(Seat seat, AccountId id, AccountState& state) const {

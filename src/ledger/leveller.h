@@ -25,8 +25,6 @@ public:
     std::optional<AccountId> take_due(Instant now);
 
     [[nodiscard]] Budget take_budget(Seat seat, AccountId id, AccountState& state) const;
-    [[nodiscard]] static Money free_of(const AccountBook& book, const AccountState& state,
-                                       Seat seat);
 
 private:
     using Alarm = std::pair<Instant, AccountId>;
@@ -38,10 +36,10 @@ private:
         friend auto operator<=>(const Gap&, const Gap&) = default;
     };
 
-    void learn_flow(Instant now, AccountState& state);
+    void learn_flow(Instant now, const AccountBook& book, AccountState& state);
     [[nodiscard]] bool split_stands(Instant now, const AccountBook& book, const AccountState& state,
                                     Money pool) const;
-    double fill_shares(const AccountBook& book, const AccountState& state);
+    double fill_shares(const AccountState& state);
     void recall(AccountId id, AccountState& state, double amount, bool overdrawn);
     Money grant(AccountId id, AccountState& state, Money pool, double reserve);
     void advise_of_room(Instant now, AccountId id, AccountState& state);

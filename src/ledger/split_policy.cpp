@@ -102,10 +102,10 @@ PerShare<double> chances_of(std::span<const Share> shares) {
     const double habit = (pairs_together - together_by_chance * pairs + 1) / (pairs + 2);
     const double trust = std::clamp(2 * habit * orders, 0.0, 1.0);
     PerShare<double> chances(shares.size());
+    const double trust_per_order = trust / orders;
     std::transform(shares.begin(), shares.end(), chances.begin(), [&](const Share& share) {
-        const double own =
-            (std::max(share.weight - luck_orders, 0.0) + luck * share.popularity) / orders;
-        return trust * own + (1 - trust) * share.popularity;
+        const double own = std::max(share.weight - luck_orders, 0.0) + luck * share.popularity;
+        return trust_per_order * own + (1 - trust) * share.popularity;
     });
     return chances;
 }

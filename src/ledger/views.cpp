@@ -58,7 +58,8 @@ void Views::add_to_holders(AccountId id, std::vector<HolderRow>& rows) const {
     const AccountBook& book = office_.books.account(id);
     for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
         add(rows[seat].held, book.stakes[seat].held);
-        add(rows[seat].free, Leveller::free_of(book, budgets_.state(id), seat));
+        if (seat < budgets_.state(id).seats.size())
+            add(rows[seat].free, budgets_.state(id).seats[seat].free);
     }
     add(rows.back().held, book.own.total());
 }
