@@ -36,7 +36,7 @@ of 100,000:
 QuickFIX stays. Its median is inside 50 us in every run. Its p99 is not, but on this machine a bare
 echo's was over too in two runs of four, and the engine itself accounts for about 6 us. A hand-written
 layer could save at most that, and would have to get resends, gap fills and resets right again. We did not
-build one. The tail has not been measured on a quiet machine.
+build one.
 
 The store is ours, for two reasons. FileStore adds about 10 us at the median and 20 to 30 at p99. More
 important, the gateway must also store which cluster id each ClOrdID got, *before* the check. With that in a
@@ -44,6 +44,32 @@ second file, a crash between the two writes could leave a fill counted but never
 twice. One log with one commit point has no such gap.
 
 Framing is ours too, in 25 lines: QuickFIX's parser buffers whatever length a stranger announces.
+
+## The tail
+
+With nothing else running, FIX's p99 was still about three times the echo's. Timers around each step of the
+gateway's loop put the engine's median at 8.5 us for an order, so the tail was elsewhere. We changed three
+things in turn:
+
+1. **Page faults in the log.** `perf` gave faults 4% of the thread, or 8 us an order, much of it in ext4. Another
+   thread now touches the file ahead of need. We expected that to be the answer. Alone, it changed nothing
+   that we could measure.
+2. **Bursts.** One acknowledgement releases the New of every order that it covers, at 3 us each, and the next
+   order waited for all of them. They now go one to a turn of the loop, between looks at the sockets.
+3. **Page faults in the heap.** 15,000 orders still took 3,400: 2,500 for the tickets, which are kept for a
+   day, and 900 in a table that was reserved but never touched. A spinning gateway now warms its heap.
+
+`build/ways_in CLUSTER 1 FIX`, with builds taking turns on the same machine:
+
+| | runs | p99, us | over 50 us | the echo's, in the same runs |
+| --- | --- | --- | --- | --- |
+| before | 5 | 82 to 142 | 4.9 to 15.1% | 0.2 to 0.8% |
+| with 1 | 1 | 85 | 5.6% | 0.9% |
+| with 1 and 2 | 1 | 92 | 6.5% | 1.5% |
+| with all three | 3 | 70 to 119 | 2.3 to 7.2% | 0.1 to 1.1% |
+
+We left out the runs in which the echo's own p99 was over 180 us. The gain is small beside the
+host's noise, and no single step stands clear of it. The p99 is still usually over 50 us.
 
 ## What went wrong
 

@@ -1,7 +1,7 @@
 // Measures each way in against a running cluster of the sample firm. It trades: never point it at
 // a real one. Gateway 0 must be up, and FREE_GATEWAY must not be.
 //
-//     ways_in CLUSTER_FILE FREE_GATEWAY
+//     ways_in CLUSTER_FILE FREE_GATEWAY [WAY]
 #include "frontend/local_client.h"
 #include "runtime/clock.h"
 #include "ways.h"
@@ -62,13 +62,14 @@ void measure(std::string_view name, const std::unique_ptr<Way>& way, std::uint64
                name_of(way->last_denial));
 }
 
-Result<> run(const config::ClusterFile& file, std::uint32_t free_gateway) {
+Result<> run(const config::ClusterFile& file, std::uint32_t free_gateway, std::string_view only) {
     return frontend::local_client(file).map([&](const ClientOptions& options) {
         fmt::print("way         p50 us  p99 us  over 50 us     saved/s   approved   last denial\n");
+        const auto wanted = [&](std::string_view name) { return only.empty() || only == name; };
         measure("TCP echo", bare_echo(), 8000);
-        measure("embedded", embedded(file, free_gateway), 8000);
-        measure("binary", binary(options), 8000);
-        measure("FIX", fix(file, options), 1000);
+        if (wanted("embedded")) measure("embedded", embedded(file, free_gateway), 8000);
+        if (wanted("binary")) measure("binary", binary(options), 8000);
+        if (wanted("FIX")) measure("FIX", fix(file, options), 1000);
     });
 }
 
@@ -76,9 +77,9 @@ Result<> run(const config::ClusterFile& file, std::uint32_t free_gateway) {
 }  // namespace headroom::ways
 
 int main(int count, char** arguments) try {
-    if (count != 3) return 2;
+    if (count != 3 && count != 4) return 2;
     const auto done = headroom::config::load(arguments[1]).and_then([&](const auto& file) {
-        return headroom::ways::run(file, std::stoul(arguments[2]));
+        return headroom::ways::run(file, std::stoul(arguments[2]), count == 4 ? arguments[3] : "");
     });
     if (!done) fmt::print(stderr, "{}\n", done.error());
     return done ? 0 : 1;

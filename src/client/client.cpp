@@ -132,8 +132,9 @@ private:
         orders.on_acknowledged(connection, message.serial);
     }
     void on(Connection /*connection*/, const Reported& message) override {
-        if (message.report.kind != ReportKind::cancel_rejected)
+        if (message.report.kind != ReportKind::cancel_rejected) {
             return listener_.on_report(message.report);
+        }
         listener_.on_cancel_refused(message.report.token, Reason::invalid_order);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {

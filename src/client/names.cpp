@@ -51,11 +51,8 @@ std::optional<Token> parse_token(std::string_view text) {
 }
 
 std::string decimal_of(std::int64_t micros) {
-    const auto size = micros < 0 ? 0 - static_cast<std::uint64_t>(micros) : micros;
-    std::string text =
-        fmt::format("{}{}.{:06}", micros < 0 ? "-" : "", size / 1'000'000, size % 1'000'000);
-    text.erase(text.find_last_not_of('0') + 1);
-    if (text.ends_with('.')) text.pop_back();
+    std::string text;
+    csv::append_micros(text, micros);
     return text;
 }
 

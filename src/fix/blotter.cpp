@@ -1,14 +1,12 @@
 #include "fix/blotter.h"
 
-#include <charconv>
-
 namespace headroom::fix {
 namespace {
 
 constexpr std::size_t name_bytes_max = 64;
 constexpr std::size_t names_per_ticket_max = 256;
 constexpr std::size_t tickets_max = 2'000'000;
-constexpr std::size_t orphans_per_tick_max = 64;
+constexpr std::size_t backlog_per_extra_event = 64;
 
 const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
 const char* const maybe_forgotten =
@@ -29,9 +27,8 @@ Blotter::Blotter(frontend::Router& router, frontend::Permit& permit, Store& stor
       permit_(permit),
       store_(store),
       lifecycle_(store, std::move(send)),
-      publish_(std::move(publish)) {
-    adopt_orphans();
-}
+      orphans_(router, permit, store, lifecycle_),
+      publish_(std::move(publish)) {}
 
 Blotter::~Blotter() {
     if (connection_) router_.leave(*connection_);
@@ -62,10 +59,7 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
     const std::string& name = message.field(tag::cl_ord_id);
     const Ticket* ticket = store_.find(name);
     if (ticket == nullptr) {
-        const std::string& text = message.field(tag::msg_seq_num);
-        int sequence = 0;
-        std::from_chars(text.data(), text.data() + text.size(), sequence);
-        const bool unsure = store_.may_have_forgotten(sequence) ||
+        const bool unsure = store_.may_have_forgotten(number_in(message, tag::msg_seq_num)) ||
                             (is_repeat(message) && store_.may_have_forgotten_any());
         if (unsure) lifecycle_.send(business_reject(message, maybe_forgotten));
         return unsure;
@@ -132,8 +126,7 @@ void Blotter::on_change(const Incoming& message, Change change) {
 
 Reason Blotter::send_cancel(const Ticket& ticket) {
     const Token& token = ticket.in_force().token;
-    if (router_.is_foreign(token))
-        return router_.cancel_foreign(permit_, token, ticket.account_id, std::nullopt);
+    if (router_.is_foreign(token)) return orphans_.cancel(ticket);
     const Reason reason = router_.cancel(permit_, token);
     // The exchange may have replaced the order already, with the report still held.
     if (reason == Reason::none || !ticket.replacing) return reason;
@@ -216,37 +209,51 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     lifecycle_.answer(ticket, answer);
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
-        if (!ticket.replacing) held_.push_back({answer.token.serial, ticket.number});
+        if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
     }
-    release();
+    publish_();
 }
 
 void Blotter::on_acknowledged(std::uint64_t serial) {
     serial_saved_ = serial;
-    if (!held_.empty()) release();
+    for (auto ticket = held_.begin(); ticket != held_.end();) {
+        std::vector<Event>& events = ticket->second;
+        const auto unsaved =
+            std::ranges::find_if(events, [&](const Event& event) { return event.serial > serial; });
+        due_.insert(due_.end(), events.begin(), unsaved);
+        events.erase(events.begin(), unsaved);
+        ticket = events.empty() ? held_.erase(ticket) : std::next(ticket);
+    }
 }
 
 void Blotter::on_report(const Report& report) {
     const auto live = live_.find(report.token.serial);
-    if (live == live_.end()) return;
-    held_.push_back({report.token.serial, live->second, report});
-    release();
+    if (live != live_.end()) pass_on({report.token.serial, live->second, report});
 }
 
-void Blotter::release() {
-    for (; !held_.empty() && held_.front().serial <= serial_saved_; held_.pop_front()) {
-        const Held& held = held_.front();
-        Ticket& ticket = *store_.find(held.ticket);
-        if (!held.report) {
-            lifecycle_.accept(ticket);
-            continue;
-        }
-        lifecycle_.apply(ticket, *held.report);
-        if (held.report->kind == ReportKind::amend_rejected) live_.erase(held.serial);
-        if (!ticket.closed()) continue;
-        for (const Leg& leg : ticket.legs) live_.erase(leg.token.serial);
-    }
-    publish_();
+void Blotter::pass_on(const Event& event) {
+    if (event.serial <= serial_saved_ && !held_.contains(event.ticket))
+        return due_.push_back(event);
+    held_[event.ticket].push_back(event);
+}
+
+// Acknowledgements and reports come in bursts, and an order must not wait behind a whole one. The
+// share grows with the backlog, so it keeps up with any flow.
+bool Blotter::on_turn() {
+    if (due_.empty()) return false;
+    const std::size_t share = 1 + due_.size() / backlog_per_extra_event;
+    for (std::size_t count = 0; count < share; ++count, due_.pop_front()) apply(due_.front());
+    if (due_.empty() || share > 1) publish_();
+    return true;
+}
+
+void Blotter::apply(const Event& event) {
+    Ticket& ticket = *store_.find(event.ticket);
+    if (!event.report) return lifecycle_.accept(ticket);
+    lifecycle_.apply(ticket, *event.report);
+    if (event.report->kind == ReportKind::amend_rejected) live_.erase(event.serial);
+    if (!ticket.closed()) return;
+    for (const Leg& leg : ticket.legs) live_.erase(leg.token.serial);
 }
 
 void Blotter::on_restart(Incarnation /*incarnation*/) {
@@ -255,46 +262,13 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     unanswered_.clear();
     live_.clear();
     held_.clear();
-    adopt_orphans();
+    due_.clear();
+    orphans_.adopt_all();
 }
 
-void Blotter::adopt_orphans() {
-    orphans_.clear();
-    for (const auto& [number, ticket] : store_.tickets()) {
-        if (!ticket.closed()) orphans_.push_back({number});
-    }
-}
-
-void Blotter::follow(Orphan& orphan, Ticket& ticket) {
-    frontend::Backend& backend = router_.backend();
-    const lookup::Reply first = backend.look_up(
-        {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
-    lifecycle_.recall_replacements(ticket, first);
-    std::vector<Outcome> outcomes{first.outcome};
-    for (const Leg& leg : std::span(ticket.legs).subspan(1)) {
-        outcomes.push_back(backend.look_up({leg.id, ticket.account_id}).outcome);
-    }
-    const auto is_settled = [](const Outcome& leg) {
-        return leg.fate == Fate::denied || (leg.fate != Fate::unknown && leg.reclaimed);
-    };
-    if (!std::ranges::all_of(outcomes, is_settled)) return;
-    lifecycle_.reconcile(ticket, outcomes);
-    // A cancel sent earlier may have died with its gateway, or overtaken the order.
-    if (ticket.cancel_name.empty() || std::exchange(orphan.cancel_repeated, true)) return;
-    const Reason reason = send_cancel(ticket);
-    if (reason != Reason::none) lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
-}
-
-// An orphan that still rests is followed in the records until it ends.
 void Blotter::on_tick() {
     store_.forget_a_few();
-    for (std::size_t left = std::min(orphans_.size(), orphans_per_tick_max); left > 0; --left) {
-        Orphan orphan = orphans_.front();
-        Ticket& ticket = *store_.find(orphan.ticket);
-        orphans_.pop_front();
-        follow(orphan, ticket);
-        if (!ticket.closed()) orphans_.push_back(orphan);
-    }
+    orphans_.on_tick();
 }
 
 }  // namespace headroom::fix

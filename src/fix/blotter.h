@@ -4,8 +4,7 @@
 // unknown and was never checked, or has an id whose outcome the cluster's records give.
 #pragma once
 
-#include "fix/lifecycle.h"
-#include "frontend/router.h"
+#include "fix/orphans.h"
 
 namespace headroom::fix {
 
@@ -20,20 +19,15 @@ public:
 
     // False if the type is not supported.
     bool on_request(const Incoming& message);
+    // Reports a little of what is due. False if nothing was.
+    bool on_turn();
     void on_tick();
 
 private:
-    // Nothing that presumes an approval is passed on before the approval is saved.
-    struct Held {
+    struct Event {
         std::uint64_t serial = 0;
         std::uint64_t ticket = 0;
         std::optional<Report> report;  // Empty for the approval itself.
-    };
-
-    // A ticket of an earlier incarnation that isn't closed.
-    struct Orphan {
-        std::uint64_t ticket = 0;
-        bool cancel_repeated = false;
     };
 
     void on_new_order(const Incoming& message);
@@ -44,9 +38,8 @@ private:
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
     void check(Ticket& ticket, Terms terms);
-    void adopt_orphans();
-    void follow(Orphan& orphan, Ticket& ticket);
-    void release();
+    void pass_on(const Event& event);
+    void apply(const Event& event);
 
     void on_answer(const Order& order, const Answer& answer) override;
     void on_acknowledged(std::uint64_t serial) override;
@@ -57,14 +50,17 @@ private:
     frontend::Permit& permit_;
     Store& store_;
     Lifecycle lifecycle_;
+    Orphans orphans_;
     std::function<void()> publish_;
     std::optional<Connection> connection_;
     std::uint64_t sequence_ = 0;
     std::uint64_t serial_saved_ = 0;
     std::map<std::uint64_t, std::uint64_t> unanswered_;  // Tickets by sequence.
     std::map<std::uint64_t, std::uint64_t> live_;        // Tickets by serial.
-    std::deque<Held> held_;
-    std::deque<Orphan> orphans_;
+    // Nothing that presumes an approval is passed on before the approval is saved. By ticket, so
+    // that one order never waits for another.
+    std::map<std::uint64_t, std::vector<Event>> held_;
+    std::deque<Event> due_;
 };
 
 }  // namespace headroom::fix

@@ -16,6 +16,8 @@ namespace headroom::fix {
 namespace {
 
 constexpr std::size_t growth_bytes = 4 << 20;
+// Populating holds a lock that the check thread needs when its heap grows.
+constexpr std::size_t populate_bytes = 64 << 10;
 
 struct Header {
     std::array<char, 8> magic{'H', 'R', 'F', 'I', 'X', 'L', 'O', 'G'};
@@ -84,7 +86,7 @@ Result<std::unique_ptr<MappedLog>> MappedLog::create(const LogPaths& paths) {
     Descriptor file(::open(draft_of(path).c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
     if (!file) return system_failure(draft_of(path));
     std::unique_ptr<MappedLog> log(new MappedLog(path, std::move(file)));
-    if (!log->grow()) return system_failure(draft_of(path));
+    if (!log->finish_growing()) return system_failure(draft_of(path));
     std::random_device random;
     new (log->bytes_) Header{.id = std::uint64_t{random()} << 32 | random()};
     log->size_ = sizeof(Header);
@@ -103,7 +105,8 @@ Result<std::unique_ptr<MappedLog>> MappedLog::create(const LogPaths& paths) {
 MappedLog::~MappedLog() {
     if (witness_ != nullptr) ::munmap(witness_, sizeof(Witness));
     if (bytes_ == nullptr) return;
-    ::munmap(bytes_, capacity_);
+    if (growing_.valid()) growing_.wait();
+    ::munmap(bytes_, mapped_);
     ::fdatasync(file_.get());
 }
 
@@ -117,23 +120,41 @@ Result<> MappedLog::install() {
     return ::fsync(folder.get()) == 0 ? Result<>{} : system_failure(path_);
 }
 
-// The blocks are reserved first, so a full disk is an error here and not a signal later.
-bool MappedLog::grow() {
-    const std::size_t capacity = capacity_ + growth_bytes;
-    errno = posix_fallocate(file_.get(), static_cast<off_t>(capacity_), growth_bytes);
-    if (errno != 0) return false;
-    void* bytes = bytes_ == nullptr ? ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_SHARED,
-                                             file_.get(), 0)
-                                    : ::mremap(bytes_, capacity_, capacity, MREMAP_MAYMOVE);
+// The first write to a page of a file costs more than a whole order, so another thread does that
+// ahead of need. It reserves the blocks first, so a full disk is an error and not a signal later.
+bool MappedLog::begin_growing() {
+    const std::size_t mapped = capacity_ + growth_bytes;
+    void* bytes = bytes_ == nullptr
+                      ? ::mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0)
+                      : ::mremap(bytes_, mapped_, mapped, MREMAP_MAYMOVE);
     if (bytes == MAP_FAILED) return false;
     bytes_ = static_cast<std::uint8_t*>(bytes);
-    capacity_ = capacity;
+    mapped_ = mapped;
+    growing_ =
+        std::async(std::launch::async, [file = file_.get(), start = capacity_, bytes = bytes_] {
+            const int error = posix_fallocate(file, static_cast<off_t>(start), growth_bytes);
+            // Most sessions are idle and never leave their first part.
+            if (error != 0 || start == 0) return error;
+            for (std::size_t at = start; at < start + growth_bytes; at += populate_bytes) {
+                ::madvise(bytes + at, populate_bytes, MADV_POPULATE_WRITE);
+            }
+            return 0;
+        });
     return true;
+}
+
+bool MappedLog::finish_growing() {
+    if (!growing_.valid() && !begin_growing()) return false;
+    errno = growing_.get();
+    if (errno == 0) capacity_ = mapped_;
+    return errno == 0;
 }
 
 std::size_t MappedLog::append(Bytes record) {
     const std::size_t end = size_ + sizeof(Prefix) + record.size();
-    while (!broken_ && end > capacity_) broken_ = !grow();
+    while (!broken_ && end > capacity_) broken_ = !finish_growing();
+    // If this fails, finish_growing() tries again.
+    if (!broken_ && !growing_.valid() && end + growth_bytes / 2 > capacity_) begin_growing();
     if (broken_) return 0;
     const Prefix prefix{static_cast<std::uint32_t>(record.size()), checksum_of(record)};
     std::memcpy(bytes_ + size_, &prefix, sizeof prefix);

@@ -9,6 +9,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
 
 #include "base/descriptor.h"
@@ -43,13 +44,16 @@ private:
 
     MappedLog(std::filesystem::path path, Descriptor file)
         : path_(std::move(path)), file_(std::move(file)) {}
-    bool grow();
+    bool begin_growing();
+    bool finish_growing();
 
     std::filesystem::path path_;
     Descriptor file_;
     std::uint8_t* bytes_ = nullptr;
     Witness* witness_ = nullptr;
-    std::size_t capacity_ = 0;
+    std::size_t mapped_ = 0;
+    std::size_t capacity_ = 0;  // The part of the mapping that has blocks on the disk.
+    std::future<int> growing_;  // Gets blocks for the rest, and gives an error number.
     std::size_t size_ = 0;
     bool broken_ = false;
 };

@@ -1,7 +1,6 @@
 #include "fix/messages.h"
 
-#include <charconv>
-
+#include "base/parse.h"
 #include "base/units.h"
 #include "client/names.h"
 #include "client/protocol.h"
@@ -16,10 +15,9 @@ std::string letter(Code code) {
     return std::string(1, static_cast<char>(code));
 }
 
-// Leaves `value` alone if the field is missing.
-bool read_optional(const std::string& text, std::uint64_t& value) {
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-    return text.empty() || (error == std::errc{} && end == text.data() + text.size());
+// Zero if the field is missing.
+std::optional<std::uint64_t> optional_number(const std::string& text) {
+    return text.empty() ? 0 : parse_number<std::uint64_t>(text);
 }
 
 // FIX ranks a pending change above the order's own status.
@@ -66,13 +64,16 @@ Result<Terms> read_terms(const Incoming& message) {
     if (!life.empty() && life != "0") return failure("TimeInForce(59) must be 0");
     order.closes = message.field(tag::position_effect) == "C";
 
-    std::uint64_t patience_us = 0;
-    if (!read_optional(message.field(tag::venue_data), order.venue_data) ||
-        !read_optional(message.field(tag::patience_us), patience_us)) {
-        return failure("tags 20001 and 20002 must be whole numbers");
-    }
-    terms.patience = std::min<std::uint64_t>(patience_us, client::patience_max / 1us) * 1us;
+    const auto venue_data = optional_number(message.field(tag::venue_data));
+    const auto patience_us = optional_number(message.field(tag::patience_us));
+    if (!venue_data || !patience_us) return failure("tags 20001 and 20002 must be whole numbers");
+    order.venue_data = *venue_data;
+    terms.patience = std::min<std::uint64_t>(*patience_us, client::patience_max / 1us) * 1us;
     return terms;
+}
+
+int number_in(const Incoming& message, int tag) {
+    return parse_number<int>(message.field(tag)).value_or(0);
 }
 
 bool is_repeat(const Incoming& message) {

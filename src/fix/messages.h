@@ -15,6 +15,7 @@ struct Terms {
 // An error names the tag.
 Result<Terms> read_terms(const Incoming& message);
 
+int number_in(const Incoming& message, int tag);  // Zero if it has none.
 // The client says that it may have sent this before.
 bool is_repeat(const Incoming& message);
 std::string text_of(Reason reason);  // Such as "block: no_headroom".

@@ -2,8 +2,6 @@
 
 #include <sodium.h>
 
-#include <charconv>
-
 #include "fix/blotter.h"
 #include "fix/framing.h"
 
@@ -18,12 +16,6 @@ constexpr int messages_per_turn_max = 4;
 constexpr int heartbeat_s_max = 300;
 // The engine queues what arrives after a gap, and has no limit of its own.
 constexpr int messages_out_of_sequence_max = 10'000;
-
-int number_in(const std::string& text) {
-    int number = 0;
-    std::from_chars(text.data(), text.data() + text.size(), number);
-    return number;
-}
 
 // One client's session. It goes on, and collects reports, while the client is away.
 class Counterparty final : private Engine::Owner {
@@ -58,6 +50,8 @@ public:
         if (stuck_for_ > messages_out_of_sequence_max) engine_.disconnect();
         publish();
     }
+
+    bool on_turn() { return blotter_.on_turn(); }
 
     void on_tick() {
         if (connection_ != nullptr) engine_.tick();
@@ -105,6 +99,12 @@ public:
 
     std::unique_ptr<Session> accept(Instant now) override;
 
+    bool on_turn() override {
+        bool worked = false;
+        for (const auto& [name, client] : clients_) worked |= client.counterparty->on_turn();
+        return worked;
+    }
+
     void on_tick(Instant /*now*/) override {
         for (const auto& [name, client] : clients_) client.counterparty->on_tick();
     }
@@ -124,12 +124,12 @@ public:
             sodium_memcmp(password.data(), secret.data(), secret.size()) != 0) {
             return failure("wrong Password for {}", client->first);
         }
-        const int heartbeat_s = number_in(logon->field(tag::heart_bt_int));
+        const int heartbeat_s = number_in(*logon, tag::heart_bt_int);
         if (heartbeat_s < 1 || heartbeat_s > heartbeat_s_max) {
             return failure("HeartBtInt must be 1 to {}", heartbeat_s_max);
         }
         Counterparty* counterparty = client->second.counterparty.get();
-        if (!counterparty->attach(connection, number_in(logon->field(tag::msg_seq_num)))) {
+        if (!counterparty->attach(connection, number_in(*logon, tag::msg_seq_num))) {
             return failure("{} is logged on already", client->first);
         }
         return counterparty;

@@ -43,7 +43,8 @@ std::size_t Server::turn(Duration wait) {
     for (auto peer = peers_.begin(); peer != peers_.end();) {
         if (peer->backlog) serve(now, *peer);
         if (peer->session) send(now, *peer);
-        backlog_ = backlog_ || peer->backlog;
+        const bool worked = !peer->session && peer->service.on_turn();
+        backlog_ = backlog_ || peer->backlog || worked;
         const bool ended = peer->session && peer->session->ended;
         if (ended) note_end(now, *peer->session);
         peer = ended ? peers_.erase(peer) : std::next(peer);

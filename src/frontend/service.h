@@ -34,6 +34,8 @@ public:
     virtual ~Service() = default;
     virtual std::unique_ptr<Session> accept(Instant now) = 0;
     virtual void on_tick(Instant /*now*/) {}
+    // Does a few microseconds of work that can wait for orders. False if there was none.
+    virtual bool on_turn() { return false; }
 };
 
 }  // namespace headroom::frontend

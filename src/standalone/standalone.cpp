@@ -7,10 +7,15 @@
 #include "frontend/server.h"
 #include "lookup/lookup.h"
 #include "runtime/clock.h"
+#include "runtime/heap.h"
 #include "runtime/stop_signals.h"
 
 namespace headroom::standalone {
 namespace {
+
+// A FIX order is remembered for a day, in about 650 bytes. This spares the first 200,000 the page
+// faults of a growing heap.
+constexpr std::size_t warm_heap_bytes = 128 << 20;
 
 class ClusterBackend final : public frontend::Backend {
 public:
@@ -89,6 +94,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
                                  file.gateway_ring_folder(index),
                                  std::filesystem::exists(file.founding_mark(index), ignored)});
     });
+    if (file.gateway_spin) runtime::warm_heap(warm_heap_bytes);
     frontend::Router router(backend);
     std::vector<frontend::Permit> permits;
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);

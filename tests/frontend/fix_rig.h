@@ -63,6 +63,7 @@ public:
     }
     void run() {
         router_->poll();
+        while (service->on_turn()) continue;
         service->on_tick({});
     }
     std::vector<Message> received() {

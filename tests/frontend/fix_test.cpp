@@ -79,6 +79,14 @@ TEST_F(Fix, PendingNewIsTheAnswerAndNewWaitsUntilItIsSaved) {
     EXPECT_EQ(last[14] + " " + last[151] + " " + last[6], "10 0 100");
 }
 
+TEST_F(Fix, ASavedOrdersFillDoesNotWaitForAnotherOrdersSaving) {
+    open_order("a", 10);
+    order("b", 10);
+    backend->report(2, ReportKind::fill, 1);
+    backend->report(1, ReportKind::fill, 1);
+    EXPECT_THAT(replies(), ElementsAre("8 b A A", "8 a F 1"));
+}
+
 TEST_F(Fix, ARejectCarriesTheReason) {
     order("big", 5000);
     EXPECT_THAT(replies(), ElementsAre("8 big 8 8"));
@@ -323,6 +331,28 @@ TEST_F(Fix, AnotherClientsAccountLooksUnknown) {
     send('D', "11=a|1=A1|55=XYZ|54=1|40=1|38=1|");
     EXPECT_THAT(replies(), ElementsAre("A", "8 a 8 8"));
     EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST(FixLog, KeepsEveryRecordAsItGrows) {
+    const support::TemporaryFolder folder;
+    const fix::LogPaths paths{folder / "log", folder / "witness"};
+    const auto record = [](int number) {
+        return Buffer(10'007, static_cast<std::uint8_t>(number));
+    };
+    constexpr int count = 1500;
+    const auto log = fix::MappedLog::create(paths).value();
+    ASSERT_TRUE(log->install());
+    const std::size_t first = log->append(record(0));
+    for (int number = 1; number < count; ++number) log->append(record(number));
+    ASSERT_TRUE(log->commit());
+    EXPECT_TRUE(std::ranges::equal(log->at(first), record(0)));
+
+    int read = 0;
+    const auto expect_next = [&](Bytes got) {
+        EXPECT_TRUE(std::ranges::equal(got, record(read++)));
+    };
+    EXPECT_TRUE(fix::MappedLog::read(paths, expect_next).value());
+    EXPECT_EQ(read, count);
 }
 
 TEST(FixFraming, RefusesAsSoonAsItCanTell) {

@@ -1,0 +1,53 @@
+#include "fix/orphans.h"
+
+namespace headroom::fix {
+namespace {
+
+constexpr std::size_t orphans_per_tick_max = 64;
+
+bool is_settled(const Outcome& leg) {
+    return leg.fate == Fate::denied || (leg.fate != Fate::unknown && leg.reclaimed);
+}
+
+}  // namespace
+
+void Orphans::adopt_all() {
+    orphans_.clear();
+    for (const auto& [number, ticket] : store_.tickets()) {
+        if (!ticket.closed()) orphans_.push_back({number});
+    }
+}
+
+Reason Orphans::cancel(const Ticket& ticket) {
+    return router_.cancel_foreign(permit_, ticket.in_force().token, ticket.account_id,
+                                  std::nullopt);
+}
+
+void Orphans::follow(Orphan& orphan, Ticket& ticket) {
+    frontend::Backend& backend = router_.backend();
+    const lookup::Reply first = backend.look_up(
+        {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
+    lifecycle_.recall_replacements(ticket, first);
+    std::vector<Outcome> outcomes{first.outcome};
+    for (const Leg& leg : std::span(ticket.legs).subspan(1)) {
+        outcomes.push_back(backend.look_up({leg.id, ticket.account_id}).outcome);
+    }
+    if (!std::ranges::all_of(outcomes, is_settled)) return;
+    lifecycle_.reconcile(ticket, outcomes);
+    // A cancel sent earlier may have died with its gateway, or overtaken the order.
+    if (ticket.cancel_name.empty() || std::exchange(orphan.cancel_repeated, true)) return;
+    const Reason reason = cancel(ticket);
+    if (reason != Reason::none) lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
+}
+
+void Orphans::on_tick() {
+    for (std::size_t left = std::min(orphans_.size(), orphans_per_tick_max); left > 0; --left) {
+        Orphan orphan = orphans_.front();
+        Ticket& ticket = *store_.find(orphan.ticket);
+        orphans_.pop_front();
+        follow(orphan, ticket);
+        if (!ticket.closed()) orphans_.push_back(orphan);
+    }
+}
+
+}  // namespace headroom::fix

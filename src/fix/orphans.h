@@ -1,0 +1,38 @@
+// The open orders of a FIX session's earlier incarnations. No report comes for them any more, so
+// each is followed in the cluster's records until it ends.
+#pragma once
+
+#include "fix/lifecycle.h"
+#include "frontend/router.h"
+
+namespace headroom::fix {
+
+class Orphans {
+public:
+    Orphans(frontend::Router& router, frontend::Permit& permit, Store& store, Lifecycle& lifecycle)
+        : router_(router), permit_(permit), store_(store), lifecycle_(lifecycle) {
+        adopt_all();
+    }
+
+    // Takes every ticket of the store that isn't closed.
+    void adopt_all();
+    // Reason::none if the request is on its way.
+    Reason cancel(const Ticket& ticket);
+    void on_tick();
+
+private:
+    struct Orphan {
+        std::uint64_t ticket = 0;
+        bool cancel_repeated = false;
+    };
+
+    void follow(Orphan& orphan, Ticket& ticket);
+
+    frontend::Router& router_;
+    frontend::Permit& permit_;
+    Store& store_;
+    Lifecycle& lifecycle_;
+    std::deque<Orphan> orphans_;
+};
+
+}  // namespace headroom::fix
