@@ -17,14 +17,15 @@ constexpr Duration collect_patience = 300s;
 constexpr std::size_t accounts_per_query = 1000;
 
 Result<> exchanges_at_rest(const config::ClusterFile& file, runtime::Client& client) {
-    for (const NodeId exchange : file.nodes(Role::exchange)) {
-        const venue::ExchangeControl request{.id = client.loop().random(),
-                                             .action = venue::ExchangeAction::cancel_all};
-        const auto reply = client.ask<venue::ExchangeView>(
-            {exchange}, request, answer_patience,
-            [&](const venue::ExchangeView& view) { return view.id == request.id; });
-        if (!reply) return failure("{} does not answer", node_name(exchange));
-        const venue::ExchangeView& view = reply->message;
+    // All cancel before any is judged, or one that is stuck would leave the others trading.
+    const std::vector<NodeId> exchanges = file.nodes(Role::exchange);
+    const auto views = client.ask_each<venue::ExchangeView>(
+        exchanges, venue::ExchangeControl{.action = venue::ExchangeAction::cancel_all},
+        answer_patience);
+    for (const NodeId exchange : exchanges) {
+        const auto found = views.find(exchange);
+        if (found == views.end()) return failure("{} does not answer", node_name(exchange));
+        const venue::ExchangeView& view = found->second;
         if (view.open_orders + view.drop_backlog + view.report_backlog != 0) {
             return failure(
                 "{} has {} open orders, {} unsaved drop copies and {} unconfirmed reports",
