@@ -14,6 +14,9 @@ constexpr std::size_t read_bytes_max = 512 << 10;
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
+// A peer that stops or restarts is routine. One that has taken nothing for seconds is not.
+std::string problem_in_errno() { return errno == ETIMEDOUT ? "it timed out" : ""; }
+
 }  // namespace
 
 void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence) {
@@ -56,7 +59,7 @@ void Connection::on_ready(std::uint32_t events) {
 void Connection::flush() {
     if (state_ == State::closed || awaits_room_ || output_.empty()) return;
     const ssize_t sent = send(socket_.get(), output_.bytes().data(), output_.size(), MSG_NOSIGNAL);
-    if (sent < 0 && !should_retry()) return close();
+    if (sent < 0 && !should_retry()) return close(problem_in_errno());
     if (sent > 0) output_.consume(sent);
     if (output_.empty()) return;
     awaits_room_ = true;
@@ -81,7 +84,8 @@ void Connection::enter(State state) {
 void Connection::read() {
     const ssize_t count = recv(socket_.get(), input_.space(read_bytes_).data(), read_bytes_, 0);
     if (count < 0 && should_retry()) return;
-    if (count <= 0) return close();
+    if (count < 0) return close(problem_in_errno());
+    if (count == 0) return close();
     const Instant received = now();
     input_.commit(count);
     if (state_ == State::greeting) greet();
@@ -96,6 +100,7 @@ void Connection::greet() {
     if (auto step = handshake_.advance(input_, output_); !step) return close(step.error());
     if (handshake_.done()) {
         peer_ = handshake_.peer().from;
+        widen_window(socket_.get());
         enter(State::open);
     }
     flush();

@@ -161,7 +161,10 @@ void Network::on_open(Peer& peer, Connection& connection) {
         return &other != &connection && other.state() == State::open &&
                (restarted || other.stalled());
     });
-    for (Connection* other : useless) other->close();
+    for (Connection* other : useless) {
+        const bool is_replaced = !restarted && other == peer.route;
+        other->close(is_replaced ? "it had stalled, and a new one takes its place" : "");
+    }
     if (const auto open = in_state(peer.connections, State::open); open.size() > spares_max + 1) {
         (*std::find_if(open.begin(), open.end(), [&](const Connection* other) {
             return other != peer.route && other != &connection;

@@ -102,6 +102,13 @@ Descriptor dial_nearby(const sockaddr_in& address) {
     return dial_as(AF_UNIX, nearby_name(address));
 }
 
+// A low-water mark grows the buffer, which stays grown once the mark is gone. Unlike SO_RCVBUF, it
+// is not capped by net.core.rmem_max, and leaves the kernel free to grow the buffer further.
+void widen_window(int socket) {
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 2 << 20);
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
 bool is_stalled(int socket) {
     tcp_info info{};
     socklen_t size = sizeof info;

@@ -24,6 +24,11 @@ Descriptor accept_from(int listener);
 Descriptor begin_dial(const sockaddr_in& address);
 Descriptor dial_nearby(const sockaddr_in& address);
 
+// Small messages can narrow the window of a default buffer to less than one segment of a large
+// MTU. The sender then waits 200 ms for each segment, though nothing is lost and the reader is
+// idle. This prevents it, and lets the peer fill megabytes of our memory, so not for strangers.
+void widen_window(int socket);
+
 // The peer's machine has stopped acknowledging. A peer that is only slow to read is not stalled.
 bool is_stalled(int socket);
 

@@ -82,8 +82,11 @@ TEST_F(LoopTest, ReplacesAConnectionThatHangs) {
         socklen_t size = sizeof listens;
         return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) == 0 && listens == 0;
     });
+    testing::internal::CaptureStderr();
     left.send(right_id, {1});
     EXPECT_TRUE(left.reach(right));
+    EXPECT_THAT(testing::internal::GetCapturedStderr(),
+                testing::HasSubstr("warning: closed a connection with keeper:0: it had stalled"));
     EXPECT_THAT(right.numbers(), testing::Not(testing::Contains(1)));
 }
 

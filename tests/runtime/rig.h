@@ -45,15 +45,36 @@ private:
     Descriptor socket_;
 };
 
+inline std::vector<int> own_descriptors() {
+    std::vector<int> descriptors;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+        descriptors.push_back(std::stoi(entry.path().filename()));
+    }
+    return descriptors;
+}
+
 // Of this process's own sockets on a port, those chosen lose every packet, as in a partition.
 inline void lose_packets(const Port& port, bool (*chosen)(int socket)) {
     sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
     const sock_fprog program{1, &drop};
-    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-        const int descriptor = std::stoi(entry.path().filename());
+    for (const int descriptor : own_descriptors()) {
         if (local_port(descriptor) != port.address().port) continue;
         setsockopt(descriptor, SOL_SOCKET, chosen(descriptor) ? SO_ATTACH_FILTER : SO_DETACH_FILTER,
                    &program, sizeof program);
+    }
+}
+
+// Light traffic, too slow to make the kernel grow a buffer. A few large messages widen the window,
+// and with it the sender's segments. Then small ones, which waste most of the memory that they are
+// held in, narrow it again. The kernel measures that waste when a size follows two of a lesser one.
+inline void chatter(const std::function<void(std::size_t bytes)>& send) {
+    for (int i = 0; i < 5; ++i) {
+        send(9000);
+        std::this_thread::sleep_for(5ms);
+    }
+    for (int i = 0; i < 300; ++i) {
+        send(i % 3 == 2 ? 541 : 540);
+        std::this_thread::sleep_for(2ms);
     }
 }
 
