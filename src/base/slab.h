@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
@@ -43,6 +44,13 @@ public:
     T& operator[](Place place) { return pages_[locate(place).first][locate(place).second]; }
     const T& operator[](Place place) const {
         return pages_[locate(place).first][locate(place).second];
+    }
+
+    // At least one object and at most `count`, for a place below places().
+    [[nodiscard]] std::span<const T> run_from(Place place, Place count) const {
+        const auto [page, offset] = locate(place);
+        return {&pages_[page][offset],
+                std::min({count, page_size(page) - offset, places_ - place})};
     }
 
     [[nodiscard]] std::size_t size() const { return places_ - free_.size(); }

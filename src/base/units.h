@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cmath>
 #include <optional>
@@ -58,7 +59,12 @@ inline Price price_near(double amount) { return {std::llround(amount * 1e6)}; }
 }
 
 constexpr Quantity signed_quantity(Side side, Quantity quantity) {
-    return quantity * (1 - 2 * Quantity{side != Side::buy});
+    return side == Side::buy ? quantity : -quantity;
+}
+// From a table, since a branch on the side would be wrong half of the time.
+inline double sign_of(Side side) {
+    static constexpr std::array signs{1.0, -1.0};
+    return signs[raw(side) & 1];
 }
 
 }  // namespace headroom

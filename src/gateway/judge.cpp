@@ -11,7 +11,7 @@ constexpr double price_max = 1e9;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
-    return (to_double(price) - mark) * static_cast<double>(signed_quantity(side, 1));
+    return (to_double(price) - mark) * sign_of(side);
 }
 
 Reason check_size(const ShardLine& shard, const Order& order, double lot_value) {
@@ -63,7 +63,7 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     answer.worst_price = order.price;
     if (order.price == market_price) {
         if (!(mark_size > 0 && mark_size <= price_max)) return Reason::no_price;
-        const double collar = market_collar_ * (order.side == Side::buy ? mark_size : -mark_size);
+        const double collar = market_collar_ * mark_size * sign_of(order.side);
         answer.worst_price = price_near(quote.mark + collar);
     }
     answer.token.unit_charge =

@@ -3,7 +3,8 @@
 namespace headroom::gateway {
 namespace {
 
-constexpr std::uint64_t ring_batch = 8192;
+// A few milliseconds of work, after which prices and leases get their turn.
+constexpr std::uint64_t records_per_turn = 16384;
 constexpr std::uint64_t records_ahead = 64;
 constexpr std::uint64_t purses_ahead = 12;
 // A ring is sized for a second of orders, and an order is open for about two.
@@ -95,12 +96,17 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }
 
-bool Life::read_ring(Instant now) { return read_records(now, ring_batch) == ring_batch; }
+bool Life::read_ring(Instant now) {
+    read_records(now, records_per_turn);
+    return std::exchange(read_this_turn_, 0) == records_per_turn;
+}
 
-std::uint64_t Life::read_records(Instant now, std::uint64_t count_max) {
+void Life::read_records(Instant now, std::uint64_t count_max) {
     const Ring& ring = around_.ring;
-    const std::uint64_t count = std::min(ring.head() - next_position_, count_max);
-    if (count == 0) return 0;
+    const std::uint64_t count =
+        std::min({ring.head() - next_position_, count_max, records_per_turn - read_this_turn_});
+    if (count == 0) return;
+    read_this_turn_ += count;
     recorder_.set_clocks(now, around_.host.wall_ns());
     const std::uint64_t end = next_position_ + count;
     // Nothing beyond the head is fetched, as that would take lines from the check thread.
@@ -119,7 +125,6 @@ std::uint64_t Life::read_records(Instant now, std::uint64_t count_max) {
         }
     }
     around_.first_unseen = std::max(around_.first_unseen, end);
-    return count;
 }
 
 void Life::on_foreign_record(const RingRecord& record) {
@@ -223,7 +228,7 @@ void Life::on_reports(Instant now, std::span<const Report> reports) {
         reports = reports.subspan(some.size());
     }
     // New orders take the places of those that ended, while they are still in the cache.
-    if (!ended()) read_records(now, 2 * count);
+    if (!ended()) read_records(now, count);
 }
 
 void Life::on_foreign_cancel(const RingRecord& record) {

@@ -33,7 +33,7 @@ public:
     ~Life();
 
     void on_message(Instant now, NodeId from, Frame frame);
-    // True if the ring holds more than one call could take.
+    // Ends a turn. True if the ring may hold more than the turn could take.
     bool read_ring(Instant now);
     void flush(Instant now);
 
@@ -44,7 +44,7 @@ public:
     [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
 
 private:
-    std::uint64_t read_records(Instant now, std::uint64_t count_max);
+    void read_records(Instant now, std::uint64_t count_max);
     void on_record(std::uint64_t serial, const RingRecord& record);
     void on_foreign_record(const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
@@ -72,6 +72,7 @@ private:
     boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;  // By serial, until released.
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     std::uint64_t next_position_;
+    std::uint64_t read_this_turn_ = 0;
     Instant swept_at_;
     bool known_to_a_shard_ = false;
     bool told_dead_ = false;

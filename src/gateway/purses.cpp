@@ -23,7 +23,7 @@ Purses::~Purses() {
     }
 }
 
-inline Purses::Purse& Purses::touch(AccountId account) {
+Purses::Purse& Purses::touch(AccountId account) {
     Purse& purse = purses_[raw(account)];
     if (!std::exchange(purse.touched, true)) touched_.push_back(account);
     return purse;

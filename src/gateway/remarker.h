@@ -20,6 +20,8 @@ public:
     [[nodiscard]] const std::vector<Rise>& rises() const { return rises_; }
 
 private:
+    void add_up(std::span<const OpenOrder> orders, const model::QuoteBook& quotes);
+
     bool sweeping_ = false;
     std::size_t next_place_ = 0;
     std::vector<double> sums_;

@@ -20,7 +20,6 @@ struct Quote {
     SideQuote buy;
     SideQuote sell;
 
-    // An index, since a branch on the side would be wrong half of the time.
     [[nodiscard]] SideQuote of(Side side) const { return std::array{buy, sell}[raw(side) & 1]; }
 };
 
@@ -30,7 +29,7 @@ Quote quote_for(const Contract& contract, Price underlying_price);
 // Always above zero. It saturates at money_max.
 inline Money unit_charge(SideQuote quote, double multiplier, Side side, Price price) {
     const double over_mark = to_double(price) - quote.mark;
-    const double through = over_mark * static_cast<double>(signed_quantity(side, 1));
+    const double through = over_mark * sign_of(side);
     const double locked_loss = (through + std::abs(through)) / 2;  // Or zero, with no branch.
     return std::max(Money{1}, money_above((quote.loss + locked_loss) * multiplier));
 }
