@@ -103,6 +103,7 @@ private:
     }
 
     void bid(Instant now) {
+        bid_at_ = now;
         takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
         ballot_.reset();
     }
@@ -202,8 +203,9 @@ private:
         cursor_.reset();
         // Counting terms gives a small number that ascends as the epochs do.
         const std::uint64_t term = lineage.terms.size();
-        host_.log(Severity::info, fmt::format("Leading shard {} in term {}, from entry {}",
-                                              raw(journal_), term, applied_));
+        host_.log(Severity::info,
+                  fmt::format("Leading shard {} in term {}, from entry {}, {} ms after bidding",
+                              raw(journal_), term, applied_, (now - bid_at_) / 1ms));
         state_.on_elected(now, term);
     }
 
@@ -236,6 +238,7 @@ private:
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant started_at_;
     Instant applied_at_;
+    Instant bid_at_;
     Instant search_at_;
     Instant resigned_until_;
     Instant invite_at_;

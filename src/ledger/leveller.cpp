@@ -10,14 +10,12 @@ constexpr double stale_part = 0.1;
 constexpr Duration stale_after = 1s;
 // A move of less than this part of a target is not worth its messages.
 constexpr double move_part_min = 0.1;
-constexpr Duration watch_for = 1s;
 // For each gateway.
 constexpr double inherited_orders_max = 32;
 constexpr double visits_prior = 4;
 constexpr double visits_remembered = 1000;
 
-double low_of(const Share& share) { return std::min(share.low, share.target); }
-bool is_low(const Share& share) { return share.free < low_of(share); }
+bool is_low(const Share& share) { return share.free < share.low_mark(); }
 
 // The split has room for its wanted order, which can't pass yet.
 bool awaits_budget(const Share& share) {
@@ -34,11 +32,6 @@ void set_use(AccountState& state, Seat seat, const Stake& stake, Total used) {
     const Money free = free_of(stake.granted, stake.returned, used);
     state.free += free - std::exchange(seated.free, free);
     seated.spent = static_cast<float>(to_double(stake.held - free));
-}
-
-// What a gateway takes the room to be until it is told better.
-float plain_room(Money limit) {
-    return static_cast<float>(std::max(0.0, to_double(limit)) * (1 + float_error));
 }
 
 }  // namespace
@@ -106,30 +99,6 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, AccountState
     // The cover must make way for it in the next review, which comes before learn_flow().
     state.unlearned.largest = std::max<double>(state.unlearned.largest, usage.wanted);
     state.flow.large = std::max(state.flow.large, state.unlearned.largest);
-}
-
-void Leveller::on_closing_usage(Seat seat, const ClosingUsage& usage, const AccountState& state) {
-    const AccountBook& book = office_.books.account(usage.key.account);
-    Session& session = sessions_.all()[seat];
-    ClosingStake own;
-    Quantity left = closable_of(book.outcome, usage.key);
-    for (const ClosingStake& stake : book.closings) {
-        if (stake.key != usage.key) continue;
-        left -= stake.held();
-        if (stake.incarnation == session.incarnation) own = stake;
-    }
-    const Quantity returned = std::max<Quantity>(0, usage.returned - own.returned);
-    // A freeze that finds the account stopped already sends nothing new, and so withdraws nothing.
-    const bool may_grant = !state.frozen && state.terms.stop != Reason::kill_switch &&
-                           state.terms.stop != Reason::recalled;
-    const Quantity granted =
-        may_grant && usage.wanted <= left + returned ? std::max<Quantity>(0, usage.wanted) : 0;
-    if (granted != 0 || returned != 0) {
-        office_.commit(records::ClosingMoved{usage.key, session.incarnation, granted, returned});
-    }
-    if (may_grant && usage.wanted > 0) {
-        session.closings.push_back({usage.key, own.granted + granted});
-    }
 }
 
 void Leveller::learn_flow(Instant now, const AccountBook& book, AccountState& state) {
@@ -211,7 +180,7 @@ void Leveller::level(Instant now, AccountId id, AccountState& state, Money ceili
     double needed = 0;
     for (const Share& share : std::span(shares_).first(seats_.size())) {
         if (!is_low(share)) continue;
-        urgent += low_of(share) - share.free;
+        urgent += share.low_mark() - share.free;
         needed += share.target - share.free;
     }
     // Once the pool can't do, the whole reserve is recalled too, which keeps recalls rare.
@@ -303,7 +272,7 @@ Money Leveller::grant(AccountId id, AccountState& state, Money pool, double rese
         // When the pool can't meet every need, each gets to its low mark or a like part of its gap.
         const double part = needed > to_double(pool) ? to_double(pool) / needed : 1;
         needed -= gap;
-        const Money due = money_above(std::max(low_of(share) - share.free, gap * part));
+        const Money due = money_above(std::max(share.low_mark() - share.free, gap * part));
         const Money amount = std::min(due, pool);
         const bool crumb = amount < due && to_double(amount) < move_part_min * share.target;
         if (amount <= Money{} || (crumb && urgency < 2)) break;
@@ -315,57 +284,6 @@ Money Leveller::grant(AccountId id, AccountState& state, Money pool, double rese
         mark_changed(seats_[place], id, state.seats[seats_[place]]);
     }
     return pool;
-}
-
-// A gateway blocks only an order that is larger than its `room`, which is normally the limit. One
-// that has refused an order for which there is no room is told a figure between the two. It then
-// blocks such orders without asking, until the room passes that figure.
-void Leveller::advise_of_room(Instant now, AccountId id, AccountState& state) {
-    const AccountBook& book = office_.books.account(id);
-    const double room = std::max(0.0, to_double(state.choice.most - state.known_exposure(book)));
-    const float limit =
-        std::max(plain_room(book.limit), static_cast<float>(room * (1 + float_error)));
-    Watch& watch = state.watch;
-    if (watch.on && room < state.flow.size_at(3)) watch.until = now + watch_for;
-    watch.on = watch.on && now < watch.until;
-    for (const Seat seat : seats_) {
-        SeatState& seated = state.seats[seat];
-        if (seated.room >= room && (watch.on || !seated.knows_room)) continue;
-        seated.room = limit;
-        seated.knows_room = false;
-        mark_changed(seat, id, seated);
-    }
-    for (const Want& want : state.wants.all()) {
-        SeatState& seated = state.seats[want.seat];
-        if (want.charge <= room * (1 + float_error) || seated.room < want.charge) continue;
-        const bool within_limit = want.charge <= limit;
-        if (within_limit) {
-            if (!std::exchange(watch.on, true)) watch.exact_from = now + 2 * sessions_.round_trip();
-            watch.until = now + watch_for;
-        }
-        // Until the watch has brought them in, unreported releases may make room for it.
-        const double doubt = now < watch.exact_from ? report_band * to_double(state.free) : 0;
-        if (within_limit && want.charge <= room + doubt) {
-            level_again(now, watch.exact_from, id, state);
-            continue;
-        }
-        seated.room = within_limit ? static_cast<float>((room + doubt + want.charge) / 2) : limit;
-        seated.knows_room = within_limit;
-        mark_changed(want.seat, id, seated);
-    }
-}
-
-// While any gateway blocks by the room, the ledger must hear of every release.
-void Leveller::set_watches(AccountId id, AccountState& state) {
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
-        SeatState& seated = state.seats[seats_[place]];
-        const Share& share = shares_[place];
-        seated.low = static_cast<float>(low_of(share));
-        const bool watched = state.watch.on && (seated.watched || share.spent > 0);
-        if (seated.watched == watched) continue;
-        seated.watched = watched;
-        mark_changed(seats_[place], id, seated);
-    }
 }
 
 void Leveller::mark_changed(Seat seat, AccountId id, SeatState& state) {

@@ -42,6 +42,7 @@ private:
     double fill_shares(const AccountState& state);
     void recall(AccountId id, AccountState& state, double amount, bool overdrawn);
     Money grant(AccountId id, AccountState& state, Money pool, double reserve);
+    static float plain_room(Money limit);
     void advise_of_room(Instant now, AccountId id, AccountState& state);
     void set_watches(AccountId id, AccountState& state);
     void level_again(Instant now, Instant at, AccountId id, AccountState& state);

@@ -19,6 +19,8 @@ struct Share {
 
     double target = 0;      // The answer: the free budget that it should hold,
     double low = HUGE_VAL;  // and how low that may run before a refill is worth its messages.
+
+    [[nodiscard]] double low_mark() const { return std::min(low, target); }
 };
 
 struct Pot {
