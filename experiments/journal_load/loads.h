@@ -86,7 +86,10 @@ public:
 
 private:
     void apply(Instant /*now*/, Index /*index*/, Bytes /*entry*/) override {}
-    [[nodiscard]] Buffer checkpoint() const override { return Buffer(20'000'000); }
+    [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const override {
+        out.resize(out.size() + 200'000);
+        return part == 99;
+    }
     void restore(Instant /*now*/, Bytes /*checkpoint*/) override {}
     void on_elected(Instant now, std::uint64_t /*epoch*/) override {
         leading_ = true;
