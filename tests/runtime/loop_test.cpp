@@ -77,11 +77,12 @@ TEST_F(LoopTest, ReplacesAConnectionThatHangs) {
     over_tcp.dial_nearby = false;
     Peer left(over_tcp), right(options(right_id));
     ASSERT_TRUE(left.reach(right));
-    lose_packets(right_port, [](int socket) {
+    const bool losing = lose_packets(right_port, [](int socket) {
         int listens = 0;
         socklen_t size = sizeof listens;
         return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) == 0 && listens == 0;
     });
+    if (!losing) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
     testing::internal::CaptureStderr();
     left.send(right_id, {1});
     EXPECT_TRUE(left.reach(right));

@@ -54,14 +54,17 @@ inline std::vector<int> own_descriptors() {
 }
 
 // Of this process's own sockets on a port, those chosen lose every packet, as in a partition.
-inline void lose_packets(const Port& port, bool (*chosen)(int socket)) {
+// False if the kernel refuses, as recent ones do for a user without privileges.
+inline bool lose_packets(const Port& port, bool (*chosen)(int socket)) {
     sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
     const sock_fprog program{1, &drop};
     for (const int descriptor : own_descriptors()) {
         if (local_port(descriptor) != port.address().port) continue;
-        setsockopt(descriptor, SOL_SOCKET, chosen(descriptor) ? SO_ATTACH_FILTER : SO_DETACH_FILTER,
-                   &program, sizeof program);
+        const int change = chosen(descriptor) ? SO_ATTACH_FILTER : SO_DETACH_FILTER;
+        const int status = setsockopt(descriptor, SOL_SOCKET, change, &program, sizeof program);
+        if (status != 0 && errno == EPERM) return false;
     }
+    return true;
 }
 
 // Light traffic, too slow to make the kernel grow a buffer. A few large messages widen the window,
