@@ -124,5 +124,5 @@ int main(int count, char** arguments) {
     const auto began = std::chrono::steady_clock::now();
     const audit::Findings findings = audit::audit(history, options).value();
     const Duration took = std::chrono::steady_clock::now() - began;
-    fmt::print("{}audited in {:.6f} s\n", audit::summary(findings), seconds_in(took));
+    fmt::print("{}audited in {:.6f} s\n", audit::summary(history, findings), seconds_in(took));
 }

@@ -21,7 +21,7 @@ Result<Findings> audit(const history::History& history, const Options& options =
 std::string report_json(const history::History& history, const Findings& findings);
 
 // A few lines for a person: the main figures, then each violation with examples.
-std::string summary(const Findings& findings);
+std::string summary(const history::History& history, const Findings& findings);
 
 // Writes answers.csv and its companions into the folder.
 Result<> export_csv(const history::History& history, const std::filesystem::path& folder);

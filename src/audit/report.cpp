@@ -229,7 +229,7 @@ std::string report_json(const history::History& history, const Findings& finding
     return text_of(report, 2) + "\n";
 }
 
-std::string summary(const Findings& findings) {
+std::string summary(const history::History& history, const Findings& findings) {
     const Flow total = findings.total();
     const auto shown = [](const Json& value, int decimals) {
         return value.is_null() ? "n/a" : fmt::format("{:.{}f}", value.get<double>(), decimals);
@@ -244,6 +244,13 @@ std::string summary(const Findings& findings) {
         findings.check_ns.quantile(0.99), findings.check_ns.quantile(0.999),
         shown(missed_ppm(total), 0), shown(ratio(total.denied_valid, total.had_room, 1e6), 0),
         shown(ratio(total.late_valid, total.had_room, 1e6), 0), shown(optional(total.yield()), 4));
+    const Json facts = Json::parse(history.facts, nullptr, false);
+    if (const auto floor = facts.find("floor_late_ppm");
+        floor != facts.end() && floor->is_number()) {
+        text += fmt::format(
+            "floor   {} per million were late even with an empty check and no cluster\n",
+            shown(*floor, 0));
+    }
     if (findings.shock_ns) {
         text += fmt::format("shock   yield {} in its first second, reaction {} ms\n",
                             shown(optional(findings.shock_second.yield()), 4),

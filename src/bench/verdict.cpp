@@ -71,7 +71,7 @@ Result<bool> judge(const Path& history_folder, const Path& report) {
     if (!history) return tl::unexpected(history.error());
     const auto findings = audit::audit(*history, {.threads = 0});
     if (!findings) return tl::unexpected(findings.error());
-    fmt::print("{}", audit::summary(*findings));
+    fmt::print("{}", audit::summary(*history, *findings));
     const Result<> written =
         report.empty() ? Result<>() : write_file(report, audit::report_json(*history, *findings));
     return written.map([&] { return findings->clean(); });

@@ -52,7 +52,7 @@ Result<int> run_audit(const Arguments& arguments) {
     if (!history) return tl::unexpected(history.error());
     const auto findings = audit::audit(*history, *options);
     if (!findings) return tl::unexpected(findings.error());
-    fmt::print("{}", audit::summary(*findings));
+    fmt::print("{}", audit::summary(*history, *findings));
     if (!arguments.report.empty()) {
         std::ofstream out(arguments.report);
         out << audit::report_json(*history, *findings) << std::flush;
