@@ -27,6 +27,5 @@ struct NumberedName {
 std::optional<NumberedName> split_numbered(std::string_view text);
 
 std::optional<NodeId> parse_node(std::string_view text);
-using headroom::node_name;
 
 }  // namespace headroom::runtime
