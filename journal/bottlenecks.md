@@ -27,7 +27,7 @@ send, and 60 gateways made some 20 sends and receives each in every 500 us.
   else stopped queueing. This was the largest single gain.
 - **Hash maps.** Finding and erasing open orders was the top item in the profiles of both the agent
   (12%) and the exchange (19%). Serials ascend, so a window indexed by serial replaced the map for
-  young orders. With millions open on one gateway most outlive the window, and the map is on top again.
+  young orders. The window now grows with their number ([gateway-hot-path.md](gateway-hot-path.md)).
 - **First touches.** Zeroing new pages showed as up to 17% of a thread. Ledgers, exchanges and gateways
   now take their memory at the start.
 

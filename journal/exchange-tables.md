@@ -19,8 +19,8 @@ The whole exchange, without sockets, then handles 1.4 to 2.1M orders per CPU sec
 what else the machine does. A profile put 34% of the time in erasing from the table, which is cache misses.
 Moving the erases into a loop of their own, so that the misses overlap, cut that to 25%. The gain in
 throughput was lost in the noise: 1.43 to 1.75M before and 1.43 to 2.11M after, run side by side.
-Serials ascend, so an append-only index could do without the table; it was not built, because adding
-an exchange process is simpler.
+Serials ascend, so an append-only index could do without the table; one came later, with the
+gateway's ([gateway-hot-path.md](gateway-hot-path.md)).
 
 Two rare requests still stop it. Closing a login takes 3 ms when 60 share a million orders, and 0.16
 to 0.19 s when one holds them all. Cancelling a million takes 0.32 to 0.41 s.

@@ -1,10 +1,10 @@
 // Keeps what the next check will read in the check thread's cache.
 //
-// A check that finds its two lines of the Board at hand takes half as long as one that doesn't. But
-// the agent takes a line away whenever it writes there, and the records that stream through the
-// cache push out the rest. Nobody knows the next order, so the time between orders goes to fetching
-// the lines of the latest ones again, which favours accounts as much as they trade. These are only
-// hints, and change no answer.
+// Much of a check's time is spent waiting for its two lines of the Board. The agent takes a line
+// away whenever it writes there, and the records that stream through the cache push out the rest.
+// Nobody knows the next order, so the time between orders goes to fetching the lines of the latest
+// ones again, which favours accounts as much as they trade. These are only hints, and change no
+// answer.
 #pragma once
 
 #include <array>
