@@ -63,13 +63,16 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     // The other roles inherit the driver's cores.
     file.cpus.clear();
     if (!plan.risk_cpus.empty()) file.cpus["risk"] = plan.risk_cpus;
+    // An exchange is busy nearly all the time, and falls seconds behind if it has to share.
+    const std::vector<int> own = set_aside_cores(plan, topology.exchanges);
+    for (std::uint32_t index = 0; index < topology.exchanges && !own.empty(); ++index) {
+        file.placements[node_name({Role::exchange, index})].cpus = {own[index % own.size()]};
+    }
     // Everything waits for these, so they never queue behind the many agent threads. They share
-    // their cores, since each role's busy moments are short and a stopped node leaves its core.
-    const std::uint32_t centre =
-        std::min(topology.shards, topology.ledgers) + topology.exchanges + topology.keepers;
+    // their cores, since a standby takes over the core of a leader that has stopped.
+    const std::uint32_t centre = std::min(topology.shards, topology.ledgers) + topology.keepers + 1;
     if (const auto cpus = set_aside_cores(plan, centre); !cpus.empty()) {
-        for (const char* role : {"ledger", "exchange", "keeper", "prices", "feed"})
-            file.cpus[role] = cpus;
+        for (const char* role : {"ledger", "keeper", "prices", "feed"}) file.cpus[role] = cpus;
     }
 }
 

@@ -20,10 +20,13 @@ void DropCopy::on_confirm(Instant now, NodeId from, const DropConfirm& confirm) 
 void DropCopy::flush(Instant now, Host& host) {
     release_held(now);
     if (!leader_) return;
-    batch_.first = stream_.take_batch(now, batch_.events);
-    if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
-    host.send(*leader_, batch_);
-    sent_at_ = now;
+    // All that is due, or an exchange whose turns have grown long would fall ever further behind.
+    for (;;) {
+        batch_.first = stream_.take_batch(now, batch_.events);
+        if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
+        host.send(*leader_, batch_);
+        sent_at_ = now;
+    }
 }
 
 DropCopy::Saved DropCopy::save() const {

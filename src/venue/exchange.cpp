@@ -66,7 +66,7 @@ public:
             market_.advance(now);
             logins_.flush(now, host_);
             clearing_.flush(now);
-            flush_at_ = now + 2 * settings_.tick;
+            flush_at_ = now + std::max(2 * settings_.tick, settings_.gateway_tick());
             has_news_ = false;
         }
         // Whatever is unconfirmed may be waiting for its turn, or to be sent again.

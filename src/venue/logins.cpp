@@ -40,13 +40,15 @@ void Logins::flush(Instant now, Host& host) {
     for (const std::uint32_t place : open_) {
         const Login& login = logins_[place];
         Session& session = *login.session;
-        batch_.first = session.reports.take_batch(now, batch_.reports);
-        if (batch_.reports.empty() && !session.owes_answer) continue;
         batch_.login = login.id;
         batch_.requests_wanted = login.requests_wanted;
-        host.send(session.peer, batch_);
-        session.owes_answer = false;
-        session.answered_at = now;
+        for (;;) {
+            batch_.first = session.reports.take_batch(now, batch_.reports);
+            if (batch_.reports.empty() && !session.owes_answer) break;
+            host.send(session.peer, batch_);
+            session.owes_answer = false;
+            session.answered_at = now;
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 // one slot late. One that is due beyond a turn of the wheel is set again on every turn.
 #pragma once
 
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -16,12 +17,13 @@ public:
     static constexpr std::int64_t slot_count = 1 << 14;
 
     void set(const Timer& timer) {
-        const std::int64_t slot = slot_at(timer.due + slot_width - 1ns);
-        slots_[std::max(slot, next_slot_) % slot_count].push_back(timer);
+        unfiled_.push_back(timer);
+        unfiled_due_ = std::min(unfiled_due_, timer.due);
     }
 
     // Appends the timers that are due.
     void take_due(Instant now, std::vector<Timer>& due) {
+        file();
         const std::int64_t last = slot_at(now);
         // After a long gap, one turn visits every timer.
         next_slot_ = std::max(next_slot_, last - slot_count + 1);
@@ -38,6 +40,7 @@ public:
 
     // When take_due next has work, or `latest` if that is sooner.
     [[nodiscard]] Instant next_due(Instant latest) const {
+        latest = std::min(latest, unfiled_due_);
         const std::int64_t end = std::min(slot_at(latest) + 1, next_slot_ + slot_count);
         for (std::int64_t slot = next_slot_; slot < end; ++slot) {
             if (!slots_[slot % slot_count].empty()) return Instant{slot * slot_width};
@@ -48,6 +51,22 @@ public:
 private:
     static std::int64_t slot_at(Instant at) { return at.time_since_epoch() / slot_width; }
 
+    std::vector<Timer>& slot_for(const Timer& timer) {
+        return slots_[std::max(slot_at(timer.due + slot_width - 1ns), next_slot_) % slot_count];
+    }
+
+    // Each timer misses the cache twice, so they are filed together and the misses overlap.
+    void file() {
+        for (const Timer& timer : unfiled_) __builtin_prefetch(&slot_for(timer), 1);
+        for (const Timer& timer : unfiled_)
+            __builtin_prefetch(std::to_address(slot_for(timer).end()), 1);
+        for (const Timer& timer : unfiled_) slot_for(timer).push_back(timer);
+        unfiled_.clear();
+        unfiled_due_ = Instant::max();
+    }
+
+    std::vector<Timer> unfiled_;
+    Instant unfiled_due_ = Instant::max();
     std::vector<std::vector<Timer>> slots_{slot_count};
     std::int64_t next_slot_ = 0;
 };
