@@ -112,8 +112,18 @@ overspend.
 With 120 gateways, a few links from a gateway to an exchange stood still for seconds: the last orders of
 an 8 s run arrived at 39 s. The storm may explain that. It hardly explains the run with three shards,
 which showed no sign of overload, yet ended with 5,239 reports unconfirmed at one exchange. The same
-seed did not do it again. **We don't know whether a tunnel or our own link stalled.** A third run failed
-only because two of its gateways never took part.
+seed did not do it again. A third run failed only because two of its gateways never took part.
+
+We have since found one way in which such a link stalls, and closed it: after light traffic, TCP's window
+can be narrower than one segment of so large an MTU, and a burst then waits 200 ms
+([transport.md](transport.md#a-window-narrower-than-one-segment)). That fits much of what we saw: single
+links, at bursts, and the lost leases right after a new leader's first large updates. And a
+stream that sent everything again each 100 ms would outrun a link that moves one window in 200 ms.
+**But it is not proved to be the whole cause.** On loopback no burst waited twice. A stall of one second,
+or of thirty, needs the wait to repeat, and we took no `ss` from the links that failed.
+
+`settle` made it worse. It stopped at the first exchange that was not at rest, so the later ones were
+never told to cancel. It now cancels at all before it judges any.
 
 ## Smaller findings
 
@@ -123,6 +133,10 @@ only because two of its gateways never took part.
 - In 6 of 20 first starts a ledger raised the false alert that the keepers had lost an entry.
 - Only a leader traces its renewals, so its history must outlive its machine. Deleting it in a rehearsal
   gave 5,445 false `stale_approval`s. Excusing them would blind the audit at a failover.
+- On one machine only, a gateway, a keeper and a risk worker were added with `up --only` during `peak`
+  at 60,000 orders/s. Nothing was restarted, and the audit was clean. `settle` must then be given the new
+  cluster file, or it counts the new gateway's budget as leaked, and the workload as a folder, because a
+  named one changes with the number of gateways.
 
 Not run at this size: partitions, a replaced keeper or ledger, a cut of every machine at once, and
 the fixes named above.

@@ -61,6 +61,54 @@ Two connections to one peer could reorder messages. Each frame therefore carries
 ascends through the sending process's life, and the receiver drops one that was overtaken. That
 costs 8 bytes, and also settles two nodes dialling each other at once with no tie-break.
 
+## A window narrower than one segment
+
+On [separate machines](separate-machines.md#the-failed-audits), with an MTU of 60,000, single links
+stood still after a burst while all others ran. Our own runs on one machine could not show it, since
+they use Unix sockets. But loopback has as large an MTU, so we played light traffic and then a burst on
+plain TCP connections. Six bursts of 240 took over 150 ms, and the median 0.9 ms. `ss -tinmo` showed
+the three that we looked at in the same state:
+
+```
+sender    timer:(persist,092ms,0) mss:64000 snd_wnd:58368 notsent:70001
+receiver  skmem:(r0,rb131072) rcvmss:597
+```
+
+Nothing is lost, and the reader has read everything. Linux sizes the window by how much of a packet's
+memory is payload, so small messages shrink that of the default 128 KiB buffer to about 50 KB. The
+sender's segments have meanwhile grown to 64 KB. It won't cut one to fit until its persist timer
+fires, after 200 ms, and the receiver, with nothing to read, announces nothing. No retransmission is
+counted, so the link was never taken for stalled.
+
+`build/experiment_windows` makes it happen every time. Three runs on Linux 7.3:
+
+| remedy | a burst of 70 KB takes | the catch |
+| --- | --- | --- |
+| none | 208 to 210 ms | |
+| `TCP_MAXSEG` of 16 KiB | 95 to 154 us | Four times the packets, and a packet is what a tunnel charges for. |
+| `SO_RCVBUF` | 43 to 102 us | `net.core.rmem_max` caps it, usually at 208 KiB, and it then never grows. |
+| `SO_RCVLOWAT` of 2 MiB, set and removed | 73 to 97 us | A side effect, so a test watches it. |
+
+We chose the last, once the peer has proved itself. We did not build the other obvious remedy, to
+replace any connection that waits on the persist timer. A reader that is only slow looks the same
+from the sender's side, and would lose what was queued for it.
+
+We then forced a whole cluster onto loopback TCP: `shock` at 300,000 orders/s on 12 gateways, with
+a leader killed, on an overloaded machine. Sampling `ss` several times a second found a link waiting
+on a timer 19, 0, 82, 0, 1 and 0 times with six seeds, and never with the wider window. Some of those
+readers were only slow. All twelve audits were clean.
+
+Wrong guesses about this stall:
+
+- **BBR's pacing**, since the machines use BBR. Reno stalled as often.
+- **Loss, and the doubling waits after it.** The stalled senders had nothing in flight.
+- **Our own `EPOLLOUT` handling, or a change of route.** It happens without any of our code.
+- **That more traffic would provoke it.** Our first test sent its small messages at full speed, and
+  passed without the fix. Fast traffic makes the kernel grow the buffer. It takes a quiet link.
+
+A replaced connection used to leave no trace, so the silent logs of the failed runs proved less than we
+thought. It is now a warning, and so is a connection that times out.
+
 ## Authentication without encryption
 
 The handshake proves the secret, and frames then travel in the clear. Sealing each send was not
