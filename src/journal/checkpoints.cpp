@@ -9,6 +9,7 @@ constexpr std::size_t part_bytes = 1 << 20;
 constexpr std::uint64_t checkpoint_bytes_max = 1ULL << 31;
 constexpr Duration reply_timeout = 100ms;
 constexpr int retries_max = 5;
+constexpr std::uint64_t saved_one_in = 8;
 }  // namespace
 
 Checkpoints::Checkpoints(Host& host, Disk& disk, const Topology& topology, std::uint32_t node,
@@ -46,10 +47,11 @@ void Checkpoints::drop_draft() {
     parts_drafted_ = 0;
 }
 
-// A checkpoint only shortens a replay, so nothing waits for it, and a busy disk goes without.
+// A checkpoint only shortens a replay, so nothing waits for it. Peers ask for the one in memory,
+// and the disk's matters only when all of them have restarted, so most are never written.
 void Checkpoints::keep(Buffer record) {
     DiskRequest request{.action = DiskAction::replace, .file = file_, .data = std::move(record)};
-    if (job_) {
+    if (kept_++ % saved_one_in != 0 || job_) {
         record_ = std::make_shared<DiskJob>(std::move(request));
     } else {
         record_ = job_ = disk_.start(std::move(request));

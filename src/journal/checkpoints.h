@@ -48,6 +48,7 @@ private:
     Job record_;  // The job that read or saves it holds the only copy.
     Index index_ = 0;
     Job job_;
+    std::uint64_t kept_ = 0;
     Buffer draft_;
     std::size_t parts_drafted_ = 0;
 

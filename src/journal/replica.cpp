@@ -148,7 +148,7 @@ private:
             search_at_ = now + search_interval;
             checkpoints_.search();
         } else if (checkpoint_due() && !is_leaderless() &&
-                   checkpoints_.draft(applied_, state_, sizes_.checkpoint_every_bytes / 2)) {
+                   checkpoints_.draft(applied_, state_, 4 * sizes_.checkpoint_every_bytes)) {
             bytes_since_checkpoint_ = 0;
         }
     }
@@ -183,7 +183,8 @@ private:
 
     // Ranks differ, so that both standbys are never busy with one at the same moment.
     [[nodiscard]] bool checkpoint_due() const {
-        const std::uint64_t every = sizes_.checkpoint_every_bytes;
+        const std::uint64_t every =
+            std::max<std::uint64_t>(sizes_.checkpoint_every_bytes, checkpoints_.state().size() / 2);
         return bytes_since_checkpoint_ >= every - rank_ * every / 8;
     }
 

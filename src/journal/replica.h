@@ -6,7 +6,8 @@
 namespace headroom::journal {
 
 struct ReplicaSizes {
-    std::uint64_t checkpoint_every_bytes = 256 << 20;
+    // A deposed or restarted node is no standby until it has replayed this much, at about 25 MB/s.
+    std::uint64_t checkpoint_every_bytes = 16 << 20;
     // Other shards on the same thread are leading, and must not wait long.
     std::uint64_t applied_per_tick_bytes = 128 << 10;
     // A standby this far behind looks for a peer's checkpoint instead of replaying.
