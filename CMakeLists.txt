@@ -7,7 +7,8 @@ set(HEADROOM_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address
 include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)
 
-headroom_add_folders(src)
+headroom_add_folders(src/*)
+add_subdirectory(src/cli)
 headroom_add_folders(examples)
 if(HEADROOM_TESTS)
     if(NOT HEADROOM_SANITIZE)

@@ -43,7 +43,7 @@ keeper knows nothing of it, and the old writer would get its quorum back.
 
 **Waiting for both is still not enough.** A keeper can acknowledge an entry, lose its disk, and catch
 up before the entry has reached either peer. When one of them then acknowledges too, the writer
-counts two copies and there is one. Answers therefore carry boot ids (`src/journal/quorum.h`).
+counts two copies and there is one. Answers therefore carry boot ids (`src/core/journal/quorum.h`).
 
 **A copy may have holes.** If a wiped keeper had to fetch the whole day before it counted, the
 cluster would be one failure from a stop for hours. Saved entries never change, so it needs only the

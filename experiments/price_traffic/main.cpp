@@ -3,8 +3,8 @@
 #include "prices/client.h"
 #include "prices/protocol.h"
 #include "prices/relay.h"
-#include "sim/world.h"
 #include "venue/feed.h"
+#include "world/world.h"
 
 namespace headroom::prices {
 namespace {

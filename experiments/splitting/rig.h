@@ -4,9 +4,9 @@
 #include "gateway/core.h"
 #include "journal/memory_disk.h"
 #include "ledger/policies.h"
-#include "sim/world.h"
 #include "traffic.h"
 #include "venue/observer.h"
+#include "world/world.h"
 
 namespace headroom::splitting {
 

@@ -1,1 +1,1 @@
-headroom_test(journal hr_journal hr_sim)
+headroom_test(journal hr_journal hr_world)

@@ -4,7 +4,7 @@
 #include "journal/keeper.h"
 #include "journal/memory_disk.h"
 #include "journal/users.h"
-#include "sim/world.h"
+#include "world/world.h"
 
 namespace headroom::journal {
 

@@ -1,1 +1,1 @@
-headroom_test(ledger_split hr_ledger hr_sim)
+headroom_test(ledger_split hr_ledger hr_world)

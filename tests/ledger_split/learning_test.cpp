@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/wants.h"
-#include "sim/random.h"
+#include "world/random.h"
 
 namespace headroom::ledger {
 namespace {

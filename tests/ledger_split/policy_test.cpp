@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "ledger/policies.h"
-#include "sim/random.h"
+#include "world/random.h"
 
 namespace headroom::ledger {
 namespace {

@@ -1,1 +1,1 @@
-headroom_test(prices hr_venue hr_sim)
+headroom_test(prices hr_venue hr_world)

@@ -8,7 +8,7 @@ dirent|pthread|time|stdio)\\.h|ctime|cstdio|filesystem|[fi]o?stream|thread|futur
 # <chrono> and <random> are needed for durations and seeded engines.
 set(forbidden_names "[a-z]_clock::now|random_device")
 
-list(TRANSFORM core REPLACE ".+" "src/\\0*")
+list(TRANSFORM core REPLACE ".+" "src/core/\\0*")
 file(GLOB pending RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${core})
 list(FILTER pending INCLUDE REGEX "\\.(h|cpp)$")
 if(NOT pending)
@@ -21,7 +21,7 @@ while(pending)
     file(STRINGS ${file} lines REGEX "^#include|${forbidden_names}")
     foreach(line IN LISTS lines)
         if(line MATCHES "^#include \"(.+)\"")
-            set(header src/${CMAKE_MATCH_1})
+            set(header src/core/${CMAKE_MATCH_1})
             if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${header})
                 set(header include/${CMAKE_MATCH_1})
             endif()

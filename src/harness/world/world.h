@@ -17,7 +17,7 @@
 
 #include "protocol/names.h"
 #include "protocol/node.h"
-#include "sim/random.h"
+#include "world/random.h"
 
 namespace headroom::sim {
 

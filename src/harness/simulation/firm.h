@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/reference.h"
-#include "sim/random.h"
+#include "world/random.h"
 
 namespace headroom::sim {
 

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "history/history.h"
-#include "sim/world.h"
 #include "venue/control.h"
+#include "world/world.h"
 
 namespace headroom::sim {
 

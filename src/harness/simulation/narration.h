@@ -1,7 +1,7 @@
 // Tells a world's narration what gateways and ledgers say to each other about budgets.
 #pragma once
 
-#include "sim/world.h"
+#include "world/world.h"
 
 namespace headroom::sim {
 

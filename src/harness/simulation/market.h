@@ -1,8 +1,8 @@
 // The true prices, and the shapes in which they move. The simulated feed plays them.
 #pragma once
 
-#include "sim/world.h"
 #include "venue/feed.h"
+#include "world/world.h"
 
 namespace headroom::sim {
 

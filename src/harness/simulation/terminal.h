@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "history/client_log.h"
-#include "sim/world.h"
+#include "world/world.h"
 
 namespace headroom::sim {
 

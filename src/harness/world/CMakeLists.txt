@@ -1,0 +1,1 @@
+headroom_module(world hr_protocol)

@@ -1,1 +1,0 @@
-headroom_module(sim hr_protocol)

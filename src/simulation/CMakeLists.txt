@@ -1,1 +1,0 @@
-headroom_module(simulation hr_sim hr_audit hr_gateway hr_ledger hr_risk hr_venue)

@@ -1,1 +1,0 @@
-headroom_test(sim_world hr_sim)

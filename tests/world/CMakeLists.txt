@@ -1,0 +1,1 @@
+headroom_test(world hr_world)
