@@ -29,7 +29,8 @@ Bytes Checkpoints::state() const {
 bool Checkpoints::draft(Index index, const StateMachine& state, std::size_t bytes_expected) {
     if (!drafting()) {
         // Growing would copy it all at once. Pages that are never written cost nothing.
-        draft_.reserve(std::max(2 * record().size(), bytes_expected));
+        if (draft_.capacity() <= record().size() * 5 / 4)
+            draft_.reserve(std::max(2 * record().size(), bytes_expected));
         wire::put(draft_, RecordHeader{.kind = RecordKind::checkpoint,
                                        .journal = journal_of_shard(shard_),
                                        .index = index});
@@ -37,8 +38,11 @@ bool Checkpoints::draft(Index index, const StateMachine& state, std::size_t byte
     if (!state.checkpoint_part(parts_drafted_++, draft_)) return false;
     close_record(draft_, 0);
     index_ = index;
+    const Job last = record_;
     keep(std::exchange(draft_, {}));
-    parts_drafted_ = 0;
+    // Touching new pages costs more than the encoding, so the last one's memory is used again.
+    if (last && last != job_) draft_ = std::move(last->data);
+    drop_draft();
     return true;
 }
 

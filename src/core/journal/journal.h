@@ -53,6 +53,8 @@ public:
     // Adds one small part of a checkpoint, counting from zero, and says whether it was the last.
     // Called only while following, with nothing unsaved and nothing applied between the parts.
     [[nodiscard]] virtual bool checkpoint_part(std::size_t part, Buffer& out) const = 0;
+    // Its thread has urgent work, so checkpoints are better left to the other standby.
+    [[nodiscard]] virtual bool is_busy() const { return false; }
     // Replaces the state with a checkpoint's or, given no bytes, with the empty state.
     virtual void restore(Instant now, Bytes checkpoint) = 0;
     // All of the journal is applied, and this node may append. Epochs ascend.

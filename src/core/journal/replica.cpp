@@ -20,6 +20,7 @@ constexpr int founding_patience = 10;
 constexpr Duration search_interval = 10s;
 constexpr Index warm_lag_entries = 200;
 constexpr Duration resigned_for = 5s;
+constexpr std::uint64_t busy_checkpoint_factor = 4;
 
 std::uint32_t rank_of(const Topology& topology, std::uint32_t node, std::uint32_t shard) {
     const auto rank = topology.rank_of(shard, node);
@@ -147,7 +148,7 @@ private:
         } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
-        } else if (checkpoint_due() && !is_leaderless() &&
+        } else if ((checkpoints_.drafting() || checkpoint_due()) && !is_leaderless() &&
                    checkpoints_.draft(applied_, state_, 4 * sizes_.checkpoint_every_bytes)) {
             bytes_since_checkpoint_ = 0;
         }
@@ -185,7 +186,8 @@ private:
     [[nodiscard]] bool checkpoint_due() const {
         const std::uint64_t every =
             std::max<std::uint64_t>(sizes_.checkpoint_every_bytes, checkpoints_.state().size() / 2);
-        return bytes_since_checkpoint_ >= every - rank_ * every / 8;
+        return bytes_since_checkpoint_ >=
+               (every - rank_ * every / 8) * (state_.is_busy() ? busy_checkpoint_factor : 1);
     }
 
     void run_takeover(Instant now) {

@@ -17,6 +17,7 @@ struct Premises {
     const journal::ReplicaSizes sizes;
     const std::uint32_t node;
     prices::Client prices;
+    std::ptrdiff_t shards_led = 0;
 };
 
 class Shard final : public journal::StateMachine {
@@ -40,6 +41,8 @@ public:
     [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const override {
         return books_->checkpoint_part(part, out);
     }
+
+    [[nodiscard]] bool is_busy() const override { return premises_.shards_led > 0; }
 
     void restore(Instant /*now*/, Bytes checkpoint) override {
         books_ = std::make_unique<Books>(premises_.settings, shard_, premises_.founding);
@@ -173,8 +176,8 @@ public:
         for (Shard& shard : shards_) next = std::min(next, shard.on_tick(now, changed_prices_));
         const Topology& topology = premises_.settings.topology;
         const std::ptrdiff_t share = (topology.shards + topology.ledgers - 1) / topology.ledgers;
-        const bool crowded = std::ranges::count_if(shards_, &Shard::leads) > share;
-        for (Shard& shard : shards_) shard.offer_back(now, crowded);
+        premises_.shards_led = std::ranges::count_if(shards_, &Shard::leads);
+        for (Shard& shard : shards_) shard.offer_back(now, premises_.shards_led > share);
         return next;
     }
 
