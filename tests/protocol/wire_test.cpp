@@ -35,7 +35,9 @@ TEST(Stream, ResendsWhatWasLostAndDeliversOnce) {
     sender.confirm(start + 1s, 1);
     EXPECT_EQ(sender.take_batch(start + 1s, batch), 1U);
     EXPECT_EQ(batch, std::vector{11});
-    EXPECT_EQ(fresh_part(1, 0, std::vector{10, 11}).size(), 1U);
+    const std::vector overlapping{10, 11};
+    ASSERT_EQ(fresh_part(1, 0, overlapping).size(), 1U);
+    EXPECT_EQ(fresh_part(1, 0, overlapping)[0], 11);
     sender.confirm(start + 1s, 2);
     EXPECT_TRUE(sender.unconfirmed().empty());
 }
