@@ -17,6 +17,7 @@ SCAN_RANGE_PERCENT = 10
 # The product's defaults (docs/configuration.md), and the promised deadlines.
 LEASE_TERM_S = 1.0
 LEASE_MARGIN_S = 0.05
+LEASE_RENEWAL_S = 0.1
 PRICE_AGE_MAX_S = 0.25
 FILL_DEADLINE_S = 2.0
 ANSWER_DEADLINE_NS = 50_000

@@ -3,7 +3,7 @@
 import collections
 
 import firm
-from checks.story import DEATHS, DISK_LOSSES, decided_within
+from checks.story import DEATHS, DISK_LOSSES, SAVED_FATES, decided_within
 
 KEEPERS = {"keeper:0", "keeper:1", "keeper:2"}
 REASONS = {"none", *firm.BLOCKS, *firm.REFUSALS}
@@ -126,7 +126,7 @@ def changed_fate(story):
     """The other fates may turn into each other: all say that the order is not live."""
     for request in story.requests.values():
         fates = [event["fate"] for event in request.events["fate"]]
-        if "approved" in fates and len(set(fates)) > 1:
+        if any(fate in SAVED_FATES for fate in fates) and len(set(fates)) > 1:
             yield f"{request} was called {', then '.join(fates)}"
 
 
@@ -148,7 +148,7 @@ def wrong_record(story):
 
 
 def _was_taken(request):
-    if request.fills:
+    if request.fills or any(report["kind"] == "amended" for report in request.events["report"]):
         return True
     if request.first:
         # An amend that reaches its exchange after the order has ended changes nothing.
@@ -159,7 +159,9 @@ def _was_taken(request):
 def denied_but_live(story):
     for request in story.requests.values():
         reason = request.answer["reason"] if request.answer else "none"
-        if reason == "none" and request.fate in (None, "approved"):
+        if request.fate == "untraded" and request.fills:
+            yield f"{request} was called untraded, and has fills"
+        if reason == "none" and request.fate in (None, *SAVED_FATES):
             continue
         if request.fate == "absent" or reason == "gateway_down":
             # It was handed back, but a restart may have found it in the ring (docs/clients.md).
@@ -171,7 +173,7 @@ def denied_but_live(story):
 
 
 def withdrawn_but_live(story):
-    """The export's `voided` and `held` rows are of orders that never left."""
+    """The export's `voided` and `held` rows are of orders that never took effect."""
     for request in story.requests.values():
         if not (request.voided or request.held):
             continue
@@ -179,7 +181,7 @@ def withdrawn_but_live(story):
             yield f"{request} is exported as held back, and this setting holds nothing back"
         elif _was_taken(request) or request.fate == "approved":
             yield f"{request} was live, and is exported as never sent"
-        elif request.voided and request.is_approved:
+        elif request.voided and (request.is_approved or request.fate in SAVED_FATES):
             yield f"{request} was approved, and is exported as refused"
 
 

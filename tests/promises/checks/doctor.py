@@ -96,7 +96,11 @@ def approved_while_deaf(record, story):
 def given_up_in_a_brief_pause(record, story):
     for fault in story.events["fault"]:
         if fault["node"].startswith("gateway"):
-            fault.update(action="pause", at=fault["began"] + firm.LEASE_TERM_S / 4)
+            fault.update(action="pause", at=fault["began"] + stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def given_up_with_no_fault(record, story):
+    _without(record, story.events["fault"])
 
 
 def approved_while_halted(record, story):
@@ -143,6 +147,16 @@ def refused_after_the_faults(record, story):
     for answer in story.events["answer"]:
         if answer["at"] > story.events["calm"][0]["at"] and answer["source"] == "client-2":
             answer["reason"] = "lease_expired"
+
+
+def stalled_by_a_gateway_and_a_leader(record, story):
+    """After the last order, so that nothing is approved meanwhile."""
+    start = record.events[-1]["at"] + 1
+    end = start + 2 * firm.LEASE_TERM_S
+    record.events += [{"event": "fault", "action": action, "node": node, "began": start,
+                       "held": start, "undone": end, "at": end}
+                      for action, node in (("cut", "gateway:0"), ("kill", "ledger:0"),
+                                           ("drift", "ledger:1"))]
 
 
 def answer_dropped(record, story):
@@ -240,6 +254,27 @@ def filled_order_exported_as_held(record, story):
     _filled(story).approvals[0]["source"] = "held"
 
 
+def _call_untraded(record, amend):
+    record.events.append({**amend.answer, "event": "fate", "fate": "untraded"})
+
+
+def _replacement(story, has_traded):
+    return next(each for each in story.approved if each.first and each.approvals and not each.fate
+                and bool(each.fills) == has_traded
+                and any(report["kind"] == "amended" for report in each.events["report"]))
+
+
+def traded_amend_called_untraded(record, story):
+    _call_untraded(record, _replacement(story, has_traded=True))
+
+
+def live_amend_exported_as_held(record, story):
+    story.events["start"][0]["answer_when"] = "saved"
+    amend = _replacement(story, has_traded=False)
+    amend.approvals[0]["source"] = "held"
+    _call_untraded(record, amend)
+
+
 def trade_before_new(record, story):
     order = _filled(story)
     order.reports("fill")[0]["at"] = order.events["acknowledged"][0]["at"] - 0.001
@@ -255,6 +290,15 @@ def fill_booked_twice(record, story):
 
 def fill_never_booked(record, story):
     record.tables["fills"].remove(_filled(story).fills[0])
+
+
+def fills_lost_before_a_rejected_amend(record, story):
+    """Only the exchange's rejections of later amends show that the orders had arrived."""
+    record.tables["fills"].clear()
+    _without(record, story.events["report"])
+    record.events += [{**amend.answer, "event": "report", "kind": "amend_rejected",
+                       "quantity": amend.sent["quantity"]}
+                      for amend in story.approved if amend.first]
 
 
 def position_one_lot_out(record, story):
@@ -277,10 +321,10 @@ LIES = {
     limits.closed_twice: (one_lot_closed_twice,),
     stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
     stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
-    stops.given_up_without_cause: (given_up_in_a_brief_pause,),
+    stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault),
     stops.not_swept: (order_left_after_a_deficit,),
     stops.cancelled_without_cause: (cancelled_early,),
-    stops.stalled: (refused_after_the_faults,),
+    stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader),
     rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
                                   approved_though_too_large),
     rules.blocked_without_cause: (blocked_with_room, blocked_by_a_lifted_rule),
@@ -294,15 +338,16 @@ LIES = {
     approvals.changed_answer: (repeat_answered_differently,),
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
-    approvals.denied_but_live: (filled_order_handed_back, refusal_exported_as_an_approval),
-    approvals.withdrawn_but_live: (filled_order_exported_as_held,),
+    approvals.denied_but_live: (filled_order_handed_back, refusal_exported_as_an_approval,
+                                traded_amend_called_untraded),
+    approvals.withdrawn_but_live: (filled_order_exported_as_held, live_amend_exported_as_held),
     approvals.fix_out_of_order: (trade_before_new,),
     approvals.leaked_budget: (budget_never_returned,),
     approvals.wrong_exposure_shown: (exposure_left_over,),
     reports.missed_report: (fill_unreported, end_unreported),
     reports.cancel_ignored: (cancel_dropped,),
     reports.fix_session_reset: (sequence_numbers_forgotten,),
-    fills.fill_count: (fill_booked_twice, fill_never_booked),
+    fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_before_a_rejected_amend),
     fills.wrong_books: (position_one_lot_out,),
     fills.fill_late: (one_lot_late,),
     fills.positions_unreadable: (shard_silent,),

@@ -3,11 +3,12 @@
 import collections
 
 import firm
-from checks.story import CUTS, DEATHS, decided_within
+from checks.story import CUTS, DEATHS, HANDICAPS, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
 USABLE_TERM_S = firm.LEASE_TERM_S - firm.LEASE_MARGIN_S
+OUTAGE_SURVIVED_S = USABLE_TERM_S - firm.LEASE_RENEWAL_S
 
 
 def _gateways_cut(faults, actions):
@@ -46,7 +47,13 @@ def approval_on_stale_prices(story):
 
 
 def _excuses_a_new_life(fault):
-    return fault["action"] in DEATHS or fault["at"] - fault["began"] > firm.LEASE_TERM_S / 2
+    return fault["action"] in DEATHS or fault["at"] - fault["began"] > OUTAGE_SURVIVED_S
+
+
+def _has_host_stalled(story, start, end):
+    """While any gateway lives, all clients fall silent only if their machine stops."""
+    times = [sent["at"] for sent in story.events["sent"] if start <= sent["at"] <= end]
+    return any(after - before > firm.LEASE_TERM_S / 2 for before, after in zip(times, times[1:]))
 
 
 def given_up_without_cause(story):
@@ -59,8 +66,7 @@ def given_up_without_cause(story):
         for before, after in zip(requests, requests[1:]):
             # One shard may give it up while another's lease still lets it approve.
             span = before.sent["at"] - firm.LEASE_TERM_S / 2, after.answer["at"]
-            # With no fault at all, the host must have starved it.
-            if before.incarnation != after.incarnation and story.faults_between(*span):
+            if before.incarnation != after.incarnation and not _has_host_stalled(story, *span):
                 if not any(map(_excuses_a_new_life, story.gateway_faults(after, *span))):
                     yield f"{after} found its gateway given up for dead"
 
@@ -83,14 +89,24 @@ def cancelled_without_cause(story):
                     yield f"{order} was cancelled {order.earliest_end - report['at']:.3f} s early"
 
 
+def _must_trade_through(story, start, end):
+    """Gateways don't depend on each other, so one of them may fail beside one other machine."""
+    faults = [fault for fault in story.faults_between(start, end)
+              if fault["action"] not in HANDICAPS]
+    gateways = {fault["node"] for fault in faults if fault["node"].startswith("gateway")}
+    others = {fault.get("machine") or fault["node"] for fault in faults
+              if fault["node"] not in gateways}
+    return (len(gateways) <= 1 and len(others) <= 1
+            and all(fault["node"].startswith(DISPENSABLE_ROLES) for fault in faults))
+
+
 def stalled(story):
     """Refusing everything would keep every other promise."""
     saved = [each for each in story.approved if each.is_acknowledged]
     for faults, nodes in story.outages():
         fault = faults[0]
-        is_minor = (story.is_one_failure_at_most(fault["began"], fault["undone"])
-                    or all(node.startswith("etcd") for node in nodes))
-        if is_minor and fault["node"].startswith(DISPENSABLE_ROLES):
+        if (_must_trade_through(story, fault["began"], fault["undone"])
+                or all(node.startswith("etcd") for node in nodes)):
             # By then every lease from before the fault has run out.
             start, end = fault["held"] + firm.LEASE_TERM_S, fault["undone"]
             if end - start > 0.5 and not decided_within(saved, start, end):

@@ -11,11 +11,21 @@ DISK_LOSSES = ("wipe", "rollback", "power_loss")
 DEATHS = ("kill", "damage", *DISK_LOSSES)
 CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers")
 HANDICAPS = ("drift", "slow_disk")  # The node goes on working.
-EXCHANGE_REPORTS = ("fill", "cancelled", "rejected", "amended", "amend_rejected")
+SAVED_FATES = ("approved", "untraded")  # The second is FIX's, for an amend that came to nothing.
 
 
 def decided_within(requests, start, end):
     return [each for each in requests if start < each.sent["at"] and each.answer["at"] < end]
+
+
+def _is_from_an_exchange(report, way):
+    if way == "fix":
+        # After a crash, FIX also says Canceled of an order that never left.
+        return report["kind"] == "fill"
+    if report["kind"] == "amend_rejected":
+        # A gateway rejects the amend of an ended order itself. Only an exchange gives a quantity.
+        return report["quantity"] > 0
+    return report["kind"] in ("fill", "cancelled", "rejected", "amended")
 
 
 @dataclass
@@ -55,7 +65,7 @@ class Request:
 
     @property
     def is_acknowledged(self):
-        return bool(self.events["acknowledged"]) or self.fate == "approved"
+        return bool(self.events["acknowledged"]) or self.fate in SAVED_FATES
 
     @property
     def rows(self):
@@ -201,9 +211,8 @@ class Story:
         for login in logins.values():
             arrived_by, has_arrived = math.inf, False
             for _, request in sorted(login, key=lambda pair: -pair[0]):
-                # After a crash, FIX also says Canceled of an order that never left.
-                kinds = ("fill",) if request.sent["way"] == "fix" else EXCHANGE_REPORTS
-                news = [each["at"] for each in request.events["report"] if each["kind"] in kinds]
+                news = [each["at"] for each in request.events["report"]
+                        if _is_from_an_exchange(each, request.sent["way"])]
                 arrived_by = min([arrived_by, *news])
                 has_arrived = has_arrived or bool(news or request.fills)
                 request.arrived_by, request.has_arrived = arrived_by, has_arrived

@@ -124,7 +124,8 @@ class FixLink:
         if reason == "gateway_down" and tag in self._approved:
             self._trader.log.write("fate", tag=tag, fate="absent")
         elif text.startswith("approved, but"):
-            self._trader.log.write("fate", tag=tag, fate="approved")
+            # Its record is saved, perhaps as `held`, and nothing rests or has traded under it.
+            self._trader.log.write("fate", tag=tag, fate="untraded")
         elif reason in {"block": firm.BLOCKS, "refuse-unavailable": firm.REFUSALS}.get(verdict, ()):
             self._trader.on_answer(tag, reason)
         elif tag in self._approved:
