@@ -139,4 +139,6 @@ never told to cancel. It now cancels at all before it judges any.
   named one changes with the number of gateways.
 
 Not run at this size: partitions, a replaced keeper or ledger, a cut of every machine at once, and
-the fixes named above.
+the fixes named above. We meant to repeat the runs at fc57a73, but could not get the machines. So we
+don't know whether the two failed layouts now settle, whether a healthy gateway still loses its lease
+after a failover, or how many answers are late with 60 gateways of 4 cores.
