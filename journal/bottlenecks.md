@@ -38,18 +38,24 @@ send, and 60 gateways made some 20 sends and receives each in every 500 us.
   resend storm and found none in the code. It has not come back since the tick grew.
 - Those cores also come out of the risk tier, which now completes 7 to 10 runs in 6 s where the baseline
   did 22 to 33. Tight accounts pay for that in longer runs. Real risk workers have their own machines.
-- A node with a single core has nowhere to go when another program takes it. A 15-minute soak that
-  shared the machine stopped renewing for up to 65 s. The longest stalls coincide with other benchmarks
-  that pinned busy threads, but we have not proved the cause.
-- Prefetching an account's stakes before levelling it did not move the profile.
+- A node pinned to a single core has nowhere to go when another program takes it. A 15-minute soak that
+  shared the machine stopped renewing for up to 65 s, and had 94,409 late fills. Alone, the same code and
+  flags had none, and its slowest fill took 33 ms. Two later one-minute runs shared the machine with three
+  other clusters, and had 18,724 and 493,523. The 2 s holds only for a cluster that has its cores.
+- Prefetching an account's stakes before levelling it did not move the profile, and was removed.
 
-## Failover
+## After that
 
-In `peak` a standby grants again in 295 to 406 ms. In `chaos` it takes 522 to 1,691 ms: the leader dies
-50 ms into the shock, and its successor is already saturated with its own shard. We let a standby catch
-up sixteen times faster once its leader is silent, and resynchronise four gateways in a turn rather than
-sixty. Before, three runs took 649 to 1,838 ms, so the gain is small. We also found that the first ledger
-to start could take several shards; founding now waits for each shard's own node.
+| Step | How we knew | Result |
+| --- | --- | --- |
+| Ledgers, keepers and exchanges look at their sockets at most every 180 us | 23% of the agents' time was the kernel waking the process that they had written to | That fell to 7%. The agents took 5.2 cores in place of 6.2, and risk runs 2.2 in place of 0.4 |
+| Level the busiest accounts first, 192 in a turn, from one array | Turns of 30 ms in a shock, in which busy accounts queued behind quiet ones | On simulated time, with a leader killed: longest turn 13.5 to 5.4 ms, CPU in the fall 367 to 286 ms. Denials there did not move (75,542 and 75,252), since simulated nodes never queue |
+| Ten cores for the check threads in place of twelve | The rest of the machine is full | Missed 23,174, 17,684 and 22,135 against 22,734, 17,433 and 23,132. Not taken |
 
-A node that comes back does not get its shard back. A standby that leads nothing, or handing back, is
-the next thing to try.
+The check and the agent are in [gateway-hot-path.md](gateway-hot-path.md), and failover in
+[failover.md](failover.md).
+
+Together these took `shock` from 77,933 missed to 65,211, and left `peak` where it was: 22,163 and 22,288,
+on different hosts. We had expected the freed cores to show there too. But two thirds of `peak`'s figure is
+accounts that are simply full ([fragmentation.md](fragmentation.md)), and the rest is check threads taking
+turns on a core. Neither gets better with a faster ledger.
