@@ -12,5 +12,8 @@ TEST(Seed, RepeatsExactly) {
     }
 }
 
+// The leader confirms through a standby that is cut off, and one batch of fills is lost.
+TEST(Seed, AGapInADropCopyIsFilledByAnotherRoute) { EXPECT_EQ(simulate(49700).problem, ""); }
+
 }  // namespace
 }  // namespace headroom::sim

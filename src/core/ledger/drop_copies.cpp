@@ -17,9 +17,15 @@ constexpr Duration detour_time_max = 10s;
 void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch) {
     const Books& books = office_.books;
     if (exchange >= streams_.size()) return;
-    streams_[exchange].heard_at = now;
-    streams_[exchange].routes_failed = 0;
-    const auto fresh = fresh_part(books.cursor(exchange).position, batch.first, batch.events);
+    Stream& stream = streams_[exchange];
+    const std::uint64_t position = books.cursor(exchange).position;
+    const auto fresh = fresh_part(position, batch.first, batch.events);
+    // Only our confirmations get a gap filled. While it lasts, their route is as good as silent.
+    stream.has_gap = fresh.empty() && (stream.has_gap || batch.first > position);
+    if (!stream.has_gap) {
+        stream.heard_at = now;
+        stream.routes_failed = 0;
+    }
     if (fresh.empty()) return;
     records::Dropped record{exchange, {fresh.begin(), fresh.end()}};
     std::vector<std::pair<Incarnation, Seat>> closing;

@@ -27,6 +27,7 @@ private:
         std::uint32_t via = 0;  // The ledger node that talks to the exchange. See detour.h.
         Instant via_since;
         std::uint32_t routes_failed = 0;
+        bool has_gap = false;
     };
 
     void choose_route(Instant now, Stream& stream) const;
