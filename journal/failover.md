@@ -55,4 +55,5 @@ On a host that took cores away for 10 to 100 s in each run, failover was over 50
 and reclaim over 2 s in five. In one more run there, saving stopped for over 2 s. The same commit met both
 targets on three of those seeds on another host. In the final ten seeds, one failover took 2,115 ms, because
 a restarting keeper must hear from both peers and one of them was paused. Two keepers out of three is more
-than the design covers; five copies would cover it.
+than the design covers; five copies would cover it. Of three more seeds, 7500 took 854 ms on a quiet host. We kept
+no logs of it, and it is the next thing to trace.
