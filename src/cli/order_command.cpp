@@ -31,15 +31,18 @@ struct Arguments {
     std::string id;
 };
 
+int exit_code_of(Verdict verdict) {
+    if (verdict == Verdict::approve) return 0;
+    return verdict == Verdict::block ? exit_blocked : exit_refused;
+}
+
 // Prints each event as it comes.
 class Narrator final : public ClientListener {
 public:
     void on_answer(const Order& order, const Answer& answer) override {
         fmt::print("order         {}\n", text_of(order.id));
         print(answer);
-        if (answer.verdict != Verdict::approve) {
-            status = answer.verdict == Verdict::block ? exit_blocked : exit_refused;
-        }
+        if (answer.verdict != Verdict::approve) status = exit_code_of(answer.verdict);
     }
     void on_acknowledged(const Order& /*order*/, const Answer& /*answer*/) override {
         fmt::print("acknowledged  saved on two machines\n");
@@ -67,11 +70,12 @@ public:
     void on_outcome(const OrderId& /*id*/, const Outcome& outcome) override {
         if (outcome.fate == Fate::absent) fmt::print("outcome       not approved, and not live\n");
         if (outcome.fate == Fate::unsent) fmt::print("outcome       never sent, and not live\n");
-        if (outcome.fate == Fate::approved || outcome.fate == Fate::denied) print(outcome.answer);
+        const bool answered = outcome.fate == Fate::approved || outcome.fate == Fate::denied;
+        if (answered) print(outcome.answer);
         if (outcome.fate == Fate::approved && outcome.reclaimed) {
             fmt::print("outcome       {} filled, {} resting\n", outcome.filled, outcome.resting);
         }
-        status = status.value_or(0);
+        status = status.value_or(answered ? exit_code_of(outcome.answer.verdict) : exit_refused);
         ended = true;
     }
 
@@ -160,7 +164,9 @@ Result<int> show_order(const Errand& errand) {
     if (!id) return failure("\"{}\" is not an order id", errand.arguments.id);
     return errand.account().and_then([&](AccountId account) -> Result<int> {
         errand.client.inquire(*id, account);
-        if (errand.wait_until([&] { return errand.narrator.ended; })) return 0;
+        const std::optional<int>& status = errand.narrator.status;
+        errand.wait_until([&] { return status.has_value(); });
+        if (status) return *status;
         return failure("the records can't tell yet; the order may be live");
     });
 }

@@ -94,5 +94,15 @@ TEST_F(Examples, AnOrderByHand) {
     EXPECT_THAT(run("headroom order buy A007 NOPE 1 2>&1"), HasSubstr("no symbol \"NOPE\""));
 }
 
+TEST_F(Examples, TheStatusOfAnOrderThatWasNotApprovedIsNotSuccess) {
+    const std::string sent = run("headroom order buy A007 ACME 0");
+    std::smatch found;
+    ASSERT_TRUE(std::regex_search(sent, found, std::regex("order +(\\S+-)1\n"))) << sent;
+    EXPECT_THAT(run("headroom order status " + found.str(1) + "1 A007"),
+                EndsWith("block: invalid_order\nexit 3\n"));
+    EXPECT_THAT(run("headroom order status " + found.str(1) + "2 A007"),
+                EndsWith("not approved, and not live\nexit 4\n"));
+}
+
 }  // namespace
 }  // namespace headroom::frontend

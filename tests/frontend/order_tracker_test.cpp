@@ -37,5 +37,22 @@ TEST(OrderTracker, AnUnsentOrderIsRefusedOrHandedBackButNeverAcknowledged) {
     EXPECT_TRUE(orders.doubts().empty());
 }
 
+TEST(OrderTracker, AFateFromALaterReleaseLeavesTheOrderInDoubt) {
+    const OrderId id{{Incarnation{7}, 1}, 1};
+    const Answer approval{.verdict = Verdict::approve, .reason = Reason::none};
+    Finding finding = to_wire(Inquiry{}, {Fate::approved, true, approval});
+
+    Told told;
+    OrderTracker orders(told);
+    orders.on_sent({.id = id});
+    orders.on_break(id.connection);
+    for (int number = raw(Fate::approved) + 1; number <= UINT8_MAX; ++number) {
+        finding.fate = static_cast<Fate>(number);
+        orders.on_outcome(id, from_wire(finding), /*living=*/false);
+    }
+    EXPECT_THAT(told.lines, testing::IsEmpty());
+    EXPECT_TRUE(orders.doubts().contains(id));
+}
+
 }  // namespace
 }  // namespace headroom::client
