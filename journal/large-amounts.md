@@ -3,7 +3,7 @@
 ## The problem
 
 Money is 64-bit millionths, so it wraps at about 9.2e12. Orders and transfers were each bounded at 1e12, but
-their sums were not, and a fill can't be refused. Reading every sum of money found six ways to a wrong limit:
+their sums were not, and a fill can't be refused. Reading every sum of money found seven ways to a wrong limit:
 
 | path | what happened |
 | --- | --- |
@@ -13,6 +13,7 @@ their sums were not, and a fill can't be refused. Reading every sum of money fou
 | charges of fills with no token | Ten of the largest wrapped what the account holds to below zero. |
 | deposits after a run that gave up | They were added to its "least limit" as if that were a real figure. |
 | reports of fills far beyond their orders | Their debts wrapped a gateway's free budget into a credit. |
+| the same at several gateways | Each debt was bounded, but the ledger's sum of them wrapped. We missed this at first. The sum is never stored, so it simply has 128 bits. |
 
 ## Options for cash
 

@@ -3,6 +3,7 @@
 
 #include "checkpoint.h"
 
+#include "ledger/account_state.h"
 #include "ledger/books.h"
 
 namespace headroom::ledger {
@@ -74,6 +75,22 @@ TEST_F(LargeAmounts, ChargesStayAboveEveryLimitUntilARunHasSeenThem) {
     complete_run();
     EXPECT_EQ(book().held(), Money{});
     EXPECT_EQ(book().unabsorbed, Money{});
+}
+
+// A gateway's debt stops at cash_max, but an account can have one at every gateway.
+TEST_F(LargeAmounts, DebtsAtManyGatewaysNeverAddUpToRoom) {
+    const Money debt = Money{} - cash_max;
+    AccountState state;
+    state.free += Money{5};
+    fill(5, Side::buy, 1, money_max);
+    for (int gateway = 0; gateway < 60; ++gateway) {
+        state.free += debt;
+        ASSERT_LT(state.free, Money{});
+        ASSERT_GT(state.exposure(book()), money_max);
+        ASSERT_GT(state.known_exposure(book()), money_max);
+    }
+    for (int gateway = 0; gateway < 60; ++gateway) state.free -= debt;
+    EXPECT_EQ(state.free, Money{5});
 }
 
 TEST_F(LargeAmounts, ARunCountsADebtBeyondTheLargestLimit) {

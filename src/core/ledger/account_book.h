@@ -93,7 +93,7 @@ struct AccountBook {
     Duration run_cpu{};
     model::Outcome outcome;
 
-    [[nodiscard]] Money held() const { return leased + own.total(); }
+    [[nodiscard]] Money held() const { return capped(leased + own.total()); }
     Stake& stake(Seat seat);
     ClosingStake& closing_stake(const ClosingKey& key, Incarnation incarnation);
 

@@ -2,6 +2,7 @@
 // again from the gateways' first reports.
 #pragma once
 
+#include "ledger/books.h"
 #include "ledger/policies.h"
 #include "ledger/wants.h"
 
@@ -42,9 +43,22 @@ struct Watch {
     Instant until;
 };
 
+// Fills far beyond their orders can leave each of an account's gateways a debt of cash_max, and
+// three of those would wrap Money into a credit. So this is kept exact, and only read as Money.
+struct WideSum {
+    WideMicros micros = 0;
+
+    void operator+=(Money amount) { micros += amount.micros; }
+    void operator-=(Money amount) { micros -= amount.micros; }
+    operator Money() const {
+        return {static_cast<std::int64_t>(
+            std::clamp<WideMicros>(micros, -spent_max.micros, spent_max.micros))};
+    }
+};
+
 struct AccountState {
+    WideSum free;  // The sum over the seats that have reported.
     std::vector<SeatState> seats;
-    Money free;  // The sum over the seats that have reported.
 
     Flow flow;
     Instant flow_at;
@@ -84,13 +98,17 @@ struct AccountState {
     Instant cancelled_at;
     bool running = false;
 
-    [[nodiscard]] Money exposure(const AccountBook& book) const { return book.held() - free; }
+    [[nodiscard]] WideSum exact_exposure(const AccountBook& book) const {
+        return {WideMicros{book.leased.micros} + book.own.total().micros - free.micros};
+    }
+    [[nodiscard]] Money exposure(const AccountBook& book) const { return exact_exposure(book); }
     // What gateways that this leader has never heard from hold may well be unspent.
     [[nodiscard]] Money known_exposure(const AccountBook& book) const {
-        Money known = exposure(book);
+        WideSum known = exact_exposure(book);
         for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
             if (seat < seats.size() && seats[seat].reported) continue;
-            known = capped(known - book.stakes[seat].held + book.stakes[seat].spent.total());
+            known -= book.stakes[seat].held;
+            known += book.stakes[seat].spent.total();
         }
         return known;
     }
