@@ -93,6 +93,9 @@ We chose the last, once the peer has proved itself. We did not build the other o
 replace any connection that waits on the persist timer. A reader that is only slow looks the same
 from the sender's side, and would lose what was queued for it.
 
+Clients' connections get it too, at their login. Strict question and answer never narrowed their window. But
+a stream of reports, or orders sent ahead of their answers, left 55 to 56 KB against segments of 59 KB.
+
 We then forced a whole cluster onto loopback TCP: `shock` at 300,000 orders/s on 12 gateways, with
 a leader killed, on an overloaded machine. Sampling `ss` several times a second found a link waiting
 on a timer 19, 0, 82, 0, 1 and 0 times with six seeds, and never with the wider window. Some of those

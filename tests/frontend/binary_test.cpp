@@ -8,6 +8,7 @@
 #include "headroom/client.h"
 #include "runtime/clock.h"
 #include "runtime/socket.h"
+#include "runtime/windows.h"
 
 namespace headroom::frontend {
 namespace {
@@ -103,6 +104,39 @@ TEST_F(Binary, AnswerAcknowledgementAndReportsAreKeptApart) {
     first.backend.report(1, ReportKind::fill, 5);
     EXPECT_THAT(next_events(2), ElementsAre("1 saved", "report 1 5"));
     EXPECT_EQ(client->unsettled(), 0);
+}
+
+// So many frames that the chatter's sizes stay apart, and none gets smaller.
+template <class Message>
+std::size_t frames_for(std::size_t bytes) {
+    return bytes / (sizeof(client::FrameHeader) + sizeof(Message)) + 1 + bytes % 2;
+}
+
+TEST_F(Binary, LightTrafficLeavesTheGatewayRoomForABurst) {
+    log_in();
+    std::size_t sends = 0;
+    const auto send = [&](std::size_t bytes) {
+        for (auto left = frames_for<client::Submit>(bytes); left > 0; --left) {
+            submit({.quantity = 5000});
+        }
+        client->poll();
+        if (++sends % 4 == 0) until([&] { return client->unsettled() == 0; });
+    };
+    send(30000);  // It makes the later segments larger.
+    runtime::chatter(send);
+    runtime::expect_windows_of_a_segment();
+}
+
+TEST_F(Binary, LightTrafficLeavesTheClientRoomForABurst) {
+    log_in();
+    submit({.quantity = 5});
+    next_events(1);
+    runtime::chatter([&](std::size_t bytes) {
+        const std::size_t count = frames_for<client::Reported>(bytes);
+        for (auto left = count; left > 0; --left) first.backend.report(1, ReportKind::fill, 0);
+        next_events(count);
+    });
+    runtime::expect_windows_of_a_segment();
 }
 
 TEST_F(Binary, APatientOrderDoesNotHoldUpLaterOnes) {

@@ -64,6 +64,7 @@ void Link::on(const Welcome& welcome) {
     connection_ = {welcome.incarnation, welcome.connection};
     reports_ = welcome.reports;
     up_ = true;
+    runtime::widen_window(descriptor());
 }
 
 void Link::close(Instant now, const std::string& cause) {

@@ -106,6 +106,9 @@ void Server::tick(Instant now) {
         } else if (!peer.session->logged_in() && now - peer.accepted_at > login_deadline) {
             peer.session->refuse("it did not log in");
         } else if (!peer.session->ended) {
+            if (peer.session->logged_in() && !std::exchange(peer.widened, true)) {
+                runtime::widen_window(peer.socket.descriptor());
+            }
             peer.session->on_tick(now);
         }
     }

@@ -42,6 +42,7 @@ private:
         Instant accepted_at;
         Instant send_at;       // After the kernel has taken less than all.
         bool backlog = false;  // Its input holds more whole messages.
+        bool widened = false;  // Its TCP window, which a stranger doesn't get.
     };
 
     Peer* watch(Descriptor descriptor, Service& service);
