@@ -68,6 +68,24 @@ TEST_F(Keepers, ARestartedOneWaitsForBothPeers) {
     EXPECT_TRUE(site.advances(journal, 100ms));
 }
 
+TEST_F(Keepers, APeerMayFailWhileARestartedOneIsStillReadingItsDisk) {
+    site.crash(keeper(0));
+    site.disk(keeper(0)).set_latency(100ms);
+    world.start(keeper(0));
+    world.run_for(50ms);
+    world.pause(keeper(1));
+    site.disk(keeper(0)).set_latency(200us);
+    EXPECT_TRUE(still_saves());
+}
+
+TEST_F(Keepers, OneThatIsStillReadingItsDiskVouchesForNothing) {
+    site.crash(keeper(0));
+    site.disk(keeper(0)).set_latency(10s);
+    world.start(keeper(0));
+    wipe(1);
+    EXPECT_FALSE(still_saves());
+}
+
 TEST_F(Keepers, AWipedOneCountsBeforeItsHistoryIsBack) {
     world.on_send = [](NodeId from, NodeId, Frame frame) {
         return from != keeper(0) || frame.type != Fetch::type;

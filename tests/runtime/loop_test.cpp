@@ -72,6 +72,16 @@ TEST_F(LoopTest, FindsAPeerThatStartsLateAndThenRestarts) {
     }
 }
 
+TEST_F(LoopTest, SaysWhenAPeerHangsUp) {
+    Peer left(options(left_id));
+    {
+        Peer right(options(right_id));
+        ASSERT_TRUE(left.reach(right));
+        EXPECT_EQ(left.hangups(), 0);
+    }
+    EXPECT_TRUE(support::eventually([&] { return left.hangups() == 1; }));
+}
+
 TEST_F(LoopTest, ReplacesAConnectionThatHangs) {
     LoopOptions over_tcp = options(left_id);
     over_tcp.dial_nearby = false;

@@ -3,6 +3,7 @@
 
 #include <linux/filter.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "runtime/loop.h"
@@ -117,6 +118,7 @@ public:
         for (const Arrival& arrival : arrivals_) numbers.push_back(arrival.note.number);
         return numbers;
     }
+    [[nodiscard]] int hangups() const { return hangups_; }
     bool wait_for(std::size_t count) {
         return support::eventually([&] { return numbers().size() >= count; });
     }
@@ -129,11 +131,13 @@ private:
             arrivals_.push_back({now, note});
         });
     }
+    void on_hangup(Instant /*now*/, NodeId /*peer*/) override { ++hangups_; }
     Instant on_tick(Instant /*now*/) override { return Instant::max(); }
 
     std::unique_ptr<Loop> loop_;
     std::mutex mutex_;
     std::vector<Arrival> arrivals_;
+    std::atomic<int> hangups_ = 0;
     std::uint64_t next_number_ = 1'000'000;
     std::jthread thread_;
 };

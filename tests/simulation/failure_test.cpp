@@ -99,6 +99,72 @@ TEST_F(Failure, AStandbyTakesOverWithNoLapsedLease) {
     EXPECT_EQ(denials_during(2s), 0U);
 }
 
+TEST_F(Failure, ACrashedLeaderIsNotWaitedFor) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_EQ(denials_during(blueprint.settings.leader_timeout / 2), 0U);
+    EXPECT_NE(cluster().leader(0), leader);
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(Failure, OneBrokenConnectionUnseatsNobody) {
+    start();
+    const Duration began = world().now();
+    for (std::uint32_t turn = 0; turn < 100; ++turn) {
+        world().hang_up(cluster().leader(0), {Role::keeper, 0});
+        world().run_for(7ms);
+    }
+    EXPECT_TRUE(traced(TraceKind::leading, began).empty());
+}
+
+TEST_F(Failure, ANodeBackFromATotalCutSucceedsBeforeOneThatLeadsAnotherShard) {
+    blueprint.settings.topology.ledgers = 2 * blueprint.settings.topology.shards;
+    start();
+    const NodeId home = cluster().leader(0);
+    cluster().apply(Fault::cut, home);
+    world().run_for(600ms);
+    cluster().apply(Fault::heal, home);
+    world().run_for(1s);
+    const NodeId second = cluster().leader(0);
+    cluster().apply(Fault::wipe, second);
+    world().run_for(500ms);
+    EXPECT_EQ(cluster().leader(0), home);
+    cluster().apply(Fault::start, second);
+}
+
+TEST_F(Failure, ASuccessorThatNeverReachesTheGatewaysHandsOver) {
+    blueprint.settings.topology.ledgers = 2 * blueprint.settings.topology.shards;
+    start();
+    const NodeId leader = cluster().leader(0);
+    const NodeId next{Role::ledger, blueprint.settings.topology.ledger_of(0, 1)};
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.gateways; ++index) {
+        world().cut(next, gateway_node(index));
+    }
+    cluster().record(Fault::cut, next);
+    cluster().apply(Fault::wipe, leader);
+    world().run_for(1200ms);
+    EXPECT_EQ(denials_during(3s), 0U);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+    cluster().apply(Fault::heal, next);
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(Failure, NoShardIsHandedBackWhileAGatewayIsBeingLost) {
+    start();
+    const NodeId home = cluster().leader(0);
+    cluster().apply(Fault::wipe, home);
+    world().run_for(500ms);
+    cluster().apply(Fault::start, home);
+    world().run_for(2s);
+    cluster().apply(Fault::pause, gateway_node(0));
+    world().run_for(blueprint.settings.lease_term + 2 * blueprint.settings.lease_renewal);
+    std::set<std::uint32_t> shards;
+    for (const Traced& each : traced(TraceKind::reclaimed, {})) shards.insert(each.trace.subject);
+    EXPECT_EQ(shards.size(), blueprint.settings.topology.shards);
+    cluster().apply(Fault::resume, gateway_node(0));
+}
+
 TEST_F(Failure, WithTwoLedgersForEachShardTheSuccessorLedNothing) {
     blueprint.settings.topology.ledgers = 2 * blueprint.settings.topology.shards;
     start();
@@ -177,11 +243,18 @@ TEST_F(Failure, ALeaderCutOffOneWayIsReplacedInTimeEvenWithAKeeperAway) {
 
 TEST_F(Failure, AKeeperLostAtAnyMomentOfATakeoverDoesNotMakeItLate) {
     start();
-    for (Duration delay = 180ms; delay < 260ms; delay += 1ms) {
+    // The takeover begins at once after a crash, and after the timeout if the machine is lost.
+    std::vector<std::pair<Fault, Duration>> moments;
+    for (Duration delay{}; delay < 80ms; delay += 1ms) {
+        moments.insert(moments.end(), {{Fault::kill, delay},
+                                       {Fault::kill, 180ms + delay},
+                                       {Fault::power_loss, 180ms + delay}});
+    }
+    for (const auto& [fault, delay] : moments) {
         const NodeId leader = cluster().leader(0);
         const NodeId keeper{Role::keeper, world().random().below(3)};
         const Duration killed_at = world().now();
-        cluster().apply(Fault::kill, leader);
+        cluster().apply(fault, leader);
         world().run_for(delay);
         cluster().apply(Fault::kill, keeper);
         world().run_for(killed_at + 500ms - world().now());
@@ -203,6 +276,31 @@ TEST_F(Failure, FillsReachALeaderThatCannotHearTheExchange) {
     // The audit requires each of these fills to be booked within 2 s.
     EXPECT_EQ(denials_during(12s), 0U);
     EXPECT_TRUE(traced(TraceKind::leading, cut_at).empty());
+    cluster().apply(Fault::heal, leader);
+}
+
+TEST_F(Failure, ConfirmationsReachAnExchangeThatCannotHearTheLeader) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    const NodeId exchange{Role::exchange, blueprint.settings.topology.exchange_of(alfa)};
+    std::uint64_t unconfirmed_from = 0;
+    world().on_send = [&](NodeId from, NodeId, Frame frame) {
+        if (from != exchange || frame.type != DropBatch::type) return true;
+        const DropBatch batch = wire::decode<DropBatch>(frame.body).value_or(DropBatch{});
+        if (batch.shard == 0 && !batch.events.empty()) {
+            unconfirmed_from = std::min(unconfirmed_from, batch.first);
+        }
+        return true;
+    };
+    world().cut(leader, exchange);
+    cluster().record(Fault::cut, leader);
+    EXPECT_EQ(denials_during(2s), 0U);
+    unconfirmed_from = UINT64_MAX;
+    EXPECT_EQ(denials_during(1s), 0U);
+    const std::uint64_t earlier = std::exchange(unconfirmed_from, UINT64_MAX);
+    EXPECT_EQ(denials_during(1s), 0U);
+    EXPECT_GT(unconfirmed_from, earlier);
+    world().on_send = nullptr;
     cluster().apply(Fault::heal, leader);
 }
 

@@ -63,6 +63,8 @@ public:
     virtual void on_deposed() = 0;
 };
 
+enum class Succession : std::uint8_t { after_silence, planned };
+
 // One ledger node's part in one shard: it follows the journal, takes over when the leader falls
 // silent, and keeps checkpoints. The leader applies what it appends by itself, at once.
 class Replica {
@@ -78,6 +80,8 @@ public:
     virtual void resign(Instant now) = 0;
     // Takes over from a leader that is well, if this node can do so at once. True if it tries.
     virtual bool relieve(Instant now) = 0;
+    // How this node last came to bid. It is planned on an invitation, or through relieve().
+    [[nodiscard]] virtual Succession succession() const = 0;
 };
 std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,
                                       std::uint32_t node, std::uint32_t shard, StateMachine& state);

@@ -14,7 +14,7 @@ namespace {
 
 // Longer than the pause between any writer's heartbeats.
 constexpr Duration writer_absent_after = 150ms;
-constexpr Duration loading_tick = 100ms;
+constexpr Duration loading_tick = 5ms;
 // Each wakes another process, which is slow. The ledger's appends get their turn in between.
 constexpr int bulk_acknowledgements_per_tick = 8;
 
@@ -44,21 +44,22 @@ bool well_formed(const Append& append) {
 
 class Keeper final : public Node {
 public:
-    Keeper(Host& host, Disk& disk, const Topology& topology, std::uint32_t index, KeeperSizes sizes)
+    Keeper(Host& host, Disk& disk, const Settings& settings, std::uint32_t index, KeeperSizes sizes)
         : host_(host),
-          topology_(topology),
+          topology_(settings.topology),
+          leader_timeout_(settings.leader_timeout),
           self_{Role::keeper, index},
           store_(host, disk, sizes),
           loader_(std::in_place, host, disk, store_, [this](JournalId id) { return holds(id); }),
           fetches_(host, disk, store_),
-          peers_(host, store_, topology, index),
-          repair_(host, store_, peers_, topology, [this](Instant now, JournalId journal) {
+          peers_(host, store_, topology_, index),
+          repair_(host, store_, peers_, topology_, [this](Instant now, JournalId journal) {
               const Users& users = users_[journal];
               return users.writer && now - users.heard_at < writer_absent_after;
           }) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        if (loader_) return;
+        if (loader_) return void(peers_.on_message(now, from, frame));
         const auto if_held = [&](JournalId journal) {
             const bool held = holds(journal);
             if (!held) host_.reject_frame();
@@ -85,10 +86,22 @@ public:
         if (!known) host_.reject_frame();
     }
 
+    // A crashed leader need not be waited for. Its standbys still bid in the order of their ranks.
+    void on_hangup(Instant now, NodeId peer) override {
+        for (auto& [journal, users] : users_) {
+            if (!is_shard(journal) || !users.writer || users.writer->node != peer) continue;
+            if (users.heard_at != Instant{}) {
+                users.heard_at = std::min(users.heard_at, now - leader_timeout_);
+            }
+        }
+    }
+
     Instant on_tick(Instant now) override {
         if (loader_) {
+            peers_.on_tick(now);
             if (!loader_->on_tick()) return now + loading_tick;
             loader_.reset();
+            peers_.on_loaded();
         }
         for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
         fetches_.on_tick();
@@ -219,6 +232,7 @@ private:
 
     Host& host_;
     Topology topology_;
+    Duration leader_timeout_;
     NodeId self_;
     Store store_;
     std::optional<Loader> loader_;
@@ -234,7 +248,7 @@ private:
 
 std::unique_ptr<Node> make_keeper(Host& host, Disk& disk, const Settings& settings,
                                   std::uint32_t index, KeeperSizes sizes) {
-    return std::make_unique<Keeper>(host, disk, settings.topology, index, sizes);
+    return std::make_unique<Keeper>(host, disk, settings, index, sizes);
 }
 
 }  // namespace headroom::journal

@@ -71,7 +71,12 @@ void Peers::on_tick(Instant now) {
         for (auto& [index, other] : peers_) other = {.nonce = other.nonce + 1};
     }
     for (auto& [index, other] : peers_) {
-        if (now < other.ask_at) continue;
+        if (loaded_ && other.early_report) {
+            Report report = std::move(*other.early_report);
+            other.early_report.reset();
+            on_report(now, {Role::keeper, index}, report);
+        }
+        if (now < other.ask_at || other.early_report) continue;
         other.ask_at = now + (other.reported ? survey_interval : first_survey_interval);
         host_.send({Role::keeper, index}, Survey{other.nonce, boot_, other.boot, other.changes});
     }
@@ -94,6 +99,8 @@ std::optional<std::size_t> Peers::shared_copy(JournalId journal, NodeId other) c
 void Peers::on_survey(Instant now, NodeId from, const Survey& survey) {
     Peer& other = peer(from.index);
     if (survey.asker != other.boot) other.ask_at = now;
+    // Without its own boot id in it, the asker learns ours but does not count this as a report.
+    if (!loaded_) return host_.send(from, Report{.nonce = survey.nonce, .asked = boot_});
     Report report{survey.nonce, other.boot, boot_, store_.changes()};
     if (survey.asker == other.boot) {
         const std::uint64_t since = survey.asked == boot_ ? survey.since : 0;
@@ -111,6 +118,7 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
     for (const auto& [journal, state] : report.copies) {
         if (!state.valid() || !shared_copy(journal, from)) return host_.reject_frame();
     }
+    if (!loaded_ && report.asker == boot_) return void(other.early_report = std::move(report));
     ++other.nonce;
     if (report.asked != other.boot) other.changes = 0;
     other.boot = report.asked;

@@ -4,6 +4,9 @@
 // that it ever helped to save or to fence is also on one of the journal's other two keepers, and it
 // can't know which. So it acknowledges nothing until both have reported their promises, and votes
 // "unknown" until its copy ends no sooner than theirs did.
+//
+// It asks them while it is still reading its disk, and keeps their reports until that is done, as a
+// slow network might have. So a second keeper may fail at once, not only after the reading.
 #pragma once
 
 #include "journal/messages.h"
@@ -25,6 +28,8 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     // Call it straight after anything that may make the store forget an entry.
     void on_tick(Instant now);
+    // Until then the store is not touched, and others are told nothing of the copies.
+    void on_loaded() { loaded_ = true; }
 
     // The ids for a Standing: zero for a peer that has not yet reported.
     std::array<Boot, copy_count> boots(JournalId journal);
@@ -45,6 +50,7 @@ private:
         std::uint64_t nonce = 0;
         std::uint64_t changes = 0;
         Instant ask_at;
+        std::optional<Report> early_report;
     };
 
     Peer& peer(std::uint32_t index);
@@ -61,6 +67,7 @@ private:
     std::map<JournalId, Views> views_;
     Instant joined_at_;
     std::uint64_t tails_lost_ = 0;
+    bool loaded_ = false;
 };
 
 }  // namespace headroom::journal

@@ -76,11 +76,13 @@ public:
         if (uninvited_ == 0) uninvited_ = settings_.topology.replicas() - 1;
     }
 
+    [[nodiscard]] Succession succession() const override { return succession_; }
+
     bool relieve(Instant now) override {
         const bool ready = ballot_ && !checkpoints_.searching() && now >= resigned_until_ &&
                            applied_ + warm_lag_entries >= ballot_->highest_saved() &&
                            ballot_->silent_for({});
-        if (ready) bid(now);
+        if (ready) bid(now, Succession::planned);
         return ready;
     }
 
@@ -103,8 +105,9 @@ private:
         return true;
     }
 
-    void bid(Instant now) {
+    void bid(Instant now, Succession succession) {
         bid_at_ = now;
+        succession_ = succession;
         takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
         ballot_.reset();
     }
@@ -144,7 +147,9 @@ private:
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
-            if (!ahead_of_keepers(now) && (promised != 0 || had_time_to_found(now))) bid(now);
+            if (!ahead_of_keepers(now) && (promised != 0 || had_time_to_found(now))) {
+                bid(now, Succession::after_silence);
+            }
         } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
@@ -217,6 +222,9 @@ private:
             applied_ = takeover_->saved();
             leading_ = false;
             uninvited_ = 0;
+            // Cut off from the keepers too, it can't bid until it is back, and is then as fit as
+            // any.
+            if (!takeover_->appender().sealed()) resigned_until_ = {};
             host_.log(Severity::warning,
                       fmt::format("No longer leading shard {}: {}", raw(journal_),
                                   takeover_->appender().sealed() ? "another node has taken over"
@@ -242,6 +250,7 @@ private:
     Instant started_at_;
     Instant applied_at_;
     Instant bid_at_;
+    Succession succession_ = Succession::after_silence;
     Instant search_at_;
     Instant resigned_until_;
     Instant invite_at_;

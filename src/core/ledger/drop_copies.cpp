@@ -20,9 +20,11 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     Stream& stream = streams_[exchange];
     const std::uint64_t position = books.cursor(exchange).position;
     const auto fresh = fresh_part(position, batch.first, batch.events);
-    // Only our confirmations get a gap filled. While it lasts, their route is as good as silent.
+    // A gap that stays open, or repeats that go on, show that our confirmations don't arrive. Their
+    // route is then as good as silent.
     stream.has_gap = fresh.empty() && (stream.has_gap || batch.first > position);
-    if (!stream.has_gap) {
+    if (!batch.events.empty() && batch.first < stream.left) stream.repeated_at = now;
+    if (!stream.has_gap && now - stream.repeated_at > silence_max / 2) {
         stream.heard_at = now;
         stream.routes_failed = 0;
     }
@@ -98,6 +100,10 @@ void DropCopies::confirm(Instant now) {
         if (now - stream.confirmed_at < interval) continue;
         stream.confirmed = position;
         stream.confirmed_at = now;
+        if (office_.is_saved(stream.leaving_after)) {
+            stream.left = std::exchange(stream.leaving, position);
+            stream.leaving_after = office_.appended();
+        }
         choose_route(now, stream);
         const DropConfirm confirm{
             .shard = office_.shard, .epoch = office_.epoch, .saved = position};

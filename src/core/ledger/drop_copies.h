@@ -23,6 +23,12 @@ private:
     struct Stream {
         std::uint64_t confirmed = 0;
         Instant confirmed_at;
+        // A confirmation waits for the journal. These are one that may still, and one that has
+        // left.
+        std::uint64_t leaving = 0;
+        journal::Index leaving_after = 0;
+        std::uint64_t left = 0;
+        Instant repeated_at;  // The exchange sent again what had been confirmed to it.
         Instant heard_at;
         std::uint32_t via = 0;  // The ledger node that talks to the exchange. See detour.h.
         Instant via_since;

@@ -23,9 +23,9 @@ public:
     [[nodiscard]] bool is_cut_off(Instant now) const {
         return recovery_.has_lost_most(now) || drop_copies_.is_stranded(now);
     }
-    void expect_gateways(Instant now) { recovery_.expect_gateways(now); }
+    void expect_gateways(Instant by) { recovery_.expect_gateways(by); }
     [[nodiscard]] bool is_at_ease(Instant now) const {
-        return budgets_.prices().pace(now) != Pace::storm && recovery_.most_are_renewing(now);
+        return budgets_.prices().pace(now) != Pace::storm && recovery_.all_are_renewing(now);
     }
 
 private:

@@ -53,7 +53,13 @@ public:
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             premises_.policies, premises_.prices, premises_.node, now);
-        if (now < relieving_until_) leader_->expect_gateways(now);
+        // One that was invited expects nothing, so the lead doesn't go round while all are down.
+        const Settings& settings = premises_.settings;
+        if (now < relieving_until_) {
+            leader_->expect_gateways(now + settings.leader_timeout);
+        } else if (replica_->succession() == journal::Succession::after_silence) {
+            leader_->expect_gateways(now + settings.lease_term / 2);
+        }
     }
 
     void on_deposed() override {

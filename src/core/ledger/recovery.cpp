@@ -31,7 +31,7 @@ void Recovery::give_up(Seat seat, std::string_view why) {
     office_.commit(records::GivenUp{incarnation});
 }
 
-bool Recovery::most_are_renewing(Instant now) const {
+Recovery::Roll Recovery::call_roll(Instant now) const {
     std::bitset<gateways_max> renewing;
     std::bitset<gateways_max> known;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
@@ -42,15 +42,26 @@ bool Recovery::most_are_renewing(Instant now) const {
             renewing.set(gateway_of(session.incarnation));
         }
     }
-    return renewing.any() && 2 * renewing.count() >= known.count();
+    return {known.count(), renewing.count()};
+}
+
+bool Recovery::all_are_renewing(Instant now) const {
+    const Roll roll = call_roll(now);
+    return roll.renewing > 0 && roll.renewing == roll.known;
+}
+
+void Recovery::expect_gateways(Instant by) {
+    if (call_roll(by).known > 0) renewing_at_ = by;
 }
 
 void Recovery::on_tick(Instant now) {
     // After our own pause or outage, gateways need a moment to come back, and not all at once.
     const bool paused = now - std::exchange(ticked_at_, now) > office_.settings.leader_timeout;
-    const bool renewing = most_are_renewing(now);
+    const Roll roll = call_roll(now);
+    const bool renewing = roll.renewing > 0 && 2 * roll.renewing >= roll.known;
     if (paused || !renewing) doubted_at_ = now;
-    if (renewing || (paused && renewing_at_)) renewing_at_ = now;
+    if (renewing) renewing_at_ = now;
+    if (paused && renewing_at_) renewing_at_ = std::max(*renewing_at_, now);
     const bool can_judge = now - doubted_at_ > office_.settings.lease_term / 2;
 
     std::erase_if(cases_, [&](const auto& each) { return !office_.books.seat_of(each.first); });

@@ -15,16 +15,16 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     // A successor on the same machine has proved that the incarnation approves nothing more.
     void on_proven_dead(Incarnation incarnation);
-    // The last leader was reaching the gateways, so failing to is this node's own fault.
-    void expect_gateways(Instant now) { renewing_at_ = now + office_.settings.leader_timeout; }
+    // Failing to reach the gateways by then, if there are any, is taken for this node's own fault.
+    void expect_gateways(Instant by);
     // Call it when all that was committed has been appended.
     void on_tick(Instant now);
 
     [[nodiscard]] HolderState state_of(Instant now, Seat seat) const;
-    // Most gateways were renewing earlier in this term, and have stopped. A successor that never
-    // reaches them either won't say so, and so the lead doesn't go round while they are down.
+    // Most gateways were renewing earlier in this term, or were expected to, and are not.
     [[nodiscard]] bool has_lost_most(Instant now) const;
-    [[nodiscard]] bool most_are_renewing(Instant now) const;
+    // A new leader would wait a whole term again for one that is not.
+    [[nodiscard]] bool all_are_renewing(Instant now) const;
 
 private:
     struct Case {
@@ -33,6 +33,13 @@ private:
         Instant asked_at;
     };
 
+    // Live gateways, each counted once however many incarnations it has.
+    struct Roll {
+        std::size_t known = 0;
+        std::size_t renewing = 0;
+    };
+
+    [[nodiscard]] Roll call_roll(Instant now) const;
     void give_up(Seat seat, std::string_view why);
     void advance(Instant now, const Holder& holder);
 

@@ -89,6 +89,9 @@ public:
     virtual ~Node() = default;
     // `now` was read after the frame arrived. Leases are safe only because of that.
     virtual void on_message(Instant now, NodeId from, Frame frame) = 0;
+    // The last connection with the peer has ended, most often because its process has. It is only a
+    // hint: the peer may be well, and a lost machine gives none.
+    virtual void on_hangup(Instant /*now*/, NodeId /*peer*/) {}
     // Called after each batch of messages or disk completions, and no later than the instant that
     // it last returned. Returning `now` asks to be called again at once.
     virtual Instant on_tick(Instant now) = 0;

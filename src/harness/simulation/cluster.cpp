@@ -206,7 +206,9 @@ void Cluster::copy_disk(NodeId node) { disk_copies_[node] = disk(node).snapshot(
 void Cluster::stop(Fault fault, NodeId node) {
     world_->kill(node);
     trace_logs_.erase(node);
-    if (fault != Fault::kill) {
+    if (fault == Fault::kill) {
+        for (const NodeId peer : world_->nodes()) world_->hang_up(node, peer);
+    } else {
         world_->reset_clock(node);
         if (node.role == Role::gateway) gateway(node.index).lose_machine();
     }

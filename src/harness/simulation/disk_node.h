@@ -16,6 +16,8 @@ public:
         node_->on_message(now, from, frame);
     }
 
+    void on_hangup(Instant now, NodeId peer) override { node_->on_hangup(now, peer); }
+
     Instant on_tick(Instant now) override {
         disk_.advance(now);
         const Instant wanted = node_->on_tick(now);

@@ -186,6 +186,13 @@ void World::resume(NodeId id) {
     schedule_tick(target, now_);
 }
 
+void World::hang_up(NodeId from, NodeId to) {
+    const Duration arrival = std::max(link(from, to).last_arrival, now_ + network_.delay_min);
+    after(arrival - now_, [this, from, to] {
+        if (running(to) && !link(from, to).cut) node(to)->on_hangup(clock(to), from);
+    });
+}
+
 void World::wake(NodeId id, Duration delay) {
     schedule(now_ + delay, EventKind::wake, machine(id).number);
 }
@@ -252,6 +259,7 @@ void World::transmit(Machine& sender, NodeId to, Frame frame) {
     Link& path = sender.link_to(receiver);
     if (network_.loss_chance > 0 && to != sender.id && random_.chance(network_.loss_chance)) {
         path.losing_until = now_ + random_.between(1ns, network_.loss_time_max);
+        hang_up(sender.id, to);
     }
     if (path.cut || now_ < path.losing_until) return;
 

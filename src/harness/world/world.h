@@ -54,6 +54,8 @@ public:
     void start(NodeId id);
     void pause(NodeId id);
     void resume(NodeId id);
+    // Tells `to`, after the messages in flight, that its connection with `from` has ended.
+    void hang_up(NodeId from, NodeId to);
     // Asks for an on_tick, as a disk completion does.
     void wake(NodeId id, Duration delay = {});
 

@@ -82,6 +82,9 @@ public:
         const Instant after = now();
         faults_.refresh(after);
         const Instant node_now = faults_.node_time(after);
+        for (const NodeId peer : network_.take_hangups()) {
+            if (!faults_.loses_from(peer)) node.on_hangup(node_now, peer);
+        }
         if (has_news_ || node_now >= tick_at_) {
             ticked_at_ = node_now;
             tick_at_ = std::max(node.on_tick(node_now), node_now);

@@ -180,6 +180,7 @@ void Network::on_closed(Peer& peer, Connection& connection) {
     if (peer.route == &connection) {
         const auto others = in_state(peer.connections, State::open);
         peer.route = others.empty() ? nullptr : others.back();
+        if (others.empty()) hangups_.push_back(peer.id);
     }
     if (peer.connections.empty()) peer.waiting = {};
 }

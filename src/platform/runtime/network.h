@@ -6,6 +6,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_map.hpp>
+#include <utility>
 #include <vector>
 
 #include "runtime/connection.h"
@@ -32,6 +33,8 @@ public:
     // Sends what is queued, with one call for each peer, and looks after the connections. Returns
     // when it next wants to be called. Never call it from within Poller::poll.
     Instant flush(Instant now);
+    // The peers whose last open connection has ended since the last call.
+    std::vector<NodeId> take_hangups() { return std::exchange(hangups_, {}); }
 
 private:
     struct Peer {
@@ -72,6 +75,7 @@ private:
     boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
     std::vector<std::unique_ptr<Connection>> connections_;
     std::vector<Peer*> with_output_;
+    std::vector<NodeId> hangups_;
     std::uint64_t sequence_ = 0;
     Instant sweep_at_;
     Instant warn_after_;
