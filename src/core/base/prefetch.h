@@ -7,6 +7,7 @@ namespace headroom {
 
 inline constexpr std::size_t cache_line_bytes = 64;
 
+// It also does before a store, if no other thread uses the line.
 inline void prefetch_to_read(const void* address) { __builtin_prefetch(address); }
 
 // A line that was fetched for reading must be asked for again before a store, if another core has

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "gateway/board.h"
 #include "gateway/ring.h"
 
@@ -37,7 +38,7 @@ public:
 
     [[nodiscard]] Money free(AccountId account) const { return purses_[raw(account)].free(); }
     void prefetch(AccountId account) const {
-        if (raw(account) < purses_.size()) __builtin_prefetch(&purses_[raw(account)], 1);
+        if (raw(account) < purses_.size()) prefetch_to_read(&purses_[raw(account)]);
     }
 
 private:

@@ -11,6 +11,7 @@
 // That holds for any common ratio. bound_at() takes the best of three bounds: with the mean ratio,
 // which is exact in a move of the whole market; with 1, which suits a move of a few names; and the
 // plain sum of worst cells, which is exact when nothing is hedged.
+#include "base/prefetch.h"
 #include "model/sensitivity.h"
 
 namespace headroom::model {
@@ -106,9 +107,9 @@ std::optional<double> mean_ratio(const Outcome& outcome, std::span<const Price> 
 Money bound_at(const Outcome& outcome, std::span<const Price> prices, double cover, double scale) {
     // A ledger goes through thousands of accounts, so their curves are rarely in the cache.
     for (const Curve& curve : outcome.curves) {
-        __builtin_prefetch(&curve);
-        __builtin_prefetch(&curve.points[grid_points / 2 - 2]);
-        __builtin_prefetch(&curve.points[grid_points / 2 + 2]);
+        prefetch_to_read(&curve);
+        prefetch_to_read(&curve.points[grid_points / 2 - 2]);
+        prefetch_to_read(&curve.points[grid_points / 2 + 2]);
     }
     const std::optional<double> mean = mean_ratio(outcome, prices, cover, scale);
     if (!mean || outcome.limit <= no_bound) return no_bound;

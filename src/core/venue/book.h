@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/slab.h"
 #include "base/units.h"
 
@@ -45,12 +46,12 @@ public:
     OpenOrder& operator[](Slot slot) { return entries_[slot].order; }
     const OpenOrder& operator[](Slot slot) const { return entries_[slot].order; }
     void prefetch(Slot slot) const {
-        __builtin_prefetch(&entries_[slot].order);
-        __builtin_prefetch(&entries_[slot].newer);
+        prefetch_to_read(&entries_[slot].order);
+        prefetch_to_read(&entries_[slot].newer);
     }
     void prefetch_neighbours(Slot slot) const {
         for (const Slot other : {entries_[slot].older, entries_[slot].newer}) {
-            if (other != no_slot) __builtin_prefetch(&entries_[other].newer, 1);
+            if (other != no_slot) prefetch_to_read(&entries_[other].newer);
         }
     }
     [[nodiscard]] Slot newest(AccountId account) const { return newest_[raw(account)]; }

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/units.h"
 
 namespace headroom::venue {
@@ -57,9 +58,9 @@ private:
 
     // Each timer misses the cache twice, so they are filed together and the misses overlap.
     void file() {
-        for (const Timer& timer : unfiled_) __builtin_prefetch(&slot_for(timer), 1);
+        for (const Timer& timer : unfiled_) prefetch_to_read(&slot_for(timer));
         for (const Timer& timer : unfiled_)
-            __builtin_prefetch(std::to_address(slot_for(timer).end()), 1);
+            prefetch_to_read(std::to_address(slot_for(timer).end()));
         for (const Timer& timer : unfiled_) slot_for(timer).push_back(timer);
         unfiled_.clear();
         unfiled_due_ = Instant::max();
