@@ -38,10 +38,11 @@ bool Checkpoints::draft(Index index, const StateMachine& state, std::size_t byte
     if (!state.checkpoint_part(parts_drafted_++, draft_)) return false;
     close_record(draft_, 0);
     index_ = index;
-    const Job last = record_;
+    const auto last = record_;
     keep(std::exchange(draft_, {}));
     // Touching new pages costs more than the encoding, so the last one's memory is used again.
-    if (last && last != job_) draft_ = std::move(last->data);
+    const bool is_being_saved = job_ && last.get() == &job_->data;
+    if (last && !is_being_saved) draft_ = std::move(*last);
     drop_draft();
     return true;
 }
@@ -54,11 +55,12 @@ void Checkpoints::drop_draft() {
 // A checkpoint only shortens a replay, so nothing waits for it. Peers ask for the one in memory,
 // and the disk's matters only when all of them have restarted, so most are never written.
 void Checkpoints::keep(Buffer record) {
-    DiskRequest request{.action = DiskAction::replace, .file = file_, .data = std::move(record)};
     if (kept_++ % saved_one_in != 0 || job_) {
-        record_ = std::make_shared<DiskJob>(std::move(request));
+        record_ = std::make_shared<Buffer>(std::move(record));
     } else {
-        record_ = job_ = disk_.start(std::move(request));
+        job_ =
+            disk_.start({.action = DiskAction::replace, .file = file_, .data = std::move(record)});
+        record_ = {job_, &job_->data};
     }
 }
 
@@ -83,7 +85,7 @@ void Checkpoints::on_tick(Instant now) {
     if (job_ && job_->done()) {
         const Job job = std::move(job_);
         if (stage_ == Stage::reading) {
-            if (job->error.empty() && adopt(job->data)) record_ = job;
+            if (job->error.empty() && adopt(job->data)) record_ = {job, &job->data};
             stage_ = Stage::starting;
         } else if (!job->error.empty()) {
             host_.log(Severity::warning, fmt::format("Can't save a checkpoint: {}", job->error));

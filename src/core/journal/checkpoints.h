@@ -37,7 +37,7 @@ private:
     void pull(Instant now);
     bool adopt(Bytes record);
     void keep(Buffer record);
-    [[nodiscard]] Bytes record() const { return record_ ? Bytes(record_->data) : Bytes{}; }
+    [[nodiscard]] Bytes record() const { return record_ ? Bytes(*record_) : Bytes{}; }
 
     Host& host_;
     Disk& disk_;
@@ -45,7 +45,7 @@ private:
     std::string file_;
     std::vector<NodeId> peers_;
     ClientId client_ = 0;
-    Job record_;  // The job that read or saves it holds the only copy.
+    std::shared_ptr<Buffer> record_;  // It may lie inside the job that read or saves it.
     Index index_ = 0;
     Job job_;
     std::uint64_t kept_ = 0;

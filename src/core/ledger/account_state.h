@@ -33,7 +33,6 @@ struct LastSplit {
     Money pool;
     Money limit;
     std::uint64_t run = 0;
-    Instant again_at;
 };
 
 // While gateways block an account's orders by its room, they report every change in its use.

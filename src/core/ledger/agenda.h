@@ -1,5 +1,4 @@
-// The accounts that wait to be levelled. When a shock makes all of them wait at once, those whose
-// next order is due soonest go first, and none waits for ever.
+// Accounts in the order in which they are due, each at most once.
 #pragma once
 
 #include <optional>
@@ -20,8 +19,8 @@ public:
         queue_.emplace(due, place);
     }
 
-    std::optional<std::size_t> take() {
-        while (!queue_.empty()) {
+    std::optional<std::size_t> take(Instant due_by = Instant::max()) {
+        while (!queue_.empty() && queue_.top().first <= due_by) {
             const auto [due, place] = queue_.top();
             queue_.pop();
             if (due_[place] != due) continue;

@@ -56,6 +56,8 @@ private:
     Leveller leveller_;
     std::vector<AccountState> states_;
     Repricer repricer_;
+    // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
+    // first, and none waits for ever.
     Agenda agenda_;
     std::vector<AccountId> waiting_;  // These wait for a confirmation or a recall.
     std::uint64_t reviews_ = 0;       // Every account also has its turn.

@@ -198,21 +198,17 @@ void Leveller::level(Instant now, AccountId id, AccountState& state, Money ceili
     split.pool = pool;
     split.limit = book.limit;
     // Budget that was gathered in vain must go back before the next order needs it.
-    if (const auto end = state.wants.next_end()) level_again(now, *end, id, state);
+    if (const auto end = state.wants.next_end()) level_again(*end, id);
 }
 
 // Only the earliest time is kept. The levelling at that time asks again for any later one.
-void Leveller::level_again(Instant now, Instant at, AccountId id, AccountState& state) {
-    if (state.split.again_at > now && state.split.again_at <= at) return;
-    state.split.again_at = at;
-    alarms_.emplace(at, id);
+void Leveller::level_again(Instant at, AccountId id) {
+    alarms_.add(at, office_.books.place_of(id));
 }
 
 std::optional<AccountId> Leveller::take_due(Instant now) {
-    if (alarms_.empty() || alarms_.top().first > now) return std::nullopt;
-    const AccountId id = alarms_.top().second;
-    alarms_.pop();
-    return id;
+    const auto place = alarms_.take(now);
+    return place ? std::optional(office_.books.account_at(*place)) : std::nullopt;
 }
 
 // The largest surpluses go first, so that few gateways are troubled.

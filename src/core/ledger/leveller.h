@@ -2,9 +2,8 @@
 // targets. Budget always goes through the pool: the giver has returned it before the taker gets it.
 #pragma once
 
-#include <queue>
-
 #include "ledger/account_state.h"
+#include "ledger/agenda.h"
 #include "ledger/sessions.h"
 
 namespace headroom::ledger {
@@ -27,7 +26,6 @@ public:
     [[nodiscard]] Budget take_budget(Seat seat, AccountId id, AccountState& state) const;
 
 private:
-    using Alarm = std::pair<Instant, AccountId>;
     struct Gap {  // Between a share and its target.
         int urgency = 0;
         double amount = 0;
@@ -45,7 +43,7 @@ private:
     static float plain_room(Money limit);
     void advise_of_room(Instant now, AccountId id, AccountState& state);
     void set_watches(AccountId id, AccountState& state);
-    void level_again(Instant now, Instant at, AccountId id, AccountState& state);
+    void level_again(Instant at, AccountId id);
     void mark_changed(Seat seat, AccountId id, SeatState& state);
 
     Office& office_;
@@ -58,7 +56,7 @@ private:
     std::vector<Share> blank_shares_;
     std::vector<Share> shares_;  // As seats_, and then the expected.
     std::vector<Gap> gaps_;
-    std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+    Agenda alarms_;
 };
 
 }  // namespace headroom::ledger

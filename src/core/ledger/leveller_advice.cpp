@@ -40,7 +40,7 @@ void Leveller::advise_of_room(Instant now, AccountId id, AccountState& state) {
         // Until the watch has brought them in, unreported releases may make room for it.
         const double doubt = now < watch.exact_from ? report_band * to_double(state.free) : 0;
         if (within_limit && want.charge <= room + doubt) {
-            level_again(now, watch.exact_from, id, state);
+            level_again(watch.exact_from, id);
             continue;
         }
         seated.room = within_limit ? static_cast<float>((room + doubt + want.charge) / 2) : limit;
