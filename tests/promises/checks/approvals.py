@@ -148,7 +148,7 @@ def wrong_record(story):
 
 
 def _was_taken(request):
-    if request.fills or any(report["kind"] == "amended" for report in request.events["report"]):
+    if request.fills or request.is_reported_amended:
         return True
     if request.first:
         # An amend that reaches its exchange after the order has ended changes nothing.
@@ -159,8 +159,8 @@ def _was_taken(request):
 def denied_but_live(story):
     for request in story.requests.values():
         reason = request.answer["reason"] if request.answer else "none"
-        if request.fate == "untraded" and request.fills:
-            yield f"{request} was called untraded, and has fills"
+        if request.fate == "untraded" and (request.fills or request.is_reported_amended):
+            yield f"{request} was called untraded, and took effect"
         if reason == "none" and request.fate in (None, *SAVED_FATES):
             continue
         if request.fate == "absent" or reason == "gateway_down":
@@ -170,6 +170,10 @@ def denied_but_live(story):
             is_recorded = bool(request.approvals)
         if is_recorded or request.is_acknowledged or _was_taken(request):
             yield f"{request} was called {request.fate or reason}, but was approved"
+
+
+def _has_failed_before_its_fate(story, request):
+    return story.gateway_faults(request, request.sent["at"], request.events["fate"][0]["at"])
 
 
 def withdrawn_but_live(story):
@@ -183,6 +187,10 @@ def withdrawn_but_live(story):
             yield f"{request} was live, and is exported as never sent"
         elif request.voided and (request.is_approved or request.fate in SAVED_FATES):
             yield f"{request} was approved, and is exported as refused"
+        elif request.is_acknowledged and not request.is_approved:
+            yield f"{request} was called saved with no approval before, and is exported as held"
+        elif request.fate == "untraded" and not _has_failed_before_its_fate(story, request):
+            yield f"{request} is exported as held, and its gateway had not failed"
 
 
 def fix_out_of_order(story):

@@ -258,21 +258,50 @@ def _call_untraded(record, amend):
     record.events.append({**amend.answer, "event": "fate", "fate": "untraded"})
 
 
-def _replacement(story, has_traded):
+def _replacement(story, wanted):
     return next(each for each in story.approved if each.first and each.approvals and not each.fate
-                and bool(each.fills) == has_traded
-                and any(report["kind"] == "amended" for report in each.events["report"]))
+                and each.is_reported_amended and wanted(each))
 
 
 def traded_amend_called_untraded(record, story):
-    _call_untraded(record, _replacement(story, has_traded=True))
+    amend = _replacement(story, lambda amend: amend.fills)
+    _without(record, amend.events["report"])
+    _call_untraded(record, amend)
+
+
+def replaced_amend_called_untraded(record, story):
+    _call_untraded(record, _replacement(story, lambda amend: not amend.fills))
+
+
+def _amend_held_in_a_crash(record, story, is_known_live=False):
+    """What docs/fix.md allows, unless it is known to be live. Each lie changes one thing in it."""
+    story.events["start"][0]["answer_when"] = "saved"
+    amend = _replacement(story, lambda amend: amend.sent["way"] == "fix" and not amend.fills
+                         and (amend.arrived_by < amend.first.earliest_end) == is_known_live)
+    amend.approvals[0]["source"] = "held"
+    _without(record, amend.events["acknowledged"] + amend.events["report"])
+    _fault_around(record, amend, "kill", f"gateway:{amend.sent['gateway']}", lead_s=0)
+    _call_untraded(record, amend)
+    return amend
 
 
 def live_amend_exported_as_held(record, story):
-    story.events["start"][0]["answer_when"] = "saved"
-    amend = _replacement(story, has_traded=False)
-    amend.approvals[0]["source"] = "held"
-    _call_untraded(record, amend)
+    """Only the news of later orders shows that the exchange took it."""
+    _amend_held_in_a_crash(record, story, is_known_live=True)
+
+
+def replaced_amend_exported_as_held(record, story):
+    amend = _amend_held_in_a_crash(record, story)
+    record.events += amend.events["report"]
+
+
+def amend_held_with_no_pending_replace(record, story):
+    _without(record, _amend_held_in_a_crash(record, story).events["answer"])
+
+
+def amend_held_with_no_crash(record, story):
+    _amend_held_in_a_crash(record, story)
+    _without(record, [event for event in record.events if event["event"] == "fault"])
 
 
 def trade_before_new(record, story):
@@ -339,8 +368,10 @@ LIES = {
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
     approvals.denied_but_live: (filled_order_handed_back, refusal_exported_as_an_approval,
-                                traded_amend_called_untraded),
-    approvals.withdrawn_but_live: (filled_order_exported_as_held, live_amend_exported_as_held),
+                                traded_amend_called_untraded, replaced_amend_called_untraded),
+    approvals.withdrawn_but_live: (filled_order_exported_as_held, live_amend_exported_as_held,
+                                   replaced_amend_exported_as_held,
+                                   amend_held_with_no_pending_replace, amend_held_with_no_crash),
     approvals.fix_out_of_order: (trade_before_new,),
     approvals.leaked_budget: (budget_never_returned,),
     approvals.wrong_exposure_shown: (exposure_left_over,),

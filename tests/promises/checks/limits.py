@@ -20,8 +20,7 @@ def _open_spans(order):
         if amend.answer and not amend.is_approved:
             continue
         yield since, amend.sent["at"], [current]
-        took_effect = any(report["kind"] == "amended" for report in amend.events["report"])
-        if not (amend.is_approved and amend.token and took_effect):
+        if not (amend.is_approved and amend.token and amend.is_reported_amended):
             if amend.token:
                 yield amend.sent["at"], math.inf, [current, amend]
             return

@@ -68,12 +68,18 @@ class Request:
         return bool(self.events["acknowledged"]) or self.fate in SAVED_FATES
 
     @property
+    def is_reported_amended(self):
+        return any(report["kind"] == "amended" for report in self.events["report"])
+
+    @property
     def rows(self):
         return self.approvals + self.voided + self.held
 
     @property
     def token(self):
-        return self.approvals[0]["token"] if self.approvals else (self.answer or {}).get("token")
+        # FIX gives no tokens. A held row's says where the request came in its login, if it left.
+        rows = self.approvals or (self.held if self.is_approved else [])
+        return rows[0]["token"] if rows else (self.answer or {}).get("token")
 
     @property
     def incarnation(self):

@@ -122,10 +122,10 @@ class FixLink:
         self._unsettled.pop(tag, None)
         verdict, _, reason = text.split(";")[0].partition(": ")
         if reason == "gateway_down" and tag in self._approved:
-            self._trader.log.write("fate", tag=tag, fate="absent")
+            self._trader.log.write("fate", tag=tag, fate="absent", text=text)
         elif text.startswith("approved, but"):
             # Its record is saved, perhaps as `held`, and nothing rests or has traded under it.
-            self._trader.log.write("fate", tag=tag, fate="untraded")
+            self._trader.log.write("fate", tag=tag, fate="untraded", text=text)
         elif reason in {"block": firm.BLOCKS, "refuse-unavailable": firm.REFUSALS}.get(verdict, ()):
             self._trader.on_answer(tag, reason)
         elif tag in self._approved:
