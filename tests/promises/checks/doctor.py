@@ -93,10 +93,38 @@ def approved_while_deaf(record, story):
                   lead_s=firm.PRICE_AGE_MAX_S)
 
 
+def _given_up_after(record, story, action, node=None, silence_s=0):
+    """Leaves one new incarnation, after nothing but a fault that is just short enough."""
+    before, after = next(stops.new_lives(story))
+    start = before.answer["at"]
+    _without(record, story.events["fault"] + [
+        sent for sent in story.events["sent"] if sent["at"] > before.sent["at"]
+        and sent is not after.sent or sent["gateway"] != after.sent["gateway"]])
+    after.sent["at"] = before.sent["at"] + silence_s
+    after.answer["at"] = max(start, after.sent["at"]) + 0.001
+    if action:
+        end = start + stops.OUTAGE_SURVIVED_S - 0.001
+        record.events.append({"event": "fault", "action": action, "began": start, "held": start,
+                              "node": node or f"gateway:{after.sent['gateway']}",
+                              "undone": end, "at": end})
+
+
 def given_up_in_a_brief_pause(record, story):
     for fault in story.events["fault"]:
         if fault["node"].startswith("gateway"):
             fault.update(action="pause", at=fault["began"] + stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def given_up_in_a_brief_cut_with_clients_silent(record, story):
+    _given_up_after(record, story, "cut", silence_s=firm.LEASE_TERM_S)
+
+
+def given_up_for_a_leader_with_clients_silent(record, story):
+    _given_up_after(record, story, "kill", "ledger:0", silence_s=firm.LEASE_TERM_S)
+
+
+def given_up_in_a_brief_stall(record, story):
+    _given_up_after(record, story, None, silence_s=stops.OUTAGE_SURVIVED_S - 0.001)
 
 
 def given_up_with_no_fault(record, story):
@@ -137,10 +165,14 @@ def exposure_left_over(record, story):
     story.events["final"][0]["exposure"] = 1
 
 
-def cancelled_early(record, story):
+def cancelled_early(record, story, way="binary"):
     order = _approved(story, lambda order: order.reports("cancelled") and not order.account.is_swept
-                      and order.sent["way"] == "binary")
+                      and order.sent["way"] == way and order.has_arrived)
     order.reports("cancelled")[0]["at"] = order.earliest_end - 0.001
+
+
+def fix_order_cancelled_early(record, story):
+    cancelled_early(record, story, "fix")
 
 
 def refused_after_the_faults(record, story):
@@ -350,9 +382,12 @@ LIES = {
     limits.closed_twice: (one_lot_closed_twice,),
     stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
     stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
-    stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault),
+    stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault,
+                                   given_up_in_a_brief_cut_with_clients_silent,
+                                   given_up_for_a_leader_with_clients_silent,
+                                   given_up_in_a_brief_stall),
     stops.not_swept: (order_left_after_a_deficit,),
-    stops.cancelled_without_cause: (cancelled_early,),
+    stops.cancelled_without_cause: (cancelled_early, fix_order_cancelled_early),
     stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader),
     rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
                                   approved_though_too_large),

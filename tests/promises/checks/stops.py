@@ -1,6 +1,7 @@
 """When approvals must stop, and when they must not."""
 
 import collections
+import itertools
 
 import firm
 from checks.story import CUTS, DEATHS, HANDICAPS, decided_within
@@ -51,24 +52,38 @@ def _excuses_a_new_life(fault):
 
 
 def _has_host_stalled(story, start, end):
-    """While any gateway lives, all clients fall silent only if their machine stops."""
+    """With no fault under way, all clients fall silent only if their machine stops."""
     times = [sent["at"] for sent in story.events["sent"] if start <= sent["at"] <= end]
-    return any(after - before > firm.LEASE_TERM_S / 2 for before, after in zip(times, times[1:]))
+    return not story.faults_between(start, end) and any(
+        after - before > OUTAGE_SURVIVED_S for before, after in zip(times, times[1:]))
+
+
+def new_lives(story):
+    """Yields the last approval of an incarnation with the first of its gateway's next."""
+    gateways = collections.defaultdict(lambda: collections.defaultdict(list))
+    for request in sorted(story.approved, key=lambda each: each.answer["at"]):
+        if "token" in request.answer:
+            gateways[request.sent["gateway"]][request.incarnation].append(request)
+    for lives in gateways.values():
+        for old, new in itertools.pairwise(lives.values()):
+            yield max(old, key=lambda each: each.sent["at"]), new[0]
 
 
 def given_up_without_cause(story):
     """A gateway keeps its incarnation through others' failures, and through a brief one."""
-    lives = collections.defaultdict(list)
-    for request in story.approved:
-        if "token" in request.answer:
-            lives[request.sent["source"], request.sent["gateway"]].append(request)
-    for requests in lives.values():
-        for before, after in zip(requests, requests[1:]):
-            # One shard may give it up while another's lease still lets it approve.
-            span = before.sent["at"] - firm.LEASE_TERM_S / 2, after.answer["at"]
-            if before.incarnation != after.incarnation and not _has_host_stalled(story, *span):
-                if not any(map(_excuses_a_new_life, story.gateway_faults(after, *span))):
-                    yield f"{after} found its gateway given up for dead"
+    for before, after in new_lives(story):
+        # One shard may give it up while another's lease still lets it approve.
+        span = before.sent["at"] - firm.LEASE_TERM_S / 2, after.answer["at"]
+        if not (any(map(_excuses_a_new_life, story.gateway_faults(after, *span)))
+                or _has_host_stalled(story, *span)):
+            yield f"{after} found its gateway given up for dead"
+
+
+def near_misses(story):
+    """A gateway's outages that it must survive, though they took most of its lease."""
+    return [fault for fault in story.events["fault"]
+            if fault["node"].startswith("gateway") and not _excuses_a_new_life(fault)
+            and fault["undone"] - fault["held"] > firm.LEASE_TERM_S / 2]
 
 
 def not_swept(story):
@@ -83,7 +98,8 @@ def not_swept(story):
 
 def cancelled_without_cause(story):
     for order in story.orders:
-        if not order.account.is_swept and order.sent["way"] != "fix":
+        # After a crash, FIX also says Canceled of an order that never left.
+        if not order.account.is_swept and (order.sent["way"] != "fix" or order.has_arrived):
             for report in order.reports("cancelled"):
                 if report["at"] < order.earliest_end:
                     yield f"{order} was cancelled {order.earliest_end - report['at']:.3f} s early"

@@ -64,6 +64,7 @@ def _figures(story):
     return {
         "requests": len(story.requests),
         "approved": len(story.approved),
+        "long pauses and cuts that a gateway had to survive": len(stops.near_misses(story)),
         "orders in doubt that were settled": sum(
             bool(each.fate) for each in story.requests.values()),
         "approvals lost with a machine, unacknowledged and unsent": sum(

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import random
 import time
 
@@ -16,6 +17,9 @@ ACTIONS = ("kill", "wipe", "rollback", "pause", "cut")
 # Longer than a lease and its margins, so that a silent gateway is given up for dead.
 HOLD_S = 1.7
 BRIEF_S = 0.3
+# Most of what is left of a lease, which is 0.85 s at least.
+NEAR_MISS_S = 0.7
+NEAR_MISSES_S = (0.6, 0.8)
 SHOCK_NOTICE_S = 2.0
 REBUILT = b"Every copy is whole again"
 
@@ -38,6 +42,7 @@ class Director:
         scenes.append(self.lose_unsaved)
         self._random.shuffle(scenes)
         scenes.insert(len(scenes) // 2, self.shock)
+        scenes.append(functools.partial(self.nearly_lose_leases, form))
         if form == "long":
             scenes.append(self.replace_every_keeper)
         self._rest()
@@ -64,6 +69,15 @@ class Director:
         with self._faults(_each("kill", KEEPERS)):
             time.sleep(0.4)
             self._hold([("wipe", "gateway:0")], 0.5)
+
+    def nearly_lose_leases(self, form):
+        outages = [(action, NEAR_MISS_S) for action in ("pause", "cut")]
+        if form == "long":
+            outages = [*itertools.product(("pause", "cut"), NEAR_MISSES_S),
+                       ("cut_in", NEAR_MISS_S), ("cut_out", NEAR_MISS_S)]
+        for action, hold_s in outages:
+            self._hold([(action, self._any("gateway"))], hold_s)
+            self._rest()
 
     def restart_beside_absent_keeper(self):
         with self._faults([("pause", "keeper:0")]):
