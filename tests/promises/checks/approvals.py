@@ -211,6 +211,24 @@ def leaked_budget(story):
             yield f"an order for {size} the limit of {probe['account']} got: {probe['output']}"
 
 
+def readings_after_a_death(story):
+    """Yields (reading, dead incarnations) once a gateway that failed alone must be reclaimed."""
+    for fault in story.events["fault"]:
+        if fault["action"] in DEATHS and fault["node"].startswith("gateway"):
+            dead = {each.incarnation for each in story.approved if "token" in each.answer
+                    and each.answer["at"] < fault["began"]
+                    and f"gateway:{each.sent['gateway']}" == fault["node"]}
+            due = fault["held"] + firm.RECLAIM_DEADLINE_S
+            yield from ((seen, dead) for seen in story.events["seen"] if due < seen["began"]
+                        and story.is_one_failure_at_most(fault["began"], seen["at"]))
+
+
+def reclaimed_late(story):
+    for seen, dead in readings_after_a_death(story):
+        for incarnation in dead.intersection(seen["holders"]):
+            yield f"{incarnation} still held budget of {seen['account']} at {seen['at']:.3f}"
+
+
 def wrong_exposure_shown(story):
     for books in story.events["final"]:
         if books["exposure"]:

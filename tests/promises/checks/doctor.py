@@ -191,6 +191,17 @@ def stalled_by_a_gateway_and_a_leader(record, story):
                                            ("drift", "ledger:1"))]
 
 
+def one_shard_stalled(record, story):
+    """Each client's last approval moves to another shard's account, so the firm trades on."""
+    orders = [order for order in story.orders if order.is_approved and order.is_acknowledged]
+    _without(record, story.events["fault"])
+    _fault_around(record, orders[0], "kill", "ledger:0", lead_s=firm.LEASE_TERM_S)
+    for answer in story.events["answer"]:
+        answer["reason"] = "lease_expired"
+    for order in {order.sent["source"]: order for order in orders}.values():
+        order.sent["account"], order.answer["reason"] = "roomy-1", "none"
+
+
 def answer_dropped(record, story):
     order = _approved(story)
     _without(record, order.events["answer"] + order.events["acknowledged"])
@@ -345,6 +356,19 @@ def budget_never_returned(record, story):
     next(probe for probe in story.events["probe"] if probe["fits"])["exit_code"] = 3
 
 
+def dead_gateway_still_holding(record, story):
+    order = _approved(story, lambda order: "token" in order.answer)
+    _without(record, story.events["fault"])
+    died_at = order.answer["at"] + 0.001
+    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}",
+                  lead_s=order.sent["at"] - died_at - 0.001)
+    for seen in story.events["seen"]:
+        seen["holders"] = []
+    late = next(seen for seen in story.events["seen"]
+                if seen["began"] > died_at + firm.RECLAIM_DEADLINE_S)
+    late["holders"] = [order.incarnation]
+
+
 def fill_booked_twice(record, story):
     record.tables["fills"].append({**_filled(story).fills[0], "fill": "another"})
 
@@ -388,7 +412,8 @@ LIES = {
                                    given_up_in_a_brief_stall),
     stops.not_swept: (order_left_after_a_deficit,),
     stops.cancelled_without_cause: (cancelled_early, fix_order_cancelled_early),
-    stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader),
+    stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader,
+                    one_shard_stalled),
     rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
                                   approved_though_too_large),
     rules.blocked_without_cause: (blocked_with_room, blocked_by_a_lifted_rule),
@@ -409,6 +434,7 @@ LIES = {
                                    amend_held_with_no_pending_replace, amend_held_with_no_crash),
     approvals.fix_out_of_order: (trade_before_new,),
     approvals.leaked_budget: (budget_never_returned,),
+    approvals.reclaimed_late: (dead_gateway_still_holding,),
     approvals.wrong_exposure_shown: (exposure_left_over,),
     reports.missed_report: (fill_unreported, end_unreported),
     reports.cancel_ignored: (cancel_dropped,),

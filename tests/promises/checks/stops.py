@@ -10,6 +10,7 @@ LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
 USABLE_TERM_S = firm.LEASE_TERM_S - firm.LEASE_MARGIN_S
 OUTAGE_SURVIVED_S = USABLE_TERM_S - firm.LEASE_RENEWAL_S
+STALL_ORDERS = 10
 
 
 def _gateways_cut(faults, actions):
@@ -116,17 +117,38 @@ def _must_trade_through(story, start, end):
             and all(fault["node"].startswith(DISPENSABLE_ROLES) for fault in faults))
 
 
+def _refused_accounts(story, start, end, failed):
+    """There is a roomy account on each shard, and only a stalled shard refuses all its orders."""
+    answered = [each for each in story.orders if each.answer
+                and f"gateway:{each.sent['gateway']}" not in failed]
+    decided = decided_within(answered, start, end)
+    for account in firm.accounts_of("roomy"):
+        reasons = [each.answer["reason"] for each in decided if each.account is account]
+        if "none" not in reasons and sum(each in firm.REFUSALS for each in reasons) >= STALL_ORDERS:
+            yield account.name
+
+
+def _trading_windows(story):
+    """Yields (fault, nodes, from, until) while trading must go on under new leases."""
+    for faults, nodes in story.outages():
+        fault = faults[0]
+        # By then every lease from before the fault has run out.
+        start, end = fault["held"] + firm.LEASE_TERM_S, fault["undone"]
+        if end - start > 0.5 and (_must_trade_through(story, fault["began"], end)
+                                  or all(node.startswith("etcd") for node in nodes)):
+            yield fault, nodes, start, end
+
+
 def stalled(story):
     """Refusing everything would keep every other promise."""
     saved = [each for each in story.approved if each.is_acknowledged]
-    for faults, nodes in story.outages():
-        fault = faults[0]
-        if (_must_trade_through(story, fault["began"], fault["undone"])
-                or all(node.startswith("etcd") for node in nodes)):
-            # By then every lease from before the fault has run out.
-            start, end = fault["held"] + firm.LEASE_TERM_S, fault["undone"]
-            if end - start > 0.5 and not decided_within(saved, start, end):
-                yield f"nothing was approved late in the {fault['action']} of {sorted(nodes)}"
+    for fault, nodes, start, end in _trading_windows(story):
+        when = f"late in the {fault['action']} of {sorted(nodes)}"
+        if not decided_within(saved, start, end):
+            yield f"nothing was approved {when}"
+        failed = {each["node"] for each in story.faults_between(fault["began"], end)}
+        for name in _refused_accounts(story, start, end, failed):
+            yield f"{name} was only refused {when}"
     calm_at = story.events["calm"][0]["at"]
     trading = {each.sent["source"] for each in saved if each.sent["at"] > calm_at}
     for source in {event["source"] for event in story.events["sent"]} - trading:

@@ -14,7 +14,8 @@ CHECKS = (
     approvals.acknowledged_early, approvals.answered_uncopied,
     approvals.double_charge, approvals.changed_answer, approvals.changed_fate,
     approvals.wrong_record, approvals.denied_but_live, approvals.withdrawn_but_live,
-    approvals.fix_out_of_order, approvals.leaked_budget, approvals.wrong_exposure_shown,
+    approvals.fix_out_of_order, approvals.leaked_budget, approvals.reclaimed_late,
+    approvals.wrong_exposure_shown,
     reports.missed_report, reports.cancel_ignored, reports.fix_session_reset,
     fills.fill_count, fills.wrong_books, fills.fill_late, fills.positions_unreadable,
 )
@@ -65,6 +66,8 @@ def _figures(story):
         "requests": len(story.requests),
         "approved": len(story.approved),
         "long pauses and cuts that a gateway had to survive": len(stops.near_misses(story)),
+        "readings of budgets with a dead gateway's due back": len(
+            list(approvals.readings_after_a_death(story))),
         "orders in doubt that were settled": sum(
             bool(each.fate) for each in story.requests.values()),
         "approvals lost with a machine, unacknowledged and unsent": sum(

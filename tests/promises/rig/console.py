@@ -30,6 +30,7 @@ class Console:
         return {"account": name,
                 "position": sum(each["quantity"] for each in account["positions"]),
                 "held_back": any(each["state"] != "leased" for each in account["holders"]),
+                "holders": [each["incarnation"] for each in account["holders"]],
                 **{key: firm.micros(account[key])
                    for key in ("limit", "exposure", "unabsorbed", "cash")}}
 

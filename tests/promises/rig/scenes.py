@@ -20,6 +20,8 @@ BRIEF_S = 0.3
 # Most of what is left of a lease, which is 0.85 s at least.
 NEAR_MISS_S = 0.7
 NEAR_MISSES_S = (0.6, 0.8)
+# Well past the 2 s for a fill and for a dead gateway's budget, so that the repair can't meet them.
+LONG_HOLD_S = 3.5
 SHOCK_NOTICE_S = 2.0
 REBUILT = b"Every copy is whole again"
 
@@ -42,7 +44,8 @@ class Director:
         scenes.append(self.lose_unsaved)
         self._random.shuffle(scenes)
         scenes.insert(len(scenes) // 2, self.shock)
-        scenes.append(functools.partial(self.nearly_lose_leases, form))
+        scenes += [functools.partial(scene, form)
+                   for scene in (self.nearly_lose_leases, self.outlast_deadlines)]
         if form == "long":
             scenes.append(self.replace_every_keeper)
         self._rest()
@@ -77,6 +80,14 @@ class Director:
                        ("cut_in", NEAR_MISS_S), ("cut_out", NEAR_MISS_S)]
         for action, hold_s in outages:
             self._hold([(action, self._any("gateway"))], hold_s)
+            self._rest()
+
+    def outlast_deadlines(self, form):
+        faults = [("cut_out_to_exchanges", LEADER), ("wipe", self._any("gateway"))]
+        if form == "long":
+            faults += [(action, LEADER) for action in ("cut_in_from_exchanges", "kill", "cut_out")]
+        for fault in faults:
+            self._hold([fault], LONG_HOLD_S)
             self._rest()
 
     def restart_beside_absent_keeper(self):
