@@ -156,10 +156,22 @@ def _was_taken(request):
     return request.has_arrived
 
 
+def _faults_before_its_fate(story, request):
+    return story.gateway_faults(request, request.sent["at"], request.events["fate"][0]["at"])
+
+
+def _is_settled_from_an_older_file(story, request):
+    """The gateway has forgotten its Replaced, and the records can't show it (docs/fix.md)."""
+    return "the order has ended" in request.events["fate"][0]["text"] and any(
+        fault["action"] in DISK_LOSSES for fault in _faults_before_its_fate(story, request))
+
+
 def denied_but_live(story):
     for request in story.requests.values():
         reason = request.answer["reason"] if request.answer else "none"
-        if request.fate == "untraded" and (request.fills or request.is_reported_amended):
+        if request.fate == "untraded" and (
+                request.fills or request.is_reported_amended
+                and not _is_settled_from_an_older_file(story, request)):
             yield f"{request} was called untraded, and took effect"
         if reason == "none" and request.fate in (None, *SAVED_FATES):
             continue
@@ -170,10 +182,6 @@ def denied_but_live(story):
             is_recorded = bool(request.approvals)
         if is_recorded or request.is_acknowledged or _was_taken(request):
             yield f"{request} was called {request.fate or reason}, but was approved"
-
-
-def _has_failed_before_its_fate(story, request):
-    return story.gateway_faults(request, request.sent["at"], request.events["fate"][0]["at"])
 
 
 def withdrawn_but_live(story):
@@ -189,7 +197,7 @@ def withdrawn_but_live(story):
             yield f"{request} was approved, and is exported as refused"
         elif request.is_acknowledged and not request.is_approved:
             yield f"{request} was called saved with no approval before, and is exported as held"
-        elif request.fate == "untraded" and not _has_failed_before_its_fate(story, request):
+        elif request.fate == "untraded" and not _faults_before_its_fate(story, request):
             yield f"{request} is exported as held, and its gateway had not failed"
 
 

@@ -298,7 +298,8 @@ def filled_order_exported_as_held(record, story):
 
 
 def _call_untraded(record, amend):
-    record.events.append({**amend.answer, "event": "fate", "fate": "untraded"})
+    record.events.append({**amend.answer, "event": "fate", "fate": "untraded",
+                          "text": "approved, but the order has ended"})
 
 
 def _replacement(story, wanted):
