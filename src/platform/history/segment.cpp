@@ -5,7 +5,6 @@
 #include <unistd.h>
 #include <zstd.h>
 
-#include <fstream>
 #include <system_error>
 
 namespace headroom::history {
@@ -16,12 +15,6 @@ constexpr std::size_t file_growth_bytes_max = 16 << 20;
 
 [[noreturn]] void fail(int error, const std::string& what) {
     throw std::system_error(error, std::generic_category(), what);
-}
-
-std::int64_t read_clock(clockid_t clock) {
-    timespec time{};
-    clock_gettime(clock, &time);
-    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
 std::size_t record_bytes_of(RecordType type) {
@@ -79,16 +72,6 @@ void* remap(void* memory, std::size_t old_size, std::size_t size, [[maybe_unused
 
 }  // namespace
 
-ClockId this_machine_clock() {
-    std::string boot_id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-    // Machines restored from one snapshot share a boot id.
-    std::array<char, 256> host{};
-    gethostname(host.data(), host.size() - 1);
-    return {std::hash<std::string>{}(boot_id + host.data()),
-            read_clock(CLOCK_REALTIME) - read_clock(CLOCK_BOOTTIME)};
-}
-
 Segment::Segment(const Header& header, std::size_t capacity)
     : header_(static_cast<Header*>(std::malloc(sizeof header + capacity * header.record_bytes))),
       capacity_(capacity) {
@@ -100,11 +83,11 @@ Segment::Segment(const Header& header, std::size_t capacity, const std::filesyst
     : Segment() {
     // The file gets its name once it is valid.
     const std::string draft = file.string() + ".new";
-    file_ = ::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-    if (file_ < 0) fail(errno, "can't create " + draft);
-    if (::write(file_, &header, sizeof header) != sizeof header)
+    file_ = Descriptor(::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!file_) fail(errno, "can't create " + draft);
+    if (::write(file_.get(), &header, sizeof header) != sizeof header)
         fail(errno, "can't write " + draft);
-    void* memory = mmap(nullptr, sizeof header, PROT_READ | PROT_WRITE, MAP_SHARED, file_, 0);
+    void* memory = mmap(nullptr, sizeof header, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
     if (memory == MAP_FAILED) fail(errno, "can't map " + draft);
     header_ = static_cast<Header*>(memory);
     mapped_bytes_ = sizeof header;
@@ -113,11 +96,10 @@ Segment::Segment(const Header& header, std::size_t capacity, const std::filesyst
 }
 
 Segment::~Segment() {
-    if (file_ >= 0) {
+    if (file_ && header_ != nullptr) {
         // Failing to give back the spare room harms nothing.
         [[maybe_unused]] const int ignored =
-            header_ == nullptr ? 0 : ftruncate(file_, static_cast<off_t>(bytes().size()));
-        ::close(file_);
+            ftruncate(file_.get(), static_cast<off_t>(bytes().size()));
     }
     if (mapped_bytes_ != 0) {
         munmap(header_, mapped_bytes_);
@@ -142,22 +124,22 @@ void Segment::append_bytes(Bytes records) {
 
 void Segment::grow(std::size_t capacity_min) {
     std::size_t step = std::max<std::size_t>(capacity_, 64);
-    if (file_ >= 0) step = std::min(step, file_growth_bytes_max / header_->record_bytes);
+    if (file_) step = std::min(step, file_growth_bytes_max / header_->record_bytes);
     reserve(std::max(capacity_min, capacity_ + step));
 }
 
 void Segment::reserve(std::size_t capacity) {
     const std::size_t size = sizeof(Header) + capacity * header_->record_bytes;
-    if (file_ < 0) {
+    if (!file_) {
         void* memory = std::realloc(header_, size);
         if (memory == nullptr) throw std::bad_alloc();
         header_ = static_cast<Header*>(memory);
     } else if (size > mapped_bytes_) {
         // Allocating the blocks turns a full disk into an error here, instead of a later SIGBUS.
-        const int error = posix_fallocate(file_, static_cast<off_t>(mapped_bytes_),
+        const int error = posix_fallocate(file_.get(), static_cast<off_t>(mapped_bytes_),
                                           static_cast<off_t>(size - mapped_bytes_));
         if (error != 0) fail(error, "can't grow a history file");
-        void* memory = remap(header_, mapped_bytes_, size, file_);
+        void* memory = remap(header_, mapped_bytes_, size, file_.get());
         if (memory == MAP_FAILED) fail(errno, "can't map a history file");
         header_ = static_cast<Header*>(memory);
         std::memset(static_cast<std::uint8_t*>(memory) + mapped_bytes_, 0, size - mapped_bytes_);
@@ -168,11 +150,10 @@ void Segment::reserve(std::size_t capacity) {
 
 Result<std::shared_ptr<Segment>> Segment::read(const std::filesystem::path& file) {
     const auto failed = [&](std::string_view why) { return failure("{}: {}", file.string(), why); };
-    const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) return failed(std::generic_category().message(errno));
-    auto size = static_cast<std::size_t>(lseek(descriptor, 0, SEEK_END));
-    void* memory = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor, 0);
-    ::close(descriptor);
+    const Descriptor descriptor(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!descriptor) return failed(last_error());
+    auto size = static_cast<std::size_t>(lseek(descriptor.get(), 0, SEEK_END));
+    void* memory = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor.get(), 0);
     if (memory == MAP_FAILED) return failed("empty, or not a history file");
     std::shared_ptr<Segment> segment(new Segment);
     segment->header_ = static_cast<Header*>(memory);

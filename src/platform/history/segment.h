@@ -10,19 +10,14 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/descriptor.h"
 #include "base/result.h"
+#include "history/clock_id.h"
 #include "history/records.h"
 
 namespace headroom::history {
 
 inline constexpr std::uint16_t format_version = 1;
-
-// Times in logs with the same clock id can be compared exactly.
-struct ClockId {
-    std::uint64_t id = 0;             // From the kernel's boot id.
-    std::int64_t wall_offset_ns = 0;  // Wall time less elapsed time: a first guess at alignment.
-};
-ClockId this_machine_clock();
 
 struct Header {
     std::array<char, 8> magic{'H', 'R', 'H', 'I', 'S', 'T', '\r', '\n'};
@@ -82,7 +77,7 @@ private:
     Header* header_ = nullptr;
     std::size_t capacity_ = 0;
     std::size_t mapped_bytes_ = 0;  // Zero on the heap.
-    int file_ = -1;                 // Open only for writing.
+    Descriptor file_;               // Open only for writing.
 };
 
 }  // namespace headroom::history
