@@ -11,6 +11,7 @@
 #include <random>
 
 #include "base/system_failure.h"
+#include "config/files.h"
 
 namespace headroom::fix {
 namespace {
@@ -116,8 +117,7 @@ Result<> MappedLog::install() {
         return system_failure(path_);
     }
     *witness_ = {this_boot(), reinterpret_cast<const Header*>(bytes_)->id, size_};
-    const Descriptor folder(::open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    return ::fsync(folder.get()) == 0 ? Result<>{} : system_failure(path_);
+    return config::sync_path(path_.parent_path());
 }
 
 // The first write to a page of a file costs more than a whole order, so another thread does that

@@ -1,7 +1,7 @@
 #include "fix/service.h"
 
-#include <sodium.h>
-
+#include "config/files.h"
+#include "config/secrets.h"
 #include "fix/blotter.h"
 #include "fix/framing.h"
 
@@ -118,10 +118,7 @@ public:
         }
         const auto client = clients_.find(logon->field(tag::sender_comp_id));
         if (client == clients_.end()) return failure("SenderCompID is not in the clients file");
-        const std::string& password = logon->field(tag::password);
-        const std::string& secret = client->second.secret;
-        if (password.size() != secret.size() ||
-            sodium_memcmp(password.data(), secret.data(), secret.size()) != 0) {
+        if (!config::is_same_secret(logon->field(tag::password), client->second.secret)) {
             return failure("wrong Password for {}", client->first);
         }
         const int heartbeat_s = number_in(*logon, tag::heart_bt_int);
@@ -192,9 +189,7 @@ std::string comp_id_of(std::uint32_t gateway) { return fmt::format("HEADROOM{}",
 Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
                            const StorePlaces& places) {
     for (const std::filesystem::path& folder : {places.folder, places.witness_folder}) {
-        std::error_code error;
-        std::filesystem::create_directories(folder, error);
-        if (error) return failure("{}: {}", folder.string(), error.message());
+        if (auto made = config::create_folder(folder); !made) return tl::unexpected(made.error());
     }
     Stores stores;
     for (const frontend::Credentials& client : clients) {

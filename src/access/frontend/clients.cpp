@@ -1,12 +1,11 @@
 #include "frontend/clients.h"
 
-#include <sodium.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <array>
 
 #include "config/files.h"
+#include "config/secrets.h"
 
 namespace headroom::frontend {
 namespace {
@@ -91,30 +90,20 @@ Result<std::vector<Credentials>> parse_clients(std::string_view text, const std:
 }
 
 Result<std::vector<Credentials>> load_clients(const std::filesystem::path& path) {
-    using std::filesystem::perms;
-    const auto text = config::read_file(path);
-    if (!text) return tl::unexpected(text.error());
-    std::error_code error;
-    const perms mode = std::filesystem::status(path, error).permissions();
-    if ((mode & (perms::group_all | perms::others_all)) != perms::none) {
-        return failure("{}: holds secrets but is open to other users; chmod 600 it", path.string());
-    }
-    return parse_clients(*text, path.string());
+    return config::read_private_file(path).and_then(
+        [&](const std::string& text) { return parse_clients(text, path.string()); });
 }
 
 Result<> create_clients_file(const std::filesystem::path& path) {
     std::error_code error;
     if (std::filesystem::exists(path, error)) return {};
-    if (sodium_init() < 0) return failure("libsodium can't start");
-    std::array<unsigned char, 16> random{};
-    randombytes_buf(random.data(), random.size());
-    std::array<char, 2 * random.size() + 1> secret{};
-    sodium_bin2hex(secret.data(), secret.size(), random.data(), random.size());
+    const auto secret = config::random_hex(secret_bytes_min);
+    if (!secret) return tl::unexpected(secret.error());
     const std::string text = fmt::format(
         "# Who may log in to the standalone gateways. A gateway reads this when it starts.\n"
         "version = 1\n\n[[client]]\nname = \"default\"\nsecret = \"{}\"\n"
         "accounts = [\"*\"]\ndesks = []\n",
-        secret.data());
+        *secret);
     return config::replace_file(path, text, config::Readers::owner);
 }
 

@@ -8,6 +8,9 @@
 
 namespace headroom::cluster {
 
+// A node that is told to stop is killed after this long.
+inline constexpr Duration stop_patience = 10s;
+
 // `headroom node NAME FILE`, with the node's log and CPUs.
 Launch node_launch(const config::ClusterFile& file, const config::Path& program,
                    const std::string& name);

@@ -14,8 +14,6 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-constexpr Duration stop_patience = 10s;
-
 Result<Names> select(const config::ClusterFile& file, Names names, const Selection& selection) {
     for (const Names& choices : {selection.only, selection.except}) {
         for (const std::string& choice : choices) {

@@ -16,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view leader_name = "ledger:leader";
-constexpr Duration stop_patience = 10s;
 
 // Leaves `to` as a copy of `from`, or missing if that is.
 Result<> mirror(const fs::path& from, const fs::path& to) {

@@ -31,7 +31,7 @@ std::optional<directory::Listing> add_etcd(Status& status, const config::Cluster
     for (std::uint32_t member = 0; member < file.etcd_members; ++member) {
         const auto answer = answers[member].get();
         if (answer) listing = *answer;
-        add_row(status, fmt::format("etcd:{}", member), file.etcd_client_address(member),
+        add_row(status, config::etcd_name(member), file.etcd_client_address(member),
                 answer ? "up" : "down", answer ? "" : "or without a quorum");
     }
     return listing;

@@ -42,7 +42,7 @@ void Monitor::look_at_directory(Snapshot& snapshot) {
                     session_.client().loop().set_address(node, entry.address);
             }
         }
-        if (member.up) snapshot.nodes.push_back({fmt::format("etcd:{}", index), *member.up});
+        if (member.up) snapshot.nodes.push_back({config::etcd_name(index), *member.up});
     }
 }
 

@@ -1,7 +1,5 @@
 #include "console/tokens.h"
 
-#include <sodium.h>
-
 #include "config/secrets.h"
 
 namespace headroom::console {
@@ -22,12 +20,8 @@ Result<std::string> sign_in_link(const config::ClusterFile& file, Access access)
 }
 
 Access Tokens::access_of(std::string_view token) const {
-    const auto matches = [&](const std::string& right) {
-        return token.size() == right.size() &&
-               sodium_memcmp(token.data(), right.data(), right.size()) == 0;
-    };
-    const bool reads = matches(viewer);
-    const bool operates = matches(operator_token);
+    const bool reads = config::is_same_secret(token, viewer);
+    const bool operates = config::is_same_secret(token, operator_token);
     return operates ? Access::operate : reads ? Access::read : Access::none;
 }
 

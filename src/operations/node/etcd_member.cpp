@@ -24,7 +24,7 @@ public:
     Supervisor(const config::ClusterFile& file, std::uint32_t index, directory::TlsFiles tls)
         : file_(file),
           index_(index),
-          name_(fmt::format("etcd:{}", index)),
+          name_(config::etcd_name(index)),
           tls_(std::move(tls)),
           log_(name_) {}
 

@@ -1,11 +1,9 @@
 #include "operate/archive.h"
 
-#include <fcntl.h>
-
 #include <charconv>
 
-#include "base/descriptor.h"
 #include "client/names.h"
+#include "config/files.h"
 #include "operate/journals.h"
 #include "operate/table.h"
 #include "operate/words.h"
@@ -15,8 +13,6 @@ namespace {
 
 using records::Kind;
 using records::Record;
-
-constexpr Duration patience = 10s;
 
 void write_archived(Table& table, const Reference& reference, const Record& record) {
     csv::Writer& out = table.out;
@@ -46,12 +42,6 @@ journal::Index last_archived(const config::Path& folder, const std::string& pref
     return last;
 }
 
-Result<> sync(const config::Path& path) {
-    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (file && fsync(file.get()) == 0) return {};
-    return failure("{}: can't sync it: {}", path.string(), last_error());
-}
-
 Result<std::uint64_t> archive_journal(Session& session, const journal::JournalInfo& info,
                                       const config::Path& folder, Originals originals) {
     const std::string prefix = id_text(raw(info.journal)) + "-";
@@ -70,7 +60,7 @@ Result<std::uint64_t> archive_journal(Session& session, const journal::JournalIn
         });
     });
     if (!rows) return rows;
-    if (auto synced = sync(unnamed); !synced) return tl::unexpected(synced.error());
+    if (auto synced = config::sync_path(unnamed); !synced) return tl::unexpected(synced.error());
     std::error_code error;
     if (*rows == 0) {
         remove(unnamed, error);
@@ -79,7 +69,7 @@ Result<std::uint64_t> archive_journal(Session& session, const journal::JournalIn
     }
     if (error) return failure("{}: {}", unnamed.string(), error.message());
     if (originals == Originals::keep || last == info.dropped) return rows;
-    return sync(folder)
+    return config::sync_path(folder)
         .and_then(
             [&] { return drop_entries(session, journal::incarnation_of(info.journal), last); })
         .map([&] { return *rows; });
@@ -88,14 +78,12 @@ Result<std::uint64_t> archive_journal(Session& session, const journal::JournalIn
 }  // namespace
 
 Result<std::uint64_t> archive(Session& session, const config::Path& folder, Originals originals) {
-    std::error_code error;
-    create_directories(folder, error);
-    if (error) return failure("{}: can't create it: {}", folder.string(), error.message());
-    const auto journals = list_gateway_journals(session);
+    const auto journals =
+        config::create_folder(folder).and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     std::uint64_t records = 0;
     for (const journal::JournalInfo& info : *journals) {
-        const auto reply = session.look({.brief = 1}, patience);
+        const auto reply = session.look({.brief = 1}, ledger_patience);
         if (!reply) return tl::unexpected(reply.error());
         if (originals == Originals::remove && reply->message.day_closed == 0)
             return failure("records can be deleted only while the day is closed");

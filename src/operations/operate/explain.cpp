@@ -13,8 +13,6 @@ using lookup::order_id_of;
 using records::Kind;
 using records::Record;
 
-constexpr Duration patience = 10s;
-
 struct Story {
     std::optional<Record> answer;
     std::string source;
@@ -191,8 +189,9 @@ Result<std::string> explain(Session& session, const OrderId& id) {
     if (keepers < journal::copy_count || keepers > session.file().settings.topology.keepers)
         return failure("{} is not an order id of this cluster", client::text_of(id));
     Story story;
-    auto found = session.refresh_every_shard(patience).and_then(
-        [&] { return search_journal(session, incarnation, id, story); });
+    auto found = session.refresh_every_shard(ledger_patience).and_then([&] {
+        return search_journal(session, incarnation, id, story);
+    });
     if (found && !story.answer) found = search_further(session, id, story);
     if (!found) return tl::unexpected(found.error());
     const Record answer = story.answer.value_or(Record{});

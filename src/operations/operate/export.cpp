@@ -13,7 +13,6 @@ namespace {
 using records::Kind;
 using records::Record;
 
-constexpr Duration patience = 10s;
 // A leader answers for this many accounts in well under a millisecond.
 constexpr std::size_t accounts_per_query = 128;
 
@@ -90,7 +89,7 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
 
 Result<std::uint64_t> export_approvals(Session& session, const config::Path& file) {
     const auto journals =
-        session.refresh(patience).and_then([&] { return list_gateway_journals(session); });
+        session.refresh(ledger_patience).and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     const Header header{"token", "order",    "time",  "gateway", "account",         "symbol",
                         "side",  "quantity", "price", "charge",  "replaces_serial", "source"};
@@ -102,7 +101,7 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
 }
 
 Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
-    if (auto fresh = session.refresh(patience); !fresh) return tl::unexpected(fresh.error());
+    if (auto fresh = session.refresh(ledger_patience); !fresh) return tl::unexpected(fresh.error());
     const Reference& reference = *session.reference();
     std::map<std::pair<std::uint32_t, std::uint32_t>, ledger::DropCursor> seen;
     const Header header{"fill", "exchange", "account", "symbol",
@@ -123,7 +122,7 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
 }
 
 Result<std::uint64_t> export_positions(Session& session, const config::Path& file) {
-    if (auto fresh = session.refresh(patience); !fresh) return tl::unexpected(fresh.error());
+    if (auto fresh = session.refresh(ledger_patience); !fresh) return tl::unexpected(fresh.error());
     const Reference& reference = *session.reference();
     return write_table(file, {"account", "symbol", "quantity"}, [&](Table& table) -> Result<> {
         for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
@@ -133,7 +132,7 @@ Result<std::uint64_t> export_positions(Session& session, const config::Path& fil
                      id += session.shards()) {
                     batch.push_back(AccountId{id});
                 }
-                const auto details = session.details(shard, std::move(batch), patience);
+                const auto details = session.details(shard, std::move(batch), ledger_patience);
                 if (!details) return tl::unexpected(details.error());
                 for (const AccountDetail& detail : *details) {
                     for (const Position& position : detail.positions) {

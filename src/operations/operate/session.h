@@ -17,6 +17,9 @@
 
 namespace headroom::operate {
 
+// How long a tool that reads records waits for a shard, which may be failing over.
+inline constexpr Duration ledger_patience = 10s;
+
 struct Receipt {
     std::uint64_t id = 0;
     // Empty if the deciding shard never answered: the command may or may not have been saved.

@@ -87,6 +87,7 @@ struct ClusterFile {
     [[nodiscard]] Path founding_mark(std::uint32_t gateway) const;
 };
 
+std::string etcd_name(std::uint32_t member);  // "etcd:1"
 // "ledger" for "ledger:2".
 std::string role_of(const std::string& name);
 

@@ -13,13 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<> create_parents(const fs::path& path) {
-    std::error_code error;
-    const fs::path parent = fs::absolute(path).parent_path();
-    fs::create_directories(parent, error);
-    if (error) return failure("{}: {}", parent.string(), error.message());
-    return {};
-}
+fs::path folder_of(const fs::path& path) { return fs::absolute(path).parent_path(); }
 
 }  // namespace
 
@@ -39,7 +33,7 @@ Result<std::string> read_file(const fs::path& path, std::size_t bytes_max) {
 }
 
 Result<> replace_file(const fs::path& path, std::string_view contents, Readers readers) {
-    if (auto created = create_parents(path); !created) return created;
+    if (auto created = create_folder(folder_of(path)); !created) return created;
     std::string draft = path.string() + ".XXXXXX";
     const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
     if (!file) return system_failure(path);
@@ -54,14 +48,25 @@ Result<> replace_file(const fs::path& path, std::string_view contents, Readers r
         unlink(draft.c_str());
         return error;
     }
-    const Descriptor folder(open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (!folder || fsync(folder.get()) != 0) return system_failure(path);
+    return sync_path(folder_of(path));
+}
+
+Result<> sync_path(const fs::path& path) {
+    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || fsync(file.get()) != 0) return system_failure(path);
+    return {};
+}
+
+Result<> create_folder(const fs::path& folder) {
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (error) return failure("{}: {}", folder.string(), error.message());
     return {};
 }
 
 Result<> create_private_folder(const fs::path& folder) {
     const fs::path plain = folder.has_filename() ? folder : folder.parent_path();
-    if (auto created = create_parents(plain); !created) return created;
+    if (auto created = create_folder(folder_of(plain)); !created) return created;
     struct stat link {
     }, target{};
     if ((mkdir(plain.c_str(), 0700) != 0 && errno != EEXIST) || lstat(plain.c_str(), &link) != 0 ||

@@ -13,6 +13,10 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t byt
 // A reader, or a restart after a power cut, sees the old contents or the new.
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents,
                       Readers readers);
+// Makes a file's contents, or a folder's list of names, survive a power cut.
+Result<> sync_path(const std::filesystem::path& path);
+// With any parents that are missing.
+Result<> create_folder(const std::filesystem::path& folder);
 // Refuses a folder that another user made, as anyone can under /dev/shm or /tmp.
 Result<> create_private_folder(const std::filesystem::path& folder);
 

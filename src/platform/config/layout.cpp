@@ -20,8 +20,6 @@ std::string file_name(std::string name) {
     return name;
 }
 
-std::string etcd_name(std::uint32_t member) { return fmt::format("etcd:{}", member); }
-
 Address place(const ClusterFile& file, const std::string& name, std::uint16_t Placement::*chosen,
               std::uint32_t offset) {
     const auto found = file.placements.find(name);
@@ -56,6 +54,8 @@ std::uint32_t terms_of(const Settings& settings) {
 }
 
 }  // namespace
+
+std::string etcd_name(std::uint32_t member) { return fmt::format("etcd:{}", member); }
 
 std::string role_of(const std::string& name) { return name.substr(0, name.find(':')); }
 

@@ -12,17 +12,23 @@ std::string hex_of(Bytes bytes) {
     return hex;
 }
 
-Result<> create_secret(const Path& path) {
-    if (std::error_code ignored; std::filesystem::exists(path, ignored)) return {};
+Result<std::string> random_hex(std::size_t bytes) {
     if (sodium_init() < 0) return failure("libsodium failed to start");
-    runtime::Secret secret{};
-    randombytes_buf(secret.data(), secret.size());
-    return replace_file(path, hex_of(secret) + "\n", Readers::owner);
+    Buffer random(bytes);
+    randombytes_buf(random.data(), random.size());
+    return hex_of(random);
 }
 
-Result<runtime::Secret> read_secret(const Path& path) {
-    const auto text = read_file(path, 4096);
-    if (!text) return tl::unexpected(text.error());
+Result<> create_secret(const Path& path) {
+    if (std::error_code ignored; std::filesystem::exists(path, ignored)) return {};
+    return random_hex(sizeof(runtime::Secret)).and_then([&](const std::string& hex) {
+        return replace_file(path, hex + "\n", Readers::owner);
+    });
+}
+
+Result<std::string> read_private_file(const Path& path, std::size_t bytes_max) {
+    auto text = read_file(path, bytes_max);
+    if (!text) return text;
     using std::filesystem::perms;
     std::error_code ignored;
     const perms mode = std::filesystem::status(path, ignored).permissions();
@@ -30,6 +36,12 @@ Result<runtime::Secret> read_secret(const Path& path) {
         return failure("{0}: other users have access to this secret; run `chmod 600 {0}`",
                        path.string());
     }
+    return text;
+}
+
+Result<runtime::Secret> read_secret(const Path& path) {
+    const auto text = read_private_file(path, 4096);
+    if (!text) return tl::unexpected(text.error());
     runtime::Secret secret{};
     std::size_t size = 0;
     if (sodium_hex2bin(secret.data(), secret.size(), text->data(), text->size(), " \r\n", &size,
@@ -38,6 +50,11 @@ Result<runtime::Secret> read_secret(const Path& path) {
         return failure("{}: a secret is {} hexadecimal digits", path.string(), 2 * secret.size());
     }
     return secret;
+}
+
+bool is_same_secret(std::string_view offered, std::string_view right) {
+    return offered.size() == right.size() &&
+           sodium_memcmp(offered.data(), right.data(), right.size()) == 0;
 }
 
 // The prefix keeps these apart from the handshake's proofs, which use the same key.

@@ -7,10 +7,14 @@ namespace headroom::config {
 
 // Writes a new random secret with mode 0600, unless the file exists.
 Result<> create_secret(const Path& path);
-// Refuses a file that other users can read.
+// These two refuse a file that other users have access to.
+Result<std::string> read_private_file(const Path& path, std::size_t bytes_max = SIZE_MAX);
 Result<runtime::Secret> read_secret(const Path& path);
+// How long it takes tells nothing but the length.
+bool is_same_secret(std::string_view offered, std::string_view right);
 // A key for one purpose, such as "etcd authority", that reveals nothing of the secret.
 runtime::Secret derive_key(const runtime::Secret& secret, std::string_view purpose);
 std::string hex_of(Bytes bytes);
+Result<std::string> random_hex(std::size_t bytes);
 
 }  // namespace headroom::config
