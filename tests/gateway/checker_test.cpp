@@ -61,6 +61,19 @@ TEST(Check, EveryGuardRefusesAndPutsTheDebitBack) {
               Reason::price_move);
 }
 
+TEST(Check, WithoutALeaseNoRuleBlocksSinceItMayHaveBeenLifted) {
+    Desk desk;
+    desk.fund(5000);
+    ShardLine& shard = desk.board.shards[0];
+    shard.quantity_max = 5;
+    shard.killed = true;
+    EXPECT_EQ(desk.reason_for(desk.order(6)), Reason::order_too_large);
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::kill_switch);
+    shard.lease_until = desk.now;
+    EXPECT_EQ(desk.reason_for(desk.order(6)), Reason::lease_expired);
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::lease_expired);
+}
+
 TEST(Check, NewReferencePricesLiftThePriceGuard) {
     Desk desk;
     desk.fund(5000);

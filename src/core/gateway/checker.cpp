@@ -115,10 +115,7 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     if (reason == Reason::none) {
         reason = try_to_spend(order, answer);
     } else {
-        // Until a shard has sent its rules, every instrument looks restricted.
-        const Instant now = clock_();
-        answer.decided_ns = nanos(now);
-        if (reason == Reason::restricted && !board_.ready(now)) reason = Reason::lease_expired;
+        answer.decided_ns = nanos(clock_());
     }
     const bool patient = patience > Duration{} && may_pass_soon(reason) && !waiting_.full();
     if (patient) {

@@ -55,7 +55,6 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     if (!is_well_formed(order)) return Reason::invalid_order;
     AccountLine& line = board_.accounts[raw(order.account)];
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
-    const ShardLine& shard = board_.shards[line.shard];
     const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
     priced_by_ = quote;
     const double mark_size = std::abs(quote.mark);
@@ -72,14 +71,24 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     if (!charge) return Reason::invalid_order;
     answer.charge = *charge;
 
+    // Without a lease it may have missed the lifting of a rule, or have yet to hear any.
+    const Instant lease_until = board_.shards[line.shard].lease_until.load(acquire);
+    const Reason rule = apply_rules(line, order, answer.worst_price, counts);
+    return rule != Reason::none && clock_() >= lease_until ? Reason::lease_expired : rule;
+}
+
+Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts) {
+    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    const ShardLine& shard = board_.shards[line.shard];
+    const double mark_size = std::abs(priced_by_.mark);
     if (instrument.restricted.load(relaxed) >> line.shard & 1) return Reason::restricted;
     const double collar = shard.price_collar.load(relaxed);
     if (collar != 0 && order.price != market_price &&
-        through_market(order.side, order.price, quote.mark) > collar * mark_size) {
+        through_market(order.side, order.price, priced_by_.mark) > collar * mark_size) {
         return Reason::price_collar;
     }
     const double lot_value =
-        std::max(mark_size, std::abs(to_double(answer.worst_price))) * instrument.multiplier;
+        std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier;
     const Reason size = check_size(shard, order, lot_value);
     return size != Reason::none || !counts ? size : count_order(line, shard, order);
 }
@@ -192,8 +201,8 @@ Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& 
     if (board_.incarnation.load(acquire) != order.id.connection.incarnation) {
         return Reason::stale_connection;
     }
-    if (shard.killed.load(acquire)) return Reason::kill_switch;
     if (now >= lease_until) return Reason::lease_expired;
+    if (shard.killed.load(acquire)) return Reason::kill_switch;
     if (now >= prices_until) return Reason::prices_stale;
     return board_.overload.load(relaxed);
 }

@@ -23,6 +23,7 @@ public:
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
 
 private:
+    Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
     Reason count_order(AccountLine& line, const ShardLine& shard, const Order& order);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_closable(AccountLine& line, const Order& order, Answer& answer);

@@ -27,13 +27,10 @@ def approval_despite_rule(story):
                 yield f"{request} was approved under a ban on {rule['kind']} {rule['target']}"
 
 
-def _may_explain(story, rule, request):
+def _may_explain(rule, request):
     if REASON_OF_RULE[rule["kind"]] != request.answer["reason"] or not _forbids(rule, request):
         return False
-    # A gateway that outlived its lease instead of confirming hears of the lifting once it is back.
-    missed = story.gateway_faults(request, rule["undone"], rule["at"])
-    lifted_at = max([rule["at"], *(fault["at"] + firm.LEASE_TERM_S for fault in missed)])
-    return rule["began"] < request.answer["at"] and request.sent["at"] < lifted_at
+    return rule["began"] < request.answer["at"] and request.sent["at"] < rule["at"]
 
 
 def blocked_without_cause(story):
@@ -44,7 +41,7 @@ def blocked_without_cause(story):
         if reason in ("no_headroom", "deficit"):
             has_cause = request.account.kind != "roomy"
         elif reason in REASON_OF_RULE.values():
-            has_cause = any(_may_explain(story, rule, request) for rule in bans)
+            has_cause = any(_may_explain(rule, request) for rule in bans)
         else:
             # An amend can be invalid by the time it arrives. Every new order here is valid.
             has_cause = reason not in firm.BLOCKS or reason == "invalid_order" and request.first
