@@ -8,7 +8,11 @@ namespace headroom {
 inline constexpr std::size_t cache_line_bytes = 64;
 
 // It also does before a store, if no other thread uses the line.
-inline void prefetch_to_read(const void* address) { __builtin_prefetch(address); }
+inline void prefetch_to_read(const void* address) {
+    __builtin_prefetch(address);
+    // g++ 12 would take a caller that does nothing else for pure, and drop the calls to it.
+    asm volatile("");
+}
 
 // A line that was fetched for reading must be asked for again before a store, if another core has
 // it too. For baseline x86-64 the compiler fetches only for reading, though a processor that lacks
