@@ -1,11 +1,10 @@
 // TCP's flow control between two loops.
 #include <gmock/gmock.h>
-#include <linux/tcp.h>
 
 #include <future>
 #include <numeric>
 
-#include "runtime/rig.h"
+#include "runtime/windows.h"
 
 namespace headroom::runtime {
 namespace {
@@ -25,22 +24,11 @@ struct WindowTest : testing::Test, Rig {
     Peer right{over_tcp(right_id)};
 };
 
-// A sender holds back a segment that is larger than the window, until a timer of 200 ms fires.
 void expect_room_after_chatter(Peer& from, Peer& to) {
     std::size_t sent = to.numbers().size();
     chatter([&](std::size_t bytes) { from.send(to.loop().self(), {sent++, 0, Buffer(bytes)}); });
     ASSERT_TRUE(to.wait_for(sent));
-    int senders = 0;
-    for (const int descriptor : own_descriptors()) {
-        tcp_info info{};
-        socklen_t size = sizeof info;
-        if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) continue;
-        if (size <= offsetof(tcp_info, tcpi_snd_wnd)) GTEST_SKIP() << "the kernel hides windows";
-        if (info.tcpi_bytes_sent < 100'000) continue;
-        ++senders;
-        EXPECT_GE(info.tcpi_snd_wnd, info.tcpi_snd_mss);
-    }
-    EXPECT_GE(senders, 1);
+    expect_windows_of_a_segment();
 }
 
 TEST_F(WindowTest, SmallMessagesLeaveTheAcceptorRoomForABurst) {

@@ -108,11 +108,13 @@ TEST_F(Failure, ACrashedLeaderIsNotWaitedFor) {
     cluster().apply(Fault::start, leader);
 }
 
-TEST_F(Failure, OneBrokenConnectionUnseatsNobody) {
+TEST_F(Failure, BrokenConnectionsUnseatNobodyWhoDialsAgain) {
     start();
     const Duration began = world().now();
     for (std::uint32_t turn = 0; turn < 100; ++turn) {
-        world().hang_up(cluster().leader(0), {Role::keeper, 0});
+        for (std::uint32_t index = 0; index < 3; ++index) {
+            world().hang_up(cluster().leader(0), {Role::keeper, index});
+        }
         world().run_for(7ms);
     }
     EXPECT_TRUE(traced(TraceKind::leading, began).empty());
@@ -397,6 +399,17 @@ TEST_F(Failure, TheLeadDoesNotGoRoundWhileAnExchangeOrEveryGatewayIsDown) {
     EXPECT_LE(cluster().tool().shard(0).value_or(ShardView{.epoch = 99}).epoch, 2U);
     for (std::uint32_t index = 0; index < 3; ++index)
         cluster().apply(Fault::start, gateway_node(index));
+}
+
+TEST_F(Failure, TheLastLedgerKeepsLeadingWhileMostGatewaysAreDown) {
+    start();
+    const Duration began = world().now();
+    const std::array lost{gateway_node(1), gateway_node(2), NodeId{Role::ledger, 0},
+                          NodeId{Role::ledger, 1}};
+    for (const NodeId node : lost) cluster().apply(Fault::power_loss, node);
+    world().run_for(20s);
+    EXPECT_LE(traced(TraceKind::leading, began).size(), 2 * blueprint.settings.topology.shards);
+    for (const NodeId node : lost) cluster().apply(Fault::start, node);
 }
 
 TEST_F(Failure, EverythingComesBackAfterAPowerCutOfTheSite) {

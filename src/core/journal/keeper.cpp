@@ -47,7 +47,7 @@ public:
     Keeper(Host& host, Disk& disk, const Settings& settings, std::uint32_t index, KeeperSizes sizes)
         : host_(host),
           topology_(settings.topology),
-          leader_timeout_(settings.leader_timeout),
+          hangup_silence_(settings.leader_timeout - 2 * settings.leader_heartbeat),
           self_{Role::keeper, index},
           store_(host, disk, sizes),
           loader_(std::in_place, host, disk, store_, [this](JournalId id) { return holds(id); }),
@@ -86,12 +86,13 @@ public:
         if (!known) host_.reject_frame();
     }
 
-    // A crashed leader need not be waited for. Its standbys still bid in the order of their ranks.
+    // A crashed leader need not be waited for. One that is well has two heartbeats to dial again,
+    // and the standbys still bid in the order of their ranks.
     void on_hangup(Instant now, NodeId peer) override {
         for (auto& [journal, users] : users_) {
             if (!is_shard(journal) || !users.writer || users.writer->node != peer) continue;
             if (users.heard_at != Instant{}) {
-                users.heard_at = std::min(users.heard_at, now - leader_timeout_);
+                users.heard_at = std::min(users.heard_at, now - hangup_silence_);
             }
         }
     }
@@ -232,7 +233,7 @@ private:
 
     Host& host_;
     Topology topology_;
-    Duration leader_timeout_;
+    Duration hangup_silence_;
     NodeId self_;
     Store store_;
     std::optional<Loader> loader_;

@@ -8,6 +8,8 @@
 namespace headroom::ledger {
 namespace {
 
+constexpr Duration unexpectant_time = 60s;
+
 // What the shards of one node share.
 struct Premises {
     Host& host;
@@ -53,11 +55,13 @@ public:
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             premises_.policies, premises_.prices, premises_.node, now);
-        // One that was invited expects nothing, so the lead doesn't go round while all are down.
+        // One that was invited, or has just failed to hand over, expects nothing. So the lead
+        // doesn't go round while the gateways are down.
         const Settings& settings = premises_.settings;
         if (now < relieving_until_) {
             leader_->expect_gateways(now + settings.leader_timeout);
-        } else if (replica_->succession() == journal::Succession::after_silence) {
+        } else if (replica_->succession() == journal::Succession::after_silence &&
+                   now >= expects_from_) {
             leader_->expect_gateways(now + settings.lease_term / 2);
         }
     }
@@ -125,6 +129,7 @@ private:
             on_deposed();
             replica_.reset();
             away_until_ = now + 2 * settings.leader_timeout;
+            expects_from_ = now + unexpectant_time;
         }
     }
 
@@ -142,6 +147,7 @@ private:
     std::unique_ptr<Leader> leader_;
     std::optional<Instant> resigned_at_;
     Instant away_until_;
+    Instant expects_from_;
     Handback handback_;
     Instant relieving_until_;
 };

@@ -54,7 +54,9 @@ std::vector<HolderRow> Views::empty_holders(Instant now) const {
 
 // Sums over many accounts saturate.
 void Views::add_to_holders(AccountId id, std::vector<HolderRow>& rows) const {
-    const auto add = [](Money& sum, Money amount) { sum = std::min(sum + amount, money_max); };
+    const auto add = [](Money& sum, Money amount) {
+        sum = std::clamp(sum + amount, Money{} - money_max, money_max);
+    };
     const AccountBook& book = office_.books.account(id);
     for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
         add(rows[seat].held, book.stakes[seat].held);
