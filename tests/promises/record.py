@@ -11,7 +11,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-TABLES = ("approvals", "fills", "positions")
+EXPORTS = ("approvals", "fills", "positions")
+TABLES = (*EXPORTS, "exchanges")
 
 
 class Log:
@@ -29,7 +30,7 @@ class Log:
 @dataclass
 class Record:
     events: list
-    tables: dict  # What `headroom export` wrote at the end.
+    tables: dict  # What `headroom export` wrote at the end, and the exchanges' own history.
 
 
 def _rows(path):

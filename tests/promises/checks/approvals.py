@@ -3,7 +3,8 @@
 import collections
 
 import firm
-from checks.story import DEATHS, DISK_LOSSES, SAVED_FATES, decided_within
+from checks.stops import excuses_a_new_life
+from checks.story import DEATHS, DISK_LOSSES, SAVED_FATES, approval_of, decided_within
 
 KEEPERS = {"keeper:0", "keeper:1", "keeper:2"}
 REASONS = {"none", *firm.BLOCKS, *firm.REFUSALS}
@@ -55,6 +56,8 @@ def _may_die_with_its_machine(story, request):
 
 
 def lost_approval(story):
+    for row in story.unclaimed:
+        yield f"an exchange has {row['approval']} as {row['event']}, and it is in no record"
     for request in story.requests.values():
         if request.approvals or request.held:
             continue
@@ -108,8 +111,7 @@ def double_charge(story):
     for request in story.requests.values():
         if len(request.rows) > 1:
             yield f"{request} was approved {len(request.rows)} times"
-    serials = collections.Counter(row["token"].rsplit("-", 1)[0]
-                                  for row in story.tables["approvals"])
+    serials = collections.Counter(approval_of(row["token"]) for row in story.tables["approvals"])
     yield from (f"token {name} was given {count} times" for name, count in serials.items()
                 if count > 1)
 
@@ -147,32 +149,64 @@ def wrong_record(story):
                 yield f"{request} is recorded with {wrong}, not as in {known}"
 
 
+def unknown_to_its_exchange(story):
+    """The two checks that follow rest on the exchanges' history, so it must have no gaps."""
+    for request in story.requests.values():
+        if (request.news or request.fills) and not request.at_exchange:
+            yield f"{request} had news from an exchange, and is in no exchange's history"
+        elif request.is_reported_amended and "amended" not in request.at_exchange:
+            yield f"{request} was reported as amended, and no exchange took it"
+
+
 def _was_taken(request):
-    if request.fills or request.is_reported_amended:
-        return True
     if request.first:
-        # An amend that reaches its exchange after the order has ended changes nothing.
-        return request.arrived_by < request.first.earliest_end
-    return request.has_arrived
+        # An amend that its exchange rejects changes nothing.
+        return bool(request.at_exchange - {"amend_rejected"} or request.fills
+                    or request.is_reported_amended)
+    return bool(request.at_exchange or request.fills or request.has_arrived)
 
 
-def _faults_before_its_fate(story, request):
-    return story.gateway_faults(request, request.sent["at"], request.events["fate"][0]["at"])
+def _faults_before(story, request, fate):
+    return story.gateway_faults(request, request.sent["at"], fate["at"])
 
 
-def _is_settled_from_an_older_file(story, request):
-    """The gateway has forgotten its Replaced, and the records can't show it (docs/fix.md)."""
-    return "the order has ended" in request.events["fate"][0]["text"] and any(
-        fault["action"] in DISK_LOSSES for fault in _faults_before_its_fate(story, request))
+def _has_forgotten_its_replaced(story, request, fate):
+    """The gateway came back with an older file, and the records can't show it (docs/fix.md)."""
+    loss = max((fault for fault in _faults_before(story, request, fate)
+                if fault["action"] in DISK_LOSSES and fault["undone"] < fate["at"]),
+               key=lambda fault: fault["began"], default=None)
+    # A wipe leaves no file. What a client read before the repair was sent before the loss.
+    return loss and loss["action"] != "wipe" and all(
+        report["at"] < loss["undone"] for report in request.events["report"]
+        if report["kind"] == "amended")
+
+
+def _belies(story, request, fate):
+    if fate["fate"] != "untraded":
+        return fate["fate"] != "approved" and _was_taken(request)
+    if "the order has ended" not in fate["text"]:
+        return _was_taken(request)
+    # This reply alone leaves open whether the exchange had it.
+    return request.fills or (request.is_reported_amended
+                             and not _has_forgotten_its_replaced(story, request, fate))
+
+
+def _denials_belied(story, request):
+    """Yields all that its client was told, first or later, and that the exchange disproves."""
+    yield from (fate.get("text", fate["fate"]) for fate in request.events["fate"]
+                if _belies(story, request, fate))
+    if request.at_exchange:
+        yield from (each["reason"] for each in request.events["answer"] if each["reason"] != "none")
+    if "amended" in request.at_exchange:
+        yield from (each["kind"] for each in request.events["report"]
+                    if each["kind"] == "amend_rejected")
 
 
 def denied_but_live(story):
     for request in story.requests.values():
+        for denial in _denials_belied(story, request):
+            yield f"{request} took effect, and its client was told: {denial}"
         reason = request.answer["reason"] if request.answer else "none"
-        if request.fate == "untraded" and (
-                request.fills or request.is_reported_amended
-                and not _is_settled_from_an_older_file(story, request)):
-            yield f"{request} was called untraded, and took effect"
         if reason == "none" and request.fate in (None, *SAVED_FATES):
             continue
         if request.fate == "absent" or reason == "gateway_down":
@@ -191,14 +225,16 @@ def withdrawn_but_live(story):
             continue
         if story.answer_when == "recorded":
             yield f"{request} is exported as held back, and this setting holds nothing back"
-        elif _was_taken(request) or request.fate == "approved":
+        elif (_was_taken(request) or request.fate == "approved"
+              or request.voided and request.at_exchange):
             yield f"{request} was live, and is exported as never sent"
         elif request.voided and (request.is_approved or request.fate in SAVED_FATES):
             yield f"{request} was approved, and is exported as refused"
         elif request.is_acknowledged and not request.is_approved:
             yield f"{request} was called saved with no approval before, and is exported as held"
-        elif request.fate == "untraded" and not _faults_before_its_fate(story, request):
-            yield f"{request} is exported as held, and its gateway had not failed"
+        elif request.fate == "untraded" and not any(
+                map(excuses_a_new_life, _faults_before(story, request, request.events["fate"][0]))):
+            yield f"{request} is exported as held, and nothing had ended its gateway's life"
 
 
 def fix_out_of_order(story):

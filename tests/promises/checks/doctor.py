@@ -7,9 +7,11 @@ import sys
 
 import firm
 from checks import approvals, fills, limits, reports, rules, stops
-from checks.story import DEATHS, Story
+from checks.story import DEATHS, Story, approval_of
 from checks.verdict import CHECKS
 from record import Record
+
+FATE_DELAY_S = 60  # From a request to a planted fate: after all else that its client heard.
 
 
 def _approved(story, wanted=lambda request: True):
@@ -26,6 +28,12 @@ def _filled(story):
 def _without(record, events):
     gone = {id(event) for event in events}
     record.events[:] = [event for event in record.events if id(event) not in gone]
+
+
+def _never_sent(record, request):
+    approval = approval_of(request.token)
+    record.tables["exchanges"][:] = [row for row in record.tables["exchanges"]
+                                     if row["approval"] != approval]
 
 
 def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
@@ -64,7 +72,7 @@ def cap_ignored(record, story):
 
 def charged_too_little(record, story):
     order = _approved(story, lambda order: order.account.kind == "roomy")
-    order.approvals[0]["token"] = f"{order.token.rsplit('-', 1)[0]}-{order.unit_charge * 9 // 10}"
+    order.approvals[0]["token"] = f"{approval_of(order.token)}-{order.unit_charge * 9 // 10}"
 
 
 def one_lot_closed_twice(record, story):
@@ -219,6 +227,12 @@ def record_dropped(record, story):
     record.tables["approvals"].remove(_approved(story).approvals[0])
 
 
+def lost_though_an_exchange_had_it(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "fix" and not order.fills)
+    record.tables["approvals"].remove(order.approvals[0])
+    _without(record, order.events["answer"] + order.events["acknowledged"] + order.events["report"])
+
+
 def acknowledged_with_one_keeper(record, story):
     _fault_around(record, _approved(story), "pause", "keeper:0", "keeper:1")
 
@@ -237,6 +251,7 @@ def copied_to_nobody(record, story):
 def copy_lost_with_the_gateway(record, story):
     story.events["start"][0]["answer_when"] = "copied"
     order = _approved(story, lambda order: not order.fills)
+    _never_sent(record, order)
     record.tables["approvals"].remove(order.approvals[0])
     order.answer.pop("token", None)
     _without(record, story.events["fault"] + order.events["acknowledged"] + order.events["report"])
@@ -297,54 +312,121 @@ def filled_order_exported_as_held(record, story):
     _filled(story).approvals[0]["source"] = "held"
 
 
-def _call_untraded(record, amend):
-    record.events.append({**amend.answer, "event": "fate", "fate": "untraded",
-                          "text": "approved, but the order has ended"})
+def fill_of_an_order_never_sent(record, story):
+    _never_sent(record, _filled(story))
 
 
-def _replacement(story, wanted):
+def _replacement(story, has_traded=False):
     return next(each for each in story.approved if each.first and each.approvals and not each.fate
-                and each.is_reported_amended and wanted(each))
+                and each.sent["way"] == "fix" and each.is_reported_amended
+                and bool(each.fills) == has_traded and not story.faults_after(each, DEATHS))
 
 
-def traded_amend_called_untraded(record, story):
-    amend = _replacement(story, lambda amend: amend.fills)
-    _without(record, amend.events["report"])
-    _call_untraded(record, amend)
-
-
-def replaced_amend_called_untraded(record, story):
-    _call_untraded(record, _replacement(story, lambda amend: not amend.fills))
-
-
-def _amend_held_in_a_crash(record, story, is_known_live=False):
-    """What docs/fix.md allows, unless it is known to be live. Each lie changes one thing in it."""
-    story.events["start"][0]["answer_when"] = "saved"
-    amend = _replacement(story, lambda amend: amend.sent["way"] == "fix" and not amend.fills
-                         and (amend.arrived_by < amend.first.earliest_end) == is_known_live)
-    amend.approvals[0]["source"] = "held"
+def _unreported(record, amend):
+    """Only the exchange's history then shows that it took effect."""
     _without(record, amend.events["acknowledged"] + amend.events["report"])
-    _fault_around(record, amend, "kill", f"gateway:{amend.sent['gateway']}", lead_s=0)
-    _call_untraded(record, amend)
     return amend
 
 
-def live_amend_exported_as_held(record, story):
-    """Only the news of later orders shows that the exchange took it."""
-    _amend_held_in_a_crash(record, story, is_known_live=True)
+def _tell(record, amend, fate, text="approved, but the order has ended"):
+    record.events.append({**amend.answer, "event": "fate", "fate": fate, "text": text,
+                          "at": amend.sent["at"] + FATE_DELAY_S})
+
+
+def _only_fault(record, amend, action, began, undone):
+    _without(record, [event for event in record.events if event["event"] == "fault"])
+    record.events.append({"event": "fault", "action": action, "began": began, "held": began,
+                          "node": f"gateway:{amend.sent['gateway']}",
+                          "undone": undone, "at": undone})
+
+
+def replaced_though_the_exchange_refused(record, story):
+    approval = approval_of(_replacement(story).token)
+    for row in record.tables["exchanges"]:
+        if row["approval"] == approval:
+            row["event"] = "amend_rejected"
+
+
+def traded_amend_called_untraded(record, story):
+    _tell(record, _unreported(record, _replacement(story, has_traded=True)), "untraded")
+
+
+def taken_amend_called_not_taken(record, story):
+    _tell(record, _unreported(record, _replacement(story)), "untraded",
+          "approved, but not taken by the exchange")
+
+
+def taken_amend_called_absent(record, story):
+    amend = _unreported(record, _replacement(story))
+    amend.approvals[0]["source"] = "ring"
+    _tell(record, amend, "absent", "refuse-unavailable: gateway_down")
+
+
+def taken_amend_denied_later(record, story):
+    record.events.append({**_replacement(story).answer, "reason": "no_headroom"})
+
+
+def taken_amend_called_rejected(record, story):
+    amend = _unreported(record, _replacement(story))
+    record.events.append({**amend.answer, "event": "report", "kind": "amend_rejected"})
+
+
+def _settled_again(record, story, action="rollback", loss_after_s=0.001):
+    """What docs/fix.md allows after a Replaced. Each lie changes one thing in it."""
+    amend = _replacement(story)
+    replaced = next(each for each in amend.events["report"] if each["kind"] == "amended")
+    loss_at = replaced["at"] + loss_after_s
+    _only_fault(record, amend, action, loss_at, loss_at)
+    _tell(record, amend, "untraded")
+
+
+def replaced_forgotten_in_a_crash(record, story):
+    _settled_again(record, story, "kill")
+
+
+def replaced_forgotten_in_a_wipe(record, story):
+    _settled_again(record, story, "wipe")
+
+
+def replaced_forgotten_though_sent_after_the_loss(record, story):
+    _settled_again(record, story, loss_after_s=-1e-6)
+
+
+def _amend_held(record, story, action="kill", outage_s=0, is_taken=False):
+    """What docs/fix.md allows. Each lie changes one thing in it."""
+    story.events["start"][0]["answer_when"] = "saved"
+    amend = _unreported(record, _replacement(story))
+    amend.approvals[0]["source"] = "held"
+    if not is_taken:
+        _never_sent(record, amend)
+    _only_fault(record, amend, action, amend.answer["at"], amend.answer["at"] + outage_s)
+    _tell(record, amend, "untraded")
+    return amend
+
+
+def taken_amend_exported_as_held(record, story):
+    _amend_held(record, story, is_taken=True)
 
 
 def replaced_amend_exported_as_held(record, story):
-    amend = _amend_held_in_a_crash(record, story)
+    amend = _amend_held(record, story)
     record.events += amend.events["report"]
 
 
 def amend_held_with_no_pending_replace(record, story):
-    _without(record, _amend_held_in_a_crash(record, story).events["answer"])
+    _without(record, _amend_held(record, story).events["answer"])
+
+
+def amend_held_in_a_brief_pause(record, story):
+    _amend_held(record, story, "pause", stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def amend_held_for_a_drifting_clock(record, story):
+    _amend_held(record, story, "drift", 2 * firm.LEASE_TERM_S)
 
 
 def amend_held_with_no_crash(record, story):
-    _amend_held_in_a_crash(record, story)
+    _amend_held(record, story)
     _without(record, [event for event in record.events if event["event"] == "fault"])
 
 
@@ -378,13 +460,10 @@ def fill_never_booked(record, story):
     record.tables["fills"].remove(_filled(story).fills[0])
 
 
-def fills_lost_before_a_rejected_amend(record, story):
-    """Only the exchange's rejections of later amends show that the orders had arrived."""
+def fills_lost_unreported(record, story):
+    """Only the exchanges' history shows that the orders had arrived."""
     record.tables["fills"].clear()
     _without(record, story.events["report"])
-    record.events += [{**amend.answer, "event": "report", "kind": "amend_rejected",
-                       "quantity": amend.sent["quantity"]}
-                      for amend in story.approved if amend.first]
 
 
 def position_one_lot_out(record, story):
@@ -421,18 +500,26 @@ LIES = {
     rules.action_unlogged: (action_dropped,),
     approvals.unanswered: (answer_dropped, answer_garbled),
     approvals.unacknowledged: (acknowledgement_dropped,),
-    approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway),
+    approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway,
+                              lost_though_an_exchange_had_it),
     approvals.acknowledged_early: (acknowledged_with_one_keeper, acknowledged_before_the_sync),
     approvals.answered_uncopied: (copied_to_nobody,),
     approvals.double_charge: (repeat_approved_afresh,),
     approvals.changed_answer: (repeat_answered_differently,),
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
+    approvals.unknown_to_its_exchange: (fill_of_an_order_never_sent,
+                                        replaced_though_the_exchange_refused),
     approvals.denied_but_live: (filled_order_handed_back, refusal_exported_as_an_approval,
-                                traded_amend_called_untraded, replaced_amend_called_untraded),
-    approvals.withdrawn_but_live: (filled_order_exported_as_held, live_amend_exported_as_held,
+                                traded_amend_called_untraded, taken_amend_called_not_taken,
+                                taken_amend_called_absent, taken_amend_denied_later,
+                                taken_amend_called_rejected, replaced_forgotten_in_a_crash,
+                                replaced_forgotten_in_a_wipe,
+                                replaced_forgotten_though_sent_after_the_loss),
+    approvals.withdrawn_but_live: (filled_order_exported_as_held, taken_amend_exported_as_held,
                                    replaced_amend_exported_as_held,
-                                   amend_held_with_no_pending_replace, amend_held_with_no_crash),
+                                   amend_held_with_no_pending_replace, amend_held_in_a_brief_pause,
+                                   amend_held_for_a_drifting_clock, amend_held_with_no_crash),
     approvals.fix_out_of_order: (trade_before_new,),
     approvals.leaked_budget: (budget_never_returned,),
     approvals.reclaimed_late: (dead_gateway_still_holding,),
@@ -440,7 +527,7 @@ LIES = {
     reports.missed_report: (fill_unreported, end_unreported),
     reports.cancel_ignored: (cancel_dropped,),
     reports.fix_session_reset: (sequence_numbers_forgotten,),
-    fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_before_a_rejected_amend),
+    fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported),
     fills.wrong_books: (position_one_lot_out,),
     fills.fill_late: (one_lot_late,),
     fills.positions_unreadable: (shard_silent,),

@@ -48,8 +48,9 @@ def approval_on_stale_prices(story):
                 yield f"{request} was approved with no prices"
 
 
-def _excuses_a_new_life(fault):
-    return fault["action"] in DEATHS or fault["at"] - fault["began"] > OUTAGE_SURVIVED_S
+def excuses_a_new_life(fault):
+    return fault["action"] in DEATHS or (fault["action"] not in HANDICAPS
+                                         and fault["at"] - fault["began"] > OUTAGE_SURVIVED_S)
 
 
 def _has_host_stalled(story, start, end):
@@ -75,7 +76,7 @@ def given_up_without_cause(story):
     for before, after in new_lives(story):
         # One shard may give it up while another's lease still lets it approve.
         span = before.sent["at"] - firm.LEASE_TERM_S / 2, after.answer["at"]
-        if not (any(map(_excuses_a_new_life, story.gateway_faults(after, *span)))
+        if not (any(map(excuses_a_new_life, story.gateway_faults(after, *span)))
                 or _has_host_stalled(story, *span)):
             yield f"{after} found its gateway given up for dead"
 
@@ -83,7 +84,7 @@ def given_up_without_cause(story):
 def near_misses(story):
     """A gateway's outages that it must survive, though they took most of its lease."""
     return [fault for fault in story.events["fault"]
-            if fault["node"].startswith("gateway") and not _excuses_a_new_life(fault)
+            if fault["node"].startswith("gateway") and not excuses_a_new_life(fault)
             and fault["undone"] - fault["held"] > firm.LEASE_TERM_S / 2]
 
 

@@ -18,6 +18,11 @@ def decided_within(requests, start, end):
     return [each for each in requests if start < each.sent["at"] and each.answer["at"] < end]
 
 
+def approval_of(token):
+    """Its incarnation and serial, which is all that an exchange's history gives."""
+    return token.rsplit("-", 1)[0]
+
+
 def _is_from_an_exchange(report, way):
     if way == "fix":
         # After a crash, FIX also says Canceled of an order that never left.
@@ -38,9 +43,10 @@ class Request:
     voided: list = field(default_factory=list)  # Rows of approvals withdrawn before they left.
     held: list = field(default_factory=list)  # Rows whose gateway was lost before it decided.
     fills: list = field(default_factory=list)
+    at_exchange: set = field(default_factory=set)  # The kinds of event in the exchange's history.
     amends: list = field(default_factory=list)  # For a new order: all of its amends, in order.
     first: "Request" = None  # For an amend: the new order.
-    arrived_by: float = math.inf  # When it is known to have been at its exchange.
+    arrived_by: float = math.inf  # When its client can have known that it was at its exchange.
     has_arrived: bool = False
 
     def __str__(self):
@@ -72,14 +78,18 @@ class Request:
         return any(report["kind"] == "amended" for report in self.events["report"])
 
     @property
+    def news(self):
+        """When its client heard something that only an exchange can have said."""
+        return [report["at"] for report in self.events["report"]
+                if _is_from_an_exchange(report, self.sent["way"])]
+
+    @property
     def rows(self):
         return self.approvals + self.voided + self.held
 
     @property
     def token(self):
-        # FIX gives no tokens. A held row's says where the request came in its login, if it left.
-        rows = self.approvals or (self.held if self.is_approved else [])
-        return rows[0]["token"] if rows else (self.answer or {}).get("token")
+        return self.approvals[0]["token"] if self.approvals else (self.answer or {}).get("token")
 
     @property
     def incarnation(self):
@@ -140,7 +150,9 @@ class Story:
         self.shock_at = min((event["at"] for event in self.events["shock"]), default=math.inf)
         self.answer_when = self.events["start"][0]["answer_when"]
         self.strays = []  # Rows and reports that belong to no request.
+        self.unclaimed = []  # The exchanges' events that belong to none.
         self._gather(record)
+        self._gather_from_exchanges()
         self._link_amends()
         self._find_arrivals()
         self.approved = [each for each in self.requests.values() if each.is_approved]
@@ -201,6 +213,15 @@ class Story:
                 request = self.requests.get(event["tag"]) or by_token.get(event.get("token"))
                 (request.events[event["event"]] if request else self.strays).append(event)
 
+    def _gather_from_exchanges(self):
+        owners = {approval_of(each["token"]): request for request in self.requests.values()
+                  for each in request.rows + request.events["answer"] if each.get("token")}
+        for row in self.tables["exchanges"]:
+            if request := owners.get(row["approval"]):
+                request.at_exchange.add(row["event"])
+            else:
+                self.unclaimed.append(row)
+
     def _link_amends(self):
         for request in self.requests.values():
             if replaced := self.requests.get(request.sent["replaces"]):
@@ -208,7 +229,7 @@ class Story:
                 request.first.amends.append(request)
 
     def _find_arrivals(self):
-        """An exchange takes a login's requests in order, so news of one proves all before it."""
+        """An exchange takes a login's requests in order, so all before one must have arrived."""
         logins = collections.defaultdict(list)
         for request in self.requests.values():
             if request.token:
@@ -217,8 +238,6 @@ class Story:
         for login in logins.values():
             arrived_by, has_arrived = math.inf, False
             for _, request in sorted(login, key=lambda pair: -pair[0]):
-                news = [each["at"] for each in request.events["report"]
-                        if _is_from_an_exchange(each, request.sent["way"])]
-                arrived_by = min([arrived_by, *news])
-                has_arrived = has_arrived or bool(news or request.fills)
+                arrived_by = min([arrived_by, *request.news])
+                has_arrived = has_arrived or bool(request.at_exchange)
                 request.arrived_by, request.has_arrived = arrived_by, has_arrived

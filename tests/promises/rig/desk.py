@@ -6,6 +6,7 @@ import time
 
 import firm
 import record
+from rig import history
 from rig.console import Console
 
 PATIENCE_S = 60
@@ -101,10 +102,11 @@ def close_books(layout):
     log.write("left_open", orders=sum(each["open_orders"]
                                       for each in console.get("overview")["gateways"]))
     log.write("actions", text=layout.command("actions").stdout)
-    for table in record.TABLES:
+    for table in record.EXPORTS:
         done = layout.command("export", table, layout.record / f"{table}.csv")
         if done.returncode:
             raise RuntimeError(f"export {table}: {done.stderr}")
+    history.export(layout)
     price = firm.SHOCKED_PRICE if (layout.folder / "shocked").exists() else firm.OPENING_PRICE
     for books in finals:
         if firm.ACCOUNTS[books["account"]].kind in ("cash", "long"):

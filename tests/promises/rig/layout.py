@@ -84,6 +84,7 @@ class Layout:
         self.cluster_file = self.folder / "cluster.toml"
         self.data = self.folder / "data"
         self.record = self.folder / "record"
+        self.history = self.folder / "history"
         self._file = tomllib.loads(self.cluster_file.read_text())
         self.rings = self.folder / self._file["cluster"]["ring_folder"]
         self.answer_when = self._file["settings"]["answer_when"]

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import firm
 from rig import hooks
-from rig.layout import CLIENTS, EMBEDDED, write_csv, write_reference
+from rig.layout import CLIENTS, EMBEDDED, OUTSIDE_WORLD, write_csv, write_reference
 
 SUITE = Path(__file__).resolve().parents[1]
 DAMAGE_SPACING_BYTES = 300_000
@@ -31,9 +31,10 @@ class Processes:
         layout = self._layout
         if node == EMBEDDED:
             self.start_client(len(CLIENTS) - 1)
-        elif node == "feed:0":
+        elif node in OUTSIDE_WORLD:
+            # Only as a player does an exchange keep a history.
             self._spawn(node, layout.program, "play", node, self._ticks, "--linger", 7200,
-                        "--cluster", layout.cluster_file, "--history", layout.folder / "history",
+                        "--cluster", layout.cluster_file, "--history", layout.history,
                         "--start-at", self._feed_start)
         else:
             self._spawn(node, layout.program, "node", node, layout.cluster_file)
