@@ -10,6 +10,8 @@ namespace {
 using namespace history;
 
 constexpr std::int64_t wall_error_ns_max = 250'000'000;
+// How long a leader that has been replaced may go on running before it knows.
+constexpr std::int64_t deposed_ns_max = 1'000'000'000;
 constexpr std::size_t causes_max = 1 << 20;
 
 // Entry [a][b] is the most that clock a's offset can exceed clock b's.
@@ -134,28 +136,56 @@ private:
         });
     }
 
-    // A standby may apply an entry after the gateway does, so only a leader's traces are causes. A
-    // later renewal in the same term proves that the node was leading.
+    // The entries that a node traced while it led, with one list for each term. A later renewal in
+    // the same term proves that it was leading.
+    static std::vector<std::vector<const TraceRecord*>> entries_led(
+        const Source<TraceRecord>& log) {
+        struct Term {
+            std::size_t place = 0;
+            std::vector<const TraceRecord*> unproven;
+        };
+        std::vector<std::vector<const TraceRecord*>> terms;
+        std::map<std::uint32_t, Term> latest;  // By shard.
+        for (const TraceRecord& record : log.records) {
+            const Trace& trace = record.trace;
+            if (trace.kind == TraceKind::leading) {
+                latest[trace.subject] = {terms.size()};
+                terms.emplace_back();
+            }
+            const auto led = latest.find(trace.subject);
+            if (led == latest.end()) continue;
+            auto& [place, unproven] = led->second;
+            if (trace.kind == TraceKind::entry_applied) unproven.push_back(&record);
+            if (trace.kind != TraceKind::lease_renewed) continue;
+            terms[place].insert(terms[place].end(), unproven.begin(), unproven.end());
+            unproven.clear();
+        }
+        return terms;
+    }
+
+    // A standby may apply an entry after the gateway does, so only a leader's traces are causes.
+    // But a successor needs no word from it: a leader that wakes from a pause traces its last
+    // entries long after the others have applied them.
     void entries_precede_updates() {
+        std::map<std::uint32_t, std::size_t> terms_of_shard;
+        each_trace(TraceKind::leading,
+                   [&](const Trace& trace, Stamp) { ++terms_of_shard[trace.subject]; });
         Causes entries;
+        Causes announced;
         for (const auto& log : traces_) {
             const std::size_t clock = clock_of(*log.header);
-            std::map<std::uint32_t, std::vector<const TraceRecord*>> unproven;  // By shard led.
-            for (const TraceRecord& record : log.records) {
-                const Trace& trace = record.trace;
-                if (trace.kind == TraceKind::leading) unproven[trace.subject].clear();
-                const auto led = unproven.find(trace.subject);
-                if (led == unproven.end()) continue;
-                if (trace.kind == TraceKind::entry_applied) led->second.push_back(&record);
-                if (trace.kind != TraceKind::lease_renewed) continue;
-                for (const TraceRecord* entry : led->second) {
-                    entries[{trace.subject, entry->trace.values[0]}] = {clock, entry->time_ns};
+            for (const auto& term : entries_led(log)) {
+                for (const TraceRecord* entry : term) {
+                    const Causes::key_type key{entry->trace.subject, entry->trace.values[0]};
+                    entries[key] = {clock, entry->time_ns};
+                    const bool is_last = term.back()->time_ns - entry->time_ns < deposed_ns_max;
+                    if (is_last && terms_of_shard[entry->trace.subject] > 1) continue;
+                    announced[key] = entries[key];
                 }
-                led->second.clear();
             }
         }
         each_trace(TraceKind::entry_applied, [&](const Trace& trace, Stamp stamp) {
-            precedes(entries, {trace.subject, trace.values[0]}, stamp);
+            precedes(announced, {trace.subject, trace.values[0]}, stamp);
         });
         each_trace(TraceKind::update_applied, [&](const Trace& trace, Stamp stamp) {
             precedes(entries, {trace.subject, trace.values[1]}, stamp);
