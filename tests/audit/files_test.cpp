@@ -71,6 +71,17 @@ TEST(Shares, ACutHistoryGivesTheSameFindingsAsThatShareOfTheWhole) {
     EXPECT_THAT(audit(share, {.share_count = 2}).error(), HasSubstr("only the share 1/2"));
 }
 
+TEST(Shares, AChargeAtAPriceThatTheCutDroppedIsNoViolation) {
+    const support::TemporaryFolder folder;
+    Scene scene(history::Recorder(folder.path() / "whole"));
+    scene.tick(10, 101);
+    scene.tick(20, 100.6);
+    scene.order(2000, 1, {.side = Side::sell, .unit_charge = {10'060'000}});
+    EXPECT_EQ(violations_in(scene.audit()), Counts{});
+    ASSERT_TRUE(history::cut(folder.path() / "whole", folder.path() / "cut", {.tick_step = 0.005}));
+    EXPECT_EQ(violations_in(audit(history::load(folder.path() / "cut").value()).value()), Counts{});
+}
+
 TEST(Export, AnswersAreInTimeOrderAndNamesStayText) {
     const support::TemporaryFolder folder;
     Scene scene;

@@ -61,7 +61,7 @@ void Charges::check(std::int64_t time_ns, const OrderRecord& order, std::uint32_
     const auto covers = [&](Price underlying_price) {
         return charged + rounding >= need_of(order, contract, underlying_price) * (1 - rounding);
     };
-    if (covers(price)) return;
+    if (!evidence_.tape_is_whole || covers(price)) return;
 
     // A gateway may act on old prices, since its budget's cover allows for that.
     const Duration age = evidence_.settings.price_age_max + evidence_.settings.lease_term;

@@ -37,6 +37,8 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
       outages(read_outages(history, clocks)),
       clients(read_clients(history, clocks)),
       tape(read_tape(history, clocks, options.threads)),
+      tape_is_whole(std::ranges::all_of(sources_of<TickRecord>(history),
+                                        [](const auto& log) { return log.header->omitted == 0; })),
       orders(by_account<OrderRecord>(history, clocks, options)),
       order_events(by_account<OrderEvent>(history, clocks, options)),
       fills(by_account<FillRecord>(history, clocks, options)),

@@ -32,6 +32,7 @@ struct Evidence {
     std::vector<Outage> outages;
     std::vector<Client> clients;  // In the order of orders.sources().
     Tape tape;
+    bool tape_is_whole;  // No tick was dropped when the history was cut.
     Partition<history::OrderRecord> orders;
     Partition<history::OrderEvent> order_events;
     Partition<history::FillRecord> fills;
