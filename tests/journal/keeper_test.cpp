@@ -6,6 +6,8 @@
 
 #include <xxhash.h>
 
+#include <set>
+
 namespace headroom::journal {
 namespace {
 
@@ -158,6 +160,22 @@ TEST_F(Keepers, OneLossCausesOneResendHoweverLateItIsReported) {
     world.run_for(2s);
     EXPECT_GT(site.witness.last_saved(journal), before + 100);
     EXPECT_LT(entries_sent, 2 * (site.writing(0)->appended() - before));
+}
+
+TEST_F(Keepers, ADistantReaderIsNotSentEverythingSeveralTimes) {
+    world.run_for(10s);
+    site.load.running = false;
+    world.set_network({.delay_min = 80ms, .delay_max = 80ms});
+    std::vector<Index> sent;
+    world.on_send = [&](NodeId, NodeId to, Frame frame) {
+        if (to.role != Role::tool || frame.type != Fetched::type) return true;
+        sent.push_back(wire::decode<Fetched>(frame.body).value_or(Fetched{}).first);
+        return true;
+    };
+    EXPECT_TRUE(site.reads_back(journal));
+    const std::size_t batches = std::set(sent.begin(), sent.end()).size();
+    EXPECT_GT(batches, 10U);
+    EXPECT_LT(sent.size(), batches * 3 / 2);
 }
 
 TEST_F(Keepers, FullDisksNeverAcknowledge) {

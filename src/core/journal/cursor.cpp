@@ -7,7 +7,8 @@ namespace headroom::journal {
 namespace {
 constexpr std::size_t read_ahead_bytes = 2 << 20;
 constexpr Duration poll_interval = 10ms;
-constexpr Duration reply_timeout = 60ms;
+constexpr Duration reply_timeout_min = 60ms;
+constexpr Duration reply_timeout_max = 4s;
 constexpr Duration shun_for = 1s;
 }  // namespace
 
@@ -17,7 +18,8 @@ Cursor::Cursor(Host& host, const Topology& topology, JournalId journal, Index fi
       placement_(topology, journal),
       client_(host.random()),
       wanted_(std::max<Index>(first, 1)),
-      copy_(client_ % copy_count) {
+      copy_(client_ % copy_count),
+      reply_timeout_(reply_timeout_min) {
     INVARIANT(placement_.valid());
 }
 
@@ -42,6 +44,7 @@ bool Cursor::on_message(Instant now, NodeId from, Frame frame) {
 
 void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     shunned_until_[copy] = {};
+    adapt_timeout(now, reply);
     if (reply.first != wanted_) return;
     const Lineage& lineage = reply.state.lineage;
     const Index usable = std::max(reply.state.saved, common_prefix(accepted_, lineage));
@@ -61,14 +64,26 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     on_tick(now);
 }
 
+// Entries that come twice were slow, not lost, and asking yet again would clog a narrow link. A
+// dead keeper sends nothing twice, so it is still given up on quickly.
+void Cursor::adapt_timeout(Instant now, const Fetched& reply) {
+    if (reply.first < wanted_ && !reply.entries.empty()) {
+        reply_timeout_ = std::min(2 * reply_timeout_, reply_timeout_max);
+    } else if (reply.first == wanted_ && now - asked_at_ < reply_timeout_ / 4) {
+        reply_timeout_ = std::max(reply_timeout_ / 2, reply_timeout_min);
+    }
+}
+
 void Cursor::on_tick(Instant now) {
     if (now < ask_at_ || ready_bytes_ >= read_ahead_bytes) return;
     if (waiting_) {
         shunned_until_[copy_] = now + shun_for;
         turn_to_next_copy(now);
+    } else {
+        asked_at_ = now;
     }
     waiting_ = true;
-    ask_at_ = now + reply_timeout;
+    ask_at_ = now + reply_timeout_;
     const Index last = wanted_ <= accepted_.last ? accepted_.last : 0;
     host_.send(placement_.keeper(copy_), Fetch{client_, journal_, wanted_, last});
 }

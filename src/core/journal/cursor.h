@@ -31,6 +31,7 @@ public:
 
 private:
     void on_fetched(Instant now, std::size_t copy, Fetched& reply);
+    void adapt_timeout(Instant now, const Fetched& reply);
     void turn_to_next_copy(Instant now);
 
     Host& host_;
@@ -42,7 +43,9 @@ private:
     std::deque<Item> ready_;
     std::size_t ready_bytes_ = 0;
     std::size_t copy_;
+    Duration reply_timeout_;
     bool waiting_ = false;
+    Instant asked_at_;  // For the first time, for these entries.
     Instant ask_at_;
     std::array<Instant, copy_count> shunned_until_{};
 };
