@@ -108,6 +108,16 @@ TEST_F(Failure, ACrashedLeaderIsNotWaitedFor) {
     cluster().apply(Fault::start, leader);
 }
 
+TEST_F(Failure, OneBrokenConnectionUnseatsNobody) {
+    start();
+    const Duration began = world().now();
+    for (std::uint32_t turn = 0; turn < 100; ++turn) {
+        world().hang_up(cluster().leader(0), {Role::keeper, 0});
+        world().run_for(7ms);
+    }
+    EXPECT_TRUE(traced(TraceKind::leading, began).empty());
+}
+
 TEST_F(Failure, BrokenConnectionsUnseatNobodyWhoDialsAgain) {
     start();
     const Duration began = world().now();

@@ -150,7 +150,7 @@ def wrong_record(story):
 
 
 def unknown_to_its_exchange(story):
-    """The two checks that follow rest on the exchanges' history, so it must have no gaps."""
+    """The two checks that follow rest on the exchanges' history, so it must have all that clients heard."""
     for request in story.requests.values():
         if (request.news or request.fills) and not request.at_exchange:
             yield f"{request} had news from an exchange, and is in no exchange's history"
@@ -164,6 +164,12 @@ def _was_taken(request):
         return bool(request.at_exchange - {"amend_rejected"} or request.fills
                     or request.is_reported_amended)
     return bool(request.at_exchange or request.fills or request.has_arrived)
+
+
+def _was_live(request):
+    """Taken or, whatever the exchange's history says, due there while its order still rested."""
+    return _was_taken(request) or bool(
+        request.first and request.arrived_by < request.first.earliest_end)
 
 
 def _faults_before(story, request, fate):
@@ -214,7 +220,7 @@ def denied_but_live(story):
             is_recorded = any(row["source"] != "ring" for row in request.approvals)
         else:
             is_recorded = bool(request.approvals)
-        if is_recorded or request.is_acknowledged or _was_taken(request):
+        if is_recorded or request.is_acknowledged or _was_live(request):
             yield f"{request} was called {request.fate or reason}, but was approved"
 
 
@@ -225,7 +231,7 @@ def withdrawn_but_live(story):
             continue
         if story.answer_when == "recorded":
             yield f"{request} is exported as held back, and this setting holds nothing back"
-        elif (_was_taken(request) or request.fate == "approved"
+        elif (_was_live(request) or request.fate == "approved"
               or request.voided and request.at_exchange):
             yield f"{request} was live, and is exported as never sent"
         elif request.voided and (request.is_approved or request.fate in SAVED_FATES):

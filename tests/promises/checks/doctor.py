@@ -397,6 +397,7 @@ def _amend_held(record, story, action="kill", outage_s=0, is_taken=False):
     story.events["start"][0]["answer_when"] = "saved"
     amend = _unreported(record, _replacement(story))
     amend.approvals[0]["source"] = "held"
+    amend.first.sent["life_s"] = 0  # The order may have ended before the amend was due.
     if not is_taken:
         _never_sent(record, amend)
     _only_fault(record, amend, action, amend.answer["at"], amend.answer["at"] + outage_s)
@@ -406,6 +407,13 @@ def _amend_held(record, story, action="kill", outage_s=0, is_taken=False):
 
 def taken_amend_exported_as_held(record, story):
     _amend_held(record, story, is_taken=True)
+
+
+def live_amend_exported_as_held(record, story):
+    """Only the news of later orders shows that it was due while its order rested."""
+    order = _amend_held(record, story).first
+    order.sent["life_s"] = 1e6
+    _without(record, order.cancels)
 
 
 def replaced_amend_exported_as_held(record, story):
@@ -517,7 +525,7 @@ LIES = {
                                 replaced_forgotten_in_a_wipe,
                                 replaced_forgotten_though_sent_after_the_loss),
     approvals.withdrawn_but_live: (filled_order_exported_as_held, taken_amend_exported_as_held,
-                                   replaced_amend_exported_as_held,
+                                   live_amend_exported_as_held, replaced_amend_exported_as_held,
                                    amend_held_with_no_pending_replace, amend_held_in_a_brief_pause,
                                    amend_held_for_a_drifting_clock, amend_held_with_no_crash),
     approvals.fix_out_of_order: (trade_before_new,),

@@ -89,7 +89,9 @@ class Request:
 
     @property
     def token(self):
-        return self.approvals[0]["token"] if self.approvals else (self.answer or {}).get("token")
+        # FIX gives no tokens. A held row's says where the request came in its login, if it left.
+        rows = self.approvals or (self.held if self.is_approved else [])
+        return rows[0]["token"] if rows else (self.answer or {}).get("token")
 
     @property
     def incarnation(self):
