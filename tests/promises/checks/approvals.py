@@ -150,7 +150,7 @@ def wrong_record(story):
 
 
 def unknown_to_its_exchange(story):
-    """The two checks that follow rest on the exchanges' history, so it must have all that clients heard."""
+    """The two checks that follow rest on the history, so it must have all that clients heard."""
     for request in story.requests.values():
         if (request.news or request.fills) and not request.at_exchange:
             yield f"{request} had news from an exchange, and is in no exchange's history"
