@@ -55,6 +55,12 @@ def _may_die_with_its_machine(story, request):
     return bool(losses) and story.answer_when == "recorded"
 
 
+def _was_turned_down_at_its_gateway(request):
+    """Such an amend, of an order that has ended, is the one request that later ones overtake."""
+    return (request.first and not request.at_exchange and not _was_live(request)
+            and any(report["kind"] == "amend_rejected" for report in request.events["report"]))
+
+
 def lost_approval(story):
     for row in story.unclaimed:
         yield f"an exchange has {row['approval']} as {row['event']}, and it is in no record"
@@ -63,7 +69,7 @@ def lost_approval(story):
             continue
         if request.is_acknowledged:
             yield f"{request} was acknowledged, and is in no record"
-        elif request.has_arrived or request.fills:
+        elif request.fills or request.has_arrived and not _was_turned_down_at_its_gateway(request):
             yield f"{request} reached an exchange, and is in no record"
         elif request.is_approved and not _may_die_with_its_machine(story, request):
             yield f"{request} was answered, should have outlived its faults, and is in no record"

@@ -233,6 +233,35 @@ def lost_though_an_exchange_had_it(record, story):
     _without(record, order.events["answer"] + order.events["acknowledged"] + order.events["report"])
 
 
+def _amend_rejected_and_lost(record, story, action="wipe", is_sent=False, is_told=True):
+    """What the default setting allows. Each lie changes one thing in it."""
+    story.events["start"][0]["answer_when"] = "recorded"
+    amend = next(each for each in story.approved if each.first and each.approvals
+                 and each.sent["way"] == "binary" and each.is_reported_amended and not each.fills)
+    _unreported(record, amend)
+    record.tables["approvals"].remove(amend.approvals[0])
+    if not is_sent:
+        _never_sent(record, amend)
+    if is_told:
+        record.events.append({**amend.answer, "event": "report", "kind": "amend_rejected",
+                              "quantity": 0})
+    amend.first.sent["life_s"] = 0
+    _only_fault(record, amend, action, amend.answer["at"], amend.answer["at"])
+    return amend
+
+
+def rejected_amend_lost_though_an_exchange_had_it(record, story):
+    _amend_rejected_and_lost(record, story, is_sent=True)
+
+
+def rejected_amend_lost_in_a_crash(record, story):
+    _amend_rejected_and_lost(record, story, action="kill")
+
+
+def overtaken_amend_lost_with_no_rejection(record, story):
+    _amend_rejected_and_lost(record, story, is_told=False)
+
+
 def acknowledged_with_one_keeper(record, story):
     _fault_around(record, _approved(story), "pause", "keeper:0", "keeper:1")
 
@@ -509,7 +538,10 @@ LIES = {
     approvals.unanswered: (answer_dropped, answer_garbled),
     approvals.unacknowledged: (acknowledgement_dropped,),
     approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway,
-                              lost_though_an_exchange_had_it),
+                              lost_though_an_exchange_had_it,
+                              rejected_amend_lost_though_an_exchange_had_it,
+                              rejected_amend_lost_in_a_crash,
+                              overtaken_amend_lost_with_no_rejection),
     approvals.acknowledged_early: (acknowledged_with_one_keeper, acknowledged_before_the_sync),
     approvals.answered_uncopied: (copied_to_nobody,),
     approvals.double_charge: (repeat_approved_afresh,),
