@@ -50,6 +50,7 @@ send, and 60 gateways made some 20 sends and receives each in every 500 us.
 | --- | --- | --- |
 | Ledgers, keepers and exchanges look at their sockets at most every 180 us | 23% of the agents' time was the kernel waking the process that they had written to | That fell to 7%. The agents took 5.2 cores in place of 6.2, and risk runs 2.2 in place of 0.4 |
 | Level the busiest accounts first, 192 in a turn, from one array | Turns of 30 ms in a shock, in which busy accounts queued behind quiet ones | On simulated time, with a leader killed: longest turn 13.5 to 5.4 ms, CPU in the fall 367 to 286 ms. Denials there did not move (75,542 and 75,252), since simulated nodes never queue |
+| Half of the risk slots on the centre's cores | 3.7 cores stood idle, risk runs got 2, and simulation says that more runs deny less | 17 and 16 runs in 10 s for 12 and 12, but denied 21,928 and 16,335 for 21,814 and 15,800, and fill lag p99 46 and 75 ms for 30 and 25. Not taken |
 | Ten cores for the check threads in place of twelve | The rest of the machine is full | Missed 23,174, 17,684 and 22,135 against 22,734, 17,433 and 23,132. Not taken |
 
 The check and the agent are in [gateway-hot-path.md](gateway-hot-path.md), and failover in

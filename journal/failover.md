@@ -49,11 +49,48 @@ runs of 20 s, fills were up to 3.2 s late, four reclaims of eight took over 2 s,
 violations. An exchange needs nine tenths of a core. Once behind, its turns grew long, and it sent only one
 batch in a turn, so it never caught up. It now sends all that is due, and has its core back.
 
+## Two slow seeds in thirteen
+
+Seed 7200 took 2,115 ms, and 7500 took 854, with a reclaim of 2,046. Neither was slow again: 439 ms, and 427
+and 426. But with faults, logs and traces on one time line, the runs showed four weaknesses.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A restarted keeper took 370 to 510 ms to count, and the next keeper's fault may come after 300. That is what hit 7200. | It read its open segments first and asked its peers afterwards. If one had gone by then, nothing was saved until it was back. | It asks while it reads, and keeps the reports until it is done. To the protocol that is only a slow network. |
+| Both slow failovers of 7500 went to a node that led another shard, past an idle one. From election to first grant it took 120 to 170 ms, against 20 to 80. | The idle node had resigned while wholly cut off, and so stood last for 5 s. | A resignation is forgotten if the keepers were unreachable too. |
+| A hand-back during a gateway's last lease made a reclaim 1,577 ms. | A new leader waits a whole term. | No hand-back while a gateway is silent. |
+| The worst case, a kill in the shock, waited 200 ms for a process that was known to be gone. | Nobody looked at the closed sockets. | Keepers count a hang-up as all but two heartbeats of the silence. |
+
+A busy successor on a stalled host is our guess for the 854 ms. It is not proved.
+
+Ten new seeds of `chaos`, 7700 to 7709, alternately; medians and ranges:
+
+| | `failover_ms_max` | `reclaim_ms_max` | `shock_yield_1s` | Missed |
+| --- | --- | --- | --- | --- |
+| Before | 331 (305 to 418) | 1,474 (1,402 to 1,531) | 0.83 (0.78 to 0.88) | 58,858 |
+| After | 324 (278 to 372) | 1,345 (1,296 to 1,742) | 0.87 (0.81 to 0.90) | 57,904 |
+
+So the old code met the targets on these seeds too, and the maximum hardly moved: it is now set by pauses and
+cuts, which give no hang-up. A kill at peak went from 256 ms to 130.
+
+Options not taken:
+
+- **Smaller segments**, to read less at a start. At 16 MiB a keeper would make over a hundred thousand files a day.
+- **A witness in shared memory**, to prove that a restarted keeper's disk is current. It would need no peers at
+  all, but adds a second way to be trusted to the one place where a mistake loses data.
+- **A record that a lease is lapsing**, so that a successor need not wait a whole term. Older standbys could not
+  read the journal, and it helps only when a gateway and then a leader fail within a second.
+
+Two of these changes were wrong at first. With no heartbeats of grace, hang-ups at all three keepers unseated a
+healthy leader up to 9 times in 200. And a new rule, that a successor which reaches no gateway hands over, made
+the last ledger of three hand over to itself 17 times in 23 s while most gateways were down. It now tries once a
+minute.
+
 ## What is left
 
-On a host that took cores away for 10 to 100 s in each run, failover was over 500 ms in three runs of six,
-and reclaim over 2 s in five. In one more run there, saving stopped for over 2 s. The same commit met both
-targets on three of those seeds on another host. In the final ten seeds, one failover took 2,115 ms, because
-a restarting keeper must hear from both peers and one of them was paused. Two keepers out of three is more
-than the design covers; five copies would cover it. Of three more seeds, 7500 took 854 ms on a quiet host. We kept
-no logs of it, and it is the next thing to trace.
+With three ledger nodes, shards pile up on one thread. A takeover there is a dozen turns of 25 ms, because the
+node is still reading 60 first reports for the last one, at about 1 ms each. A thread for each shard would mend
+that; six nodes are the same thing with less code.
+
+A host that takes cores away for seconds breaks both targets. So does losing two keepers of three, which five
+copies would cover.

@@ -121,6 +121,9 @@ also too slow for the spikes, so 23% of answers were late at 3M and 64% at 4M.
   that may have been the cause. Every record now counts toward one allowance for the turn.
 - Prefetching gained less than it promised. The samples just moved from the loads to the prefetch
   instructions, which suggests that the wait is for the page tables and not for the data.
+- Two of those prefetches were never in the binary. g++ 12 takes a function that only prefetches for pure, and
+  drops the calls. With them restored, three alternating pairs of `peak` missed 19,355, 31,072 and 24,587, against
+  24,997, 20,373 and 28,650: no difference that the host's noise lets through.
 - Writing the sweep without branches changed nothing: the compiler put them back. Two loops worked.
 - A first comparison showed the journal at 39 ns before and 20 after. The two ran minutes apart, and
   half of that gain was the machine.

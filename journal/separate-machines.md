@@ -4,7 +4,7 @@ Three claims need real machines: that syncs survive a power cut, that 60 gateway
 orders a second, and that the audit can align many clocks. All three held. But **two runs without
 faults failed their audit**, and the runs showed faults that loopback had hidden.
 
-Every figure is from one run at 345792d, on up to 84 AMD EPYC virtual machines: 60 gateways with 2
+The [last section](#the-second-visit) repeats them on the mended code. Until then, every figure is from one run at 345792d, on up to 84 AMD EPYC virtual machines: 60 gateways with 2
 cores (a few with 3 or 4), and with 4 cores each, 6 ledgers, 6 keepers, 4 or 6 exchanges and 3 price
 relays. Risk had 14 cores. Traffic went through tunnels that use the machines' own cores, with a round
 trip of 2 ms or longer, and processors can differ by a factor of two. So counts mean more than times.
@@ -99,6 +99,8 @@ two gateways could share a machine, and lateness is left out.
 | 60 | 3, again | 12,690 | 8.3, 19 | 58 | 33,040 | 0.66 | clean |
 | 60 | 12 | 14,280 | 9.2, 25 | 45 | 98,080 | 0.61 | clean |
 
+![Scaling](scaling.png)
+
 More shards deny no fewer orders. One shard carries 2M a second, but on a full core and with late
 fills. With 12, on six nodes, one gateway lost its lease without a fault. With 120 gateways the storm
 caused over a quarter of the denials.
@@ -138,7 +140,46 @@ never told to cancel. It now cancels at all before it judges any.
   cluster file, or it counts the new gateway's budget as leaked, and the workload as a folder, because a
   named one changes with the number of gateways.
 
-Not run at this size: partitions, a replaced keeper or ledger, a cut of every machine at once, and
-the fixes named above. We meant to repeat the runs at fc57a73, but could not get the machines. So we
-don't know whether the two failed layouts now settle, whether a healthy gateway still loses its lease
-after a failover, or how many answers are late with 60 gateways of 4 cores.
+## The second visit
+
+Eighteen runs at c0edab1, on three layouts. *Tight* is 26 machines, with 60 sleeping gateways on 11 of them, and
+two exchanges, or two keepers and a relay, on each of the central ones. *Own* gives each gateway a machine of 4 or
+8 cores. *Wide*, 87 machines, gives every central role one too. In each shock a gateway lost power, and then the
+first shard's leader failed. [performance.md](../docs/performance.md#separate-machines) has eight of the nine
+wide runs.
+
+| layout | run | denied | failover | reclaim | clock doubt, ms | over the true limit after 5 ms | audit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| tight | power cut, 2M, two seeds | 33,297; 28,642 | 317; 295 | 1,165; 1,160 | 4.6; 5.3 | 1,464; 26 | clean |
+| tight | power cut, 4M | 46,969 | 337 | 1,158 | 6.0 | 109 | clean |
+| tight | leader cut off | 43,428 | 343 | 1,222 | 6.1 | 8,978 | clean |
+| tight | leader frozen | | | | 5,584 | | **failed** |
+| tight | `peak`, 3 shards | 11,936 | | | 5.3 | 0 | clean |
+| tight | `peak`, 120 gateways | 18,837 | | | 8.8 | 0 | clean |
+| own | power cut, 2M | 87,894 | 372 | 1,677 | 8.9 | 42 | clean |
+| own | `peak` | 38,948 | | | 10.8 | | clean |
+| wide | `peak`, 3 shards | 13,149 | | | 106 | 0 | clean, but weak |
+| tight, at 0821b88 | leader frozen: the failed seed; a new one | 40,680; 33,790 | 357; 358 | 1,267; 1,230 | 7.6; 7.5 | 0; 0 | clean |
+| tight, at 0821b88 | leader cut off | 49,920 | 334 | 1,206 | 8.7 | 671 | clean |
+
+**Neither old failure came back.** No healthy gateway lost a lease in twelve faults of a leader, and the two
+layouts that had not settled did so twice each. But we ran no control with the old code, and the gateways had more
+cores, so this does not say which change did it. Links still stall: seven were replaced outside the partitions.
+A run had up to 310 TCP timeouts against at most 16 window probes, so plain loss may have mattered more than the
+narrow window that we had blamed.
+
+**The failed audit was the audit's fault.** The frozen leader woke, read acknowledgements that had waited in its
+sockets, and traced eight entries 3 s after its successor had applied them. Taken as causes, those contradicted
+every other bound, and the clocks were moved by seconds: 60 false `stale_approval`s. With only those traces
+retimed, the same history was clean. A term's last second no longer bounds a standby's clock. While looking, we
+found that a history cut with `--tick-step` gave thousands of false `undercharge`s too.
+
+**One run took 80 s to settle,** and keepers closed the reader's connections as too far behind. A reader asked
+again after 60 ms whatever the link: the resend storm once more, in another place. On a simulated round trip of
+160 ms it was sent 92 batches for 31. It now lengthens its wait when something comes twice.
+
+**Prices suffer from neighbours.** On *own*, all gateways at once refused orders as `prices_stale`, for up to
+1.3 s. The feed shared a nearly full machine with two exchanges, which is the likely cause. On *wide* it never
+happened. The approvals over the true limit on *tight* point the same way; we did not trace them.
+
+Not run at this size: a replaced keeper or ledger, and a cut of every machine at once. Six machines have had both.
