@@ -254,6 +254,19 @@ def rejected_amend_lost_though_an_exchange_had_it(record, story):
     _amend_rejected_and_lost(record, story, is_sent=True)
 
 
+def rejected_amend_lost_though_an_exchange_rejected_it(record, story):
+    approval = approval_of(_amend_rejected_and_lost(record, story, is_sent=True).token)
+    for row in record.tables["exchanges"]:
+        if row["approval"] == approval:
+            row["event"] = "amend_rejected"
+
+
+def rejected_amend_lost_while_its_order_rested(record, story):
+    order = _amend_rejected_and_lost(record, story).first
+    order.sent["life_s"] = 1e6
+    _without(record, order.cancels)
+
+
 def rejected_amend_lost_in_a_crash(record, story):
     _amend_rejected_and_lost(record, story, action="kill")
 
@@ -540,6 +553,8 @@ LIES = {
     approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway,
                               lost_though_an_exchange_had_it,
                               rejected_amend_lost_though_an_exchange_had_it,
+                              rejected_amend_lost_though_an_exchange_rejected_it,
+                              rejected_amend_lost_while_its_order_rested,
                               rejected_amend_lost_in_a_crash,
                               overtaken_amend_lost_with_no_rejection),
     approvals.acknowledged_early: (acknowledged_with_one_keeper, acknowledged_before_the_sync),
