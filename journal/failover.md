@@ -88,7 +88,7 @@ minute.
 
 ## What is left
 
-With three ledger nodes, shards pile up on one thread. A takeover there is a dozen turns of 25 ms, because the
+With three ledger nodes, shards pile up on one thread, and the slowest failovers of four seeds took 508 to 691 ms. A takeover there is a dozen turns of 25 ms, because the
 node is still reading 60 first reports for the last one, at about 1 ms each. A thread for each shard would mend
 that; six nodes are the same thing with less code.
 
