@@ -1,0 +1,590 @@
+"""Small lies to plant in a record, and the check that must catch each."""
+
+import math
+
+import firm
+from checks import approvals, fills, limits, reports, rules, stops
+from checks.story import DEATHS, approval_of
+
+FATE_DELAY_S = 60  # From a request to a planted fate: after all else that its client heard.
+
+
+def _approved(story, wanted=lambda request: True):
+    """An ordinary order that all went well for."""
+    return next(order for order in story.orders if order.is_approved and order.approvals
+                and order.is_acknowledged and not order.amends and not order.fate
+                and not story.faults_after(order, DEATHS) and wanted(order))
+
+
+def _filled(story):
+    return _approved(story, lambda order: order.reports("fill") and order.sent["way"] == "fix")
+
+
+def _without(record, events):
+    gone = {id(event) for event in events}
+    record.events[:] = [event for event in record.events if id(event) not in gone]
+
+
+def _never_sent(record, request):
+    approval = approval_of(request.token)
+    record.tables["exchanges"][:] = [row for row in record.tables["exchanges"]
+                                     if row["approval"] != approval]
+
+
+def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
+    start, end = request.sent["at"] - lead_s - 0.001, math.inf
+    record.events += [{"event": "fault", "action": action, "node": node, "began": start,
+                       "held": start, "undone": end, "at": end} for node in nodes]
+
+
+def _rule_throughout(record, kind, target, **fields):
+    record.events.append({"event": "rule", "kind": kind, "target": target, "began": 0, "held": 0,
+                          "undone": math.inf, "at": math.inf, **fields})
+
+
+def one_lot_over_the_limit(record, story):
+    request, exposure, limit = min(
+        (room for room in limits.rooms(story) if not room[0].sent["replaces"]
+         and room[0].has_arrived and room[0].earliest_end > room[0].answer["at"]
+         and not room[0].amends),
+        key=lambda room: room[2] - room[1])
+    request.sent["quantity"] += (limit - exposure) // request.unit_charge + 1
+
+
+def shock_ignored(record, story):
+    """As if prices had fallen at the start, and budgets had stayed as they were."""
+    story.events["shock"][0]["at"] = story.events["start"][0]["at"] - firm.LEASE_TERM_S
+
+
+def withdrawal_ignored(record, story):
+    withdrawal = story.events["transfer"][0]
+    record.events.append({**withdrawal, "amount": -firm.ACCOUNTS[withdrawal["account"]].equity})
+
+
+def cap_ignored(record, story):
+    _rule_throughout(record, "cap", "cash-0", amount=0)
+
+
+def charged_too_little(record, story):
+    order = _approved(story, lambda order: order.account.kind == "roomy")
+    order.approvals[0]["token"] = f"{approval_of(order.token)}-{order.unit_charge * 9 // 10}"
+
+
+def one_lot_closed_twice(record, story):
+    request, lots = max((pair for pair in limits.closed_lots(story)
+                         if pair[0].has_arrived and not pair[0].first and not pair[0].amends
+                         and pair[0].earliest_end > pair[0].answer["at"]), key=lambda pair: pair[1])
+    request.sent["quantity"] += request.account.position - lots + 1
+
+
+def approved_while_cut_off(record, story):
+    order = _approved(story)
+    _fault_around(record, order, "cut", f"gateway:{order.sent['gateway']}")
+
+
+def approved_with_nothing_saved(record, story):
+    _fault_around(record, _approved(story), "pause", "keeper:0", "keeper:1")
+
+
+def approved_with_no_feed(record, story):
+    _fault_around(record, _approved(story), "pause", "feed:0", lead_s=firm.PRICE_AGE_MAX_S)
+
+
+def approved_while_deaf(record, story):
+    order = _approved(story)
+    _fault_around(record, order, "cut_in", f"gateway:{order.sent['gateway']}",
+                  lead_s=firm.PRICE_AGE_MAX_S)
+
+
+def _given_up_after(record, story, action, node=None, silence_s=0):
+    """Leaves one new incarnation, after nothing but a fault that is just short enough."""
+    before, after = next(stops.new_lives(story))
+    start = before.answer["at"]
+    _without(record, story.events["fault"] + [
+        sent for sent in story.events["sent"] if sent["at"] > before.sent["at"]
+        and sent is not after.sent or sent["gateway"] != after.sent["gateway"]])
+    after.sent["at"] = before.sent["at"] + silence_s
+    after.answer["at"] = max(start, after.sent["at"]) + 0.001
+    if action:
+        end = start + stops.OUTAGE_SURVIVED_S - 0.001
+        record.events.append({"event": "fault", "action": action, "began": start, "held": start,
+                              "node": node or f"gateway:{after.sent['gateway']}",
+                              "undone": end, "at": end})
+
+
+def given_up_in_a_brief_pause(record, story):
+    for fault in story.events["fault"]:
+        if fault["node"].startswith("gateway"):
+            fault.update(action="pause", at=fault["began"] + stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def given_up_in_a_brief_cut_with_clients_silent(record, story):
+    _given_up_after(record, story, "cut", silence_s=firm.LEASE_TERM_S)
+
+
+def given_up_for_a_leader_with_clients_silent(record, story):
+    _given_up_after(record, story, "kill", "ledger:0", silence_s=firm.LEASE_TERM_S)
+
+
+def given_up_in_a_brief_stall(record, story):
+    _given_up_after(record, story, None, silence_s=stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def given_up_with_no_fault(record, story):
+    _without(record, story.events["fault"])
+
+
+def approved_while_halted(record, story):
+    _rule_throughout(record, "desk", "roomy")
+
+
+def approved_while_restricted(record, story):
+    _rule_throughout(record, "symbol", _approved(story).account.symbol)
+
+
+def approved_though_too_large(record, story):
+    _rule_throughout(record, "quantity", max(each.sent["quantity"] for each in story.approved) - 1)
+
+
+def blocked_with_room(record, story):
+    _approved(story).answer["reason"] = "no_headroom"
+
+
+def blocked_by_a_lifted_rule(record, story):
+    calm_at = story.events["calm"][0]["at"]
+    _approved(story, lambda order: order.sent["at"] > calm_at).answer["reason"] = "kill_switch"
+
+
+def action_dropped(record, story):
+    listing = story.events["actions"][0]
+    listing["text"] = listing["text"].replace(story.events["command"][0]["why"], "")
+
+
+def order_left_after_a_deficit(record, story):
+    story.events["left_open"][0]["orders"] = 1
+
+
+def exposure_left_over(record, story):
+    story.events["final"][0]["exposure"] = 1
+
+
+def cancelled_early(record, story, way="binary"):
+    order = _approved(story, lambda order: order.reports("cancelled") and not order.account.is_swept
+                      and order.sent["way"] == way and order.has_arrived)
+    order.reports("cancelled")[0]["at"] = order.earliest_end - 0.001
+
+
+def fix_order_cancelled_early(record, story):
+    cancelled_early(record, story, "fix")
+
+
+def refused_after_the_faults(record, story):
+    for answer in story.events["answer"]:
+        if answer["at"] > story.events["calm"][0]["at"] and answer["source"] == "client-2":
+            answer["reason"] = "lease_expired"
+
+
+def stalled_by_a_gateway_and_a_leader(record, story):
+    """After the last order, so that nothing is approved meanwhile."""
+    start = record.events[-1]["at"] + 1
+    end = start + 2 * firm.LEASE_TERM_S
+    record.events += [{"event": "fault", "action": action, "node": node, "began": start,
+                       "held": start, "undone": end, "at": end}
+                      for action, node in (("cut", "gateway:0"), ("kill", "ledger:0"),
+                                           ("drift", "ledger:1"))]
+
+
+def one_shard_stalled(record, story):
+    """Each client's last approval moves to another shard's account, so the firm trades on."""
+    orders = [order for order in story.orders if order.is_approved and order.is_acknowledged]
+    _without(record, story.events["fault"])
+    _fault_around(record, orders[0], "kill", "ledger:0", lead_s=firm.LEASE_TERM_S)
+    for answer in story.events["answer"]:
+        answer["reason"] = "lease_expired"
+    for order in {order.sent["source"]: order for order in orders}.values():
+        order.sent["account"], order.answer["reason"] = "roomy-1", "none"
+
+
+def answer_dropped(record, story):
+    order = _approved(story)
+    _without(record, order.events["answer"] + order.events["acknowledged"])
+
+
+def answer_garbled(record, story):
+    _approved(story).answer["reason"] = "perhaps"
+
+
+def acknowledgement_dropped(record, story):
+    _without(record, _approved(story).events["acknowledged"])
+
+
+def record_dropped(record, story):
+    record.tables["approvals"].remove(_approved(story).approvals[0])
+
+
+def lost_though_an_exchange_had_it(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "fix" and not order.fills)
+    record.tables["approvals"].remove(order.approvals[0])
+    _without(record, order.events["answer"] + order.events["acknowledged"] + order.events["report"])
+
+
+def _amend_rejected_and_lost(record, story, action="wipe", is_sent=False, is_told=True):
+    """What the default setting allows. Each lie changes one thing in it."""
+    story.events["start"][0]["answer_when"] = "recorded"
+    amend = next(each for each in story.approved if each.first and each.approvals
+                 and each.sent["way"] == "binary" and each.is_reported_amended and not each.fills)
+    _unreported(record, amend)
+    record.tables["approvals"].remove(amend.approvals[0])
+    if not is_sent:
+        _never_sent(record, amend)
+    if is_told:
+        record.events.append({**amend.answer, "event": "report", "kind": "amend_rejected",
+                              "quantity": 0})
+    amend.first.sent["life_s"] = 0
+    _only_fault(record, amend, action, amend.answer["at"], amend.answer["at"])
+    return amend
+
+
+def rejected_amend_lost_though_an_exchange_had_it(record, story):
+    _amend_rejected_and_lost(record, story, is_sent=True)
+
+
+def rejected_amend_lost_though_an_exchange_rejected_it(record, story):
+    approval = approval_of(_amend_rejected_and_lost(record, story, is_sent=True).token)
+    for row in record.tables["exchanges"]:
+        if row["approval"] == approval:
+            row["event"] = "amend_rejected"
+
+
+def rejected_amend_lost_while_its_order_rested(record, story):
+    order = _amend_rejected_and_lost(record, story).first
+    order.sent["life_s"] = 1e6
+    _without(record, order.cancels)
+
+
+def rejected_amend_lost_in_a_crash(record, story):
+    _amend_rejected_and_lost(record, story, action="kill")
+
+
+def overtaken_amend_lost_with_no_rejection(record, story):
+    _amend_rejected_and_lost(record, story, is_told=False)
+
+
+def acknowledged_with_one_keeper(record, story):
+    _fault_around(record, _approved(story), "pause", "keeper:0", "keeper:1")
+
+
+def acknowledged_before_the_sync(record, story):
+    order = _approved(story)
+    order.events["acknowledged"][0]["at"] = order.sent["at"] + firm.SLOW_SYNC_S - 0.001
+    _fault_around(record, order, "slow_disk", "keeper:0", "keeper:1")
+
+
+def copied_to_nobody(record, story):
+    story.events["start"][0]["answer_when"] = "copied"
+    _fault_around(record, _approved(story), "kill", *approvals.KEEPERS, lead_s=0)
+
+
+def copy_lost_with_the_gateway(record, story):
+    story.events["start"][0]["answer_when"] = "copied"
+    order = _approved(story, lambda order: not order.fills)
+    _never_sent(record, order)
+    record.tables["approvals"].remove(order.approvals[0])
+    order.answer.pop("token", None)
+    _without(record, story.events["fault"] + order.events["acknowledged"] + order.events["report"])
+    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}", lead_s=-0.1)
+
+
+def fill_unreported(record, story):
+    order = next(each for each in reports.owed_reports(story) if each.told)
+    _without(record, order.reports("fill"))
+
+
+def end_unreported(record, story):
+    order = next(each for each in reports.owed_reports(story)
+                 if each.sent["way"] == "binary" and not each.told)
+    _without(record, order.reports("cancelled", "rejected"))
+
+
+def cancel_dropped(record, story):
+    order = next(each for each in reports.timely_cancels(story) if each.reports("cancelled"))
+    for report in order.reports("cancelled"):
+        report["at"] = order.scripted_end
+
+
+def sequence_numbers_forgotten(record, story):
+    record.events.append({"event": "reset", "gateway": 0, "at": story.events["start"][0]["at"]})
+
+
+def repeat_approved_afresh(record, story):
+    record.tables["approvals"].append({**_approved(story).approvals[0], "token": "1-1-1"})
+
+
+def repeat_answered_differently(record, story):
+    record.events.append({**_approved(story).answer, "reason": "no_headroom"})
+
+
+def called_approved_then_denied(record, story):
+    answer = _approved(story).answer
+    record.events += [{**answer, "event": "fate", "fate": fate} for fate in ("approved", "denied")]
+
+
+def quantity_misrecorded(record, story):
+    _approved(story).approvals[0]["quantity"] += "0"
+
+
+def filled_order_handed_back(record, story):
+    record.events.append({**_filled(story).answer, "event": "fate", "fate": "absent"})
+
+
+def refusal_exported_as_an_approval(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "binary")
+    order.answer["reason"] = "deadline_passed"
+    _without(record, order.events["acknowledged"])
+    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}", lead_s=-0.1)
+
+
+def filled_order_exported_as_held(record, story):
+    story.events["start"][0]["answer_when"] = "saved"
+    _filled(story).approvals[0]["source"] = "held"
+
+
+def fill_of_an_order_never_sent(record, story):
+    _never_sent(record, _filled(story))
+
+
+def _replacement(story, has_traded=False):
+    return next(each for each in story.approved if each.first and each.approvals and not each.fate
+                and each.sent["way"] == "fix" and each.is_reported_amended
+                and bool(each.fills) == has_traded and not story.faults_after(each, DEATHS))
+
+
+def _unreported(record, amend):
+    """Only the exchange's history then shows that it took effect."""
+    _without(record, amend.events["acknowledged"] + amend.events["report"])
+    return amend
+
+
+def _tell(record, amend, fate, text="approved, but the order has ended"):
+    record.events.append({**amend.answer, "event": "fate", "fate": fate, "text": text,
+                          "at": amend.sent["at"] + FATE_DELAY_S})
+
+
+def _only_fault(record, amend, action, began, undone):
+    _without(record, [event for event in record.events if event["event"] == "fault"])
+    record.events.append({"event": "fault", "action": action, "began": began, "held": began,
+                          "node": f"gateway:{amend.sent['gateway']}",
+                          "undone": undone, "at": undone})
+
+
+def replaced_though_the_exchange_refused(record, story):
+    approval = approval_of(_replacement(story).token)
+    for row in record.tables["exchanges"]:
+        if row["approval"] == approval:
+            row["event"] = "amend_rejected"
+
+
+def traded_amend_called_untraded(record, story):
+    _tell(record, _unreported(record, _replacement(story, has_traded=True)), "untraded")
+
+
+def taken_amend_called_not_taken(record, story):
+    _tell(record, _unreported(record, _replacement(story)), "untraded",
+          "approved, but not taken by the exchange")
+
+
+def taken_amend_called_absent(record, story):
+    amend = _unreported(record, _replacement(story))
+    amend.approvals[0]["source"] = "ring"
+    _tell(record, amend, "absent", "refuse-unavailable: gateway_down")
+
+
+def taken_amend_denied_later(record, story):
+    record.events.append({**_replacement(story).answer, "reason": "no_headroom"})
+
+
+def taken_amend_called_rejected(record, story):
+    amend = _unreported(record, _replacement(story))
+    record.events.append({**amend.answer, "event": "report", "kind": "amend_rejected"})
+
+
+def _settled_again(record, story, action="rollback", loss_after_s=0.001):
+    """What docs/fix.md allows after a Replaced. Each lie changes one thing in it."""
+    amend = _replacement(story)
+    replaced = next(each for each in amend.events["report"] if each["kind"] == "amended")
+    loss_at = replaced["at"] + loss_after_s
+    _only_fault(record, amend, action, loss_at, loss_at)
+    _tell(record, amend, "untraded")
+
+
+def replaced_forgotten_in_a_crash(record, story):
+    _settled_again(record, story, "kill")
+
+
+def replaced_forgotten_in_a_wipe(record, story):
+    _settled_again(record, story, "wipe")
+
+
+def replaced_forgotten_though_sent_after_the_loss(record, story):
+    _settled_again(record, story, loss_after_s=-1e-6)
+
+
+def _amend_held(record, story, action="kill", outage_s=0, is_taken=False):
+    """What docs/fix.md allows. Each lie changes one thing in it."""
+    story.events["start"][0]["answer_when"] = "saved"
+    amend = _unreported(record, _replacement(story))
+    amend.approvals[0]["source"] = "held"
+    amend.first.sent["life_s"] = 0  # The order may have ended before the amend was due.
+    if not is_taken:
+        _never_sent(record, amend)
+    _only_fault(record, amend, action, amend.answer["at"], amend.answer["at"] + outage_s)
+    _tell(record, amend, "untraded")
+    return amend
+
+
+def taken_amend_exported_as_held(record, story):
+    _amend_held(record, story, is_taken=True)
+
+
+def live_amend_exported_as_held(record, story):
+    """Only the news of later orders shows that it was due while its order rested."""
+    order = _amend_held(record, story).first
+    order.sent["life_s"] = 1e6
+    _without(record, order.cancels)
+
+
+def replaced_amend_exported_as_held(record, story):
+    amend = _amend_held(record, story)
+    record.events += amend.events["report"]
+
+
+def amend_held_with_no_pending_replace(record, story):
+    _without(record, _amend_held(record, story).events["answer"])
+
+
+def amend_held_in_a_brief_pause(record, story):
+    _amend_held(record, story, "pause", stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def amend_held_for_a_drifting_clock(record, story):
+    _amend_held(record, story, "drift", 2 * firm.LEASE_TERM_S)
+
+
+def amend_held_with_no_crash(record, story):
+    _amend_held(record, story)
+    _without(record, [event for event in record.events if event["event"] == "fault"])
+
+
+def trade_before_new(record, story):
+    order = _filled(story)
+    order.reports("fill")[0]["at"] = order.events["acknowledged"][0]["at"] - 0.001
+
+
+def budget_never_returned(record, story):
+    next(probe for probe in story.events["probe"] if probe["fits"])["exit_code"] = 3
+
+
+def dead_gateway_still_holding(record, story):
+    order = _approved(story, lambda order: "token" in order.answer)
+    _without(record, story.events["fault"])
+    died_at = order.answer["at"] + 0.001
+    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}",
+                  lead_s=order.sent["at"] - died_at - 0.001)
+    for seen in story.events["seen"]:
+        seen["holders"] = []
+    late = next(seen for seen in story.events["seen"]
+                if seen["began"] > died_at + firm.RECLAIM_DEADLINE_S)
+    late["holders"] = [order.incarnation]
+
+
+def fill_booked_twice(record, story):
+    record.tables["fills"].append({**_filled(story).fills[0], "fill": "another"})
+
+
+def fill_never_booked(record, story):
+    record.tables["fills"].remove(_filled(story).fills[0])
+
+
+def fills_lost_unreported(record, story):
+    """Only the exchanges' history shows that the orders had arrived."""
+    record.tables["fills"].clear()
+    _without(record, story.events["report"])
+
+
+def position_one_lot_out(record, story):
+    record.tables["positions"][0]["quantity"] = int(record.tables["positions"][0]["quantity"]) + 1
+
+
+def one_lot_late(record, story):
+    seen, least, _ = next(each for each in fills.sightings(story) if each[1])
+    seen["position"] = least - 1
+
+
+def shard_silent(record, story):
+    start = story.events["calm"][0]["at"] + 2
+    _without(record, [each for each in story.events["seen"] if start < each["at"] < start + 2])
+
+
+LIES = {
+    limits.overspend: (one_lot_over_the_limit, shock_ignored, withdrawal_ignored, cap_ignored),
+    limits.undercharge: (charged_too_little,),
+    limits.closed_twice: (one_lot_closed_twice,),
+    stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
+    stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
+    stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault,
+                                   given_up_in_a_brief_cut_with_clients_silent,
+                                   given_up_for_a_leader_with_clients_silent,
+                                   given_up_in_a_brief_stall),
+    stops.not_swept: (order_left_after_a_deficit,),
+    stops.cancelled_without_cause: (cancelled_early, fix_order_cancelled_early),
+    stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader,
+                    one_shard_stalled),
+    rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
+                                  approved_though_too_large),
+    rules.blocked_without_cause: (blocked_with_room, blocked_by_a_lifted_rule),
+    rules.action_unlogged: (action_dropped,),
+    approvals.unanswered: (answer_dropped, answer_garbled),
+    approvals.unacknowledged: (acknowledgement_dropped,),
+    approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway,
+                              lost_though_an_exchange_had_it,
+                              rejected_amend_lost_though_an_exchange_had_it,
+                              rejected_amend_lost_though_an_exchange_rejected_it,
+                              rejected_amend_lost_while_its_order_rested,
+                              rejected_amend_lost_in_a_crash,
+                              overtaken_amend_lost_with_no_rejection),
+    approvals.acknowledged_early: (acknowledged_with_one_keeper, acknowledged_before_the_sync),
+    approvals.answered_uncopied: (copied_to_nobody,),
+    approvals.double_charge: (repeat_approved_afresh,),
+    approvals.changed_answer: (repeat_answered_differently,),
+    approvals.changed_fate: (called_approved_then_denied,),
+    approvals.wrong_record: (quantity_misrecorded,),
+    approvals.unknown_to_its_exchange: (fill_of_an_order_never_sent,
+                                        replaced_though_the_exchange_refused),
+    approvals.denied_but_live: (filled_order_handed_back, refusal_exported_as_an_approval,
+                                traded_amend_called_untraded, taken_amend_called_not_taken,
+                                taken_amend_called_absent, taken_amend_denied_later,
+                                taken_amend_called_rejected, replaced_forgotten_in_a_crash,
+                                replaced_forgotten_in_a_wipe,
+                                replaced_forgotten_though_sent_after_the_loss),
+    approvals.withdrawn_but_live: (filled_order_exported_as_held, taken_amend_exported_as_held,
+                                   live_amend_exported_as_held, replaced_amend_exported_as_held,
+                                   amend_held_with_no_pending_replace, amend_held_in_a_brief_pause,
+                                   amend_held_for_a_drifting_clock, amend_held_with_no_crash),
+    approvals.fix_out_of_order: (trade_before_new,),
+    approvals.leaked_budget: (budget_never_returned,),
+    approvals.reclaimed_late: (dead_gateway_still_holding,),
+    approvals.wrong_exposure_shown: (exposure_left_over,),
+    reports.missed_report: (fill_unreported, end_unreported),
+    reports.cancel_ignored: (cancel_dropped,),
+    reports.fix_session_reset: (sequence_numbers_forgotten,),
+    fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported),
+    fills.wrong_books: (position_one_lot_out,),
+    fills.fill_late: (one_lot_late,),
+    fills.positions_unreadable: (shard_silent,),
+}
+# To save time, each lie is told in one account's part of the record.
+USUAL_ACCOUNT = "roomy-0"
+ACCOUNT_OF_LIE = {
+    one_lot_over_the_limit: "cash-0", shock_ignored: "long-0", withdrawal_ignored: "cash-0",
+    cap_ignored: "cash-0", one_lot_closed_twice: "closing-0",
+}
