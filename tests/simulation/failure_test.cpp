@@ -6,6 +6,12 @@ namespace {
 
 using Failure = Scenario;
 
+std::size_t shards_in(const std::vector<Traced>& traces) {
+    std::set<std::uint32_t> shards;
+    for (const Traced& each : traces) shards.insert(each.trace.subject);
+    return shards.size();
+}
+
 TEST_F(Failure, ABriefCutCancelsNothing) {
     start();
     const Incarnation before = cluster().gateway(0).incarnation();
@@ -38,10 +44,7 @@ TEST_P(LostGateway, UnspentBudgetIsFreeWithinTheTermAndASecond) {
     world().run_for(blueprint.settings.lease_term - blueprint.settings.lease_renewal);
     EXPECT_TRUE(traced(TraceKind::reclaimed, lost_at).empty());
     world().run_for(1s);
-    std::set<std::uint32_t> shards;
-    for (const Traced& each : traced(TraceKind::reclaimed, lost_at))
-        shards.insert(each.trace.subject);
-    EXPECT_EQ(shards.size(), blueprint.settings.topology.shards);
+    EXPECT_EQ(shards_in(traced(TraceKind::reclaimed, lost_at)), blueprint.settings.topology.shards);
 
     // The resting order was adopted, so it still counts, and the rest can be spent.
     EXPECT_EQ(open_orders(), 1U);
@@ -108,27 +111,22 @@ TEST_F(Failure, ACrashedLeaderIsNotWaitedFor) {
     cluster().apply(Fault::start, leader);
 }
 
-TEST_F(Failure, OneBrokenConnectionUnseatsNobody) {
-    start();
-    const Duration began = world().now();
-    for (std::uint32_t turn = 0; turn < 100; ++turn) {
-        world().hang_up(cluster().leader(0), {Role::keeper, 0});
-        world().run_for(7ms);
-    }
-    EXPECT_TRUE(traced(TraceKind::leading, began).empty());
-}
+// The parameter is how many keepers lose theirs.
+class BrokenConnections : public Scenario, public testing::WithParamInterface<std::uint32_t> {};
 
-TEST_F(Failure, BrokenConnectionsUnseatNobodyWhoDialsAgain) {
+TEST_P(BrokenConnections, UnseatNobodyWhoDialsAgain) {
     start();
     const Duration began = world().now();
     for (std::uint32_t turn = 0; turn < 100; ++turn) {
-        for (std::uint32_t index = 0; index < 3; ++index) {
+        for (std::uint32_t index = 0; index < GetParam(); ++index) {
             world().hang_up(cluster().leader(0), {Role::keeper, index});
         }
         world().run_for(7ms);
     }
     EXPECT_TRUE(traced(TraceKind::leading, began).empty());
 }
+
+INSTANTIATE_TEST_SUITE_P(, BrokenConnections, testing::Values(1U, 3U));
 
 TEST_F(Failure, ANodeBackFromATotalCutSucceedsBeforeOneThatLeadsAnotherShard) {
     blueprint.settings.topology.ledgers = 2 * blueprint.settings.topology.shards;
@@ -171,9 +169,7 @@ TEST_F(Failure, NoShardIsHandedBackWhileAGatewayIsBeingLost) {
     world().run_for(2s);
     cluster().apply(Fault::pause, gateway_node(0));
     world().run_for(blueprint.settings.lease_term + 2 * blueprint.settings.lease_renewal);
-    std::set<std::uint32_t> shards;
-    for (const Traced& each : traced(TraceKind::reclaimed, {})) shards.insert(each.trace.subject);
-    EXPECT_EQ(shards.size(), blueprint.settings.topology.shards);
+    EXPECT_EQ(shards_in(traced(TraceKind::reclaimed, {})), blueprint.settings.topology.shards);
     cluster().apply(Fault::resume, gateway_node(0));
 }
 
