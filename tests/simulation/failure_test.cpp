@@ -287,6 +287,21 @@ TEST_F(Failure, FillsReachALeaderThatCannotHearTheExchange) {
     cluster().apply(Fault::heal, leader);
 }
 
+TEST_F(Failure, AGapInADropCopyIsFilledThoughTheExchangeCannotHearTheLeader) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    const NodeId exchange{Role::exchange, blueprint.settings.topology.exchange_of(alfa)};
+    world().cut(leader, exchange);
+    cluster().record(Fault::cut, leader);
+    EXPECT_EQ(denials_during(100ms), 0U);
+    world().cut(exchange, leader);
+    EXPECT_EQ(denials_during(50ms), 0U);
+    world().heal(exchange, leader);
+    // The audit requires the lost fills, and those behind them, to be booked within 2 s.
+    EXPECT_EQ(denials_during(4s), 0U);
+    cluster().apply(Fault::heal, leader);
+}
+
 TEST_F(Failure, ConfirmationsReachAnExchangeThatCannotHearTheLeader) {
     start();
     const NodeId leader = cluster().leader(0);

@@ -12,8 +12,9 @@ TEST(Seed, RepeatsExactly) {
     }
 }
 
-// The leader confirms through a standby that is cut off, and one batch of fills is lost.
-TEST(Seed, AGapInADropCopyIsFilledByAnotherRoute) { EXPECT_EQ(simulate(49700).problem, ""); }
+// The leader confirms through a standby that is cut off. Whether a batch of fills is then lost
+// depends on the simulator's timing, so failure_test.cpp has that case as a script.
+TEST(Seed, ACutOffStandbyBreaksNoPromise) { EXPECT_EQ(simulate(49700).problem, ""); }
 
 }  // namespace
 }  // namespace headroom::sim
