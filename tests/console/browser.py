@@ -5,6 +5,7 @@ import shutil
 import sys
 
 from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
@@ -36,10 +37,15 @@ class Page:
             "return document.querySelector(arguments[0])?.textContent ?? ''", selector)
 
     def wait(self, holds, what):
-        WebDriverWait(self.browser, 30, 0.1).until(lambda _: holds(), what)
+        patience = WebDriverWait(self.browser, 30, 0.1, [StaleElementReferenceException])
+        patience.until(lambda _: holds(), what)
 
     def shows(self, selector, text):
         self.wait(lambda: text in self.text(selector), f"{selector} never showed {text}")
+
+    def click(self, selector):
+        """The page's parts are fetched apart, and a refresh may replace one under the pointer."""
+        self.wait(lambda: self.find(selector).click() is None, f"{selector} was never there")
 
 
 def sign_in(page, link):
@@ -55,17 +61,17 @@ def sign_in(page, link):
 
 
 def browse_accounts(page):
-    page.find("#accounts th[data-key=name] button").click()
+    page.click("#accounts th[data-key=name] button")
     page.shows("#accounts tbody tr", ODD_NAME)
-    page.find("#accounts tbody tr").click()
+    page.click("#accounts tbody tr")
     page.shows("#account-name", ODD_NAME)
     assert not page.browser.find_elements(By.CSS_SELECTOR, "main img, dialog img, td b")
-    page.find("#account-dialog [data-closes]").click()
-    page.find("#next").click()
+    page.click("#account-dialog [data-closes]")
+    page.click("#next")
     page.shows("#range", "51–100")
     page.find("#search").send_keys("a11998")
     page.shows("#range", "1–1 of 1")
-    page.find("#accounts tbody tr").click()
+    page.click("#accounts tbody tr")
     page.shows("#positions", "1,000")
     page.shows("#holders", "gateway:1")
 
@@ -75,18 +81,19 @@ def use_kill_switch(page, link):
     page.browser.get(link)
     page.shows("#clock", "operator")
     assert "token" not in page.browser.current_url
-    page.find("#kill").click()
+    page.click("#kill")
     Select(page.find("[name=scope]")).select_by_value("desk")
     page.find("[name=target]").send_keys("futures")
-    page.find("[name=cancel]").click()
+    page.click("[name=cancel]")
     page.find("[name=who]").send_keys("tester")
     page.find("[name=why]").send_keys("<b>drill</b>\n")
     page.shows("#kill-result", "in force everywhere")
-    page.find("#kill-dialog [data-closes]").click()
+    page.click("#kill-dialog [data-closes]")
     page.shows("#actions", "<b>drill</b>")
     Select(page.find("#flag")).select_by_value("killed")
     page.shows("#range", "of 4,000")
-    page.find("#notices button").click()
+    page.shows("#notices", "Kill switch on for desk futures, cancelling its orders")
+    page.click("#notices button")
     page.find("[name=why]").send_keys("drill over\n")
     page.shows("#accounts caption:not([hidden])", "No account matches")
 

@@ -83,7 +83,7 @@ void Monitor::look_at_shards(Snapshot& snapshot) {
 
 std::shared_ptr<const Snapshot> Monitor::latest() {
     const std::lock_guard lock(mutex_);
-    if (runtime::now() < fresh_until_.load()) return snapshot_;
+    if (!expired_.exchange(false) && runtime::now() < fresh_until_) return snapshot_;
     const Instant counted_before = counted_at_;
     auto snapshot = std::make_shared<Snapshot>(Snapshot{.wall_ns = runtime::wall_ns()});
     look_at_directory(*snapshot);

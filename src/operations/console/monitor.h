@@ -17,7 +17,7 @@ public:
     // For any thread. It waits for a new look if the last one is too old.
     std::shared_ptr<const Snapshot> latest();
     // So that whoever has just given a command sees its effect.
-    void expire() { fresh_until_ = Instant{}; }
+    void expire() { expired_ = true; }
 
 private:
     struct EtcdMember {
@@ -36,7 +36,9 @@ private:
     Instant etcd_due_;
     std::shared_ptr<const Snapshot> snapshot_ = std::make_shared<Snapshot>();
     Instant counted_at_;
-    std::atomic<Instant> fresh_until_;
+    Instant fresh_until_;
+    // Cleared before a look, so that a command which ends during that look expires it too.
+    std::atomic<bool> expired_ = false;
 };
 
 }  // namespace headroom::console

@@ -1,4 +1,4 @@
-// Signs in, and refreshes the page once a second while it is visible.
+// Signs in, and refreshes the page once a second while it is visible, and after each command.
 
 import { refreshAccounts } from "./accounts.js";
 import { call, hasToken, setToken, takeTokenFromLink } from "./api.js";
@@ -48,8 +48,12 @@ async function refresh() {
   main.classList.toggle("stale", !byId("offline").hidden);
 }
 
+// One at a time, so that an older answer never replaces a newer one.
+let refreshing = Promise.resolve();
+const refreshInTurn = () => (refreshing = refreshing.then(refresh));
+
 async function keepRefreshing() {
-  if (!document.hidden) await refresh();
+  if (!document.hidden) await refreshInTurn();
   setTimeout(keepRefreshing, refreshEveryMs);
 }
 
@@ -57,8 +61,9 @@ byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   setToken(event.target.elements.token.value);
   event.target.reset();
-  refresh();
+  refreshInTurn();
 };
+byId("kill-form").addEventListener("commanded", refreshInTurn);
 byId("kill").onclick = () => openKillDialog("kill", { scope: "firm" });
 for (const button of document.querySelectorAll("[data-closes]")) {
   button.onclick = () => button.closest("dialog").close();

@@ -52,4 +52,5 @@ form.onsubmit = async (event) => {
     fill(byId("kill-result"), toned("bad", text));
   }
   byId("kill-submit").disabled = false;
+  form.dispatchEvent(new Event("commanded"));
 };
