@@ -58,6 +58,22 @@ TEST_F(RealDisk, ReadsBackWhatWasWritten) {
         (Buffer{1, 3, 0}));
 }
 
+TEST_F(RealDisk, WritesABacklogWholeInEitherLane) {
+    Buffer data(201 * block_bytes);
+    for (std::size_t i = 0; i < data.size(); ++i) data[i] = static_cast<std::uint8_t>(i % 251);
+    for (const auto lane : {journal::Lane::urgent, journal::Lane::bulk}) {
+        const std::string file = lane == journal::Lane::urgent ? "a" : "b";
+        run({.lane = lane,
+             .action = DiskAction::write,
+             .file = file,
+             .offset = 4096,
+             .data = data});
+        const auto read =
+            run({.action = DiskAction::read, .file = file, .offset = 4096, .size = data.size()});
+        EXPECT_TRUE(read->data == data);
+    }
+}
+
 TEST_F(RealDisk, ReplacesListsAndRemovesFiles) {
     run({.action = DiskAction::replace, .file = "b", .data = {1, 2, 3}});
     run({.action = DiskAction::replace, .file = "b", .data = {4}});

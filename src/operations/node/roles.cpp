@@ -44,6 +44,9 @@ struct Stage {
 };
 
 Result<> run_keeper(const Stage& stage) {
+    // Each write copies what has gathered during the last. On fresh pages, a long one would make
+    // the next longer still.
+    runtime::warm_heap(32 << 20);
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()),
                        stage.settings.centre_gather());

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/system_failure.h"
 
@@ -15,6 +16,10 @@ using journal::DiskJob;
 namespace {
 
 constexpr mode_t file_mode = 0600;
+// A disk serves its queue in order, so one large write would hold up the urgent lane's small ones.
+// And staging all of a backlog would take fresh memory, whose first touch can be slower than a
+// disk.
+constexpr std::size_t piece_bytes = 256 << 10;
 constexpr std::string_view unfinished_extension = ".unfinished";
 
 bool write_all(int descriptor, Bytes data, std::uint64_t offset) {
@@ -28,16 +33,14 @@ bool write_all(int descriptor, Bytes data, std::uint64_t offset) {
     return true;
 }
 
-// A disk serves its queue in order, so one large write would hold up the urgent lane's small ones.
-bool write_in_pieces(int descriptor, Bytes data, std::uint64_t offset) {
-    constexpr std::size_t piece_bytes = 256 << 10;
+bool write_in_pieces(int descriptor, Bytes data, std::uint64_t offset, const auto& prepare) {
     constexpr unsigned write_and_wait = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     for (; data.size() > piece_bytes; data = data.subspan(piece_bytes), offset += piece_bytes) {
-        if (!write_all(descriptor, data.first(piece_bytes), offset)) return false;
+        if (!write_all(descriptor, prepare(data.first(piece_bytes)), offset)) return false;
         const int flushed = sync_file_range(descriptor, off_t(offset), piece_bytes, write_and_wait);
         if (flushed != 0 && errno != ENOSYS) return false;
     }
-    return write_all(descriptor, data, offset);
+    return write_all(descriptor, prepare(data), offset);
 }
 
 // What lies past the end of the file is left as it was.
@@ -123,8 +126,8 @@ Result<> Files::write(const DiskJob& job) {
         if (auto synced = sync_folder(); !synced) return synced;
         written_name_ = job.file;
     }
-    const auto put = job.lane == journal::Lane::urgent ? write_all : write_in_pieces;
-    if (!put(written_.get(), aligned_copy(staging_, job.data), job.offset) ||
+    const auto stage = [&](Bytes piece) { return aligned_copy(staging_, piece); };
+    if (!write_in_pieces(written_.get(), job.data, job.offset, stage) ||
         fdatasync(written_.get()) != 0) {
         return system_failure(folder_ / job.file);
     }
@@ -146,8 +149,8 @@ Result<> Files::replace(const DiskJob& job) {
     const auto path = folder_ / job.file;
     const auto draft = path.string().append(unfinished_extension);
     const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
-    if (!file || !write_in_pieces(file.get(), job.data, 0) || fdatasync(file.get()) != 0 ||
-        rename(draft.c_str(), path.c_str()) != 0) {
+    if (!file || !write_in_pieces(file.get(), job.data, 0, std::identity{}) ||
+        fdatasync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
         auto error = system_failure(path);
         unlink(draft.c_str());
         return error;
