@@ -28,8 +28,20 @@ void settle(Peer& peer) {
     }
 }
 
-TEST_F(LoopTest, KeepsOrderWhenBothSidesDialAtOnce) {
-    Peer left(options(left_id)), right(options(right_id));
+// What must hold both through shared memory and over TCP.
+struct LinkTest : testing::TestWithParam<bool>, Rig {
+    [[nodiscard]] LoopOptions linked(NodeId self) const {
+        LoopOptions chosen = options(self);
+        chosen.dial_nearby = GetParam();
+        return chosen;
+    }
+};
+
+INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Bool(),
+                         [](const auto& nearby) { return nearby.param ? "Pipe" : "Tcp"; });
+
+TEST_P(LinkTest, KeepsOrderWhenBothSidesDialAtOnce) {
+    Peer left(linked(left_id)), right(linked(right_id));
     std::vector<std::uint64_t> expected(20'000);
     std::iota(expected.begin(), expected.end(), 0);
     for (const std::uint64_t number : expected) {
@@ -41,8 +53,8 @@ TEST_F(LoopTest, KeepsOrderWhenBothSidesDialAtOnce) {
     EXPECT_EQ(right.numbers(), expected);
 }
 
-TEST_F(LoopTest, CarriesTheLargestFrameAndDropsALargerOne) {
-    Peer left(options(left_id)), right(options(right_id));
+TEST_P(LinkTest, CarriesTheLargestFrameAndDropsALargerOne) {
+    Peer left(linked(left_id)), right(linked(right_id));
     Buffer filler(frame_bytes_max - wire::encode(Note{}).size());
     std::iota(filler.begin(), filler.end(), 0);
     left.send(right_id, {1, 0, filler});
@@ -51,6 +63,25 @@ TEST_F(LoopTest, CarriesTheLargestFrameAndDropsALargerOne) {
     ASSERT_TRUE(right.wait_for(2));
     EXPECT_THAT(right.numbers(), ElementsAre(1, 3));
     EXPECT_TRUE(right.arrivals().front().note.filler == filler);
+}
+
+TEST_P(LinkTest, DeliversTheLastWordsOfAPeerThatHangsUp) {
+    Peer right(linked(right_id));
+    std::promise<void> held, release;
+    {
+        Peer left(linked(left_id));
+        ASSERT_TRUE(left.reach(right));
+        right.loop().post([&] {
+            held.set_value();
+            release.get_future().wait();
+        });
+        held.get_future().wait();
+        left.send(right_id, {7});
+        settle(left);
+    }
+    release.set_value();
+    ASSERT_TRUE(support::eventually([&] { return right.hangups() == 1; }));
+    EXPECT_EQ(right.numbers().back(), 7U);
 }
 
 TEST_F(LoopTest, DeliversToItself) {

@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t read_bytes_min = 4 << 10;
 constexpr std::size_t read_bytes_max = 512 << 10;
 
+constexpr std::uint8_t offer_of_socket = 'S';
+constexpr std::uint8_t offer_of_pipe = 'P';
+
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
 // A peer that stops or restarts is routine. One that has taken nothing for seconds is not.
@@ -58,6 +61,10 @@ void Connection::on_ready(std::uint32_t events) {
 
 void Connection::flush() {
     if (state_ == State::closed || awaits_room_ || output_.empty()) return;
+    if (pipe_) {
+        if (pipe_->write(output_)) wake_peer();
+        return;
+    }
     const ssize_t sent = send(socket_.get(), output_.bytes().data(), output_.size(), MSG_NOSIGNAL);
     if (sent < 0 && !should_retry()) return close(problem_in_errno());
     if (sent > 0) output_.consume(sent);
@@ -66,11 +73,30 @@ void Connection::flush() {
     poller_.change(socket_.get(), EPOLLIN | EPOLLOUT, *this);
 }
 
+bool Connection::pipe_has_work() const {
+    return pipe_ && (pipe_->can_read() || (!output_.empty() && pipe_->can_write()));
+}
+
+void Connection::serve_pipe() {
+    if (!pipe_has_work()) return;
+    flush();
+    if (pipe_->read(input_)) wake_peer();
+    deliver(now());
+}
+
+void Connection::set_sleeping(bool sleeping) {
+    if (pipe_) pipe_->ask_to_be_woken(sleeping, sleeping && !output_.empty());
+}
+
+// If this fails, the peer has been woken already or is gone, and then the poller says so.
+void Connection::wake_peer() { send(socket_.get(), "", 1, MSG_NOSIGNAL); }
+
 void Connection::close(std::string problem) {
     if (state_ == State::closed) return;
     problem_ = std::move(problem);
     poller_.remove(socket_.get());
     socket_ = {};
+    pipe_.reset();
     enter(State::closed);
 }
 
@@ -82,10 +108,10 @@ void Connection::enter(State state) {
 }
 
 void Connection::read() {
+    if (state_ == State::greeting && handshake_.done()) return take_offer();
     const ssize_t count = recv(socket_.get(), input_.space(read_bytes_).data(), read_bytes_, 0);
-    if (count < 0 && should_retry()) return;
-    if (count < 0) return close(problem_in_errno());
-    if (count == 0) return close();
+    // Beside a pipe, the bytes have done their job by waking us.
+    if (!got_bytes(count) || pipe_) return;
     const Instant received = now();
     input_.commit(count);
     if (state_ == State::greeting) greet();
@@ -96,14 +122,58 @@ void Connection::read() {
     deliver(received);
 }
 
+// Takes the result of a read, and closes if the peer has gone.
+bool Connection::got_bytes(ssize_t count) {
+    if (count > 0 || (count < 0 && should_retry())) return count > 0;
+    std::string problem = count < 0 ? problem_in_errno() : "";
+    serve_pipe();  // Its last words.
+    close(std::move(problem));
+    return false;
+}
+
 void Connection::greet() {
     if (auto step = handshake_.advance(input_, output_); !step) return close(step.error());
     if (handshake_.done()) {
         peer_ = handshake_.peer().from;
-        widen_window(socket_.get());
+        if (!is_nearby(socket_.get())) {
+            widen_window(socket_.get());
+            enter(State::open);
+        } else if (!handshake_.is_dialler()) {
+            offer_pipe();
+        }
+    }
+    flush();
+}
+
+// A tool asks a few questions and leaves, which is not worth the memory.
+void Connection::offer_pipe() {
+    if (handshake_.peer().from.role == Role::tool) {
+        output_.append(bytes_of(offer_of_socket));
+        return enter(State::open);
+    }
+    const auto memory = SharedPipe::make_memory();
+    if (!memory) return close(memory.error());
+    if (!send_descriptor(socket_.get(), offer_of_pipe, *memory)) return close();
+    open_with_pipe(*memory, SharedPipe::End::first);
+}
+
+void Connection::take_offer() {
+    std::uint8_t offer = 0;
+    Descriptor memory;
+    if (!got_bytes(receive_descriptor(socket_.get(), offer, memory))) return;
+    if (offer == offer_of_pipe) {
+        open_with_pipe(memory, SharedPipe::End::second);
+    } else {
         enter(State::open);
     }
     flush();
+}
+
+void Connection::open_with_pipe(const Descriptor& memory, SharedPipe::End end) {
+    auto pipe = SharedPipe::open(memory, end);
+    if (!pipe) return close(pipe.error());
+    pipe_ = std::move(*pipe);
+    enter(State::open);
 }
 
 void Connection::deliver(Instant received) {

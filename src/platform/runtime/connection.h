@@ -1,8 +1,13 @@
-// One TCP connection: its handshake, and then frames both ways.
+// One connection: its handshake, and then frames both ways.
+//
+// On a Unix socket the acceptor adds one byte to the handshake, which says whether a SharedPipe
+// comes with it. If so, frames go through that, and the socket only wakes a side that sleeps and
+// tells it when the other has gone.
 #pragma once
 
 #include "runtime/handshake.h"
 #include "runtime/poller.h"
+#include "runtime/shared_pipe.h"
 
 namespace headroom::runtime {
 
@@ -36,6 +41,13 @@ public:
     void on_ready(std::uint32_t events) override;
     // Sends what the socket will take of output(). The rest follows as it drains.
     void flush();
+    // The poller knows nothing of a pipe. So serve it in every turn, and around a sleep say so.
+    [[nodiscard]] bool pipe_has_work() const;
+    void prepare_to_flush() const {
+        if (pipe_) pipe_->prepare_to_write();
+    }
+    void serve_pipe();
+    void set_sleeping(bool sleeping);
     // Give a `problem` only if an operator should hear of it.
     void close(std::string problem = {});
 
@@ -51,7 +63,12 @@ public:
 private:
     void enter(State state);
     void read();
+    [[nodiscard]] bool got_bytes(ssize_t count);
     void greet();
+    void offer_pipe();
+    void take_offer();
+    void open_with_pipe(const Descriptor& memory, SharedPipe::End end);
+    void wake_peer();
     void deliver(Instant received);
 
     Owner& owner_;
@@ -64,6 +81,7 @@ private:
     std::size_t read_bytes_;
     ByteQueue input_;
     ByteQueue output_;
+    std::unique_ptr<SharedPipe> pipe_;
     Handshake handshake_;
     std::string problem_;
 };

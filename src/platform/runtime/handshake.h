@@ -42,6 +42,7 @@ public:
 
     // Takes what it can from `input`, and adds any answer to `output`.
     Result<> advance(ByteQueue& input, ByteQueue& output);
+    [[nodiscard]] bool is_dialler() const { return is_dialler_; }
     [[nodiscard]] bool done() const { return done_; }
     [[nodiscard]] const Hello& peer() const { return theirs_; }  // Proven only once done.
 

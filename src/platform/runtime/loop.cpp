@@ -77,7 +77,7 @@ public:
         const Instant before = now();
         const Duration timeout = std::min(wake_at - before, tick_at_ - faults_.node_time(before));
         has_news_ = false;
-        poller_.poll(own_frames_.empty() ? timeout : Duration{});
+        network_.poll(own_frames_.empty() ? timeout : Duration{});
         deliver_own_frames();
         const Instant after = now();
         faults_.refresh(after);

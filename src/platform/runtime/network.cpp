@@ -74,7 +74,26 @@ void Network::send(NodeId to, Frame frame) {
     }
     if (peer.route == nullptr && queue.empty()) peer.waiting_since = now();
     append_frame(queue, frame, ++sequence_);
-    if (!std::exchange(peer.has_output, true)) with_output_.push_back(&peer);
+    if (std::exchange(peer.has_output, true)) return;
+    with_output_.push_back(&peer);
+    if (peer.route != nullptr) peer.route->prepare_to_flush();
+}
+
+void Network::poll(Duration timeout) {
+    const auto pipes_idle = [&] {
+        return std::ranges::none_of(connections_, &Connection::pipe_has_work);
+    };
+    const auto set_sleeping = [&](bool sleeping) {
+        for (const auto& connection : connections_) connection->set_sleeping(sleeping);
+    };
+    if (timeout > Duration{} && pipes_idle()) {
+        set_sleeping(true);
+        poller_.poll(pipes_idle() ? timeout : Duration{});
+        set_sleeping(false);
+    } else {
+        poller_.poll({});
+    }
+    for (const auto& connection : connections_) connection->serve_pipe();
 }
 
 Instant Network::flush(Instant now) {

@@ -30,8 +30,10 @@ public:
     Result<> listen(const Address& address);
     void set_address(NodeId node, const sockaddr_in& address);
     void send(NodeId to, Frame frame);
+    // Delivers what has come, after waiting up to `timeout` for the poller or a pipe to be ready.
+    void poll(Duration timeout);
     // Sends what is queued, with one call for each peer, and looks after the connections. Returns
-    // when it next wants to be called. Never call it from within Poller::poll.
+    // when it next wants to be called. Never call it from within poll().
     Instant flush(Instant now);
     // The peers whose last open connection has ended since the last call.
     std::vector<NodeId> take_hangups() { return std::exchange(hangups_, {}); }

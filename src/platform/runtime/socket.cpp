@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
+
 namespace headroom::runtime {
 namespace {
 
@@ -32,7 +34,7 @@ void tune(int socket) {
 // An abstract name, like a port, belongs to the network namespace and goes with its process.
 sockaddr_un nearby_name(const sockaddr_in& address) {
     sockaddr_un name{.sun_family = AF_UNIX};
-    fmt::format_to(&name.sun_path[1], "headroom-{:08x}-{}", ntohl(address.sin_addr.s_addr),
+    fmt::format_to(&name.sun_path[1], "headroom-pipe-{:08x}-{}", ntohl(address.sin_addr.s_addr),
                    ntohs(address.sin_port));
     return name;
 }
@@ -57,6 +59,18 @@ Descriptor dial_as(int family, const Name& name) {
     if (connect(dialled.get(), target, sizeof name) != 0 && errno != EINPROGRESS) return {};
     return dialled;
 }
+
+// A message of one byte, with room for one descriptor.
+struct Parcel {
+    explicit Parcel(std::uint8_t& byte) : content{&byte, 1} {}
+
+    iovec content;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+    msghdr message{.msg_iov = &content,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+};
 
 }  // namespace
 
@@ -100,6 +114,34 @@ Descriptor begin_dial(const sockaddr_in& address) { return dial_as(AF_INET, addr
 
 Descriptor dial_nearby(const sockaddr_in& address) {
     return dial_as(AF_UNIX, nearby_name(address));
+}
+
+bool is_nearby(int socket) {
+    int family = 0;
+    socklen_t size = sizeof family;
+    return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family == AF_UNIX;
+}
+
+bool send_descriptor(int socket, std::uint8_t byte, const Descriptor& attached) {
+    const int number = attached.get();
+    Parcel parcel(byte);
+    cmsghdr& header = *CMSG_FIRSTHDR(&parcel.message);
+    header.cmsg_len = CMSG_LEN(sizeof number);
+    header.cmsg_level = SOL_SOCKET;
+    header.cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(&header), &number, sizeof number);
+    return sendmsg(socket, &parcel.message, MSG_NOSIGNAL) == 1;
+}
+
+ssize_t receive_descriptor(int socket, std::uint8_t& byte, Descriptor& attached) {
+    Parcel parcel(byte);
+    const ssize_t count = recvmsg(socket, &parcel.message, MSG_CMSG_CLOEXEC);
+    const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&parcel.message) : nullptr;
+    if (int number = 0; header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+        std::memcpy(&number, CMSG_DATA(header), sizeof number);
+        attached = Descriptor(number);
+    }
+    return count;
 }
 
 // A low-water mark grows the buffer, which stays grown once the mark is gone. Unlike SO_RCVBUF, it

@@ -1,5 +1,5 @@
-// Non-blocking stream sockets: TCP over IPv4 and, between nodes on one machine, Unix sockets, where
-// a message costs a fraction of what it does on loopback TCP.
+// Non-blocking stream sockets: TCP over IPv4 and, between nodes on one machine, Unix sockets, which
+// can pass them memory to share.
 #pragma once
 
 #include <netinet/in.h>
@@ -23,6 +23,12 @@ Result<Descriptor> listen_nearby(const Address& address);
 Descriptor accept_from(int listener);
 Descriptor begin_dial(const sockaddr_in& address);
 Descriptor dial_nearby(const sockaddr_in& address);
+
+bool is_nearby(int socket);
+// One byte, with a descriptor attached.
+bool send_descriptor(int socket, std::uint8_t byte, const Descriptor& attached);
+// Like recv() of one byte. `attached` is left alone if none came with it.
+ssize_t receive_descriptor(int socket, std::uint8_t& byte, Descriptor& attached);
 
 // Small messages can narrow the window of a default buffer to less than one segment of a large
 // MTU. The sender then waits 200 ms for each segment, though nothing is lost and the reader is

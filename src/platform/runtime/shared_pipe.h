@@ -1,0 +1,47 @@
+// Bytes both ways between two processes on one machine, with no system call while both are busy.
+//
+// A side that is about to sleep says so here, and the other must then wake it by some other means.
+// Neither ever waits for the other, so one that dies or is paused at any point only falls silent.
+#pragma once
+
+#include "base/descriptor.h"
+#include "base/result.h"
+#include "runtime/byte_queue.h"
+
+namespace headroom::runtime {
+
+class SharedPipe {
+public:
+    static constexpr std::size_t capacity = 512 << 10;  // Each way.
+    enum class End : std::uint8_t { first, second };
+
+    // Memory for one pipe. It has no name, and is freed once both ends are gone.
+    static Result<Descriptor> make_memory();
+    static Result<std::unique_ptr<SharedPipe>> open(const Descriptor& memory, End end);
+    ~SharedPipe();
+    SharedPipe(const SharedPipe&) = delete;
+    SharedPipe& operator=(const SharedPipe&) = delete;
+
+    // Each moves as much as it can, and returns whether the caller must wake the other side.
+    [[nodiscard]] bool write(ByteQueue& output);
+    [[nodiscard]] bool read(ByteQueue& input);
+
+    // Starts loading what the next write() needs, which the other side's core has touched last.
+    void prepare_to_write() const;
+
+    [[nodiscard]] bool can_read() const;
+    [[nodiscard]] bool can_write() const;
+    // Ask first, then look at can_read() and can_write() once more, and only then sleep.
+    void ask_to_be_woken(bool for_bytes, bool for_room);
+
+private:
+    struct Lane;
+    struct Memory;
+    SharedPipe(Memory& memory, End end);
+
+    Memory& memory_;
+    Lane& out_;
+    Lane& in_;
+};
+
+}  // namespace headroom::runtime

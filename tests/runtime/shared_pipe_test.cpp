@@ -1,0 +1,96 @@
+#include "runtime/shared_pipe.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "support/results.h"
+
+namespace headroom::runtime {
+namespace {
+
+using support::must;
+
+Buffer noise(std::size_t size, unsigned seed) {
+    std::independent_bits_engine<std::mt19937, 8, unsigned> draw(seed);
+    Buffer bytes(size);
+    std::ranges::generate(bytes, std::ref(draw));
+    return bytes;
+}
+
+struct Pipe : testing::Test {
+    [[nodiscard]] bool write(Bytes bytes) {
+        output.append(bytes);
+        return writer->write(output);
+    }
+    [[nodiscard]] bool read() { return reader->read(input); }
+
+    Descriptor memory = must(SharedPipe::make_memory());
+    std::unique_ptr<SharedPipe> writer = must(SharedPipe::open(memory, SharedPipe::End::first));
+    std::unique_ptr<SharedPipe> reader = must(SharedPipe::open(memory, SharedPipe::End::second));
+    ByteQueue output;
+    ByteQueue input;
+};
+
+TEST_F(Pipe, LeavesWhatDoesNotFitWithTheWriter) {
+    const Buffer sent = noise(SharedPipe::capacity + 10, 1);
+    EXPECT_FALSE(write(sent));
+    EXPECT_EQ(output.size(), 10U);
+    EXPECT_FALSE(writer->can_write());
+    EXPECT_FALSE(writer->can_read());
+    EXPECT_FALSE(read());
+    EXPECT_TRUE(writer->can_write());
+    EXPECT_FALSE(write({}));
+    EXPECT_FALSE(read());
+    EXPECT_TRUE(std::ranges::equal(input.bytes(), sent));
+}
+
+TEST_F(Pipe, WakesASleepingReaderOnce) {
+    reader->ask_to_be_woken(true, false);
+    EXPECT_FALSE(write({}));
+    EXPECT_TRUE(write(Buffer{1}));
+    EXPECT_FALSE(write(Buffer{2}));
+    reader->ask_to_be_woken(true, false);
+    reader->ask_to_be_woken(false, false);
+    EXPECT_FALSE(write(Buffer{3}));
+}
+
+TEST_F(Pipe, WakesAWriterThatWaitsForRoom) {
+    EXPECT_FALSE(write(Buffer(SharedPipe::capacity + 1)));
+    writer->ask_to_be_woken(false, true);
+    EXPECT_TRUE(read());
+    EXPECT_FALSE(write({}));
+    EXPECT_FALSE(read());
+}
+
+TEST_F(Pipe, KeepsTheBytesOfAWriterThatHasGone) {
+    EXPECT_FALSE(write(Buffer{4, 5}));
+    writer.reset();
+    memory = {};
+    EXPECT_FALSE(read());
+    EXPECT_TRUE(std::ranges::equal(input.bytes(), Buffer{4, 5}));
+}
+
+// Only a write that meets a read in progress wraps around the end.
+TEST_F(Pipe, KeepsOrderBetweenTwoThreads) {
+    const Buffer sent = noise(64 * SharedPipe::capacity, 2);
+    const std::jthread writing([&] {
+        std::mt19937 draw(3);
+        for (Bytes rest = sent; !rest.empty() || !output.empty();) {
+            const std::size_t count = std::min<std::size_t>(rest.size(), draw() % 20'000);
+            EXPECT_FALSE(write(rest.first(count)));
+            rest = rest.subspan(count);
+        }
+    });
+    while (input.size() < sent.size()) EXPECT_FALSE(read());
+    EXPECT_TRUE(std::ranges::equal(input.bytes(), sent));
+}
+
+TEST_F(Pipe, RefusesMemoryThatDidNotCome) {
+    EXPECT_THAT(support::error_of(SharedPipe::open({}, SharedPipe::End::second)),
+                testing::HasSubstr("did not come"));
+}
+
+}  // namespace
+}  // namespace headroom::runtime
