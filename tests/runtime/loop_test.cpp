@@ -65,25 +65,6 @@ TEST_P(LinkTest, CarriesTheLargestFrameAndDropsALargerOne) {
     EXPECT_TRUE(right.arrivals().front().note.filler == filler);
 }
 
-TEST_P(LinkTest, DeliversTheLastWordsOfAPeerThatHangsUp) {
-    Peer right(linked(right_id));
-    std::promise<void> held, release;
-    {
-        Peer left(linked(left_id));
-        ASSERT_TRUE(left.reach(right));
-        right.loop().post([&] {
-            held.set_value();
-            release.get_future().wait();
-        });
-        held.get_future().wait();
-        left.send(right_id, {7});
-        settle(left);
-    }
-    release.set_value();
-    ASSERT_TRUE(support::eventually([&] { return right.hangups() == 1; }));
-    EXPECT_EQ(right.numbers().back(), 7U);
-}
-
 TEST_F(LoopTest, DeliversToItself) {
     Peer left(options(left_id));
     left.send(left_id, {5, 1});

@@ -1,16 +1,13 @@
 #include "runtime/shared_pipe.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <random>
 #include <thread>
 
-#include "support/results.h"
-
 namespace headroom::runtime {
 namespace {
-
-using support::must;
 
 Buffer noise(std::size_t size, unsigned seed) {
     std::independent_bits_engine<std::mt19937, 8, unsigned> draw(seed);
@@ -26,9 +23,9 @@ struct Pipe : testing::Test {
     }
     [[nodiscard]] bool read() { return reader->read(input); }
 
-    Descriptor memory = must(SharedPipe::make_memory());
-    std::unique_ptr<SharedPipe> writer = must(SharedPipe::open(memory, SharedPipe::End::first));
-    std::unique_ptr<SharedPipe> reader = must(SharedPipe::open(memory, SharedPipe::End::second));
+    Descriptor memory = SharedPipe::make_memory();
+    std::unique_ptr<SharedPipe> writer = SharedPipe::open(memory, SharedPipe::End::first);
+    std::unique_ptr<SharedPipe> reader = SharedPipe::open(memory, SharedPipe::End::second);
     ByteQueue output;
     ByteQueue input;
 };
@@ -87,9 +84,15 @@ TEST_F(Pipe, KeepsOrderBetweenTwoThreads) {
     EXPECT_TRUE(std::ranges::equal(input.bytes(), sent));
 }
 
-TEST_F(Pipe, RefusesMemoryThatDidNotCome) {
-    EXPECT_THAT(support::error_of(SharedPipe::open({}, SharedPipe::End::second)),
-                testing::HasSubstr("did not come"));
+TEST_F(Pipe, TouchesOnlyAsMuchMemoryAsItsLargestBurst) {
+    const auto blocks_after = [&](int bursts) {
+        for (int i = 0; i < bursts; ++i) EXPECT_FALSE(write(Buffer(10'000)) || read());
+        struct stat status {};
+        EXPECT_EQ(fstat(memory.get(), &status), 0);
+        return status.st_blocks;
+    };
+    const auto at_first = blocks_after(1);
+    EXPECT_EQ(blocks_after(100), at_first);
 }
 
 }  // namespace

@@ -12,8 +12,8 @@ namespace {
 constexpr std::size_t read_bytes_min = 4 << 10;
 constexpr std::size_t read_bytes_max = 512 << 10;
 
-constexpr std::uint8_t offer_of_socket = 'S';
-constexpr std::uint8_t offer_of_pipe = 'P';
+constexpr std::uint8_t use_socket = 'S';
+constexpr std::uint8_t use_pipe = 'P';
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
@@ -39,6 +39,7 @@ Connection::Connection(Owner& owner, Poller& poller, const Identity& self, Descr
       state_(dialled ? State::dialling : State::greeting),
       created_(now()),
       awaits_room_(dialled.has_value()),
+      is_tool_(self.node.role == Role::tool),
       read_bytes_(read_bytes_min),
       handshake_(self, dialled, output_) {
     if (!poller_.add(socket_.get(), dialled ? EPOLLIN | EPOLLOUT : EPOLLIN, *this)) {
@@ -96,6 +97,7 @@ void Connection::close(std::string problem) {
     problem_ = std::move(problem);
     poller_.remove(socket_.get());
     socket_ = {};
+    offered_.reset();
     pipe_.reset();
     enter(State::closed);
 }
@@ -108,8 +110,12 @@ void Connection::enter(State state) {
 }
 
 void Connection::read() {
-    if (state_ == State::greeting && handshake_.done()) return take_offer();
-    const ssize_t count = recv(socket_.get(), input_.space(read_bytes_).data(), read_bytes_, 0);
+    const auto space = input_.space(read_bytes_).first(read_bytes_);
+    Descriptor memory;
+    const ssize_t count = state_ == State::greeting
+                              ? receive_with_descriptor(socket_.get(), space, memory)
+                              : recv(socket_.get(), space.data(), space.size(), 0);
+    if (memory) offered_ = SharedPipe::open(memory, SharedPipe::End::second);
     // Beside a pipe, the bytes have done their job by waking us.
     if (!got_bytes(count) || pipe_) return;
     const Instant received = now();
@@ -132,14 +138,19 @@ bool Connection::got_bytes(ssize_t count) {
 }
 
 void Connection::greet() {
-    if (auto step = handshake_.advance(input_, output_); !step) return close(step.error());
     if (handshake_.done()) {
+        take_answer();
+    } else if (auto step = handshake_.advance(input_, output_); !step) {
+        close(step.error());
+    } else if (handshake_.done()) {
         peer_ = handshake_.peer().from;
         if (!is_nearby(socket_.get())) {
             widen_window(socket_.get());
             enter(State::open);
-        } else if (!handshake_.is_dialler()) {
+        } else if (handshake_.is_dialler()) {
             offer_pipe();
+        } else {
+            answer_offer();
         }
     }
     flush();
@@ -147,32 +158,25 @@ void Connection::greet() {
 
 // A tool asks a few questions and leaves, which is not worth the memory.
 void Connection::offer_pipe() {
-    if (handshake_.peer().from.role == Role::tool) {
-        output_.append(bytes_of(offer_of_socket));
-        return enter(State::open);
-    }
-    const auto memory = SharedPipe::make_memory();
-    if (!memory) return close(memory.error());
-    if (!send_descriptor(socket_.get(), offer_of_pipe, *memory)) return close();
-    open_with_pipe(*memory, SharedPipe::End::first);
+    if (is_tool_) return;
+    const Descriptor memory = SharedPipe::make_memory();
+    offered_ = SharedPipe::open(memory, SharedPipe::End::first);
+    if (offered_) output_.consume(send_with_descriptor(socket_.get(), output_.bytes(), memory));
 }
 
-void Connection::take_offer() {
-    std::uint8_t offer = 0;
-    Descriptor memory;
-    if (!got_bytes(receive_descriptor(socket_.get(), offer, memory))) return;
-    if (offer == offer_of_pipe) {
-        open_with_pipe(memory, SharedPipe::End::second);
-    } else {
-        enter(State::open);
+void Connection::answer_offer() {
+    if (send(socket_.get(), offered_ ? &use_pipe : &use_socket, 1, MSG_NOSIGNAL) != 1) {
+        return close();
     }
-    flush();
+    pipe_ = std::move(offered_);
+    enter(State::open);
 }
 
-void Connection::open_with_pipe(const Descriptor& memory, SharedPipe::End end) {
-    auto pipe = SharedPipe::open(memory, end);
-    if (!pipe) return close(pipe.error());
-    pipe_ = std::move(*pipe);
+void Connection::take_answer() {
+    const bool agreed = input_.bytes().front() == use_pipe;
+    input_.consume(agreed ? input_.size() : 1);  // Beside a pipe, the rest only wakes us.
+    if (agreed) pipe_ = std::move(offered_);
+    offered_.reset();
     enter(State::open);
 }
 

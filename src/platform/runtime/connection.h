@@ -1,8 +1,8 @@
 // One connection: its handshake, and then frames both ways.
 //
-// On a Unix socket the acceptor adds one byte to the handshake, which says whether a SharedPipe
-// comes with it. If so, frames go through that, and the socket only wakes a side that sleeps and
-// tells it when the other has gone.
+// On a Unix socket the dialler may attach a SharedPipe to its proof, and the acceptor answers with
+// one byte. If both could set the pipe up, frames go through it, and the socket only wakes a side
+// that sleeps and tells it when the other has gone.
 #pragma once
 
 #include "runtime/handshake.h"
@@ -42,6 +42,7 @@ public:
     // Sends what the socket will take of output(). The rest follows as it drains.
     void flush();
     // The poller knows nothing of a pipe. So serve it in every turn, and around a sleep say so.
+    [[nodiscard]] bool has_pipe() const { return pipe_ != nullptr; }
     [[nodiscard]] bool pipe_has_work() const;
     void prepare_to_flush() const {
         if (pipe_) pipe_->prepare_to_write();
@@ -66,8 +67,8 @@ private:
     [[nodiscard]] bool got_bytes(ssize_t count);
     void greet();
     void offer_pipe();
-    void take_offer();
-    void open_with_pipe(const Descriptor& memory, SharedPipe::End end);
+    void answer_offer();
+    void take_answer();
     void wake_peer();
     void deliver(Instant received);
 
@@ -78,9 +79,11 @@ private:
     State state_;
     Instant created_;
     bool awaits_room_;
+    bool is_tool_;
     std::size_t read_bytes_;
     ByteQueue input_;
     ByteQueue output_;
+    std::unique_ptr<SharedPipe> offered_;  // By either side, until it is agreed.
     std::unique_ptr<SharedPipe> pipe_;
     Handshake handshake_;
     std::string problem_;

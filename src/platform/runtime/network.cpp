@@ -81,10 +81,10 @@ void Network::send(NodeId to, Frame frame) {
 
 void Network::poll(Duration timeout) {
     const auto pipes_idle = [&] {
-        return std::ranges::none_of(connections_, &Connection::pipe_has_work);
+        return std::ranges::none_of(with_pipes_, &Connection::pipe_has_work);
     };
     const auto set_sleeping = [&](bool sleeping) {
-        for (const auto& connection : connections_) connection->set_sleeping(sleeping);
+        for (Connection* connection : with_pipes_) connection->set_sleeping(sleeping);
     };
     if (timeout > Duration{} && pipes_idle()) {
         set_sleeping(true);
@@ -93,7 +93,7 @@ void Network::poll(Duration timeout) {
     } else {
         poller_.poll({});
     }
-    for (const auto& connection : connections_) connection->serve_pipe();
+    for (Connection* connection : with_pipes_) connection->serve_pipe();
 }
 
 Instant Network::flush(Instant now) {
@@ -171,6 +171,7 @@ void Network::on_open(Peer& peer, Connection& connection) {
     if (std::count(peer.connections.begin(), peer.connections.end(), &connection) == 0) {
         peer.connections.push_back(&connection);
     }
+    if (connection.has_pipe()) with_pipes_.push_back(&connection);
     const bool restarted = peer.process != connection.peer_process();
     if (restarted) {
         peer.process = connection.peer_process();
@@ -229,6 +230,7 @@ void Network::sweep(Instant now) {
         if (age > handshake_timeout) connection.close("its handshake timed out");
         if (!connection.peer() && ++strangers > strangers_max) connection.close("too many wait");
     }
+    std::erase_if(with_pipes_, [](const Connection* each) { return !each->has_pipe(); });
     std::erase_if(connections_, [](const auto& each) { return each->state() == State::closed; });
 
     for (auto next = peers_.begin(); next != peers_.end();) {

@@ -76,6 +76,7 @@ private:
     std::vector<Descriptor> listeners_;
     boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
     std::vector<std::unique_ptr<Connection>> connections_;
+    std::vector<Connection*> with_pipes_;  // As with the above, only sweep() removes any.
     std::vector<Peer*> with_output_;
     std::vector<NodeId> hangups_;
     std::uint64_t sequence_ = 0;

@@ -57,23 +57,19 @@ void set_wish(std::atomic<bool>& wish, bool wished) {
 
 }  // namespace
 
-Result<Descriptor> SharedPipe::make_memory() {
+Descriptor SharedPipe::make_memory() {
     Descriptor memory(memfd_create("headroom-pipe", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-    if (!memory || ftruncate(memory.get(), sizeof(Memory)) != 0 ||
-        fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK) != 0) {
-        return failure("can't make shared memory: {}", last_error());
-    }
-    return memory;
+    const bool is_made = memory && ftruncate(memory.get(), sizeof(Memory)) == 0 &&
+                         fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0;
+    return is_made ? std::move(memory) : Descriptor{};
 }
 
-Result<std::unique_ptr<SharedPipe>> SharedPipe::open(const Descriptor& memory, End end) {
+std::unique_ptr<SharedPipe> SharedPipe::open(const Descriptor& memory, End end) {
     struct stat status {};
-    if (fstat(memory.get(), &status) != 0 || status.st_size != sizeof(Memory)) {
-        return failure("its shared memory did not come, or has the wrong size");
-    }
+    if (fstat(memory.get(), &status) != 0 || status.st_size != sizeof(Memory)) return nullptr;
     void* start =
         mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-    if (start == MAP_FAILED) return failure("can't map shared memory: {}", last_error());
+    if (start == MAP_FAILED) return nullptr;
     return std::unique_ptr<SharedPipe>(new SharedPipe(*static_cast<Memory*>(start), end));
 }
 

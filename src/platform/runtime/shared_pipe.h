@@ -5,7 +5,6 @@
 #pragma once
 
 #include "base/descriptor.h"
-#include "base/result.h"
 #include "runtime/byte_queue.h"
 
 namespace headroom::runtime {
@@ -16,8 +15,9 @@ public:
     enum class End : std::uint8_t { first, second };
 
     // Memory for one pipe. It has no name, and is freed once both ends are gone.
-    static Result<Descriptor> make_memory();
-    static Result<std::unique_ptr<SharedPipe>> open(const Descriptor& memory, End end);
+    static Descriptor make_memory();
+    // Null if there is no such memory, or this process can't map it.
+    static std::unique_ptr<SharedPipe> open(const Descriptor& memory, End end);
     ~SharedPipe();
     SharedPipe(const SharedPipe&) = delete;
     SharedPipe& operator=(const SharedPipe&) = delete;

@@ -32,6 +32,7 @@ void tune(int socket) {
 }
 
 // An abstract name, like a port, belongs to the network namespace and goes with its process.
+// Change it with the layout of a SharedPipe: nodes that don't find each other here use TCP.
 sockaddr_un nearby_name(const sockaddr_in& address) {
     sockaddr_un name{.sun_family = AF_UNIX};
     fmt::format_to(&name.sun_path[1], "headroom-pipe-{:08x}-{}", ntohl(address.sin_addr.s_addr),
@@ -60,9 +61,9 @@ Descriptor dial_as(int family, const Name& name) {
     return dialled;
 }
 
-// A message of one byte, with room for one descriptor.
+// A message with room for one descriptor.
 struct Parcel {
-    explicit Parcel(std::uint8_t& byte) : content{&byte, 1} {}
+    explicit Parcel(Bytes bytes) : content{const_cast<std::uint8_t*>(bytes.data()), bytes.size()} {}
 
     iovec content;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
@@ -122,23 +123,26 @@ bool is_nearby(int socket) {
     return getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 && family == AF_UNIX;
 }
 
-bool send_descriptor(int socket, std::uint8_t byte, const Descriptor& attached) {
+std::size_t send_with_descriptor(int socket, Bytes bytes, const Descriptor& attached) {
     const int number = attached.get();
-    Parcel parcel(byte);
+    Parcel parcel(bytes);
     cmsghdr& header = *CMSG_FIRSTHDR(&parcel.message);
     header.cmsg_len = CMSG_LEN(sizeof number);
     header.cmsg_level = SOL_SOCKET;
     header.cmsg_type = SCM_RIGHTS;
     std::memcpy(CMSG_DATA(&header), &number, sizeof number);
-    return sendmsg(socket, &parcel.message, MSG_NOSIGNAL) == 1;
+    return std::max<ssize_t>(sendmsg(socket, &parcel.message, MSG_NOSIGNAL), 0);
 }
 
-ssize_t receive_descriptor(int socket, std::uint8_t& byte, Descriptor& attached) {
-    Parcel parcel(byte);
+ssize_t receive_with_descriptor(int socket, std::span<std::uint8_t> space, Descriptor& attached) {
+    Parcel parcel(space);
     const ssize_t count = recvmsg(socket, &parcel.message, MSG_CMSG_CLOEXEC);
     const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&parcel.message) : nullptr;
-    if (int number = 0; header != nullptr && header->cmsg_type == SCM_RIGHTS) {
-        std::memcpy(&number, CMSG_DATA(header), sizeof number);
+    if (header == nullptr || header->cmsg_type != SCM_RIGHTS) return count;
+    // The room is rounded up, so a second one may have fitted. Only the last stays open.
+    for (std::size_t at = 0; CMSG_LEN(at) < header->cmsg_len; at += sizeof(int)) {
+        int number = 0;
+        std::memcpy(&number, CMSG_DATA(header) + at, sizeof number);
         attached = Descriptor(number);
     }
     return count;

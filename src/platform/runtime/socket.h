@@ -6,6 +6,7 @@
 
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "base/wire.h"
 #include "runtime/address.h"
 
 namespace headroom::runtime {
@@ -25,10 +26,10 @@ Descriptor begin_dial(const sockaddr_in& address);
 Descriptor dial_nearby(const sockaddr_in& address);
 
 bool is_nearby(int socket);
-// One byte, with a descriptor attached.
-bool send_descriptor(int socket, std::uint8_t byte, const Descriptor& attached);
-// Like recv() of one byte. `attached` is left alone if none came with it.
-ssize_t receive_descriptor(int socket, std::uint8_t& byte, Descriptor& attached);
+// Returns how many bytes were sent. If none were, neither was the descriptor.
+std::size_t send_with_descriptor(int socket, Bytes bytes, const Descriptor& attached);
+// Like recv(). `attached` is left alone if none came, or if this process can open no more.
+ssize_t receive_with_descriptor(int socket, std::span<std::uint8_t> space, Descriptor& attached);
 
 // Small messages can narrow the window of a default buffer to less than one segment of a large
 // MTU. The sender then waits 200 ms for each segment, though nothing is lost and the reader is

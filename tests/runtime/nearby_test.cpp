@@ -1,0 +1,136 @@
+// Links between nodes on one machine. These drive a Network by hand, since a Loop wakes every few
+// milliseconds anyway, and so would hide a lost wake-up.
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "runtime/network.h"
+#include "runtime/rig.h"
+
+namespace headroom::runtime {
+namespace {
+
+using support::must;
+
+constexpr Duration for_ever = 60s;
+
+struct Side final : Network::Receiver {
+    Side(NodeId self, const Port& port) : network(*this, poller, {self}, frame_bytes_max, true) {
+        must(network.listen(port.address()));
+    }
+
+    bool receive(Instant /*received*/, NodeId /*from*/, Frame /*frame*/) override {
+        ++frames;
+        return true;
+    }
+    void warn(std::string_view text) override { ADD_FAILURE() << text; }
+
+    void send(NodeId to, std::size_t bytes = 1) {
+        network.send(to, {Note::type, Buffer(bytes)});
+        network.flush(now());
+    }
+    void turn() {
+        network.poll({});
+        network.flush(now());
+    }
+    // False if nothing woke it.
+    bool sleep_until_it_has(int wanted) {
+        const Instant deadline = now() + for_ever;
+        while (frames < wanted && now() < deadline) network.poll(deadline - now());
+        return now() < deadline;
+    }
+
+    Poller poller;
+    Network network;
+    int frames = 0;
+};
+
+int pipes_mapped() {
+    std::ifstream maps("/proc/self/maps");
+    int count = 0;
+    for (std::string line; std::getline(maps, line);) {
+        count += line.find("headroom-pipe") != std::string::npos;
+    }
+    return count;
+}
+
+// Runs `action` while this process can open no more descriptors.
+void without_descriptors(const std::function<void()>& action) {
+    rlimit limit{};
+    ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+    const rlimit none{0, limit.rlim_max};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+    action();
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+}
+
+struct Nearby : testing::Test, Rig {
+    // Up to the point where the dialler would offer a pipe.
+    Nearby() {
+        left->network.set_address(right_id, must(resolve(right_port.address())));
+        left->send(right_id);
+        left->turn();
+        right.turn();
+        right.turn();
+    }
+
+    // Finishes the handshake, and passes one frame each way.
+    void link() {
+        ASSERT_TRUE(support::eventually([&] {
+            left->turn();
+            right.turn();
+            return right.frames == 1;
+        }));
+        right.send(left_id);
+        ASSERT_TRUE(left->sleep_until_it_has(1));
+        EXPECT_TRUE(left->network.take_hangups().empty() && right.network.take_hangups().empty());
+    }
+
+    std::unique_ptr<Side> left = std::make_unique<Side>(left_id, left_port);
+    Side right{right_id, right_port};
+};
+
+TEST_F(Nearby, APipeOutlivesItsWriterUntilItHasBeenRead) {
+    link();
+    EXPECT_EQ(pipes_mapped(), 2);
+    left->send(right_id);
+    left.reset();
+    right.turn();
+    EXPECT_EQ(right.frames, 2);
+    EXPECT_EQ(right.network.take_hangups().size(), 1U);
+    EXPECT_EQ(pipes_mapped(), 0);
+}
+
+TEST_F(Nearby, UsesTheSocketIfTheDiallerCannotMakeAPipe) {
+    without_descriptors([&] { left->turn(); });
+    link();
+    EXPECT_EQ(pipes_mapped(), 0);
+}
+
+TEST_F(Nearby, UsesTheSocketIfTheAcceptorCannotTakeThePipe) {
+    left->turn();
+    ASSERT_EQ(pipes_mapped(), 1);
+    without_descriptors([&] { right.turn(); });
+    link();
+    EXPECT_EQ(pipes_mapped(), 0);
+}
+
+// Some frames are larger than the pipe, so that their writer must be woken too.
+TEST_F(Nearby, NeitherSideSleepsThroughWork) {
+    link();
+    constexpr int last = 20'000;
+    const std::jthread answering([&] {
+        for (int number = 2; number <= last; ++number) {
+            ASSERT_TRUE(right.sleep_until_it_has(number));
+            right.send(left_id);
+        }
+    });
+    for (int number = 2; number <= last; ++number) {
+        left->send(right_id, number % 500 == 0 ? 3 * SharedPipe::capacity : number % 4000);
+        ASSERT_TRUE(left->sleep_until_it_has(number));
+    }
+}
+
+}  // namespace
+}  // namespace headroom::runtime
