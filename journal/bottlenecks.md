@@ -20,7 +20,8 @@ budget, and that was long because the machine was full of *messages*. Loopback T
 send, and 60 gateways made some 20 sends and receives each in every 500 us.
 
 - **Unix sockets** between nodes on one machine. Shared-memory queues would be cheaper still, but
-  would be a second transport that no real deployment of 60 machines uses. Not built.
+  would be a second transport that no real deployment of 60 machines uses. We
+  [built them later](shared-memory-pipes.md).
 - **A longer tick for the gateways only.** An agent's turn cost about 42 us, of which its orders were
   perhaps 5: sixty threads take turns on a few cores, and each wakes to a cold cache. We expected a
   longer tick to deny more, since it lengthens the round trip. It denied far less, because everything

@@ -47,3 +47,17 @@ which the gap was seen, and only the current pass counts.
 We found this while looking into why 240 writers bury three keepers, but it was not the whole cause.
 They still do on this machine, where the keepers' threads compete for cores with the 240 that load
 them. A cluster of that size needs more keepers.
+
+## A backlog that fed itself
+
+Some runs of `peak` denied up to 80,000 per million in their first second, and a keeper wrote nothing for hundreds
+of milliseconds while its disk was idle. A direct write needs an aligned copy, and the buffer for that grew
+to the size of the write. On a virtual machine, the first touch of a page that the host has not backed took 12 to
+17 us or more, which is slower than the disk. So one late write made the next larger, and that one slower still.
+
+The keeper now stages 256 KiB at a time, and takes 32 MiB of heap at its start. The first second then denied at most
+23,000, and `saved_us` p99 went from between 200 and 750 ms to between 45 and 104, on the same noisy host. The
+price is that a 4 MiB write in the urgent lane takes 2.0 ms in place of 1.65.
+
+A minute at 4M orders/s used to stall saving for over a second. Its slowest save now took 65 ms, but on a faster
+host, so that this was the cause is likely and not proved.

@@ -27,7 +27,7 @@ to gateways with news, is worth more than any saving in copying.
 Waits use `epoll_pwait2` with a timer slack of 1 us, since `epoll_wait` rounds up to a millisecond,
 twice the tick. A 500 us timer was late by 44 us at the median and 107 us at p99.
 
-Nodes on one machine have since moved to Unix sockets ([bottlenecks.md](bottlenecks.md)). The figures
+Nodes on one machine have since moved to [shared memory](shared-memory-pipes.md). The figures
 here are for TCP.
 
 ## After a partition
