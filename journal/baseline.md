@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 1ee5ec4ebd5439a95d3fea71de835730493e3cfc, the first that ran the main job
+The baseline is commit 1ee5ec4ebd5439a95d3fea71de835730493e3cfc, the first that ran the main job
 end to end. It asks for budget when low, revokes everything past the threshold, and runs the oldest
 account first. It is stronger than first planned in one way: recovery of a dead gateway's budget was
 already in it, because the books were simpler to write once than twice.
