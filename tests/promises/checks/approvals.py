@@ -1,6 +1,8 @@
 """Every order is answered, and every approval is kept and charged once."""
 
 import collections
+import itertools
+import math
 
 import firm
 from checks.stops import excuses_a_new_life
@@ -8,15 +10,34 @@ from checks.story import DEATHS, DISK_LOSSES, SAVED_FATES, approval_of, decided_
 
 KEEPERS = {"keeper:0", "keeper:1", "keeper:2"}
 REASONS = {"none", *firm.BLOCKS, *firm.REFUSALS}
+# A ledger still hears a gateway that is only deaf, so `cut_in` need not start its clock.
+SILENCES = ("pause", "cut", "cut_out", "cut_from_ledgers")
+# Every shard gives up a silent gateway within 1.3 lease terms.
+GIVEN_UP_S = 1.5 * firm.LEASE_TERM_S
+# Five clients are never all silent for so long, unless their host stalls.
+HOST_STALL_S = 0.1
 
 
 def _died_with_its_client(story, request):
-    return request.sent["way"] == "embedded" and story.faults_after(request, DEATHS)
+    return request.sent["way"] == "embedded" and story.interruptions(request, DEATHS)
 
 
 def _fix_store_lost(story, request):
     """The gateway may then decline to say what became of a request (docs/fix.md)."""
-    return request.sent["way"] == "fix" and story.faults_after(request, DISK_LOSSES)
+    return request.sent["way"] == "fix" and story.interruptions(request, DISK_LOSSES)
+
+
+def _before_any_loss(story, request, events):
+    """Those that its client had before a FIX gateway could have forgotten the request."""
+    losses = story.faults_after(request, DISK_LOSSES) if request.sent["way"] == "fix" else []
+    lost_at = min((fault["began"] for fault in losses), default=math.inf)
+    return [event for event in events if event["at"] < lost_at]
+
+
+def _has_a_reason(request):
+    """Only FIX may deny an amend with a phrase (docs/fix.md)."""
+    reason = request.answer["reason"]
+    return reason in REASONS or bool(reason and request.first and request.sent["way"] == "fix")
 
 
 def unanswered(story):
@@ -25,7 +46,7 @@ def unanswered(story):
                 or request.is_acknowledged or _died_with_its_client(story, request)
                 or request.events["status"] and _fix_store_lost(story, request)):
             yield f"{request} has no answer"
-        elif request.answer and request.answer["reason"] not in REASONS and not request.first:
+        elif request.answer and not _has_a_reason(request):
             yield f"{request} got {request.answer['reason']!r}, which is none of the three answers"
     for event in story.events["declined"]:
         request = story.requests[event["tag"]]
@@ -46,11 +67,21 @@ def unacknowledged(story):
             yield f"{request} was approved, and then neither acknowledged nor handed back"
 
 
+def _may_take_the_only_copy(fault, request, loss):
+    """The keeper can have had the record, and then forgot it or was away at the seal."""
+    sent_at = request.sent["at"]
+    was_out_throughout = fault["held"] < sent_at and request.answer["at"] < fault["undone"]
+    if was_out_throughout or fault["began"] >= loss["at"] + 1:
+        return False
+    # A repair takes a while to tell.
+    return fault["at"] + 1 > (sent_at if fault["action"] in DEATHS else max(sent_at, loss["began"]))
+
+
 def _may_die_with_its_machine(story, request):
-    losses = story.faults_after(request, DISK_LOSSES)
+    losses = story.interruptions(request, DISK_LOSSES)
     if story.answer_when == "copied":
         # One keeper had it too, in memory, so losing it takes a second failure.
-        return any(request.sent["at"] - 1 < fault["at"] and fault["began"] < loss["at"] + 1
+        return any(_may_take_the_only_copy(fault, request, loss)
                    for loss in losses for fault in story.keeper_faults())
     return bool(losses) and story.answer_when == "recorded"
 
@@ -125,8 +156,8 @@ def double_charge(story):
 def changed_answer(story):
     for request in story.requests.values():
         answers = {(each["reason"], each.get("token"), each.get("charge"))
-                   for each in request.events["answer"]}
-        if len(answers) > 1 and not _fix_store_lost(story, request):
+                   for each in _before_any_loss(story, request, request.events["answer"])}
+        if len(answers) > 1:
             yield f"{request} got different answers: {sorted(answers, key=str)}"
 
 
@@ -251,10 +282,10 @@ def withdrawn_but_live(story):
 
 def fix_out_of_order(story):
     for order in story.orders:
-        if order.sent["way"] == "fix" and not _fix_store_lost(story, order):
-            saved_at = min((each["at"] for each in order.events["acknowledged"]), default=None)
-            if any(not saved_at or fill["at"] < saved_at for fill in order.reports("fill")):
-                yield f"{order} had a Trade before its New"
+        early = [fill for fill in order.reports("fill") if fill["at"] < order.acknowledged_at]
+        if order.sent["way"] == "fix" and early and (
+                _before_any_loss(story, order, early) or not _fix_store_lost(story, order)):
+            yield f"{order} had a Trade before its New"
 
 
 def leaked_budget(story):
@@ -267,16 +298,55 @@ def leaked_budget(story):
             yield f"an order for {size} the limit of {probe['account']} got: {probe['output']}"
 
 
+def _lives_ended_by(story, fault):
+    lives = [each for each in story.approved
+             if "token" in each.answer and f"gateway:{each.sent['gateway']}" == fault["node"]]
+    earlier = {each.incarnation for each in lives if each.answer["at"] < fault["began"]}
+    if fault["action"] in DEATHS:
+        return earlier
+    return earlier - {each.incarnation for each in lives if each.sent["at"] > fault["undone"]}
+
+
+def _after_host_stalls(story, start, span_s):
+    """When the host has run for so long since the start."""
+    end = start + span_s
+    times = itertools.chain([start], (sent["at"] for sent in story.events["sent"]
+                                      if sent["at"] > start))
+    for before, after in itertools.pairwise(times):
+        if before > end:
+            break
+        if after - before > HOST_STALL_S:
+            end += after - before
+    return end
+
+
+def _can_be_reclaimed(story, fault, until):
+    """A shard also waits until most other gateways renew (docs/architecture.md): here, both."""
+    since = fault["began"] - firm.LEASE_TERM_S
+    return story.is_centre_working(since, until) and not any(
+        other["node"].startswith("gateway") and other["node"] != fault["node"]
+        for other in story.faults_between(since, until))
+
+
+def _readings_due(story, fault):
+    due = fault["held"] + firm.RECLAIM_DEADLINE_S
+    due_despite_stalls = _after_host_stalls(story, fault["held"], firm.RECLAIM_DEADLINE_S)
+    for seen in story.events["seen"]:
+        if due >= seen["began"]:
+            continue
+        if (fault["action"] in DEATHS and story.is_one_failure_at_most(fault["began"], seen["at"])
+                or due_despite_stalls < seen["began"]
+                and _can_be_reclaimed(story, fault, seen["at"])):
+            yield seen
+
+
 def readings_after_a_death(story):
-    """Yields (reading, dead incarnations) once a gateway that failed alone must be reclaimed."""
+    """Yields (reading, dead incarnations) once a gateway that died or was given up is due back."""
     for fault in story.events["fault"]:
-        if fault["action"] in DEATHS and fault["node"].startswith("gateway"):
-            dead = {each.incarnation for each in story.approved if "token" in each.answer
-                    and each.answer["at"] < fault["began"]
-                    and f"gateway:{each.sent['gateway']}" == fault["node"]}
-            due = fault["held"] + firm.RECLAIM_DEADLINE_S
-            yield from ((seen, dead) for seen in story.events["seen"] if due < seen["began"]
-                        and story.is_one_failure_at_most(fault["began"], seen["at"]))
+        is_given_up = fault["action"] in SILENCES and fault["undone"] - fault["held"] > GIVEN_UP_S
+        if fault["node"].startswith("gateway") and (fault["action"] in DEATHS or is_given_up):
+            dead = _lives_ended_by(story, fault)
+            yield from ((seen, dead) for seen in _readings_due(story, fault))
 
 
 def reclaimed_late(story):

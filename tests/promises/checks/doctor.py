@@ -4,7 +4,7 @@ import multiprocessing
 import os
 import sys
 
-from checks.lies import ACCOUNT_OF_LIE, LIES, USUAL_ACCOUNT
+from checks.lies import ACCOUNTS_OF_LIE, LIES, USUAL_ACCOUNTS
 from checks.story import Story
 from checks.verdict import CHECKS
 from record import Record
@@ -12,12 +12,12 @@ from record import Record
 CHILDREN_MAX = 8
 
 
-def _part(record, account):
+def _part(record, accounts):
     tags = {event["tag"] for event in record.events
-            if event["event"] == "sent" and event["account"] == account}
+            if event["event"] == "sent" and event["account"] in accounts}
     return Record(
         [event for event in record.events if "tag" not in event or event["tag"] in tags],
-        {name: [row for row in rows if row["account"] == account]
+        {name: [row for row in rows if row["account"] in accounts]
          for name, rows in record.tables.items()})
 
 
@@ -30,8 +30,8 @@ def _try_lie(check, lie, part):
 
 
 def report(record):
-    parts = {name: _part(record, name) for name in {USUAL_ACCOUNT, *ACCOUNT_OF_LIE.values()}}
-    trials = [(check, lie, parts[ACCOUNT_OF_LIE.get(lie, USUAL_ACCOUNT)])
+    parts = {names: _part(record, names) for names in {USUAL_ACCOUNTS, *ACCOUNTS_OF_LIE.values()}}
+    trials = [(check, lie, parts[ACCOUNTS_OF_LIE.get(lie, USUAL_ACCOUNTS)])
               for check in CHECKS for lie in LIES[check]]
     missed, width = 0, min(len(os.sched_getaffinity(0)), CHILDREN_MAX)
     sys.stdout.flush()

@@ -1,10 +1,11 @@
 """Small lies to plant in a record, and the check that must catch each."""
 
+import itertools
 import math
 
 import firm
 from checks import approvals, fills, limits, reports, rules, stops
-from checks.story import DEATHS, approval_of
+from checks.story import DEATHS, HEAD_START_S, UNDER_WAY_S_MAX, approval_of
 
 FATE_DELAY_S = 60  # From a request to a planted fate: after all else that its client heard.
 
@@ -35,6 +36,11 @@ def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
     start, end = request.sent["at"] - lead_s - 0.001, math.inf
     record.events += [{"event": "fault", "action": action, "node": node, "began": start,
                        "held": start, "undone": end, "at": end} for node in nodes]
+
+
+def _add_fault(record, action, node, began, hold_s=0):
+    record.events.append({"event": "fault", "action": action, "node": node, "began": began,
+                          "held": began, "undone": began + hold_s, "at": began + hold_s})
 
 
 def _rule_throughout(record, kind, target, **fields):
@@ -150,6 +156,10 @@ def blocked_with_room(record, story):
     _approved(story).answer["reason"] = "no_headroom"
 
 
+def blocked_with_millions_to_spare(record, story):
+    _approved(story).answer["reason"] = "no_headroom"
+
+
 def blocked_by_a_lifted_rule(record, story):
     calm_at = story.events["calm"][0]["at"]
     _approved(story, lambda order: order.sent["at"] > calm_at).answer["reason"] = "kill_switch"
@@ -162,6 +172,13 @@ def action_dropped(record, story):
 
 def order_left_after_a_deficit(record, story):
     story.events["left_open"][0]["orders"] = 1
+
+
+def only_the_last_kill_cancels(record, story):
+    _without(record, story.events["fault"])
+    for order in story.orders:
+        for report in order.reports("cancelled") if order.account.is_swept else []:
+            report["at"] = story.events["left_open"][0]["at"]
 
 
 def exposure_left_over(record, story):
@@ -205,6 +222,16 @@ def one_shard_stalled(record, story):
         order.sent["account"], order.answer["reason"] = "roomy-1", "none"
 
 
+def one_gateway_stalled_on_one_shard(record, story):
+    """Every other order of its own moves to another shard's account, which it refuses."""
+    _without(record, story.events["fault"])
+    _fault_around(record, _approved(story), "kill", "ledger:0", lead_s=firm.LEASE_TERM_S)
+    for order in [order for order in story.orders if order.is_approved][::2]:
+        order.sent["account"] = "roomy-1"
+        if order.sent["gateway"] == 0:
+            order.answer["reason"] = "lease_expired"
+
+
 def answer_dropped(record, story):
     order = _approved(story)
     _without(record, order.events["answer"] + order.events["acknowledged"])
@@ -212,6 +239,46 @@ def answer_dropped(record, story):
 
 def answer_garbled(record, story):
     _approved(story).answer["reason"] = "perhaps"
+
+
+def amend_answered_with_a_phrase(record, story):
+    amend = next(each for each in story.approved if each.first and each.sent["way"] == "binary")
+    amend.answer["reason"] = "the order has ended"
+
+
+def _overtaken_before_a_loss(record, story, way):
+    """An order whose gateway is wiped soon after, but not before a later one is acknowledged."""
+    source = next(order.sent["source"] for order in story.orders if order.sent["way"] == way)
+    saved = [order for order in story.orders if order.sent["source"] == source
+             and order.is_approved and order.approvals and order.events["acknowledged"]]
+    breaks = [event["at"] for event in story.events["disconnected"] + story.events["restarted"]
+              if event["source"] == source]
+    lives = (list(life) for _, life in itertools.groupby(saved, lambda order: order.incarnation))
+    order, later = next(
+        (order, later) for life in lives for order, follower in itertools.pairwise(life[1:])
+        if not (order.amends or order.fills or order.fate)
+        for later in life
+        if max(order.answer["at"], follower.answer["at"]) + HEAD_START_S < later.sent["at"]
+        and later.acknowledged_at < order.sent["at"] + UNDER_WAY_S_MAX
+        and not any(order.sent["at"] < at < later.acknowledged_at for at in breaks)
+        and not story.gateway_faults(order, order.sent["at"], later.acknowledged_at))
+    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", later.acknowledged_at + 0.001)
+    return order
+
+
+def answer_dropped_well_before_a_crash(record, story):
+    order = _overtaken_before_a_loss(record, story, "embedded")
+    _without(record, order.events["answer"] + order.events["acknowledged"])
+
+
+def acknowledgement_dropped_well_before_a_loss(record, story):
+    _without(record, _overtaken_before_a_loss(record, story, "fix").events["acknowledged"])
+
+
+def acknowledgement_dropped_just_after_a_restart(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "embedded")
+    _without(record, order.events["acknowledged"])
+    _add_fault(record, "kill", f"gateway:{order.sent['gateway']}", order.sent["at"] - 0.001)
 
 
 def acknowledgement_dropped(record, story):
@@ -285,14 +352,37 @@ def copied_to_nobody(record, story):
     _fault_around(record, _approved(story), "kill", *approvals.KEEPERS, lead_s=0)
 
 
-def copy_lost_with_the_gateway(record, story):
-    story.events["start"][0]["answer_when"] = "copied"
-    order = _approved(story, lambda order: not order.fills)
+def _lose(record, order):
     _never_sent(record, order)
     record.tables["approvals"].remove(order.approvals[0])
     order.answer.pop("token", None)
-    _without(record, story.events["fault"] + order.events["acknowledged"] + order.events["report"])
-    _fault_around(record, order, "wipe", f"gateway:{order.sent['gateway']}", lead_s=-0.1)
+    _without(record, order.events["acknowledged"] + order.events["report"] + order.events["fate"])
+
+
+def lost_though_a_later_one_was_saved(record, story):
+    story.events["start"][0]["answer_when"] = "recorded"
+    _lose(record, _overtaken_before_a_loss(record, story, "binary"))
+
+
+def _copy_lost(record, story, loss_after_s):
+    story.events["start"][0]["answer_when"] = "copied"
+    order = _approved(story, lambda order: not order.fills)
+    _lose(record, order)
+    _without(record, story.events["fault"] + story.events["acknowledged"])
+    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", order.sent["at"] + loss_after_s)
+    return order
+
+
+def copy_lost_with_the_gateway(record, story):
+    _copy_lost(record, story, 0.1)
+
+
+def copy_lost_after_a_keepers_pause(record, story):
+    _add_fault(record, "pause", "keeper:0", _copy_lost(record, story, 2).sent["at"], 0.5)
+
+
+def copy_lost_with_a_keeper_that_never_had_it(record, story):
+    _fault_around(record, _copy_lost(record, story, 0.1), "kill", "keeper:0")
 
 
 def fill_unreported(record, story):
@@ -304,6 +394,20 @@ def end_unreported(record, story):
     order = next(each for each in reports.owed_reports(story)
                  if each.sent["way"] == "binary" and not each.told)
     _without(record, order.reports("cancelled", "rejected"))
+
+
+def fix_end_unreported_well_before_a_loss(record, story):
+    ended = [order for order in story.orders if order.sent["way"] == "fix" and order.is_approved
+             and order.has_arrived and order.reports("cancelled") and not order.is_interfered_with]
+    order, heard_at = next(
+        (order, heard_at) for order in ended for later in ended if later.path == order.path
+        and max(order.arrived_by + order.sent["life_s"], order.acknowledged_at) + HEAD_START_S
+        < later.scripted_end and not order.told and not order.events["status"]
+        and (heard_at := later.reports("cancelled")[0]["at"])
+        < order.scripted_end + reports.FIX_SETTLING_S - 1
+        and not story.gateway_faults(order, order.sent["at"], heard_at))
+    _without(record, order.reports("cancelled"))
+    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", heard_at + 0.001)
 
 
 def cancel_dropped(record, story):
@@ -322,6 +426,12 @@ def repeat_approved_afresh(record, story):
 
 def repeat_answered_differently(record, story):
     record.events.append({**_approved(story).answer, "reason": "no_headroom"})
+
+
+def repeat_answered_differently_before_a_loss(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "fix")
+    record.events.append({**order.answer, "reason": "no_headroom"})
+    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", order.answer["at"] + 0.001)
 
 
 def called_approved_then_denied(record, story):
@@ -480,6 +590,12 @@ def trade_before_new(record, story):
     order.reports("fill")[0]["at"] = order.events["acknowledged"][0]["at"] - 0.001
 
 
+def trade_before_new_and_before_a_loss(record, story):
+    order = _filled(story)
+    trade_before_new(record, story)
+    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", order.acknowledged_at)
+
+
 def budget_never_returned(record, story):
     next(probe for probe in story.events["probe"] if probe["fits"])["exit_code"] = 3
 
@@ -495,6 +611,23 @@ def dead_gateway_still_holding(record, story):
     late = next(seen for seen in story.events["seen"]
                 if seen["began"] > died_at + firm.RECLAIM_DEADLINE_S)
     late["holders"] = [order.incarnation]
+
+
+def _still_holding(record, story, action, *others):
+    """A life's last approval is followed by the fault, and it holds its budget to the end."""
+    order, _ = next(stops.new_lives(story))
+    _without(record, story.events["fault"])
+    for node in (f"gateway:{order.sent['gateway']}", *others):
+        _add_fault(record, action, node, order.answer["at"] + 0.001, approvals.GIVEN_UP_S + 0.001)
+    story.events["seen"][-1]["holders"] = [order.incarnation]
+
+
+def dead_gateway_still_holding_beside_idle_failures(record, story):
+    _still_holding(record, story, "kill", "prices:0", "risk:0", "etcd:0", "keeper:0")
+
+
+def paused_gateway_still_holding(record, story):
+    _still_holding(record, story, "pause")
 
 
 def fill_booked_twice(record, story):
@@ -535,17 +668,23 @@ LIES = {
                                    given_up_in_a_brief_cut_with_clients_silent,
                                    given_up_for_a_leader_with_clients_silent,
                                    given_up_in_a_brief_stall),
-    stops.not_swept: (order_left_after_a_deficit,),
+    stops.not_swept: (order_left_after_a_deficit, only_the_last_kill_cancels),
     stops.cancelled_without_cause: (cancelled_early, fix_order_cancelled_early),
     stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader,
-                    one_shard_stalled),
+                    one_shard_stalled, one_gateway_stalled_on_one_shard),
     rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
                                   approved_though_too_large),
-    rules.blocked_without_cause: (blocked_with_room, blocked_by_a_lifted_rule),
+    rules.blocked_without_cause: (blocked_with_room, blocked_with_millions_to_spare,
+                                  blocked_by_a_lifted_rule),
     rules.action_unlogged: (action_dropped,),
-    approvals.unanswered: (answer_dropped, answer_garbled),
-    approvals.unacknowledged: (acknowledgement_dropped,),
+    approvals.unanswered: (answer_dropped, answer_garbled, amend_answered_with_a_phrase,
+                           answer_dropped_well_before_a_crash),
+    approvals.unacknowledged: (acknowledgement_dropped, acknowledgement_dropped_well_before_a_loss,
+                               acknowledgement_dropped_just_after_a_restart),
     approvals.lost_approval: (record_dropped, copy_lost_with_the_gateway,
+                              copy_lost_after_a_keepers_pause,
+                              copy_lost_with_a_keeper_that_never_had_it,
+                              lost_though_a_later_one_was_saved,
                               lost_though_an_exchange_had_it,
                               rejected_amend_lost_though_an_exchange_had_it,
                               rejected_amend_lost_though_an_exchange_rejected_it,
@@ -555,7 +694,8 @@ LIES = {
     approvals.acknowledged_early: (acknowledged_with_one_keeper, acknowledged_before_the_sync),
     approvals.answered_uncopied: (copied_to_nobody,),
     approvals.double_charge: (repeat_approved_afresh,),
-    approvals.changed_answer: (repeat_answered_differently,),
+    approvals.changed_answer: (repeat_answered_differently,
+                               repeat_answered_differently_before_a_loss),
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
     approvals.unknown_to_its_exchange: (fill_of_an_order_never_sent,
@@ -570,11 +710,12 @@ LIES = {
                                    live_amend_exported_as_held, replaced_amend_exported_as_held,
                                    amend_held_with_no_pending_replace, amend_held_in_a_brief_pause,
                                    amend_held_for_a_drifting_clock, amend_held_with_no_crash),
-    approvals.fix_out_of_order: (trade_before_new,),
+    approvals.fix_out_of_order: (trade_before_new, trade_before_new_and_before_a_loss),
     approvals.leaked_budget: (budget_never_returned,),
-    approvals.reclaimed_late: (dead_gateway_still_holding,),
+    approvals.reclaimed_late: (dead_gateway_still_holding, paused_gateway_still_holding,
+                               dead_gateway_still_holding_beside_idle_failures),
     approvals.wrong_exposure_shown: (exposure_left_over,),
-    reports.missed_report: (fill_unreported, end_unreported),
+    reports.missed_report: (fill_unreported, end_unreported, fix_end_unreported_well_before_a_loss),
     reports.cancel_ignored: (cancel_dropped,),
     reports.fix_session_reset: (sequence_numbers_forgotten,),
     fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported),
@@ -582,9 +723,11 @@ LIES = {
     fills.fill_late: (one_lot_late,),
     fills.positions_unreadable: (shard_silent,),
 }
-# To save time, each lie is told in one account's part of the record.
-USUAL_ACCOUNT = "roomy-0"
-ACCOUNT_OF_LIE = {
-    one_lot_over_the_limit: "cash-0", shock_ignored: "long-0", withdrawal_ignored: "cash-0",
-    cap_ignored: "cash-0", one_lot_closed_twice: "closing-0",
+# To save time, each lie is told in a few accounts' part of the record.
+USUAL_ACCOUNTS = ("roomy-0",)
+ACCOUNTS_OF_LIE = {
+    one_lot_over_the_limit: ("cash-0",), shock_ignored: ("long-0",),
+    withdrawal_ignored: ("cash-0",), cap_ignored: ("cash-0",), one_lot_closed_twice: ("closing-0",),
+    blocked_with_millions_to_spare: ("halted-0",),
+    only_the_last_kill_cancels: ("halted-0", "roomy-0"),
 }

@@ -9,16 +9,10 @@ import collections
 import itertools
 import math
 
-from checks.story import DISK_LOSSES
+from checks.story import DISK_LOSSES, HEAD_START_S
 
-# Between a thing and its witness, since the two may be reordered within a batch.
-HEAD_START_S = 0.25
 # How long an outage can keep a FIX gateway from learning of an order's end.
 FIX_SETTLING_S = 10
-
-
-def _path(order):
-    return order.sent["source"], order.incarnation, order.account.symbol
 
 
 def _scripted(story):
@@ -34,21 +28,41 @@ def _heard_of_end(order):
             or order.told >= min(each.sent["quantity"] for each in order.chain))
 
 
+class _Ends:
+    """How far each path's reports had got, by the orders that were heard to expire."""
+
+    def __init__(self, orders):
+        self._paths = collections.defaultdict(lambda: [(-math.inf, 0)])
+        for heard_at, path, end in sorted(
+                (order.reports("cancelled")[0]["at"], order.path, order.scripted_end)
+                for order in orders if order.reports("cancelled") and not order.is_interfered_with):
+            self._paths[path].append((heard_at, max(end, self._paths[path][-1][1])))
+
+    def heard_until(self, path, by=math.inf):
+        ends = self._paths[path]
+        return ends[bisect.bisect(ends, by, key=lambda pair: pair[0]) - 1][1]
+
+
+def _is_owed_through_fix(story, order, ends):
+    """A FIX gateway follows its orders through a crash, unless it loses its file first."""
+    faults = story.gateway_faults(order, order.sent["at"], order.scripted_end + FIX_SETTLING_S)
+    if not any(fault["action"] in DISK_LOSSES for fault in faults):
+        return order.sent["at"] < story.events["calm"][0]["at"]
+    # Reports are held back until the order and its replacements are saved.
+    saved_at = [each.acknowledged_at for each in order.chain if each.is_approved or not each.answer]
+    due = max(order.arrived_by + order.sent["life_s"], *saved_at)
+    return due + HEAD_START_S < ends.heard_until(order.path, min(each["began"] for each in faults))
+
+
 def owed_reports(story):
-    orders, heard_until = _scripted(story), collections.defaultdict(float)
-    for order in orders:
-        if order.reports("cancelled") and not order.is_interfered_with:
-            heard_until[_path(order)] = max(heard_until[_path(order)], order.scripted_end)
+    orders = _scripted(story)
+    ends = _Ends(orders)
     for order in orders:
         if order.sent["way"] == "fix":
-            # A FIX gateway follows its orders through a crash, unless it loses its file.
-            faults = story.gateway_faults(order, order.sent["at"],
-                                          order.scripted_end + FIX_SETTLING_S)
-            is_owed = (order.sent["at"] < story.events["calm"][0]["at"]
-                       and not any(fault["action"] in DISK_LOSSES for fault in faults))
+            is_owed = _is_owed_through_fix(story, order, ends)
         else:
             ended_by = order.arrived_by + order.sent["life_s"]
-            is_owed = (ended_by + HEAD_START_S < heard_until[_path(order)]
+            is_owed = (ended_by + HEAD_START_S < ends.heard_until(order.path)
                        and not order.is_cancelled_from_elsewhere)
         if is_owed:
             yield order
@@ -73,7 +87,7 @@ def timely_cancels(story):
     """Yields the orders whose cancel was sent in good time, on a connection that then held."""
     paths, breaks = collections.defaultdict(list), collections.defaultdict(list)
     for order in _scripted(story):
-        paths[_path(order)].append(order)
+        paths[order.path].append(order)
     for event in story.events["disconnected"]:
         breaks[event["source"]].append(event["at"])
     for (source, _, _), orders in paths.items():

@@ -1,5 +1,7 @@
 """The risk desk's rules bind while they are in force, and nothing is blocked without one."""
 
+import math
+
 import firm
 from checks.story import decided_within
 
@@ -33,13 +35,34 @@ def _may_explain(rule, request):
     return rule["began"] < request.answer["at"] and request.sent["at"] < rule["at"]
 
 
+def _first_crowded(story, account):
+    """When all that was asked for, and not known to be over, first came to half of its limit."""
+    # Twice the margin covers a price that has not heard of the shock.
+    lots_max = account.equity // 2 // (2 * firm.margin_of_lot(firm.OPENING_PRICE))
+    steps = []
+    for order in story.orders:
+        if order.account is account:
+            ends = order.reports("cancelled") if order.is_approved else order.events["answer"]
+            steps.append((order.sent["at"], order.sent["quantity"]))
+            steps += [(end["at"], -order.sent["quantity"]) for end in ends[:1]]
+    lots = 0
+    for at, change in sorted(steps):
+        lots += change
+        if lots > lots_max:
+            return at
+    return math.inf
+
+
 def blocked_without_cause(story):
     """`block` says that a rule or the limit forbids the order. Doubt must be called a refusal."""
     bans = _bans(story)
+    # The other accounts are tight from the start.
+    roomy_until = {**{account: math.inf for account in firm.accounts_of("roomy")},
+                   **{each: _first_crowded(story, each) for each in firm.accounts_of("halted")}}
     for request in story.requests.values():
         reason = request.answer and request.answer["reason"]
         if reason in ("no_headroom", "deficit"):
-            has_cause = request.account.kind != "roomy"
+            has_cause = request.answer["at"] > roomy_until.get(request.account, -math.inf)
         elif reason in REASON_OF_RULE.values():
             has_cause = any(_may_explain(rule, request) for rule in bans)
         else:

@@ -2,15 +2,19 @@
 
 import collections
 import itertools
+import math
 
 import firm
-from checks.story import CUTS, DEATHS, HANDICAPS, decided_within
+from checks.story import CUTS, DEATHS, HANDICAPS, HEAD_START_S, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
 USABLE_TERM_S = firm.LEASE_TERM_S - firm.LEASE_MARGIN_S
 OUTAGE_SURVIVED_S = USABLE_TERM_S - firm.LEASE_RENEWAL_S
 STALL_ORDERS = 10
+STALL_ORDERS_ON_ONE_GATEWAY = 5
+# These can strike any order of a gateway that is short of a core, whatever its shard.
+SLOWNESS = ("prices_stale", "journal_behind", "deadline_passed")
 
 
 def _gateways_cut(faults, actions):
@@ -88,8 +92,43 @@ def near_misses(story):
             and fault["undone"] - fault["held"] > firm.LEASE_TERM_S / 2]
 
 
+def _had_time_to_cancel(story, rule, reached):
+    """Cancels are repeated only while a kill stands, so the shards and the exchange must run."""
+    start, end = rule["held"] + firm.LEASE_RENEWAL_S, rule["undone"]
+    read = {seen["account"] for seen in story.events["seen"]
+            if start < seen["began"] and seen["at"] < end}
+    return (story.is_centre_working(rule["began"] - firm.LEASE_TERM_S, rule["at"])
+            and len(read) == len(firm.accounts_of("roomy"))
+            and any(start < sent_at and heard_at < end for _, sent_at, heard_at in reached))
+
+
+def due_to_be_swept(story):
+    """Yields (order, kill, when its client must have heard of its end) for `kill --cancel`."""
+    account = firm.ACCOUNTS["halted-0"]
+    orders = [order for order in story.orders
+              if order.is_approved and order.token and order.account.symbol == account.symbol]
+    reached = [(order.path, order.sent["at"], min(order.news)) for order in orders if order.news]
+    resting = [(order, order.path) for order in orders if order.account is account]
+    for rule in story.events["rule"]:
+        if rule["kind"] not in ("account", "desk") or not _had_time_to_cancel(story, rule, reached):
+            continue
+        # News of an order from after the kill travels behind the kill's cancels.
+        due = collections.defaultdict(lambda: math.inf)
+        for path, sent_at, heard_at in reached:
+            if sent_at > rule["at"]:
+                due[path] = min(due[path], heard_at + HEAD_START_S)
+        for order, path in resting:
+            by = due[path]
+            if (order.arrived_by < rule["began"] and by < math.inf
+                    and not story.gateway_faults(order, rule["began"] - firm.LEASE_TERM_S, by)):
+                yield order, rule, by
+
+
 def not_swept(story):
     """The halted and the deficit account's orders end only if the system cancels them."""
+    for order, rule, due in due_to_be_swept(story):
+        if not any(report["at"] < due for report in order.reports("cancelled")):
+            yield f"{order} outlived the kill with --cancel at {rule['held']:.3f}"
     for event in story.events["left_open"]:
         if event["orders"]:
             yield f"{event['orders']} orders are still open on the gateways"
@@ -118,15 +157,27 @@ def _must_trade_through(story, start, end):
             and all(fault["node"].startswith(DISPENSABLE_ROLES) for fault in faults))
 
 
-def _refused_accounts(story, start, end, failed):
+def _refused_accounts(decided):
     """There is a roomy account on each shard, and only a stalled shard refuses all its orders."""
-    answered = [each for each in story.orders if each.answer
-                and f"gateway:{each.sent['gateway']}" not in failed]
-    decided = decided_within(answered, start, end)
     for account in firm.accounts_of("roomy"):
         reasons = [each.answer["reason"] for each in decided if each.account is account]
         if "none" not in reasons and sum(each in firm.REFUSALS for each in reasons) >= STALL_ORDERS:
             yield account.name
+
+
+def _is_stalled_on(decided, gateway, account):
+    """Amid its refusals, both the gateway and the shard traded: neither was short of a core."""
+    own = [each for each in decided if each.sent["gateway"] == gateway and each.account is account]
+    refused = [each for each in own
+               if each.answer["reason"] in firm.REFUSALS and each.answer["reason"] not in SLOWNESS]
+    if len(refused) < STALL_ORDERS_ON_ONE_GATEWAY or any(each.is_approved for each in own):
+        return False
+    # Leases are renewed at different moments, so they also end and resume at different ones.
+    margin = 2 * firm.LEASE_RENEWAL_S
+    amid = decided_within([each for each in decided if each.is_approved],
+                          refused[0].answer["at"] + margin, refused[-1].sent["at"] - margin)
+    return (any(each.sent["gateway"] == gateway for each in amid)
+            and any(each.account is account for each in amid))
 
 
 def _trading_windows(story):
@@ -148,8 +199,14 @@ def stalled(story):
         if not decided_within(saved, start, end):
             yield f"nothing was approved {when}"
         failed = {each["node"] for each in story.faults_between(fault["began"], end)}
-        for name in _refused_accounts(story, start, end, failed):
+        decided = decided_within([each for each in story.orders if each.answer
+                                  and f"gateway:{each.sent['gateway']}" not in failed], start, end)
+        for name in _refused_accounts(decided):
             yield f"{name} was only refused {when}"
+        for gateway, account in itertools.product({each.sent["gateway"] for each in decided},
+                                                  firm.accounts_of("roomy")):
+            if _is_stalled_on(decided, gateway, account):
+                yield f"gateway:{gateway} only refused {account.name} {when}"
     calm_at = story.events["calm"][0]["at"]
     trading = {each.sent["source"] for each in saved if each.sent["at"] > calm_at}
     for source in {event["source"] for event in story.events["sent"]} - trading:

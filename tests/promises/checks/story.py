@@ -1,6 +1,8 @@
 """Gathers a record's events and exported rows under the request that each belongs to."""
 
+import bisect
 import collections
+import functools
 import itertools
 import math
 from dataclasses import dataclass, field
@@ -12,6 +14,10 @@ DEATHS = ("kill", "damage", *DISK_LOSSES)
 CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers")
 HANDICAPS = ("drift", "slow_disk")  # The node goes on working.
 SAVED_FATES = ("approved", "untraded")  # The second is FIX's, for an amend that came to nothing.
+# Between a thing and its witness, since the two may be reordered within a batch.
+HEAD_START_S = 0.25
+# No fault excuses a request that is older, even if no witness shows that it was over.
+UNDER_WAY_S_MAX = 5
 
 
 def decided_within(requests, start, end):
@@ -74,6 +80,10 @@ class Request:
         return bool(self.events["acknowledged"]) or self.fate in SAVED_FATES
 
     @property
+    def acknowledged_at(self):
+        return min((event["at"] for event in self.events["acknowledged"]), default=math.inf)
+
+    @property
     def is_reported_amended(self):
         return any(report["kind"] == "amended" for report in self.events["report"])
 
@@ -96,6 +106,11 @@ class Request:
     @property
     def incarnation(self):
         return self.token.split("-")[0]
+
+    @property
+    def path(self):
+        """Reports that share it reach their client in the exchange's order."""
+        return self.sent["source"], self.incarnation, self.account.symbol
 
     @property
     def unit_charge(self):
@@ -175,15 +190,58 @@ class Story:
         return len({fault.get("machine") or fault["node"]
                     for fault in self.faults_between(start, end)}) <= 1
 
+    def is_centre_working(self, start, end):
+        """To reclaim or cancel takes a leader, the exchanges and two keepers, and nobody else."""
+        roles = collections.Counter(node.split(":")[0] for node in {
+            fault["node"] for fault in self.faults_between(start, end)})
+        return not roles["ledger"] and not roles["exchange"] and roles["keeper"] <= 1
+
     def gateway_faults(self, request, start, end):
         gateway = f"gateway:{request.sent['gateway']}"
         return [fault for fault in self.faults_between(start, end) if fault["node"] == gateway]
 
     def faults_after(self, request, actions):
-        """Faults of the request's gateway that came while it could still be under way."""
+        """Faults of the request's gateway that came soon after it. None harms a later life's."""
         sent_at = request.sent["at"]
-        return [fault for fault in self.gateway_faults(request, sent_at - 1, sent_at + 5)
-                if fault["action"] in actions]
+        return [fault for fault in self.gateway_faults(request, sent_at, sent_at + UNDER_WAY_S_MAX)
+                if fault["action"] in actions and sent_at < fault["undone"]]
+
+    def interruptions(self, request, actions):
+        """Those of them that came while it could still be under way."""
+        return [fault for fault in self.faults_after(request, actions)
+                if not self._was_overtaken(request, fault["began"])]
+
+    def _was_overtaken(self, request, by):
+        """A journal is saved in order, so a later acknowledgement shows that it was over."""
+        if request.answer:
+            since = request.answer["at"]
+        else:
+            since = min((each.answer["at"] for each in self._followers(request, by) if each.answer),
+                        default=math.inf)
+        if request.first and request.sent["way"] == "fix":
+            since = max(since, request.arrived_by)  # Replaced also waits for the exchange.
+        by = min([by, *(event["at"] for kind in ("disconnected", "restarted")
+                        for event in self.events[kind] if event["at"] > request.sent["at"]
+                        and event["source"] == request.sent["source"])])
+        return any(since + HEAD_START_S < each.sent["at"] and each.acknowledged_at < by
+                   for each in self._followers(request, by) if each.token)
+
+    def _followers(self, request, until):
+        """Yields what its client sent next, for as long as the same incarnation served it."""
+        requests = self._by_source[request.sent["source"]]
+        place = bisect.bisect(requests, request.sent["at"], key=lambda each: each.sent["at"])
+        life = next((each.incarnation for each in reversed(requests[:place]) if each.token), None)
+        for each in requests[place:]:
+            if each.sent["at"] > until or each.token and each.incarnation != life:
+                return
+            yield each
+
+    @functools.cached_property
+    def _by_source(self):
+        sources = collections.defaultdict(list)
+        for request in self.requests.values():
+            sources[request.sent["source"]].append(request)
+        return sources
 
     def keeper_faults(self):
         return [fault for fault in self.events["fault"]

@@ -69,6 +69,8 @@ def _figures(story):
         "long pauses and cuts that a gateway had to survive": len(stops.near_misses(story)),
         "readings of budgets with a dead gateway's due back": len(
             list(approvals.readings_after_a_death(story))),
+        "orders that a kill had time to cancel": len(
+            {order.sent["tag"] for order, _, _ in stops.due_to_be_swept(story)}),
         "orders in doubt that were settled": sum(
             bool(each.fate) for each in story.requests.values()),
         "approvals lost with a machine, unacknowledged and unsent": sum(
