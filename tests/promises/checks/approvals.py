@@ -321,7 +321,7 @@ def _after_host_stalls(story, start, span_s):
 
 
 def _can_be_reclaimed(story, fault, until):
-    """A shard also waits until most other gateways renew (docs/architecture.md): here, both."""
+    """A shard also waits until half of the gateways renew (docs/promises.md): here, the others."""
     since = fault["began"] - firm.LEASE_TERM_S
     return story.is_centre_working(since, until) and not any(
         other["node"].startswith("gateway") and other["node"] != fault["node"]
