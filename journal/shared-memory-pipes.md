@@ -42,6 +42,9 @@ That is 12 to 17% fewer missed. It does nothing for nodes on separate machines, 
 [turned it down](bottlenecks.md#it-was-never-the-check). What changed our mind is that it is no second
 transport: the handshake, the framing and the loss of a peer stay with the socket, and only the bytes move.
 
+Nor does it help two cores, where a node is nearly always asleep and needs its wake-up anyway. There `demo` missed
+643,632, 668,855 and 603,864 with pipes, against 617,841, 663,342 and 556,889 without, nearly all by being late.
+
 ## The design
 
 - The socket stays open. A side that is about to sleep sets a flag and looks once more, and the other sends one
