@@ -32,15 +32,14 @@ def _never_sent(record, request):
                                      if row["approval"] != approval]
 
 
-def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
-    start, end = request.sent["at"] - lead_s - 0.001, math.inf
-    record.events += [{"event": "fault", "action": action, "node": node, "began": start,
-                       "held": start, "undone": end, "at": end} for node in nodes]
-
-
 def _add_fault(record, action, node, began, hold_s=0):
     record.events.append({"event": "fault", "action": action, "node": node, "began": began,
                           "held": began, "undone": began + hold_s, "at": began + hold_s})
+
+
+def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
+    for node in nodes:
+        _add_fault(record, action, node, request.sent["at"] - lead_s - 0.001, math.inf)
 
 
 def _rule_throughout(record, kind, target, **fields):
@@ -157,7 +156,8 @@ def blocked_with_room(record, story):
 
 
 def blocked_with_millions_to_spare(record, story):
-    _approved(story).answer["reason"] = "no_headroom"
+    """The same lie, told of another account: see ACCOUNTS_OF_LIE."""
+    blocked_with_room(record, story)
 
 
 def blocked_by_a_lifted_rule(record, story):
