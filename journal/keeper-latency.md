@@ -59,5 +59,7 @@ The keeper now stages 256 KiB at a time, and takes 32 MiB of heap at its start. 
 23,000, and `saved_us` p99 went from between 200 and 750 ms to between 45 and 104, on the same noisy host. The
 price is that a 4 MiB write in the urgent lane takes 2.0 ms in place of 1.65.
 
-A minute at 4M orders/s used to stall saving for over a second. Its slowest save now took 65 ms, but on a faster
-host, so that this was the cause is likely and not proved.
+A minute at 4M orders/s used to stall saving for over a second. On 12 gateways and a quiet host its slowest save now
+took 65 ms, and we took the stall for cured. That was wrong, or at least early: on 60 gateways, while the host stole
+26 core-seconds, saving again fell 1.2 s behind, and 2.5M of 240M orders met a lapsed lease. The audit was clean. Only
+16 risk runs completed, so the machine was full, but that this is the cause is not proved.

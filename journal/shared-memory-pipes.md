@@ -67,7 +67,7 @@ Nor does it help two cores, where a node is nearly always asleep and needs its w
 ## Fewer runs at once
 
 Eight starved runs each take three times as long, and so absorb fewer of the fills that have come by their end.
-We tried fewer slots, on a fast host where they got about six cores. Denied, and runs completed:
+We tried fewer slots, on a fast host where they were far less starved. Denied, and runs completed:
 
 | Seed | 8 slots | 4 | 2 |
 | --- | --- | --- | --- |
