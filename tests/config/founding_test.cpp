@@ -71,6 +71,18 @@ TEST_F(Founding, RemembersItsPortsAndItsSecret) {
     EXPECT_EQ(fs::status(file.data_folder).permissions(), fs::perms{0700});
 }
 
+TEST_F(Founding, AStoppedClusterKeepsItsPorts) {
+    ClusterFile stopped = loaded();
+    must(found(stopped));
+    // There are 28 ranges, so a picker that ignored this cluster would almost surely meet it.
+    for (int round = 0; round < 200; ++round) {
+        ClusterFile other = loaded("cluster.data_folder = 'other'");
+        must(found(other));
+        ASSERT_NE(other.base_port, stopped.base_port);
+        fs::remove_all(other.data_folder);
+    }
+}
+
 TEST_F(Founding, RefusesToChangeWhatDecidesWhereDataLives) {
     ASSERT_EQ(founding_error(), "no error");
     EXPECT_THAT(founding_error("topology.shards = 4"), HasSubstr("founded with 3"));

@@ -6,7 +6,7 @@
 #include "cluster/node_lock.h"
 #include "cluster/probes.h"
 #include "cluster/provision.h"
-#include "config/founding.h"
+#include "config/free_ports.h"
 #include "runtime/clock.h"
 
 namespace headroom::cluster {

@@ -9,23 +9,24 @@
 
 #include "base/system_failure.h"
 #include "config/files.h"
+#include "config/free_ports.h"
 #include "config/secrets.h"
 #include "csv/reader.h"
-#include "runtime/socket.h"
 
 namespace headroom::config {
 namespace {
 
 constexpr std::int64_t pins_version = 1;
 
-Path pins_path(const ClusterFile& file) { return file.data_folder / "founding.toml"; }
+Path pins_path(const Path& data_folder) { return data_folder / "founding.toml"; }
 
-Result<toml::table> read_pins(const ClusterFile& file) {
-    if (!is_founded(file)) return toml::table{};
+Result<toml::table> read_pins(const Path& data_folder) {
+    const Path path = pins_path(data_folder);
+    if (std::error_code ignored; !exists(path, ignored)) return toml::table{};
     try {
-        return toml::parse_file(pins_path(file).string());
+        return toml::parse_file(path.string());
     } catch (const toml::parse_error& error) {
-        return failure("{}: {}", pins_path(file).string(), error.description());
+        return failure("{}: {}", path.string(), error.description());
     }
 }
 
@@ -79,25 +80,6 @@ Result<> pin(const ClusterFile& file, toml::table& pins) {
     return {};
 }
 
-// The ranges lie below the kernel's ephemeral ports, so no outgoing connection takes one.
-Result<Descriptor> pick_ports(ClusterFile& file) {
-    constexpr std::uint32_t first = 4096, range_size = 1024, ranges = 28;
-    const auto names = file.process_names();
-    const std::uint32_t start = randombytes_uniform(ranges);
-    std::string obstacle;
-    for (std::uint32_t i = 0; i < ranges; ++i) {
-        file.base_port = first + (start + i) % ranges * range_size;
-        auto claim = runtime::listen_on({.port = file.base_port});
-        Result<> free = claim.map([](const Descriptor&) {});
-        for (const std::string& name : names) {
-            if (free) free = check_ports_free(file, name);
-        }
-        if (free) return claim;
-        obstacle = free.error();
-    }
-    return failure("found no free range of ports: {}", obstacle);
-}
-
 Result<> prepare_folders(const ClusterFile& file) {
     for (const Path& folder : {file.data_folder, file.secrets_folder(), file.run_folder(),
                                file.data_folder / "logs", file.rings_root()}) {
@@ -127,7 +109,7 @@ Result<Descriptor> found(ClusterFile& file) {
         return system_failure(file.data_folder);
     }
     if (auto made = prepare_secret(file); !made) return tl::unexpected(made.error());
-    const auto before = read_pins(file);
+    const auto before = read_pins(file.data_folder);
     if (!before) return tl::unexpected(before.error());
     toml::table pins = *before;
     if (auto pinned = pin(file, pins); !pinned) return tl::unexpected(pinned.error());
@@ -137,13 +119,14 @@ Result<Descriptor> found(ClusterFile& file) {
         claim = pick_ports(file);
         pins.insert_or_assign("base_port", file.base_port);
     }
-    if (!claim || pins == *before) return claim;
+    if (!claim) return claim;
+    if (pins["base_port"] == file.base_port) reserve_ports(file);
+    if (pins == *before) return claim;
     std::ostringstream text;
     text << "# Written when the cluster was founded. Do not edit.\n" << pins << "\n";
-    if (auto saved = replace_file(pins_path(file), text.str(), Readers::everyone); !saved) {
-        return tl::unexpected(saved.error());
-    }
-    return claim;
+    return replace_file(pins_path(file.data_folder), text.str(), Readers::everyone).and_then([&] {
+        return std::move(claim);
+    });
 }
 
 Result<> mark_founding(const ClusterFile& file) {
@@ -174,21 +157,12 @@ Result<> create_cluster_secret(const ClusterFile& file) {
 
 bool is_founded(const ClusterFile& file) {
     std::error_code ignored;
-    return exists(pins_path(file), ignored);
+    return exists(pins_path(file.data_folder), ignored);
 }
 
-std::uint16_t remembered_base_port(const ClusterFile& file) {
-    const auto pins = read_pins(file);
+std::uint16_t remembered_base_port(const Path& data_folder) {
+    const auto pins = read_pins(data_folder);
     return pins ? (*pins)["base_port"].value_or(std::uint16_t{0}) : 0;
-}
-
-Result<> check_ports_free(const ClusterFile& file, const std::string& name) {
-    for (const runtime::Address& address : file.addresses_of(name)) {
-        if (auto listener = runtime::listen_on(address); !listener) {
-            return failure("{} {}", name, listener.error());
-        }
-    }
-    return {};
 }
 
 }  // namespace headroom::config

@@ -18,10 +18,7 @@ Result<Descriptor> found(ClusterFile& file);
 bool is_founded(const ClusterFile& file);
 
 // The base port that found() picked, or zero.
-std::uint16_t remembered_base_port(const ClusterFile& file);
-
-// Fails if something already listens where this process would.
-Result<> check_ports_free(const ClusterFile& file, const std::string& name);
+std::uint16_t remembered_base_port(const Path& data_folder);
 
 // Tells this machine's gateways that no FIX session has existed yet, so that a missing one is new
 // and was not lost with a disk. That is sure only before there is a secret, or a clients file.

@@ -202,7 +202,7 @@ Result<ClusterFile> load(const Path& path) {
     const auto text = read_file(path, 1 << 20);
     if (!text) return tl::unexpected(text.error());
     auto file = parse(*text, path);
-    if (file && file->base_port == 0) file->base_port = remembered_base_port(*file);
+    if (file && file->base_port == 0) file->base_port = remembered_base_port(file->data_folder);
     return file;
 }
 
