@@ -12,6 +12,12 @@ std::size_t shards_in(const std::vector<Traced>& traces) {
     return shards.size();
 }
 
+std::size_t leases_in(const std::vector<Traced>& traces) {
+    std::set<std::pair<std::uint32_t, std::int64_t>> leases;
+    for (const Traced& each : traces) leases.emplace(each.trace.subject, each.trace.values[0]);
+    return leases.size();
+}
+
 TEST_F(Failure, ABriefCutCancelsNothing) {
     start();
     const Incarnation before = cluster().gateway(0).incarnation();
@@ -54,6 +60,28 @@ TEST_P(LostGateway, UnspentBudgetIsFreeWithinTheTermAndASecond) {
     cluster().apply(GetParam().repair, gateway_node(0));
     EXPECT_NE(reason(0, order(tight, 1)), Reason::none);
     EXPECT_TRUE(insist(0, order(roomy, 1), 2s));
+}
+
+TEST_P(LostGateway, SoIsThatOfMostGatewaysLostTogether) {
+    blueprint.settings.topology.gateways = 5;
+    start();
+    constexpr std::array lost{0U, 1U, 2U, 3U};
+    for (const std::uint32_t index : lost) ASSERT_TRUE(insist(index, order(tight, 10), 200ms));
+    world().run_for(1s);
+    const Duration lost_at = world().now();
+    for (const std::uint32_t index : lost) cluster().apply(GetParam().fault, gateway_node(index));
+
+    world().run_for(blueprint.settings.lease_term - blueprint.settings.lease_renewal);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, lost_at).empty());
+    world().run_for(1s);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, lost_at)),
+              lost.size() * blueprint.settings.topology.shards);
+    EXPECT_TRUE(traced(TraceKind::leading, lost_at).empty());
+
+    EXPECT_EQ(open_orders(), lost.size());
+    EXPECT_FALSE(insist(4, order(tight, 80), 100ms));
+    EXPECT_TRUE(insist(4, order(tight, 50), 100ms));
+    for (const std::uint32_t index : lost) cluster().apply(GetParam().repair, gateway_node(index));
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -372,6 +400,51 @@ INSTANTIATE_TEST_SUITE_P(
                     Loss{"Paused", Cluster::Fault::pause, Cluster::Fault::resume},
                     Loss{"CutOff", Cluster::Fault::cut, Cluster::Fault::heal}),
     [](const auto& info) { return info.param.name; });
+
+// Gateway 0 stays with the ledgers, and the other two are cut off from them.
+class MostGatewaysUnheard : public Scenario {
+protected:
+    void expect_nobody_given_up(const std::set<Role>& inside, const std::set<Role>& outside) {
+        start();
+        world().run_for(1s);
+        for (const NodeId near : world().nodes()) {
+            for (const NodeId far : world().nodes()) {
+                if (!inside.contains(near.role) || !outside.contains(far.role)) continue;
+                if (far == gateway_node(0)) continue;
+                world().cut(near, far);
+                world().cut(far, near);
+            }
+            if (inside.contains(near.role)) cluster().record(Fault::cut, near);
+        }
+        world().run_for(5s);
+        for (const NodeId node : world().nodes()) {
+            if (inside.contains(node.role)) cluster().apply(Fault::heal, node);
+        }
+        world().run_for(3s);
+        EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+        EXPECT_EQ(denials_during(500ms), 0U);
+    }
+};
+
+TEST_F(MostGatewaysUnheard, AreNotGivenUpWhileTheKeepersHearThem) {
+    expect_nobody_given_up({Role::ledger}, {Role::gateway});
+}
+
+TEST_F(MostGatewaysUnheard, AreNotGivenUpByACentreThatHasLostTheExchangesToo) {
+    expect_nobody_given_up({Role::ledger, Role::keeper}, {Role::gateway, Role::exchange});
+}
+
+TEST_F(Failure, TheMachineOfALeaderAndMostGatewaysIsLost) {
+    start();
+    world().run_for(1s);
+    const Duration lost_at = world().now();
+    const std::array lost{cluster().leader(0), gateway_node(1), gateway_node(2)};
+    for (const NodeId node : lost) cluster().apply(Fault::power_loss, node);
+    world().run_for(blueprint.settings.lease_term + 1s);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, lost_at)),
+              2 * blueprint.settings.topology.shards);
+    for (const NodeId node : lost) cluster().apply(Fault::start, node);
+}
 
 struct PartialCut {
     const char* name;

@@ -17,7 +17,7 @@ public:
         Epoch epoch = first_epoch;
         Lineage lineage;             // What earlier epochs wrote.
         std::deque<Buffer> unsaved;  // The last entries of that.
-        Duration idle_heartbeat = 100ms;
+        Duration idle_heartbeat = gateway_heartbeat;
         bool wants_receipts = false;
     };
 

@@ -17,6 +17,9 @@ class Disk;
 using Index = std::uint64_t;
 inline constexpr std::size_t entry_bytes_max = 8 << 20;
 
+// A Writer with nothing to write tells its keepers this often that it is alive.
+inline constexpr Duration gateway_heartbeat = 100ms;
+
 // Writes a new incarnation's journal. It needs no round trip before its first append.
 class Writer {
 public:

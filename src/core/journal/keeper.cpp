@@ -13,7 +13,7 @@ namespace headroom::journal {
 namespace {
 
 // Longer than the pause between any writer's heartbeats.
-constexpr Duration writer_absent_after = 150ms;
+constexpr Duration writer_absent_after = gateway_heartbeat * 3 / 2;
 constexpr Duration loading_tick = 5ms;
 // Each wakes another process, which is slow. The ledger's appends get their turn in between.
 constexpr int bulk_acknowledgements_per_tick = 8;

@@ -84,6 +84,11 @@ void DropCopies::choose_route(Instant now, Stream& stream) const {
     }
 }
 
+bool DropCopies::hears_all(Instant now) const {
+    return std::all_of(streams_.begin(), streams_.end(),
+                       [&](const Stream& stream) { return now - stream.heard_at <= silence_max; });
+}
+
 bool DropCopies::is_stranded(Instant now) const {
     const std::uint32_t routes = office_.settings.topology.replicas();
     return now - standby_heard_at_ > routes * silence_max &&

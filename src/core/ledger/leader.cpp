@@ -7,6 +7,7 @@ Leader::Leader(Office office, const Policies& policies, prices::Client& prices, 
     : office_(std::move(office)),
       prices_(prices),
       sessions_(office_, now),
+      roll_call_(office_, sessions_),
       recovery_(office_, sessions_),
       budgets_(office_, sessions_, policies, prices, now),
       runs_(office_, budgets_, policies),
@@ -43,7 +44,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_command) ||
            take(now, from, frame, &Leader::on_shard_query) ||
            take(now, from, frame, &Leader::on_account_query) ||
-           recovery_.on_message(now, from, frame);
+           recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame);
 }
 
 void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
@@ -101,7 +102,8 @@ Instant Leader::on_tick(Instant now) {
         budgets_.send_updates(now);
         drop_copies_.confirm(now);
         commands_.on_tick(now);
-        recovery_.on_tick(now);
+        roll_call_.on_tick(now, drop_copies_.hears_all(now));
+        recovery_.on_tick(now, roll_call_.can_judge(now));
         work_due_ = now + office_.settings.tick / (opening || behind ? 4 : 1);
     }
     office_.release();

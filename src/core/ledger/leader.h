@@ -4,6 +4,7 @@
 #include "ledger/commands.h"
 #include "ledger/detour.h"
 #include "ledger/drop_copies.h"
+#include "ledger/roll_call.h"
 #include "ledger/runs.h"
 #include "ledger/views.h"
 #include "prices/client.h"
@@ -21,11 +22,11 @@ public:
     Instant on_tick(Instant now);
     // It can still save, so no standby will unseat it, but another node would serve better.
     [[nodiscard]] bool is_cut_off(Instant now) const {
-        return recovery_.has_lost_most(now) || drop_copies_.is_stranded(now);
+        return roll_call_.has_lost_most(now) || drop_copies_.is_stranded(now);
     }
-    void expect_gateways(Instant by) { recovery_.expect_gateways(by); }
+    void expect_gateways(Instant by) { roll_call_.expect_gateways(by); }
     [[nodiscard]] bool is_at_ease(Instant now) const {
-        return budgets_.prices().pace(now) != Pace::storm && recovery_.all_are_renewing(now);
+        return budgets_.prices().pace(now) != Pace::storm && roll_call_.all_are_renewing(now);
     }
 
 private:
@@ -46,6 +47,7 @@ private:
     Office office_;
     prices::Client& prices_;
     Sessions sessions_;
+    RollCall roll_call_;
     Recovery recovery_;
     Budgets budgets_;
     Runs runs_;

@@ -1,7 +1,5 @@
 #include "ledger/recovery.h"
 
-#include <bitset>
-
 #include "records/codec.h"
 
 namespace headroom::ledger {
@@ -31,39 +29,7 @@ void Recovery::give_up(Seat seat, std::string_view why) {
     office_.commit(records::GivenUp{incarnation});
 }
 
-Recovery::Roll Recovery::call_roll(Instant now) const {
-    std::bitset<gateways_max> renewing;
-    std::bitset<gateways_max> known;
-    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
-        if (office_.books.holders()[seat].stage != Stage::live) continue;
-        const Session& session = sessions_.all()[seat];
-        known.set(gateway_of(session.incarnation));
-        if (sessions_.is_responsive(now, session) && !sessions_.is_deaf(now, session)) {
-            renewing.set(gateway_of(session.incarnation));
-        }
-    }
-    return {known.count(), renewing.count()};
-}
-
-bool Recovery::all_are_renewing(Instant now) const {
-    const Roll roll = call_roll(now);
-    return roll.renewing > 0 && roll.renewing == roll.known;
-}
-
-void Recovery::expect_gateways(Instant by) {
-    if (call_roll(by).known > 0) renewing_at_ = by;
-}
-
-void Recovery::on_tick(Instant now) {
-    // After our own pause or outage, gateways need a moment to come back, and not all at once.
-    const bool paused = now - std::exchange(ticked_at_, now) > office_.settings.leader_timeout;
-    const Roll roll = call_roll(now);
-    const bool renewing = roll.renewing > 0 && 2 * roll.renewing >= roll.known;
-    if (paused || !renewing) doubted_at_ = now;
-    if (renewing) renewing_at_ = now;
-    if (paused && renewing_at_) renewing_at_ = std::max(*renewing_at_, now);
-    const bool can_judge = now - doubted_at_ > office_.settings.lease_term / 2;
-
+void Recovery::on_tick(Instant now, bool can_judge) {
     std::erase_if(cases_, [&](const auto& each) { return !office_.books.seat_of(each.first); });
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         const Holder& holder = office_.books.holders()[seat];
@@ -98,10 +64,6 @@ void Recovery::advance(Instant now, const Holder& holder) {
                                                             .login = holder.incarnation,
                                                             .saved_serial = holder.saved_serial});
     }
-}
-
-bool Recovery::has_lost_most(Instant now) const {
-    return renewing_at_ && now - *renewing_at_ > office_.settings.lease_renewal * 3 / 2;
 }
 
 HolderState Recovery::state_of(Instant now, Seat seat) const {

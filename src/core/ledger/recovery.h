@@ -15,16 +15,10 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     // A successor on the same machine has proved that the incarnation approves nothing more.
     void on_proven_dead(Incarnation incarnation);
-    // Failing to reach the gateways by then, if there are any, is taken for this node's own fault.
-    void expect_gateways(Instant by);
-    // Call it when all that was committed has been appended.
-    void on_tick(Instant now);
+    // Call it when all that was committed has been appended. See roll_call.h for `can_judge`.
+    void on_tick(Instant now, bool can_judge);
 
     [[nodiscard]] HolderState state_of(Instant now, Seat seat) const;
-    // Most gateways were renewing earlier in this term, or were expected to, and are not.
-    [[nodiscard]] bool has_lost_most(Instant now) const;
-    // A new leader would wait a whole term again for one that is not.
-    [[nodiscard]] bool all_are_renewing(Instant now) const;
 
 private:
     struct Case {
@@ -33,22 +27,12 @@ private:
         Instant asked_at;
     };
 
-    // Live gateways, each counted once however many incarnations it has.
-    struct Roll {
-        std::size_t known = 0;
-        std::size_t renewing = 0;
-    };
-
-    [[nodiscard]] Roll call_roll(Instant now) const;
     void give_up(Seat seat, std::string_view why);
     void advance(Instant now, const Holder& holder);
 
     Office& office_;
     Sessions& sessions_;
     std::map<Incarnation, Case> cases_;
-    Instant ticked_at_;
-    std::optional<Instant> renewing_at_;
-    Instant doubted_at_;  // When the fault could last have been on our own side.
 };
 
 }  // namespace headroom::ledger

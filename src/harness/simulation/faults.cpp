@@ -14,13 +14,21 @@ Faults::Faults(Cluster& cluster)
       random_(world_.random().split()),
       unreliable_keeper_{Role::keeper, random_.below(cluster.settings().topology.keepers)} {
     // Each run draws on only some kinds, and so goes deeper into their combinations.
-    constexpr std::array all{&Faults::crash,         &Faults::crash,
-                             &Faults::lose_disk,     &Faults::corrupt_disk,
-                             &Faults::pause,         &Faults::isolate,
-                             &Faults::cut_partly,    &Faults::cut_partly,
-                             &Faults::stall_links,   &Faults::cut_power_everywhere,
-                             &Faults::lose_centre,   &Faults::degrade_disk,
-                             &Faults::disturb_fills, &Faults::change_drift};
+    constexpr std::array all{&Faults::crash,
+                             &Faults::crash,
+                             &Faults::lose_disk,
+                             &Faults::corrupt_disk,
+                             &Faults::pause,
+                             &Faults::isolate,
+                             &Faults::cut_partly,
+                             &Faults::cut_partly,
+                             &Faults::stall_links,
+                             &Faults::cut_power_everywhere,
+                             &Faults::lose_centre,
+                             &Faults::degrade_disk,
+                             &Faults::disturb_fills,
+                             &Faults::change_drift,
+                             &Faults::lose_most_gateways};
     for (std::uint32_t left = 2 + random_.below(8); left > 0; --left) {
         kinds_.push_back(random_.pick(all));
     }
@@ -76,6 +84,11 @@ void Faults::take_down(Fault fault, NodeId node, Duration length) {
     repair_later(node, length, [this, node] { cluster_.apply(Fault::start, node); });
 }
 
+void Faults::cut_off(NodeId node, Duration length) {
+    cluster_.apply(Fault::cut, node);
+    heal_later(node, length, [this, node] { world_.heal(node); });
+}
+
 void Faults::heal_later(NodeId node, Duration length, const std::function<void()>& undo) {
     repair_later(node, length, [this, node, undo] {
         undo();
@@ -121,9 +134,7 @@ void Faults::pause(Duration length) {
 void Faults::isolate(Duration length) {
     const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::ledger, Role::keeper,
                              Role::risk, Role::prices, Role::exchange});
-    if (!node) return;
-    cluster_.apply(Fault::cut, *node);
-    heal_later(*node, length, [this, node] { world_.heal(*node); });
+    if (node) cut_off(*node, length);
 }
 
 // From one role, from all but the price relays, or from nodes at random; inbound, outbound or both.
@@ -178,6 +189,18 @@ void Faults::lose_centre(Duration length) {
             cluster_.apply(Fault::pause, node);
             repair_later(node, length, [this, node] { cluster_.apply(Fault::resume, node); });
         }
+    }
+}
+
+// All but one at once, as with a rack that loses its power or its network.
+void Faults::lose_most_gateways(Duration length) {
+    const std::uint32_t gateways = cluster_.settings().topology.gateways;
+    const std::uint32_t spared = random_.below(gateways);
+    const bool is_cut = random_.chance(0.5);
+    for (std::uint32_t index = 0; index < gateways; ++index) {
+        const NodeId node{Role::gateway, index};
+        if (index == spared || faulty_.contains(node)) continue;
+        is_cut ? cut_off(node, length) : take_down(Fault::power_loss, node, length);
     }
 }
 

@@ -25,6 +25,7 @@ private:
     [[nodiscard]] std::optional<NodeId> claim(std::initializer_list<Role> roles);
     void repair_later(NodeId node, Duration length, std::function<void()> repair);
     void take_down(Fault fault, NodeId node, Duration length);
+    void cut_off(NodeId node, Duration length);
     void heal_later(NodeId node, Duration length, const std::function<void()>& undo);
 
     void crash(Duration length);
@@ -36,6 +37,7 @@ private:
     void stall_links(Duration length);
     void cut_power_everywhere(Duration length);
     void lose_centre(Duration length);
+    void lose_most_gateways(Duration length);
     void degrade_disk(Duration length);
     void disturb_fills(Duration length);
     void change_drift(Duration length);
