@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "disk/watched_syncs.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::disk {
@@ -13,6 +14,7 @@ namespace {
 
 using journal::block_bytes;
 using journal::DiskAction;
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 class RealDisk : public testing::Test {
@@ -85,6 +87,28 @@ TEST_F(RealDisk, ReplacesListsAndRemovesFiles) {
     ASSERT_EQ(files.size(), 2U);
     EXPECT_EQ(files[0].name, "a");
     EXPECT_EQ(files[1].size, 1U);
+}
+
+TEST_F(RealDisk, AJobIsDoneOnlyOnceItsBytesAndItsNameAreSynced) {
+    WatchedSyncs syncs;
+    write("a", 0, 1);
+    EXPECT_THAT(syncs.take(), ElementsAre("node", "a 4096"));
+    write("a", 1, 1);
+    EXPECT_THAT(syncs.take(), ElementsAre("a 8192"));
+    run({.action = DiskAction::replace, .file = "b", .data = {1, 2, 3}});
+    EXPECT_THAT(syncs.take(), ElementsAre("b.unfinished 3", "node"));
+    run({.action = DiskAction::remove, .file = "b"});
+    EXPECT_THAT(syncs.take(), ElementsAre("node"));
+}
+
+TEST_F(RealDisk, AFailedSyncFailsTheJobAndReplacesNothing) {
+    write("a", 0, 1);
+    WatchedSyncs syncs;
+    syncs.fail_with(EIO);
+    EXPECT_THAT(write("a", 1, 1)->error, HasSubstr("a: Input/output error"));
+    EXPECT_THAT(run({.action = DiskAction::replace, .file = "b", .data = {1}})->error,
+                HasSubstr("b: Input/output error"));
+    EXPECT_FALSE(exists(folder() / "b"));
 }
 
 TEST_F(RealDisk, ErrorsNameTheFileAndTheCause) {
