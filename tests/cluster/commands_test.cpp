@@ -88,6 +88,12 @@ TEST_F(Commands, MovedPricesReachTheGateways) {
     EXPECT_TRUE(eventually([&] { return std::abs(charge() / before - 0.9) < 0.03; }));
 }
 
+TEST_F(Commands, ANodeWhoseFilesMustBeSmallerThanAPipeStillJoins) {
+    ASSERT_THAT(run("up --except risk:1"), succeeds());
+    ASSERT_THAT(run_shell(R"(ulimit -f 1000; exec "$0" up --only risk:1)"), succeeds());
+    EXPECT_TRUE(eventually([&] { return run("status").ends_with("status 0"); })) << run("status");
+}
+
 TEST_F(Commands, EachHostStartsOnlyItsOwnNodes) {
     ASSERT_THAT(run("init"), succeeds());
     config::ClusterFile edited = file();

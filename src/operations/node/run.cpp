@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <csignal>
+
 #include "cluster/cpus.h"
 #include "cluster/node_lock.h"
 #include "cluster/provision.h"
@@ -44,6 +46,8 @@ Result<> run(config::ClusterFile file, const std::string& name) {
     const auto lock = cluster::take_node_lock(file.lock_file(name));
     if (!lock) return failure("{}: {}", name, lock.error());
     allow_many_descriptors();
+    // Past a limit on file size, a call should fail as on a full disk, and not end the process.
+    std::signal(SIGXFSZ, SIG_IGN);
     return confine(file.cpus_of(name))
         .and_then([&] {
             if (const auto node = runtime::parse_node(name)) return run_role(file, *node);
