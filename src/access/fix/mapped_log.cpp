@@ -89,25 +89,20 @@ Result<std::unique_ptr<MappedLog>> MappedLog::create(const LogPaths& paths) {
     std::unique_ptr<MappedLog> log(new MappedLog(path, std::move(file)));
     if (!log->finish_growing()) return system_failure(draft_of(path));
     std::random_device random;
-    new (log->bytes_) Header{.id = std::uint64_t{random()} << 32 | random()};
+    new (log->bytes()) Header{.id = std::uint64_t{random()} << 32 | random()};
     log->size_ = sizeof(Header);
 
     const Descriptor witness(::open(paths.witness.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
     if (!witness) return system_failure(paths.witness);
     errno = posix_fallocate(witness.get(), 0, sizeof(Witness));
     if (errno != 0) return system_failure(paths.witness);
-    void* memory =
-        ::mmap(nullptr, sizeof(Witness), PROT_READ | PROT_WRITE, MAP_SHARED, witness.get(), 0);
-    if (memory == MAP_FAILED) return system_failure(paths.witness);
-    log->witness_ = static_cast<Witness*>(memory);
+    log->witness_ = Mapping(witness, sizeof(Witness));
+    if (!log->witness_) return system_failure(paths.witness);
     return log;
 }
 
 MappedLog::~MappedLog() {
-    if (witness_ != nullptr) ::munmap(witness_, sizeof(Witness));
-    if (bytes_ == nullptr) return;
     if (growing_.valid()) growing_.wait();
-    ::munmap(bytes_, mapped_);
     ::fdatasync(file_.get());
 }
 
@@ -116,22 +111,16 @@ Result<> MappedLog::install() {
     if (::fsync(file_.get()) != 0 || ::rename(draft_of(path_).c_str(), path_.c_str()) != 0) {
         return system_failure(path_);
     }
-    *witness_ = {this_boot(), reinterpret_cast<const Header*>(bytes_)->id, size_};
+    *witness_.as<Witness>() = {this_boot(), mapping_.as<Header>()->id, size_};
     return config::sync_path(path_.parent_path());
 }
 
 // The first write to a page of a file costs more than a whole order, so another thread does that
 // ahead of need. It reserves the blocks first, so a full disk is an error and not a signal later.
 bool MappedLog::begin_growing() {
-    const std::size_t mapped = capacity_ + growth_bytes;
-    void* bytes = bytes_ == nullptr
-                      ? ::mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0)
-                      : ::mremap(bytes_, mapped_, mapped, MREMAP_MAYMOVE);
-    if (bytes == MAP_FAILED) return false;
-    bytes_ = static_cast<std::uint8_t*>(bytes);
-    mapped_ = mapped;
+    if (!mapping_.grow(file_, capacity_ + growth_bytes)) return false;
     growing_ =
-        std::async(std::launch::async, [file = file_.get(), start = capacity_, bytes = bytes_] {
+        std::async(std::launch::async, [file = file_.get(), start = capacity_, bytes = bytes()] {
             const int error = posix_fallocate(file, static_cast<off_t>(start), growth_bytes);
             // Most sessions are idle and never leave their first part.
             if (error != 0 || start == 0) return error;
@@ -146,7 +135,7 @@ bool MappedLog::begin_growing() {
 bool MappedLog::finish_growing() {
     if (!growing_.valid() && !begin_growing()) return false;
     errno = growing_.get();
-    if (errno == 0) capacity_ = mapped_;
+    if (errno == 0) capacity_ = mapping_.bytes().size();
     return errno == 0;
 }
 
@@ -157,25 +146,26 @@ std::size_t MappedLog::append(Bytes record) {
     if (!broken_ && !growing_.valid() && end + growth_bytes / 2 > capacity_) begin_growing();
     if (broken_) return 0;
     const Prefix prefix{static_cast<std::uint32_t>(record.size()), checksum_of(record)};
-    std::memcpy(bytes_ + size_, &prefix, sizeof prefix);
-    std::memcpy(bytes_ + size_ + sizeof prefix, record.data(), record.size());
+    std::memcpy(bytes() + size_, &prefix, sizeof prefix);
+    std::memcpy(bytes() + size_ + sizeof prefix, record.data(), record.size());
     return std::exchange(size_, end);
 }
 
 Bytes MappedLog::at(std::size_t place) const {
     if (place == 0) return {};
     Prefix prefix;
-    std::memcpy(&prefix, bytes_ + place, sizeof prefix);
-    return {bytes_ + place + sizeof prefix, prefix.size};
+    std::memcpy(&prefix, bytes() + place, sizeof prefix);
+    return {bytes() + place + sizeof prefix, prefix.size};
 }
 
 bool MappedLog::commit() {
     if (broken_) return false;
-    auto* header = reinterpret_cast<Header*>(bytes_);
+    auto* header = mapping_.as<Header>();
+    auto* witness = witness_.as<Witness>();
     std::atomic_ref(header->committed).store(size_, std::memory_order_release);
     // Until install(), the witness speaks for the old file.
-    if (witness_->log_id == header->id) {
-        std::atomic_ref(witness_->committed).store(size_, std::memory_order_release);
+    if (witness->log_id == header->id) {
+        std::atomic_ref(witness->committed).store(size_, std::memory_order_release);
     }
     return true;
 }

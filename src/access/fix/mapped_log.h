@@ -12,7 +12,7 @@
 #include <future>
 #include <memory>
 
-#include "base/descriptor.h"
+#include "base/mapping.h"
 #include "base/result.h"
 #include "base/wire.h"
 
@@ -46,12 +46,12 @@ private:
         : path_(std::move(path)), file_(std::move(file)) {}
     bool begin_growing();
     bool finish_growing();
+    [[nodiscard]] std::uint8_t* bytes() const { return mapping_.as<std::uint8_t>(); }
 
     std::filesystem::path path_;
     Descriptor file_;
-    std::uint8_t* bytes_ = nullptr;
-    Witness* witness_ = nullptr;
-    std::size_t mapped_ = 0;
+    Mapping mapping_;
+    Mapping witness_;
     std::size_t capacity_ = 0;  // The part of the mapping that has blocks on the disk.
     std::future<int> growing_;  // Gets blocks for the rest, and gives an error number.
     std::size_t size_ = 0;

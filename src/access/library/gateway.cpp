@@ -50,7 +50,7 @@ struct Gateway::Parts {
     Parts(const GatewayOptions& options, const config::ClusterFile& file)
         : ring_file(or_throw(library::RingFile::open(file.gateway_ring_folder(options.index),
                                                      file.settings.ring_records))),
-          ring(or_throw(gateway::Ring::attach(ring_file->memory()))),
+          ring(or_throw(gateway::Ring::attach(ring_file.memory()))),
           member(or_throw(directory::Member::join(file, {Role::gateway, options.index}))),
           core(member->loop(), member->settings(),
                or_throw(csv::load_reference(file.reference_folder)), ring, runtime::now,
@@ -75,7 +75,7 @@ struct Gateway::Parts {
         return find(*reference);
     }
 
-    std::unique_ptr<library::RingFile> ring_file;
+    library::RingFile ring_file;
     gateway::Ring ring;
     std::unique_ptr<directory::Member> member;
     gateway::Core core;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,17 +9,16 @@
 
 namespace headroom::library {
 
-Result<std::unique_ptr<RingFile>> RingFile::open(const std::filesystem::path& folder,
-                                                 std::uint32_t capacity) {
+Result<RingFile> RingFile::open(const std::filesystem::path& folder, std::uint32_t capacity) {
     std::error_code error;
     std::filesystem::create_directories(folder, error);
     const std::string path = folder / "ring";
-    std::unique_ptr<RingFile> file(new RingFile);
-    file->descriptor_ =
+    RingFile file;
+    file.descriptor_ =
         Descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-    const int number = file->descriptor_.get();
+    const int number = file.descriptor_.get();
     struct stat status {};
-    if (!file->descriptor_ || fstat(number, &status) != 0) {
+    if (!file.descriptor_ || fstat(number, &status) != 0) {
         return failure("can't open {}: {}", path, last_error());
     }
     if (status.st_uid != geteuid()) return failure("{} belongs to another user", path);
@@ -32,13 +30,13 @@ Result<std::unique_ptr<RingFile>> RingFile::open(const std::filesystem::path& fo
     const auto found = static_cast<std::size_t>(status.st_size);
     if (found != 0) {
         const auto ring =
-            file->map(found).and_then([&] { return gateway::Ring::attach(file->memory_); });
+            file.map(found).and_then([&] { return gateway::Ring::attach(file.memory()); });
         if (!ring) return tl::unexpected(named(ring.error()));
         if (found == wanted || ring->head() != ring->tail()) return file;
-        munmap(std::exchange(file->memory_, {}).data(), found);
+        file.mapping_ = {};
         if (ftruncate(number, 0) != 0) return tl::unexpected(named(last_error()));
     }
-    if (const auto mapped = file->map(wanted); !mapped) {
+    if (const auto mapped = file.map(wanted); !mapped) {
         return tl::unexpected(named(mapped.error()));
     }
     return file;
@@ -49,20 +47,14 @@ Result<> RingFile::map(std::size_t size) {
     if (const int error = posix_fallocate(descriptor_.get(), 0, static_cast<off_t>(size))) {
         return failure("can't reserve {} bytes: {}", size, std::strerror(error));
     }
-    void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
-                       descriptor_.get(), 0);
-    if (start == MAP_FAILED) return failure("can't map it: {}", last_error());
-    memory_ = {static_cast<std::byte*>(start), size};
+    mapping_ = Mapping(descriptor_, size, PROT_READ | PROT_WRITE, MAP_POPULATE);
+    if (!mapping_) return failure("can't map it: {}", last_error());
     const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
     for (std::size_t offset = 0; offset < size; offset += page) {
-        volatile std::byte& byte = memory_[offset];
+        volatile std::byte& byte = memory()[offset];
         byte = std::byte{byte};
     }
     return {};
-}
-
-RingFile::~RingFile() {
-    if (!memory_.empty()) munmap(memory_.data(), memory_.size());
 }
 
 }  // namespace headroom::library

@@ -2,9 +2,8 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 
-#include "base/descriptor.h"
+#include "base/mapping.h"
 #include "gateway/ring.h"
 
 namespace headroom::library {
@@ -13,20 +12,16 @@ namespace headroom::library {
 class RingFile {
 public:
     // A ring that an earlier process left keeps its size for as long as it holds unsaved records.
-    static Result<std::unique_ptr<RingFile>> open(const std::filesystem::path& folder,
-                                                  std::uint32_t capacity);
-    ~RingFile();
-    RingFile(const RingFile&) = delete;
-    RingFile& operator=(const RingFile&) = delete;
+    static Result<RingFile> open(const std::filesystem::path& folder, std::uint32_t capacity);
 
-    [[nodiscard]] std::span<std::byte> memory() const { return memory_; }
+    [[nodiscard]] std::span<std::byte> memory() const { return mapping_.bytes(); }
 
 private:
     RingFile() = default;
     Result<> map(std::size_t size);
 
     Descriptor descriptor_;
-    std::span<std::byte> memory_;
+    Mapping mapping_;
 };
 
 }  // namespace headroom::library

@@ -1,6 +1,5 @@
 #include "simulation/campaign.h"
 
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -11,6 +10,7 @@
 #include <cstring>
 #include <map>
 
+#include "base/mapping.h"
 #include "simulation/simulation.h"
 
 namespace headroom::sim {
@@ -85,10 +85,9 @@ Result<Tally> run_campaign(const Campaign& campaign) {
     if (campaign.jobs == 0 || campaign.jobs > jobs_max) {
         return failure("the number of jobs must be from 1 to {}, not {}", jobs_max, campaign.jobs);
     }
-    void* memory =
-        mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) return failure("can't map memory: {}", std::strerror(errno));
-    auto* shared = new (memory) Shared{};
+    const Mapping memory({}, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_ANONYMOUS);
+    if (!memory) return failure("can't map memory: {}", last_error());
+    auto* shared = new (memory.bytes().data()) Shared{};
     const Result<> ran = supervise(campaign, *shared);
 
     Tally sum{.failures = shared->failures};
@@ -101,7 +100,6 @@ Result<Tally> run_campaign(const Campaign& campaign) {
         sum.takeovers += each.takeovers;
         sum.simulated_ms += each.simulated_ms;
     }
-    munmap(memory, sizeof(Shared));
     return ran.map([&] { return sum; });
 }
 

@@ -1,7 +1,6 @@
 #include "history/segment.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <unistd.h>
 #include <zstd.h>
 
@@ -59,17 +58,6 @@ Result<> validate(Bytes bytes) {
     return {};
 }
 
-void* remap(void* memory, std::size_t old_size, std::size_t size, [[maybe_unused]] int file) {
-#ifdef __SANITIZE_THREAD__
-    // The sanitizer doesn't see mremap, and would blame the addresses' last user for a race.
-    void* larger = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    if (larger != MAP_FAILED) munmap(memory, old_size);
-    return larger;
-#else
-    return mremap(memory, old_size, size, MREMAP_MAYMOVE);
-#endif
-}
-
 }  // namespace
 
 Segment::Segment(const Header& header, std::size_t capacity)
@@ -87,10 +75,9 @@ Segment::Segment(const Header& header, std::size_t capacity, const std::filesyst
     if (!file_) fail(errno, "can't create " + draft);
     if (::write(file_.get(), &header, sizeof header) != sizeof header)
         fail(errno, "can't write " + draft);
-    void* memory = mmap(nullptr, sizeof header, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
-    if (memory == MAP_FAILED) fail(errno, "can't map " + draft);
-    header_ = static_cast<Header*>(memory);
-    mapped_bytes_ = sizeof header;
+    mapping_ = Mapping(file_, sizeof header);
+    if (!mapping_) fail(errno, "can't map " + draft);
+    header_ = mapping_.as<Header>();
     std::filesystem::rename(draft, file);
     reserve(capacity);
 }
@@ -101,11 +88,7 @@ Segment::~Segment() {
         [[maybe_unused]] const int ignored =
             ftruncate(file_.get(), static_cast<off_t>(bytes().size()));
     }
-    if (mapped_bytes_ != 0) {
-        munmap(header_, mapped_bytes_);
-    } else {
-        std::free(header_);
-    }
+    if (!mapping_) std::free(header_);
 }
 
 Bytes Segment::bytes() const {
@@ -134,16 +117,14 @@ void Segment::reserve(std::size_t capacity) {
         void* memory = std::realloc(header_, size);
         if (memory == nullptr) throw std::bad_alloc();
         header_ = static_cast<Header*>(memory);
-    } else if (size > mapped_bytes_) {
+    } else if (const std::size_t mapped = mapping_.bytes().size(); size > mapped) {
         // Allocating the blocks turns a full disk into an error here, instead of a later SIGBUS.
-        const int error = posix_fallocate(file_.get(), static_cast<off_t>(mapped_bytes_),
-                                          static_cast<off_t>(size - mapped_bytes_));
+        const int error = posix_fallocate(file_.get(), static_cast<off_t>(mapped),
+                                          static_cast<off_t>(size - mapped));
         if (error != 0) fail(error, "can't grow a history file");
-        void* memory = remap(header_, mapped_bytes_, size, file_.get());
-        if (memory == MAP_FAILED) fail(errno, "can't map a history file");
-        header_ = static_cast<Header*>(memory);
-        std::memset(static_cast<std::uint8_t*>(memory) + mapped_bytes_, 0, size - mapped_bytes_);
-        mapped_bytes_ = size;
+        if (!mapping_.grow(file_, size)) fail(errno, "can't map a history file");
+        header_ = mapping_.as<Header>();
+        std::memset(&mapping_.bytes()[mapped], 0, size - mapped);
     }
     capacity_ = capacity;
 }
@@ -153,19 +134,18 @@ Result<std::shared_ptr<Segment>> Segment::read(const std::filesystem::path& file
     const Descriptor descriptor(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
     if (!descriptor) return failed(last_error());
     auto size = static_cast<std::size_t>(lseek(descriptor.get(), 0, SEEK_END));
-    void* memory = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor.get(), 0);
-    if (memory == MAP_FAILED) return failed("empty, or not a history file");
     std::shared_ptr<Segment> segment(new Segment);
-    segment->header_ = static_cast<Header*>(memory);
-    segment->mapped_bytes_ = size;
+    segment->mapping_ = Mapping(descriptor, size, PROT_READ);
+    if (!segment->mapping_) return failed("empty, or not a history file");
+    segment->header_ = segment->mapping_.as<Header>();
 
     if (file.extension() == ".zst") {
-        const std::size_t whole = ZSTD_getFrameContentSize(memory, size);
+        const std::size_t whole = ZSTD_getFrameContentSize(segment->header_, size);
         if (ZSTD_isError(whole) != 0) return failed("not a Zstandard frame of known size");
         std::shared_ptr<Segment> inflated(new Segment);
         inflated->header_ = static_cast<Header*>(std::malloc(whole + 1));
         if (inflated->header_ == nullptr) return failed("too large to inflate");
-        size = ZSTD_decompress(inflated->header_, whole, memory, size);
+        size = ZSTD_decompress(inflated->header_, whole, segment->header_, size);
         if (ZSTD_isError(size) != 0) return failed(ZSTD_getErrorName(size));
         segment = inflated;
     }

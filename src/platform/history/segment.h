@@ -10,7 +10,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/descriptor.h"
+#include "base/mapping.h"
 #include "base/result.h"
 #include "history/clock_id.h"
 #include "history/records.h"
@@ -76,8 +76,8 @@ private:
 
     Header* header_ = nullptr;
     std::size_t capacity_ = 0;
-    std::size_t mapped_bytes_ = 0;  // Zero on the heap.
-    Descriptor file_;               // Open only for writing.
+    Mapping mapping_;  // Empty on the heap.
+    Descriptor file_;  // Open only for writing.
 };
 
 }  // namespace headroom::history

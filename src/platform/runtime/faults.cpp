@@ -1,11 +1,10 @@
 #include "runtime/faults.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include <atomic>
 
-#include "base/descriptor.h"
+#include "base/mapping.h"
 #include "base/system_failure.h"
 
 namespace headroom::runtime {
@@ -21,8 +20,7 @@ struct Shared {
 
 class MappedFaultFile final : public FaultFile {
 public:
-    explicit MappedFaultFile(Shared* shared) : shared_(shared) {}
-    ~MappedFaultFile() override { munmap(shared_, sizeof(Shared)); }
+    explicit MappedFaultFile(Mapping mapping) : mapping_(std::move(mapping)) {}
 
     void write(const Faults& faults) override {
         const auto words = std::bit_cast<Words>(faults);
@@ -42,7 +40,8 @@ public:
     }
 
 private:
-    Shared* shared_;
+    Mapping mapping_;
+    Shared* shared_ = mapping_.as<Shared>();
     std::uint64_t seen_ = 0;
 };
 
@@ -60,12 +59,10 @@ Result<std::unique_ptr<FaultFile>> FaultFile::open(const std::filesystem::path& 
     std::error_code ignored;
     std::filesystem::create_directories(path.parent_path(), ignored);
     const Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-    void* memory = MAP_FAILED;
-    if (file && ftruncate(file.get(), sizeof(Shared)) == 0) {
-        memory = mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-    }
-    if (memory == MAP_FAILED) return system_failure(path);
-    return std::make_unique<MappedFaultFile>(static_cast<Shared*>(memory));
+    if (!file || ftruncate(file.get(), sizeof(Shared)) != 0) return system_failure(path);
+    Mapping mapping(file, sizeof(Shared));
+    if (!mapping) return system_failure(path);
+    return std::make_unique<MappedFaultFile>(std::move(mapping));
 }
 
 }  // namespace headroom::runtime

@@ -67,18 +67,14 @@ Descriptor SharedPipe::make_memory() {
 std::unique_ptr<SharedPipe> SharedPipe::open(const Descriptor& memory, End end) {
     struct stat status {};
     if (fstat(memory.get(), &status) != 0 || status.st_size != sizeof(Memory)) return nullptr;
-    void* start =
-        mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-    if (start == MAP_FAILED) return nullptr;
-    return std::unique_ptr<SharedPipe>(new SharedPipe(*static_cast<Memory*>(start), end));
+    Mapping mapping(memory, sizeof(Memory));
+    return std::unique_ptr<SharedPipe>(mapping ? new SharedPipe(std::move(mapping), end) : nullptr);
 }
 
-SharedPipe::SharedPipe(Memory& memory, End end)
-    : memory_(memory),
-      out_(memory.lanes[end == End::first ? 0 : 1]),
-      in_(memory.lanes[end == End::first ? 1 : 0]) {}
-
-SharedPipe::~SharedPipe() { munmap(&memory_, sizeof memory_); }
+SharedPipe::SharedPipe(Mapping mapping, End end)
+    : mapping_(std::move(mapping)),
+      out_(mapping_.as<Memory>()->lanes[end == End::first ? 0 : 1]),
+      in_(mapping_.as<Memory>()->lanes[end == End::first ? 1 : 0]) {}
 
 bool SharedPipe::write(ByteQueue& output) {
     const std::uint64_t written = out_.written.load();

@@ -4,7 +4,7 @@
 // Neither ever waits for the other, so one that dies or is paused at any point only falls silent.
 #pragma once
 
-#include "base/descriptor.h"
+#include "base/mapping.h"
 #include "runtime/byte_queue.h"
 
 namespace headroom::runtime {
@@ -18,9 +18,6 @@ public:
     static Descriptor make_memory();
     // Null if there is no such memory, or this process can't map it.
     static std::unique_ptr<SharedPipe> open(const Descriptor& memory, End end);
-    ~SharedPipe();
-    SharedPipe(const SharedPipe&) = delete;
-    SharedPipe& operator=(const SharedPipe&) = delete;
 
     // Each moves as much as it can, and returns whether the caller must wake the other side.
     [[nodiscard]] bool write(ByteQueue& output);
@@ -37,9 +34,9 @@ public:
 private:
     struct Lane;
     struct Memory;
-    SharedPipe(Memory& memory, End end);
+    SharedPipe(Mapping mapping, End end);
 
-    Memory& memory_;
+    Mapping mapping_;
     Lane& out_;
     Lane& in_;
 };
