@@ -9,8 +9,8 @@
 namespace headroom::history {
 namespace {
 
-// Doubling a large file would touch gigabytes that may never be used.
-constexpr std::size_t file_growth_bytes_max = 16 << 20;
+// The writer waits while the new pages are touched, which can take a virtual machine 7 ms a MiB.
+constexpr std::size_t file_growth_bytes_max = 512 << 10;
 
 [[noreturn]] void fail(int error, const std::string& what) {
     throw std::system_error(error, std::generic_category(), what);
