@@ -13,6 +13,9 @@ namespace headroom::journal {
 struct KeeperSizes {
     std::uint64_t segment_bytes = 64 << 20;
     std::uint64_t backlog_bytes = 64 << 20;  // With this much unsynced, a log takes no more.
+
+    // The memory for a segment, which may grow a little past its size.
+    [[nodiscard]] constexpr std::uint64_t image_bytes() const { return segment_bytes * 5 / 4; }
 };
 
 std::unique_ptr<Node> make_keeper(Host& host, Disk& disk, const Settings& settings,

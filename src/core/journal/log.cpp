@@ -69,7 +69,7 @@ void Log::add_scanned(SegmentImage image, States states) {
 void Log::open(std::uint32_t number) {
     open_ = {.log = id_, .number = number, .bytes = std::move(spare_)};
     open_.bytes.clear();
-    open_.bytes.reserve(sizes_.segment_bytes + sizes_.segment_bytes / 4);
+    open_.bytes.reserve(sizes_.image_bytes());
     written_ = 0;
 }
 

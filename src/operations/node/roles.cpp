@@ -7,6 +7,7 @@
 #include "directory/member.h"
 #include "disk/file_disk.h"
 #include "journal/keeper.h"
+#include "journal/log.h"
 #include "ledger/node.h"
 #include "node/durable_exchange.h"
 #include "prices/relay.h"
@@ -45,8 +46,11 @@ struct Stage {
 
 Result<> run_keeper(const Stage& stage) {
     // Each write copies what has gathered during the last. On fresh pages, a long one would make
-    // the next longer still.
-    runtime::warm_heap(32 << 20);
+    // the next longer still. And many gateways can fill a segment faster than its pages can be
+    // touched for the first time. Each log has two in memory.
+    const std::size_t images = stage.settings.topology.gateways >= 8 ? 2 * journal::log_count : 0;
+    const auto warming =
+        runtime::warm_heap_behind((32 << 20) + images * journal::KeeperSizes{}.image_bytes());
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()),
                        stage.settings.centre_gather());

@@ -1,22 +1,54 @@
 #include "runtime/heap.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
 
 #include <climits>
+#include <span>
 
 #include "base/huge_pages.h"
 
 namespace headroom::runtime {
+namespace {
 
-void warm_heap(std::size_t bytes) {
-    constexpr int largest_from_heap = 32 << 20;  // The most that glibc accepts.
+constexpr int largest_from_heap = 32 << 20;  // The most that glibc accepts.
+
+void keep_heap() {
     mallopt(M_MMAP_THRESHOLD, largest_from_heap);
     mallopt(M_TRIM_THRESHOLD, INT_MAX);
+}
+
+// Grows the heap by one stretch of huge pages, which is free again and not yet touched. Being in
+// one piece, it also serves blocks that would otherwise be mapped afresh.
+std::span<char> grow_heap(std::size_t bytes) {
+    constexpr int mappings_max = 65'536;  // glibc's default.
+    mallopt(M_MMAP_MAX, 0);
+    Table<char> block;
+    block.reserve(bytes);
+    mallopt(M_MMAP_MAX, mappings_max);
+    return {block.data(), bytes};
+}
+
+}  // namespace
+
+void warm_heap(std::size_t bytes) {
+    keep_heap();
     constexpr std::size_t block_bytes = largest_from_heap / 2;
     std::vector<Table<char>> blocks;
     for (std::size_t taken = block_bytes; taken <= bytes; taken += block_bytes) {
         blocks.emplace_back(block_bytes);
     }
+}
+
+// Populating leaves a page's contents alone, so it can't race with whoever has been given it.
+std::jthread warm_heap_behind(std::size_t bytes) {
+    keep_heap();
+    return std::jthread([fresh = grow_heap(bytes)](const std::stop_token& stop) {
+        for (std::size_t at = 0; at < fresh.size() && !stop.stop_requested();
+             at += huge_page_bytes) {
+            madvise(&fresh[at], huge_page_bytes, MADV_POPULATE_WRITE);
+        }
+    });
 }
 
 }  // namespace headroom::runtime

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <thread>
 
 namespace headroom::runtime {
 
@@ -8,5 +9,9 @@ namespace headroom::runtime {
 // page can cost a virtual machine tens of microseconds, which adds up to stalls while tables grow.
 // It changes the whole process's allocator, so it is for nodes and not for the library.
 void warm_heap(std::size_t bytes);
+
+// The same on a thread of its own, for so much memory that the caller can't wait. The heap may be
+// used meanwhile.
+[[nodiscard]] std::jthread warm_heap_behind(std::size_t bytes);
 
 }  // namespace headroom::runtime
