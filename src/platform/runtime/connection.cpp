@@ -81,7 +81,11 @@ bool Connection::pipe_has_work() const {
 void Connection::serve_pipe() {
     if (!pipe_has_work()) return;
     flush();
-    if (pipe_->read(input_)) wake_peer();
+    read_pipe(owner_.ration(*this));
+}
+
+void Connection::read_pipe(std::size_t bytes_max) {
+    if (pipe_->read(input_, bytes_max)) wake_peer();
     deliver(now());
 }
 
@@ -110,7 +114,8 @@ void Connection::enter(State state) {
 }
 
 void Connection::read() {
-    const auto space = input_.space(read_bytes_).first(read_bytes_);
+    const std::size_t wanted = pipe_ ? read_bytes_ : std::min(read_bytes_, owner_.ration(*this));
+    const auto space = input_.space(wanted).first(wanted);
     Descriptor memory;
     const ssize_t count = state_ == State::greeting
                               ? receive_with_descriptor(socket_.get(), space, memory)
@@ -132,7 +137,7 @@ void Connection::read() {
 bool Connection::got_bytes(ssize_t count) {
     if (count > 0 || (count < 0 && should_retry())) return count > 0;
     std::string problem = count < 0 ? problem_in_errno() : "";
-    serve_pipe();  // Its last words.
+    if (pipe_) read_pipe(SharedPipe::capacity);  // Its last words.
     close(std::move(problem));
     return false;
 }

@@ -31,6 +31,8 @@ public:
     public:
         virtual ~Owner() = default;
         virtual void on_state(Connection& connection) = 0;
+        // How much the connection may read in this turn, at most.
+        [[nodiscard]] virtual std::size_t ration(const Connection& connection) const = 0;
         virtual void on_frame(Connection& connection, Instant received, std::uint64_t sequence,
                               Frame frame) = 0;
     };
@@ -64,6 +66,7 @@ public:
 private:
     void enter(State state);
     void read();
+    void read_pipe(std::size_t bytes_max);
     [[nodiscard]] bool got_bytes(ssize_t count);
     void greet();
     void offer_pipe();

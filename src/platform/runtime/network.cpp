@@ -15,6 +15,8 @@ constexpr std::size_t strangers_max = 1024;  // Connections that have yet to pro
 // Both sides may dial at once, and a stalled route may recover after its replacement is made.
 constexpr std::size_t spares_max = 3;
 constexpr int accepts_per_turn_max = 32;
+constexpr std::size_t full_turn_bytes = 512 << 10;
+constexpr std::size_t ration_bytes = 16 << 10;
 
 std::uint64_t key_of(NodeId node) { return std::bit_cast<std::uint64_t>(node); }
 
@@ -79,7 +81,17 @@ void Network::send(NodeId to, Frame frame) {
     if (peer.route != nullptr) peer.route->prepare_to_flush();
 }
 
+// A keeper that has fallen behind would take a backlog from every gateway in one turn. The shards'
+// appends would wait for all of it, and their leaders would give up. So once a turn has had its
+// fill, each further gateway gets only a little.
+std::size_t Network::ration(const Connection& connection) const {
+    const auto from = connection.peer();
+    const bool is_bulk = self_.node.role == Role::keeper && from && from->role == Role::gateway;
+    return is_bulk && turn_bytes_ >= full_turn_bytes ? ration_bytes : SIZE_MAX;
+}
+
 void Network::poll(Duration timeout) {
+    turn_bytes_ = 0;
     const auto pipes_idle = [&] {
         return std::ranges::none_of(with_pipes_, &Connection::pipe_has_work);
     };
@@ -207,6 +219,7 @@ void Network::on_closed(Peer& peer, Connection& connection) {
 
 void Network::on_frame(Connection& connection, Instant received, std::uint64_t sequence,
                        Frame frame) {
+    turn_bytes_ += frame.body.size();
     Peer& sender = peer(*connection.peer());
     if (&connection == sender.route) sender.sent_since_heard = false;
     if (sequence <= sender.sequence_seen) return;

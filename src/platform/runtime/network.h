@@ -55,6 +55,7 @@ private:
 
     void on_ready(std::uint32_t events) override;
     void on_state(Connection& connection) override;
+    [[nodiscard]] std::size_t ration(const Connection& connection) const override;
     void on_frame(Connection& connection, Instant received, std::uint64_t sequence,
                   Frame frame) override;
 
@@ -79,6 +80,7 @@ private:
     std::vector<Connection*> with_pipes_;  // As with the above, only sweep() removes any.
     std::vector<Peer*> with_output_;
     std::vector<NodeId> hangups_;
+    std::size_t turn_bytes_ = 0;  // Delivered since poll() began.
     std::uint64_t sequence_ = 0;
     Instant sweep_at_;
     Instant warn_after_;

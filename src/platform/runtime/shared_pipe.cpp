@@ -90,9 +90,9 @@ bool SharedPipe::write(ByteQueue& output) {
     return take_wish(out_.wants_bytes);
 }
 
-bool SharedPipe::read(ByteQueue& input) {
+bool SharedPipe::read(ByteQueue& input, std::size_t bytes_max) {
     const std::uint64_t taken = in_.taken.load();
-    const std::size_t count = bytes_between(taken, in_.written.load());
+    const std::size_t count = std::min(bytes_between(taken, in_.written.load()), bytes_max);
     if (count == 0) return false;
     for (const auto part : in_.place_of(taken, count)) input.append(part);
     in_.taken.store(taken + count);

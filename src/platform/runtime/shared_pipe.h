@@ -21,7 +21,7 @@ public:
 
     // Each moves as much as it can, and returns whether the caller must wake the other side.
     [[nodiscard]] bool write(ByteQueue& output);
-    [[nodiscard]] bool read(ByteQueue& input);
+    [[nodiscard]] bool read(ByteQueue& input, std::size_t bytes_max = capacity);
 
     // Starts loading what the next write() needs, which the other side's core has touched last.
     void prepare_to_write() const;
