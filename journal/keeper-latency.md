@@ -62,4 +62,36 @@ price is that a 4 MiB write in the urgent lane takes 2.0 ms in place of 1.65.
 A minute at 4M orders/s used to stall saving for over a second. On 12 gateways and a quiet host its slowest save now
 took 65 ms, and we took the stall for cured. That was wrong, or at least early: on 60 gateways, while the host stole
 26 core-seconds, saving again fell 1.2 s behind, and 2.5M of 240M orders met a lapsed lease. The audit was clean. Only
-16 risk runs completed, so the machine was full, but that this is the cause is not proved.
+16 risk runs completed, so we blamed a full machine. That was wrong too.
+
+## Cold memory again
+
+Another such minute had 166,063 late fills, the slowest after 3.7 s. Printed second by second, the whole stall lay in the
+first four seconds, with eight cores idle. A profile put 80 to 88% of the keepers' threads in page faults, on the first two
+segments that they hold in memory. Short runs hid it, at 25%. We think that they reuse pages which the host has backed
+already, while a long run's schedule uses those up.
+
+Being slow was half of the harm. In one turn a keeper read up to 512 KiB from each of 60 gateways, so the shards' heartbeats
+went unanswered, all leaders stepped down, and every lease lapsed. We built a cure for each half. Orders refused in the first
+6 s of `peak --rate 4000000 --seconds 60`, in thousands, alternately:
+
+| | Seed 8510 | 8511 | 8512 | Leaders that stepped down for want of saving |
+| --- | --- | --- | --- | --- |
+| Before | 633 | 11,619 | 10,236 | 6 |
+| Gateways are rationed once a turn is full | 213 | 3,274 | 165 | 0 |
+| Segment memory is warmed by another thread | 478 | 58 | 36 | 0 |
+| Both | 41 | 50 | 29 | 0 |
+| Both, and the changes below (run afterwards) | 31 | 44 | 31 | 0 |
+
+We keep both. Warming removes this cause, and rationing limits the harm of any other. Warming in the foreground would be
+simpler, but at these prices it would keep a restarted keeper away for two seconds.
+
+Leaders were still unseated now and then, always about 2.5 s in. That was the audit's history: its file doubled, by up to 16 MiB,
+on the leader's own thread. It now grows by 512 KiB. With that, and a fourth segment warmed, six runs had no change of leader.
+
+Two first attempts were wrong:
+
+- Warming the heap in blocks of 16 MiB changed nothing, since a segment needs 80 MiB in one piece.
+- Dividing a turn's budget evenly among the gateways worked here, but would have throttled the busiest one while the others
+  left their shares unused. The turn now counts the bytes that it has really taken.
+
