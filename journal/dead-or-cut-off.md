@@ -21,7 +21,7 @@ apart. That was wrong: it can't with its own ears alone.
 We built the first and the fourth. Each column is a scenario in `tests/simulation/failure_test.cpp`; the other rows are
 by reasoning. The last row has the best witness, but needs a new message from every exchange adapter. Keepers already
 tell a standby for how long a journal's writer has been silent, so the chosen rule needs no new message, and sends
-nothing while half renew. Waiting for the exchanges costs nothing, since recovery can't finish without them.
+nothing while half renew. Recovery can't finish without the exchanges anyway, but a gap in hearing one does cost another term.
 
 `peak --seconds 12`, with 40 of 60 gateways wiped from 3 s and started again from 8 s; seeds 8520 to 8522, alternately:
 
@@ -37,6 +37,13 @@ Missed orders were level, at about 350,000 per million, since nearly all were se
 The first version freed one shard in time and left the other, whose leader had died too, for 2.4 s. Once the first shard
 had sealed the journals, the keepers heard from *it*, and reported that the writers were alive. A fenced journal now
 counts as lost, however lively.
+
+A review then found two cases that the plain majority had got right:
+
+- With two of five gateways dead, and a third cut off from the leader alone, the leader counted two of three. It kept the lead
+  and sealed a healthy gateway. A leader with a minority now hands over unless it hears *all* that the keepers hear.
+- When a centre's network came back for one gateway 1.2 s before the others, those were sealed. A leader that has heard no gateway
+  and no exchange now waits 10 s before it asks the keepers.
 
 ## What is left
 

@@ -394,6 +394,37 @@ TEST_P(CentreOutage, IsNotTakenForDeadGateways) {
     EXPECT_EQ(open_orders(), 2U);
 }
 
+TEST_P(CentreOutage, NorAreMostOfThemIfTheyReturnLate) {
+    blueprint.settings.topology.gateways = 5;
+    start();
+    std::vector<NodeId> centre = world().nodes();
+    std::erase_if(
+        centre, [](NodeId node) { return node.role != Role::ledger && node.role != Role::keeper; });
+    // A network comes back port by port.
+    const bool is_network = GetParam().fault == Fault::cut;
+    constexpr std::array late{1U, 2U, 3U, 4U};
+    for (const std::uint32_t index : late) cluster().apply(Fault::cut, gateway_node(index));
+    for (const NodeId node : centre) {
+        if (!is_network) {
+            cluster().apply(GetParam().fault, node);
+            continue;
+        }
+        cluster().record(Fault::cut, node);
+        for (const NodeId peer : world().nodes()) {
+            if (std::ranges::count(centre, peer) != 0) continue;
+            world().cut(node, peer);
+            world().cut(peer, node);
+        }
+    }
+    world().run_for(5s);
+    for (const NodeId node : centre) cluster().apply(GetParam().repair, node);
+    for (const std::uint32_t index : late) cluster().apply(Fault::cut, gateway_node(index));
+    world().run_for(is_network ? 8s : 800ms);
+    for (const std::uint32_t index : late) cluster().apply(Fault::heal, gateway_node(index));
+    world().run_for(12s);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(
     , CentreOutage,
     testing::Values(Loss{"Killed", Cluster::Fault::kill, Cluster::Fault::start},
@@ -444,6 +475,33 @@ TEST_F(Failure, TheMachineOfALeaderAndMostGatewaysIsLost) {
     EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, lost_at)),
               2 * blueprint.settings.topology.shards);
     for (const NodeId node : lost) cluster().apply(Fault::start, node);
+}
+
+TEST_F(Failure, EveryGatewayIsLostAndOneReturns) {
+    start();
+    for (const std::uint32_t index : {0, 1, 2}) cluster().apply(Fault::wipe, gateway_node(index));
+    world().run_for(5s);
+    EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(blueprint.settings.lease_term + 1s);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, {})), 3 * blueprint.settings.topology.shards);
+    for (const std::uint32_t index : {1, 2}) cluster().apply(Fault::start, gateway_node(index));
+}
+
+TEST_F(Failure, DeadGatewaysDoNotHelpALeaderToSealOneThatOnlyItCannotHear) {
+    blueprint.settings.topology.gateways = 5;
+    start();
+    world().run_for(1s);
+    const NodeId leader = cluster().leader(0);
+    for (const std::uint32_t index : {3, 4})
+        cluster().apply(Fault::power_loss, gateway_node(index));
+    world().cut(leader, gateway_node(2));
+    world().cut(gateway_node(2), leader);
+    cluster().record(Fault::cut, leader);
+    world().run_for(blueprint.settings.lease_term + 1s);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, {})), 2 * blueprint.settings.topology.shards);
+    cluster().apply(Fault::heal, leader);
+    for (const std::uint32_t index : {3, 4}) cluster().apply(Fault::start, gateway_node(index));
 }
 
 struct PartialCut {

@@ -84,9 +84,10 @@ void DropCopies::choose_route(Instant now, Stream& stream) const {
     }
 }
 
-bool DropCopies::hears_all(Instant now) const {
-    return std::all_of(streams_.begin(), streams_.end(),
-                       [&](const Stream& stream) { return now - stream.heard_at <= silence_max; });
+std::size_t DropCopies::exchanges_heard(Instant now) const {
+    return std::count_if(streams_.begin(), streams_.end(), [&](const Stream& stream) {
+        return now - stream.heard_at <= silence_max;
+    });
 }
 
 bool DropCopies::is_stranded(Instant now) const {

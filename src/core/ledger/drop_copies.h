@@ -16,7 +16,7 @@ public:
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
     void on_detour_taken(Instant now) { standby_heard_at_ = now; }
     void confirm(Instant now);
-    [[nodiscard]] bool hears_all(Instant now) const;
+    [[nodiscard]] std::size_t exchanges_heard(Instant now) const;
     // Neither an exchange nor any standby answers, so the fault is most likely this node's.
     [[nodiscard]] bool is_stranded(Instant now) const;
 

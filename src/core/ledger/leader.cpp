@@ -102,7 +102,7 @@ Instant Leader::on_tick(Instant now) {
         budgets_.send_updates(now);
         drop_copies_.confirm(now);
         commands_.on_tick(now);
-        roll_call_.on_tick(now, drop_copies_.hears_all(now));
+        roll_call_.on_tick(now, drop_copies_.exchanges_heard(now));
         recovery_.on_tick(now, roll_call_.can_judge(now));
         work_due_ = now + office_.settings.tick / (opening || behind ? 4 : 1);
     }

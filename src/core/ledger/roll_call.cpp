@@ -3,23 +3,35 @@
 #include <bitset>
 
 namespace headroom::ledger {
+namespace {
+// A network that was wholly down may come back port by port.
+constexpr Duration reconnection_time = 10s;
+}  // namespace
 
 bool RollCall::on_message(Instant now, NodeId from, Frame frame) {
     return std::any_of(inquiries_.begin(), inquiries_.end(),
                        [&](auto& each) { return each.second.on_message(now, from, frame); });
 }
 
-void RollCall::on_tick(Instant now, bool hears_exchanges) {
+void RollCall::on_tick(Instant now, std::size_t exchanges_heard) {
     const Settings& settings = office_.settings;
     const bool paused = now - std::exchange(ticked_at_, now) > settings.leader_timeout;
     const Roll roll = count(now);
     const bool renewing = roll.renewing > 0 && 2 * roll.renewing >= roll.expected;
     if (paused || !renewing) doubted_at_ = now;
-    if (renewing) renewing_at_ = now;
+    // With only a minority, even one more that the keepers still hear is a reason to hand over.
+    if (renewing && (2 * roll.renewing >= roll.known || roll.renewing == roll.expected)) {
+        renewing_at_ = now;
+    }
     if (paused && renewing_at_) renewing_at_ = std::max(*renewing_at_, now);
 
-    if (paused || roll.renewing == 0 || !hears_exchanges) isolated_at_ = now;
-    if (2 * roll.renewing < roll.known && now - isolated_at_ > settings.lease_term / 2) {
+    if (paused || roll.renewing > 0 || exchanges_heard > 0) connected_at_ = now;
+    if (now - connected_at_ > settings.leader_timeout) {
+        asks_from_ = now + reconnection_time;
+    } else if (paused || roll.renewing == 0 || exchanges_heard < settings.topology.exchanges) {
+        asks_from_ = std::max(asks_from_, now + settings.lease_term / 2);
+    }
+    if (2 * roll.renewing < roll.known && now > asks_from_) {
         ask_keepers(now);
     } else {
         inquiries_.clear();

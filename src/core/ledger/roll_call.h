@@ -16,7 +16,7 @@ public:
     RollCall(Office& office, const Sessions& sessions) : office_(office), sessions_(sessions) {}
 
     bool on_message(Instant now, NodeId from, Frame frame);
-    void on_tick(Instant now, bool hears_exchanges);
+    void on_tick(Instant now, std::size_t exchanges_heard);
     // Failing to reach the gateways by then, if there are any, is taken for this node's own fault.
     void expect_gateways(Instant by);
 
@@ -44,9 +44,10 @@ private:
     const Sessions& sessions_;
     std::map<Incarnation, journal::Ballot> inquiries_;
     Instant ticked_at_;
+    Instant connected_at_;  // When we last heard any gateway or exchange, or were paused.
     std::optional<Instant> renewing_at_;
-    Instant doubted_at_;   // When the fault could last have been on our own side.
-    Instant isolated_at_;  // When it could last have been the whole centre's.
+    Instant doubted_at_;  // When the fault could last have been on our own side.
+    Instant asks_from_;   // Until then the keepers may have been cut off together with us.
 };
 
 }  // namespace headroom::ledger
