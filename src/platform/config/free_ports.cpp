@@ -47,7 +47,8 @@ Result<Descriptor> pick_ports(ClusterFile& file) {
 // A cluster that can't leave a note still works, so a failure is not passed on.
 void reserve_ports(const ClusterFile& file) {
     const Path note = note_on(file.base_port);
-    if (!note.empty()) replace_file(note, file.data_folder.string(), Readers::owner);
+    if (note.empty() || is_reserved(file.base_port)) return;
+    replace_file(note, file.data_folder.string(), Readers::owner);
 }
 
 Result<> check_ports_free(const ClusterFile& file, const std::string& name) {
