@@ -1,17 +1,19 @@
 #include "runtime/heap.h"
 
 #include <gtest/gtest.h>
-#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "base/wire.h"
 
 namespace headroom::runtime {
 namespace {
 
-long faults_of_this_thread() {
-    rusage usage{};
-    getrusage(RUSAGE_THREAD, &usage);
-    return usage.ru_minflt;
+long resident_mib() {
+    long mapped = 0, resident = 0;
+    std::ifstream("/proc/self/statm") >> mapped >> resident;
+    return resident * getpagesize() >> 20;
 }
 
 TEST(Heap, WarmsEvenBlocksThatWouldBeMappedAfresh) {
@@ -19,10 +21,9 @@ TEST(Heap, WarmsEvenBlocksThatWouldBeMappedAfresh) {
     GTEST_SKIP() << "the sanitizers have a heap of their own";
 #endif
     warm_heap_behind(96 << 20).join();
-    const long before = faults_of_this_thread();
+    const long before = resident_mib();
     const Buffer block(80 << 20, 1);
-    // Of its 20,480 pages, up to 512 may lie before the first huge page.
-    EXPECT_LT(faults_of_this_thread() - before, 2000);
+    EXPECT_LT(resident_mib() - before, 8);
     EXPECT_EQ(block.back(), 1);
 }
 

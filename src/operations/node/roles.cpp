@@ -46,11 +46,15 @@ struct Stage {
 
 Result<> run_keeper(const Stage& stage) {
     // Each write copies what has gathered during the last. On fresh pages, a long one would make
-    // the next longer still. And many gateways can fill a segment faster than its pages can be
-    // touched for the first time. Each log has two in memory.
-    const std::size_t images = stage.settings.topology.gateways >= 8 ? 2 * journal::log_count : 0;
-    const auto warming =
-        runtime::warm_heap_behind((32 << 20) + images * journal::KeeperSizes{}.image_bytes());
+    // the next longer still.
+    runtime::warm_heap(32 << 20);
+    // Many gateways can fill a segment faster than its pages can be touched for the first time.
+    // Each log has two in memory.
+    std::jthread warming;
+    if (stage.settings.topology.gateways >= 8) {
+        warming = runtime::warm_heap_behind(journal::KeeperSizes{}.image_bytes() * 2 *
+                                            journal::log_count);
+    }
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()),
                        stage.settings.centre_gather());

@@ -11,7 +11,7 @@ namespace headroom::runtime {
 void warm_heap(std::size_t bytes);
 
 // The same on a thread of its own, for so much memory that the caller can't wait. The heap may be
-// used meanwhile.
+// used meanwhile. Before Linux 5.14 it touches nothing.
 [[nodiscard]] std::jthread warm_heap_behind(std::size_t bytes);
 
 }  // namespace headroom::runtime
