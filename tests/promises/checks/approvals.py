@@ -6,7 +6,7 @@ import math
 
 import firm
 from checks.stops import excuses_a_new_life
-from checks.story import DEATHS, DISK_LOSSES, SAVED_FATES, approval_of, decided_within
+from checks.story import DEATHS, DISK_LOSSES, GATEWAYS, SAVED_FATES, approval_of, decided_within
 
 KEEPERS = {"keeper:0", "keeper:1", "keeper:2"}
 REASONS = {"none", *firm.BLOCKS, *firm.REFUSALS}
@@ -298,13 +298,17 @@ def leaked_budget(story):
             yield f"an order for {size} the limit of {probe['account']} got: {probe['output']}"
 
 
-def _lives_ended_by(story, fault):
+def _lives_before_and_ended(story, fault):
+    """Its gateway's incarnations from before it, and those of them that never approved again."""
     lives = [each for each in story.approved
-             if "token" in each.answer and f"gateway:{each.sent['gateway']}" == fault["node"]]
-    earlier = {each.incarnation for each in lives if each.answer["at"] < fault["began"]}
+             if each.token and f"gateway:{each.sent['gateway']}" == fault["node"]]
+    # A FIX request's token is the export's, which is certain only once it has been acknowledged.
+    earlier = {each.incarnation for each in lives if fault["began"] > (
+        each.answer["at"] if "token" in each.answer else each.acknowledged_at)}
     if fault["action"] in DEATHS:
-        return earlier
-    return earlier - {each.incarnation for each in lives if each.sent["at"] > fault["undone"]}
+        return earlier, earlier
+    later = {each.incarnation for each in lives if each.sent["at"] > fault["undone"]}
+    return earlier, earlier - later
 
 
 def _after_host_stalls(story, start, span_s):
@@ -320,33 +324,66 @@ def _after_host_stalls(story, start, span_s):
     return end
 
 
-def _can_be_reclaimed(story, fault, until):
-    """A shard also waits until half of the gateways renew (docs/promises.md): here, the others."""
-    since = fault["began"] - firm.LEASE_TERM_S
-    return story.is_centre_working(since, until) and not any(
-        other["node"].startswith("gateway") and other["node"] != fault["node"]
-        for other in story.faults_between(since, until))
+def _due_despite_stalls(story, fault):
+    """The deadline runs from the loss, and afresh from the first return if no gateway was left."""
+    due = _after_host_stalls(story, fault["held"], firm.RECLAIM_DEADLINE_S)
+    for start, end in story.blind_windows:
+        if start < due and fault["held"] < end:
+            due = _after_host_stalls(story, end, firm.RECLAIM_DEADLINE_S)
+    return due
 
 
 def _readings_due(story, fault):
     due = fault["held"] + firm.RECLAIM_DEADLINE_S
-    due_despite_stalls = _after_host_stalls(story, fault["held"], firm.RECLAIM_DEADLINE_S)
+    due_despite_stalls = _due_despite_stalls(story, fault)
     for seen in story.events["seen"]:
         if due >= seen["began"]:
             continue
         if (fault["action"] in DEATHS and story.is_one_failure_at_most(fault["began"], seen["at"])
                 or due_despite_stalls < seen["began"]
-                and _can_be_reclaimed(story, fault, seen["at"])):
+                and story.is_centre_working(fault["began"] - firm.LEASE_TERM_S, seen["at"])):
             yield seen
+
+
+def _gateway_losses(story):
+    """The faults in which a gateway died, or was silent for long enough to be given up."""
+    return [fault for fault in story.events["fault"] if fault["node"] in GATEWAYS
+            and (fault["action"] in DEATHS
+                 or fault["action"] in SILENCES and fault["undone"] - fault["held"] > GIVEN_UP_S)]
 
 
 def readings_after_a_death(story):
     """Yields (reading, dead incarnations) once a gateway that died or was given up is due back."""
-    for fault in story.events["fault"]:
-        is_given_up = fault["action"] in SILENCES and fault["undone"] - fault["held"] > GIVEN_UP_S
-        if fault["node"].startswith("gateway") and (fault["action"] in DEATHS or is_given_up):
-            dead = _lives_ended_by(story, fault)
-            yield from ((seen, dead) for seen in _readings_due(story, fault))
+    for fault in _gateway_losses(story):
+        earlier, ended = _lives_before_and_ended(story, fault)
+        # One that is still silent at the deadline must be gone, even if it trades again later.
+        yield from ((seen, earlier if seen["at"] < fault["undone"] else ended)
+                    for seen in _readings_due(story, fault))
+
+
+def readings_after_many_deaths(story):
+    """Yields (reading, the most that were lost at once) if most gateways are still lost by then.
+
+    Only an account whose budget the gateway had held counts.
+    """
+    losses = _gateway_losses(story)
+
+    def count_lost(start, end):
+        return len({each["node"] for each in losses
+                    if each["held"] <= start and end < each["undone"]})
+
+    for fault in losses:
+        if not (due := [seen for seen in _readings_due(story, fault) if seen["at"] < fault["undone"]
+                        and count_lost(seen["began"] - firm.RECLAIM_DEADLINE_S, seen["at"])
+                        > len(GATEWAYS) / 2]):
+            continue
+        dead, _ = _lives_before_and_ended(story, fault)
+        had_held = {seen["account"] for seen in story.events["seen"]
+                    if fault["began"] - firm.LEASE_TERM_S < seen["at"] < fault["undone"]
+                    and dead.intersection(seen["holders"])}
+        most = max(count_lost(each["held"], each["held"]) for each in losses
+                   if fault["held"] <= each["held"] < fault["undone"])
+        yield from ((seen, most) for seen in due if seen["account"] in had_held)
 
 
 def reclaimed_late(story):

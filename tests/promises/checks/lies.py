@@ -5,7 +5,7 @@ import math
 
 import firm
 from checks import approvals, fills, limits, reports, rules, stops
-from checks.story import DEATHS, HEAD_START_S, UNDER_WAY_S_MAX, approval_of
+from checks.story import DEATHS, GATEWAYS, HEAD_START_S, UNDER_WAY_S_MAX, approval_of
 
 FATE_DELAY_S = 60  # From a request to a planted fate: after all else that its client heard.
 
@@ -40,6 +40,12 @@ def _add_fault(record, action, node, began, hold_s=0):
 def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
     for node in nodes:
         _add_fault(record, action, node, request.sent["at"] - lead_s - 0.001, math.inf)
+
+
+def _gateways_from(request):
+    """All of them, with its own first."""
+    own = request.sent["gateway"]
+    return GATEWAYS[own:] + GATEWAYS[:own]
 
 
 def _rule_throughout(record, kind, target, **fields):
@@ -133,6 +139,13 @@ def given_up_for_a_leader_with_clients_silent(record, story):
 
 def given_up_in_a_brief_stall(record, story):
     _given_up_after(record, story, None, silence_s=stops.OUTAGE_SURVIVED_S - 0.001)
+
+
+def given_up_with_most_cut_off_from_the_ledgers(record, story):
+    before, _ = next(stops.new_lives(story))
+    _given_up_after(record, story, None)
+    for node in _gateways_from(before)[:2]:
+        _add_fault(record, "cut_from_ledgers", node, before.answer["at"], 3 * firm.LEASE_TERM_S)
 
 
 def given_up_with_no_fault(record, story):
@@ -391,8 +404,10 @@ def fill_unreported(record, story):
 
 
 def end_unreported(record, story):
+    """A later order's news must date its arrival, since its own is removed."""
     order = next(each for each in reports.owed_reports(story)
-                 if each.sent["way"] == "binary" and not each.told)
+                 if each.sent["way"] == "binary" and not each.told and not each.amends
+                 and each.arrived_by < min(each.news, default=0))
     _without(record, order.reports("cancelled", "rejected"))
 
 
@@ -615,7 +630,9 @@ def dead_gateway_still_holding(record, story):
 
 def _still_holding(record, story, action, *others):
     """A life's last approval is followed by the fault, and it holds its budget to the end."""
-    order, _ = next(stops.new_lives(story))
+    life = next(stops.new_lives(story))[0].incarnation
+    order = max((each for each in story.approved if each.token and each.incarnation == life),
+                key=lambda each: each.sent["at"])
     _without(record, story.events["fault"])
     for node in (f"gateway:{order.sent['gateway']}", *others):
         _add_fault(record, action, node, order.answer["at"] + 0.001, approvals.GIVEN_UP_S + 0.001)
@@ -628,6 +645,55 @@ def dead_gateway_still_holding_beside_idle_failures(record, story):
 
 def paused_gateway_still_holding(record, story):
     _still_holding(record, story, "pause")
+
+
+def _just_late(record, story, *actions, return_after_s=0):
+    """Each action hits a gateway, and the first one holds its budget 1 ms past the deadline.
+
+    If none is left, the last one returns. The host never stalls.
+    """
+    order = _approved(story, lambda order: "token" in order.answer)
+    lost_at = order.answer["at"] + 0.001
+    start = lost_at + return_after_s
+    late = start + firm.RECLAIM_DEADLINE_S + 0.001
+    nodes, tags = _gateways_from(order), itertools.count(-1, -1)
+    _without(record, story.events["fault"] + story.events["seen"])
+    for action, node in zip(actions, nodes):
+        _add_fault(record, action, node, lost_at,
+                   return_after_s - 0.002 if node == nodes[-1] else math.inf)
+    last = {**order.sent, "gateway": GATEWAYS.index(nodes[-1])}
+    record.events += [{**last, "tag": (tag := next(tags)), "at": start - 0.001},
+                      {"event": "answer", "tag": tag, "reason": "none", "at": start},
+                      {**story.events["seen"][0], "began": late, "at": late,
+                       "holders": [order.incarnation]}]
+    step_s = approvals.HOST_STALL_S / 2
+    record.events += [{**last, "tag": next(tags), "at": lost_at + step * step_s}
+                      for step in range(round((late - lost_at) / step_s) + 2)]
+    record.events.sort(key=lambda event: event["at"])
+    return order, late
+
+
+def most_gateways_dead_and_still_holding(record, story):
+    _just_late(record, story, "wipe", "kill")
+
+
+def most_gateways_silent_and_never_given_up(record, story):
+    """The faults end just after the reading, and the same incarnation approves again."""
+    order, late = _just_late(record, story, "pause", "cut")
+    for fault in record.events:
+        if fault["event"] == "fault":
+            fault.update(undone=late + 0.001, at=late + 0.001)
+    record.events += [{**event, "tag": firm.TAG_SPAN, "at": late + 0.002}
+                      for event in (order.sent, order.answer)]
+    record.events.sort(key=lambda event: event["at"])
+
+
+def still_holding_beside_one_cut_off_from_the_ledgers(record, story):
+    _just_late(record, story, "wipe", "cut_from_ledgers")
+
+
+def still_holding_after_the_first_return(record, story):
+    _just_late(record, story, "wipe", "wipe", "kill", return_after_s=3 * firm.LEASE_TERM_S)
 
 
 def fill_booked_twice(record, story):
@@ -667,7 +733,8 @@ LIES = {
     stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault,
                                    given_up_in_a_brief_cut_with_clients_silent,
                                    given_up_for_a_leader_with_clients_silent,
-                                   given_up_in_a_brief_stall),
+                                   given_up_in_a_brief_stall,
+                                   given_up_with_most_cut_off_from_the_ledgers),
     stops.not_swept: (order_left_after_a_deficit, only_the_last_kill_cancels),
     stops.cancelled_without_cause: (cancelled_early, fix_order_cancelled_early),
     stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader,
@@ -713,7 +780,11 @@ LIES = {
     approvals.fix_out_of_order: (trade_before_new, trade_before_new_and_before_a_loss),
     approvals.leaked_budget: (budget_never_returned,),
     approvals.reclaimed_late: (dead_gateway_still_holding, paused_gateway_still_holding,
-                               dead_gateway_still_holding_beside_idle_failures),
+                               dead_gateway_still_holding_beside_idle_failures,
+                               most_gateways_dead_and_still_holding,
+                               most_gateways_silent_and_never_given_up,
+                               still_holding_beside_one_cut_off_from_the_ledgers,
+                               still_holding_after_the_first_return),
     approvals.wrong_exposure_shown: (exposure_left_over,),
     reports.missed_report: (fill_unreported, end_unreported, fix_end_unreported_well_before_a_loss),
     reports.cancel_ignored: (cancel_dropped,),

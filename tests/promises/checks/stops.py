@@ -5,7 +5,7 @@ import itertools
 import math
 
 import firm
-from checks.story import CUTS, DEATHS, HANDICAPS, HEAD_START_S, decided_within
+from checks.story import CUTS, DEATHS, GATEWAYS, HANDICAPS, HEAD_START_S, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
@@ -75,13 +75,21 @@ def new_lives(story):
             yield max(old, key=lambda each: each.sent["at"]), new[0]
 
 
+def cuts_of_most_gateways(story):
+    """Cuts from the ledgers alone, which a shard must take for its own (docs/architecture.md)."""
+    return [fault for faults, nodes in story.outages() if len(nodes) > len(GATEWAYS) / 2
+            and all(each["action"] == "cut_from_ledgers" and each["node"] in GATEWAYS
+                    for each in faults) for fault in faults]
+
+
 def given_up_without_cause(story):
     """A gateway keeps its incarnation through others' failures, and through a brief one."""
+    shared = cuts_of_most_gateways(story)
     for before, after in new_lives(story):
         # One shard may give it up while another's lease still lets it approve.
         span = before.sent["at"] - firm.LEASE_TERM_S / 2, after.answer["at"]
-        if not (any(map(excuses_a_new_life, story.gateway_faults(after, *span)))
-                or _has_host_stalled(story, *span)):
+        own = [fault for fault in story.gateway_faults(after, *span) if fault not in shared]
+        if not (any(map(excuses_a_new_life, own)) or _has_host_stalled(story, *span)):
             yield f"{after} found its gateway given up for dead"
 
 

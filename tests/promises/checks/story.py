@@ -9,11 +9,13 @@ from dataclasses import dataclass, field
 
 import firm
 
+GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 DISK_LOSSES = ("wipe", "rollback", "power_loss")
 DEATHS = ("kill", "damage", *DISK_LOSSES)
 CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers")
 HANDICAPS = ("drift", "slow_disk")  # The node goes on working.
 SAVED_FATES = ("approved", "untraded")  # The second is FIX's, for an amend that came to nothing.
+LEASED_REASONS = ("none", "kill_switch")  # A gateway with no lease gives neither.
 # Between a thing and its witness, since the two may be reordered within a batch.
 HEAD_START_S = 0.25
 # No fault excuses a request that is older, even if no witness shows that it was over.
@@ -166,6 +168,7 @@ class Story:
         self.orders = [each for each in self.requests.values() if not each.sent["replaces"]]
         self.shock_at = min((event["at"] for event in self.events["shock"]), default=math.inf)
         self.answer_when = self.events["start"][0]["answer_when"]
+        self.form = self.events["start"][0].get("form")
         self.strays = []  # Rows and reports that belong to no request.
         self.unclaimed = []  # The exchanges' events that belong to none.
         self._gather(record)
@@ -199,6 +202,32 @@ class Story:
     def gateway_faults(self, request, start, end):
         gateway = f"gateway:{request.sent['gateway']}"
         return [fault for fault in self.faults_between(start, end) if fault["node"] == gateway]
+
+    def _return_from(self, fault):
+        """When its gateway was first seen to have a lease again."""
+        return min((each.answer["at"] for each in self.requests.values()
+                    if each.sent["at"] > fault["undone"]
+                    and f"gateway:{each.sent['gateway']}" == fault["node"]
+                    and each.answer and each.answer["reason"] in LEASED_REASONS), default=math.inf)
+
+    @functools.cached_property
+    def blind_windows(self):
+        """A list of (from, until) while a shard can't tell lost gateways from its own outage.
+
+        Either none renews (docs/promises.md), or fewer renew than are cut off from the ledgers
+        alone: the keepers still hear those, so they aren't lost (docs/architecture.md).
+        """
+        absences = [(fault, self._return_from(fault)) for fault in self.events["fault"]
+                    if fault["node"] in GATEWAYS and fault["action"] not in HANDICAPS]
+        edges = sorted({at for fault, back in absences for at in (fault["began"], back)})
+        windows = []
+        for start, end in itertools.pairwise(edges):
+            absent = [fault for fault, back in absences if fault["began"] <= start < back]
+            renewing = set(GATEWAYS) - {fault["node"] for fault in absent}
+            unheard = {fault["node"] for fault in absent if fault["action"] == "cut_from_ledgers"}
+            if not renewing or len(renewing) < len(unheard):
+                windows.append((start, end))
+        return windows
 
     def faults_after(self, request, actions):
         """Faults of the request's gateway that came soon after it. None harms a later life's."""

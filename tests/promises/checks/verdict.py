@@ -3,7 +3,7 @@
 import collections
 
 from checks import approvals, fills, latency, limits, reports, rules, stops
-from checks.story import Story
+from checks.story import GATEWAYS, Story
 
 CHECKS = (
     limits.overspend, limits.undercharge, limits.closed_twice,
@@ -28,6 +28,16 @@ def _sent_within(story, windows):
     windows = list(windows)
     return sum(any(start < sent["at"] < end for start, end in windows)
                for sent in story.events["sent"])
+
+
+def _coverage_of_lost_gateways(story):
+    """The outside form's faults are not the suite's to choose."""
+    lost = [count for _, count in approvals.readings_after_many_deaths(story)]
+    short = {"readings of budgets due back with most gateways lost": sum(
+        count < len(GATEWAYS) for count in lost)}
+    long = {"the same, after all were lost and one returned": lost.count(len(GATEWAYS)),
+            "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story))}
+    return {"short": short, "long": short | long}.get(story.form, {})
 
 
 def _coverage(story):
@@ -59,6 +69,7 @@ def _coverage(story):
         "faults": len(story.events["fault"]),
         "orders sent to a gateway past its lease": _sent_within(
             story, (window[1:] for window in stops.lease_windows(story))),
+        **_coverage_of_lost_gateways(story),
     }
 
 

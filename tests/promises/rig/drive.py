@@ -30,7 +30,7 @@ def drive(layout, options):
 
 def _trade(layout, processes, options):
     log = record.Log(layout.record, "director")
-    log.write("start", unix_time=time.time(), answer_when=layout.answer_when,
+    log.write("start", unix_time=time.time(), form=options.form, answer_when=layout.answer_when,
               founders=[node for node in NODES if layout.is_local(node)])
     seconds = {"short": 45, "long": 240 * options.rounds, "outside": options.seconds}[options.form]
     # The tight accounts' fills should take about half of their room by the end.

@@ -11,6 +11,7 @@ from rig.layout import COUNTS, NODES, OUTSIDE_WORLD
 
 LEADER = "ledger:leader"
 LEDGERS = ("ledger:0", "ledger:1", "ledger:2")
+GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 KEEPERS = ("keeper:0", "keeper:1", "keeper:2")
 SITE = [node for node in NODES if node not in OUTSIDE_WORLD]
 ACTIONS = ("kill", "wipe", "rollback", "pause", "cut")
@@ -22,12 +23,21 @@ NEAR_MISS_S = 0.7
 NEAR_MISSES_S = (0.6, 0.8)
 # Well past the 2 s for a fill and for a dead gateway's budget, so that the repair can't meet them.
 LONG_HOLD_S = 3.5
+# Twice the deadline for a budget, since a run proves too little with no reading after that.
+RECLAIM_HOLD_S = 4.0
+STEP_S = 0.05
 SHOCK_NOTICE_S = 2.0
 REBUILT = b"Every copy is whole again"
 
 
 def _each(action, nodes):
     return [(action, node) for node in nodes]
+
+
+def _outlast_reclaim():
+    """Sleeps in steps, so that a stall of the host extends the wait as it does the deadline."""
+    for _ in range(round(RECLAIM_HOLD_S / STEP_S)):
+        time.sleep(STEP_S)
 
 
 class Director:
@@ -45,9 +55,11 @@ class Director:
         self._random.shuffle(scenes)
         scenes.insert(len(scenes) // 2, self.shock)
         scenes += [functools.partial(scene, form)
-                   for scene in (self.nearly_lose_leases, self.outlast_deadlines)]
+                   for scene in (self.nearly_lose_leases, self.outlast_deadlines,
+                                 self.lose_most_gateways)]
         if form == "long":
-            scenes.append(self.replace_every_keeper)
+            scenes += [self.lose_every_gateway, self.seem_to_lose_gateways,
+                       self.replace_every_keeper]
         self._rest()
         for node in NODES:
             if node.startswith(("gateway", "keeper", "ledger")):
@@ -88,6 +100,33 @@ class Director:
             faults += [(action, LEADER) for action in ("cut_in_from_exchanges", "kill", "cut_out")]
         for fault in faults:
             self._hold([fault], LONG_HOLD_S)
+            self._rest()
+
+    def lose_most_gateways(self, form):
+        """One gateway is left. A death closes its connections, and a pause or a cut doesn't."""
+        losses = [self._on_gateways("wipe", "pause")]
+        if form == "long":
+            losses += [self._on_gateways("kill", "kill"), self._on_gateways("cut", "cut_out"),
+                       self._on_gateways("kill", "cut_from_ledgers"),
+                       [*self._on_gateways("wipe", "cut"), ("kill", self._any("keeper"))]]
+        for faults in losses:
+            with self._faults(faults):
+                _outlast_reclaim()
+            self._rest()
+
+    def lose_every_gateway(self):
+        """One returns long before the others."""
+        first, *others = self._on_gateways("kill", "wipe", "pause")
+        with self._faults(others):
+            self._hold([first], LONG_HOLD_S)
+            self._console.wait_until_ready(1)
+            _outlast_reclaim()
+
+    def seem_to_lose_gateways(self):
+        """The shards hear few gateways or none, though all are alive."""
+        for faults in (self._on_gateways("cut_from_ledgers", "cut_from_ledgers"),
+                       _each("pause", LEDGERS + KEEPERS)):
+            self._hold(faults, LONG_HOLD_S)
             self._rest()
 
     def restart_beside_absent_keeper(self):
@@ -164,6 +203,9 @@ class Director:
 
     def _any(self, role):
         return f"{role}:{self._random.randrange(COUNTS[role])}"
+
+    def _on_gateways(self, *actions):
+        return list(zip(actions, self._random.sample(GATEWAYS, len(actions))))
 
     def _hold(self, faults, hold_s=HOLD_S):
         with self._faults(faults):
