@@ -56,6 +56,11 @@ only within a shard.
 new snapshot. A job that is only slow keeps its snapshot: a new one voids the old result, so if every
 worker were slow, no run would ever complete.
 
+**A known deficit took every idle core.** Any stopped account's age counted a thousandfold, as a shocked one's does. But a run
+ends a shock, and need not end a deficit. The promise suite found two accounts that had had no run in a minute of quiet, each in a shard
+with a deficit; in the simulator, that one account got every run. An idle deficit now counts tenfold. One that has traded keeps
+the old weight, since it may have closed its way out. The price is that a deficit which a small rise in prices has ended is noticed later.
+
 ## No livelock
 
 A result is always accepted, however far prices have moved since its snapshot. It absorbs its fills

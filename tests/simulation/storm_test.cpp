@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scenario.h"
+#include "venue/script.h"
 
 namespace headroom::sim {
 namespace {
@@ -120,6 +121,30 @@ TEST_F(Storm, RunsCompleteWhilePricesKeepMoving) {
     for (const AccountId account : {full, geared, farmer, investor}) {
         EXPECT_TRUE(completed.contains(account)) << raw(account);
     }
+}
+
+TEST_F(Storm, AnAccountInDeficitLeavesCoresToOthersUntilItCloses) {
+    blueprint.settings.topology.shards = 1;
+    blueprint.settings.topology.risk_workers = 1;
+    const AccountId broke = add_account(blueprint.firm, -500, {{alfa, 0, 100}});
+    start();
+    std::set<std::uint32_t> rerun;
+    // Stop when the first of the others has had its turn, and the rest are next in line.
+    const auto reruns_cover = [&](std::size_t accounts) {
+        for (const Traced& each : traced(TraceKind::run_computed, 1s))
+            rerun.insert(each.trace.subject);
+        return rerun.size() >= accounts;
+    };
+    for (int run = 0; run < 30 && !reruns_cover(2); ++run) world().run_for(blueprint.run_time);
+    ASSERT_TRUE(reruns_cover(2));
+
+    Order sale = closing(broke, 100);
+    sale.venue_data = venue::fill_after(1000, 100);
+    ASSERT_TRUE(insist(0, sale, 200ms));
+    world().run_for(2 * blueprint.run_time + 500ms);
+    EXPECT_EQ(detail(broke).row.deficit, 0);
+    world().run_for(10 * blueprint.run_time);
+    EXPECT_TRUE(reruns_cover(blueprint.firm.accounts().size()));
 }
 
 TEST_F(Storm, ADeficitCancelsChargedOrdersAndAlerts) {

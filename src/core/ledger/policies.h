@@ -53,6 +53,7 @@ struct RunCandidate {
     double unabsorbed = 0;  // These two are what a run could free: the charges of fills,
     double withheld = 0;    // and what the bounds keep back.
     bool shocked = false;
+    bool changed = false;  // It has traded or moved money since its run. Closing has no charge.
     double age_s = 0;
     double cost_s = 0;
 };

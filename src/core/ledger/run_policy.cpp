@@ -5,10 +5,21 @@ namespace headroom::ledger {
 namespace {
 
 // With no orders to unblock, the oldest goes first. Its age counts for more past the threshold, and
-// for more again if the run is likely to find a deficit, which cancels orders.
+// for more again if the run is likely to find a deficit, which cancels orders. A deficit that is
+// known already may last for days, so its weight must leave room for the others.
 constexpr double calm_age_weight = 1e-5;
+constexpr double stopped_age_weight = 1e-4;
 constexpr double shocked_age_weight = 1e-2;
 constexpr double overdrawn_age_weight = 1;
+
+double age_weight_of(const RunCandidate& candidate) {
+    if (candidate.shocked) {
+        const bool overdrawn = candidate.open > 0 && candidate.spare + candidate.withheld < 0;
+        return overdrawn ? overdrawn_age_weight : shocked_age_weight;
+    }
+    if (candidate.spare >= 0) return calm_age_weight;
+    return candidate.changed ? shocked_age_weight : stopped_age_weight;
+}
 
 // The part of its orders that the account will lose for want of room by the time a run could help.
 double scarcity_of(const RunCandidate& candidate) {
@@ -33,12 +44,7 @@ double relief_of(const RunCandidate& candidate) {
 double orders_unblocked_per_cpu_second(const RunCandidate& candidate) {
     const double unblocked =
         candidate.flow.orders_per_s * scarcity_of(candidate) * relief_of(candidate);
-    double age_weight =
-        candidate.shocked || candidate.spare < 0 ? shocked_age_weight : calm_age_weight;
-    if (candidate.shocked && candidate.open > 0 && candidate.spare + candidate.withheld < 0) {
-        age_weight = overdrawn_age_weight;
-    }
-    return unblocked / candidate.cost_s + age_weight * candidate.age_s;
+    return unblocked / candidate.cost_s + age_weight_of(candidate) * candidate.age_s;
 }
 
 }  // namespace headroom::ledger

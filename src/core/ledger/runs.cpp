@@ -81,6 +81,7 @@ RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
             .unabsorbed = to_double(book.unabsorbed),
             .withheld = to_double(state.prospect - most),
             .shocked = state.shocked,
+            .changed = book.cash != book.run_cash,
             .age_s = std::abs(seconds_in(Duration{wall_ns - book.run_wall_ns})),
             .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)};
 }
