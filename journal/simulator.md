@@ -45,6 +45,7 @@ Seeds are those of the simulator at the time. Any change to the code reshuffles 
 | 15015, 28242 | 2 in 100,000 | The same, after that fix. | The leader could not hear the standbys either. It now hands the shard over when an exchange and both standbys are silent, or when it loses most gateways, and falls silent if no standby answers. |
 | 37351 | 1 in about 50,000 | As in the first row, with every lease alive. | The account was already stopped as `recalled` when it got a closable grant. The freeze that followed changed no terms, so it counted as confirmed at once and withdrew nothing. No such grant is made during that stop now. |
 | 49700 | 1 in 100,000 | Fills took 5.6 s with one faulty machine. | The leader confirmed through a standby that was cut off, while batches still came straight from the exchange, so the route never looked silent. Sending everything again had hidden that; once the exchange probed first, a gap stayed open. A stream with a gap now counts as silent. |
+| 6713 | 1 in 100,000 | A takeover took 4 s, and a fill 3.7. | Paused keepers answered a standby's repeated requests all at once. Each repeat doubled its timeout, from 60 ms to 4 s in one instant, and then a reply went missing. One batch now doubles it once. It showed when a new kind of fault dealt every seed afresh. |
 
 For the second we first thought of stepping down. But a leader can't tell its own broken link from
 a dead exchange, and every exchange outage would then cost a failover on every shard. A detour costs

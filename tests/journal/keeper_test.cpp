@@ -178,6 +178,27 @@ TEST_F(Keepers, ADistantReaderIsNotSentEverythingSeveralTimes) {
     EXPECT_LT(sent.size(), batches * 3 / 2);
 }
 
+TEST_F(Keepers, OneBurstOfLateRepliesDoesNotMakeAReaderSlowToAskAgain) {
+    world.run_for(10s);
+    site.load.running = false;
+    std::map<Index, std::vector<Duration>> asked;
+    world.on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (from.role != Role::tool || frame.type != Fetch::type) return true;
+        auto& times = asked[wire::decode<Fetch>(frame.body).value_or(Fetch{}).first];
+        times.push_back(world.now());
+        // The first batch is asked for many times, and all the replies come at once.
+        if (asked.size() == 1 && times.size() <= 3)
+            world.stall(to, from, times[0] + 1s - world.now());
+        // The first request for the fourth is lost.
+        return asked.size() != 4 || times.size() != 1;
+    };
+    EXPECT_TRUE(site.reads_back(journal));
+    ASSERT_GT(asked.size(), 4U);
+    EXPECT_GT(asked.begin()->second.size(), 10U);
+    const std::vector<Duration>& fourth = std::next(asked.begin(), 3)->second;
+    EXPECT_LT(fourth.at(1) - fourth.at(0), 200ms);
+}
+
 TEST_F(Keepers, FullDisksNeverAcknowledge) {
     site.disk(keeper(0)).set_full(true);
     EXPECT_TRUE(still_saves());

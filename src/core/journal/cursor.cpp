@@ -65,9 +65,12 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
 }
 
 // Entries that come twice were slow, not lost, and asking yet again would clog a narrow link. A
-// dead keeper sends nothing twice, so it is still given up on quickly.
+// dead keeper sends nothing twice, so it is still given up on quickly. However often one batch
+// comes, it is one piece of evidence: a keeper that was paused answers all its requests at once.
 void Cursor::adapt_timeout(Instant now, const Fetched& reply) {
     if (reply.first < wanted_ && !reply.entries.empty()) {
+        if (reply.first <= repeated_) return;
+        repeated_ = reply.first;
         reply_timeout_ = std::min(2 * reply_timeout_, reply_timeout_max);
     } else if (reply.first == wanted_ && now - asked_at_ < reply_timeout_ / 4) {
         reply_timeout_ = std::max(reply_timeout_ / 2, reply_timeout_min);

@@ -44,6 +44,7 @@ private:
     std::size_t ready_bytes_ = 0;
     std::size_t copy_;
     Duration reply_timeout_;
+    Index repeated_ = 0;  // The start of the latest batch that came twice.
     bool waiting_ = false;
     Instant asked_at_;  // For the first time, for these entries.
     Instant ask_at_;
