@@ -88,6 +88,8 @@ simpler, but at these prices it would keep a restarted keeper away for two secon
 
 Leaders were still unseated now and then, always about 2.5 s in. That was the audit's history: its file doubled, by up to 16 MiB,
 on the leader's own thread. It now grows by 512 KiB. With that, and a fourth segment warmed, six runs had no change of leader.
+The whole minute on the first seed then had no violation, and missed 28,924 per million in place of 96,707. At 2M orders/s, four
+alternated pairs were level (medians of 25,474 before, 24,963 after), but one of the old runs had a like stall, with 15,380 late fills.
 
 Two first attempts were wrong:
 
