@@ -14,6 +14,8 @@ OPENING_PRICE = 20_000 * UNIT
 SHOCKED_PRICE = 19_000 * UNIT
 SCAN_RANGE_PERCENT = 10
 
+GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
+
 # The product's defaults (docs/configuration.md), and the promised deadlines.
 LEASE_TERM_S = 1.0
 LEASE_MARGIN_S = 0.05

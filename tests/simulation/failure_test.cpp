@@ -6,16 +6,22 @@ namespace {
 
 using Failure = Scenario;
 
-std::size_t shards_in(const std::vector<Traced>& traces) {
-    std::set<std::uint32_t> shards;
-    for (const Traced& each : traces) shards.insert(each.trace.subject);
-    return shards.size();
-}
-
 std::size_t leases_in(const std::vector<Traced>& traces) {
     std::set<std::pair<std::uint32_t, std::int64_t>> leases;
     for (const Traced& each : traces) leases.emplace(each.trace.subject, each.trace.values[0]);
     return leases.size();
+}
+
+// Cuts every link between the two groups, both ways. It is recorded as a fault of the first.
+void cut_apart(Cluster& cluster, const std::vector<NodeId>& inside,
+               const std::vector<NodeId>& outside) {
+    for (const NodeId near : inside) {
+        for (const NodeId far : outside) {
+            cluster.world().cut(near, far);
+            cluster.world().cut(far, near);
+        }
+        cluster.record(Cluster::Fault::cut, near);
+    }
 }
 
 TEST_F(Failure, ABriefCutCancelsNothing) {
@@ -50,7 +56,7 @@ TEST_P(LostGateway, UnspentBudgetIsFreeWithinTheTermAndASecond) {
     world().run_for(blueprint.settings.lease_term - blueprint.settings.lease_renewal);
     EXPECT_TRUE(traced(TraceKind::reclaimed, lost_at).empty());
     world().run_for(1s);
-    EXPECT_EQ(shards_in(traced(TraceKind::reclaimed, lost_at)), blueprint.settings.topology.shards);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, lost_at)), blueprint.settings.topology.shards);
 
     // The resting order was adopted, so it still counts, and the rest can be spent.
     EXPECT_EQ(open_orders(), 1U);
@@ -197,7 +203,7 @@ TEST_F(Failure, NoShardIsHandedBackWhileAGatewayIsBeingLost) {
     world().run_for(2s);
     cluster().apply(Fault::pause, gateway_node(0));
     world().run_for(blueprint.settings.lease_term + 2 * blueprint.settings.lease_renewal);
-    EXPECT_EQ(shards_in(traced(TraceKind::reclaimed, {})), blueprint.settings.topology.shards);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, {})), blueprint.settings.topology.shards);
     cluster().apply(Fault::resume, gateway_node(0));
 }
 
@@ -397,24 +403,18 @@ TEST_P(CentreOutage, IsNotTakenForDeadGateways) {
 TEST_P(CentreOutage, NorAreMostOfThemIfTheyReturnLate) {
     blueprint.settings.topology.gateways = 5;
     start();
-    std::vector<NodeId> centre = world().nodes();
-    std::erase_if(
-        centre, [](NodeId node) { return node.role != Role::ledger && node.role != Role::keeper; });
+    std::vector<NodeId> centre, rest;
+    for (const NodeId node : world().nodes()) {
+        (node.role == Role::ledger || node.role == Role::keeper ? centre : rest).push_back(node);
+    }
     // A network comes back port by port.
     const bool is_network = GetParam().fault == Fault::cut;
     constexpr std::array late{1U, 2U, 3U, 4U};
     for (const std::uint32_t index : late) cluster().apply(Fault::cut, gateway_node(index));
-    for (const NodeId node : centre) {
-        if (!is_network) {
-            cluster().apply(GetParam().fault, node);
-            continue;
-        }
-        cluster().record(Fault::cut, node);
-        for (const NodeId peer : world().nodes()) {
-            if (std::ranges::count(centre, peer) != 0) continue;
-            world().cut(node, peer);
-            world().cut(peer, node);
-        }
+    if (is_network) {
+        cut_apart(cluster(), centre, rest);
+    } else {
+        for (const NodeId node : centre) cluster().apply(GetParam().fault, node);
     }
     world().run_for(5s);
     for (const NodeId node : centre) cluster().apply(GetParam().repair, node);
@@ -438,19 +438,14 @@ protected:
     void expect_nobody_given_up(const std::set<Role>& inside, const std::set<Role>& outside) {
         start();
         world().run_for(1s);
-        for (const NodeId near : world().nodes()) {
-            for (const NodeId far : world().nodes()) {
-                if (!inside.contains(near.role) || !outside.contains(far.role)) continue;
-                if (far == gateway_node(0)) continue;
-                world().cut(near, far);
-                world().cut(far, near);
-            }
-            if (inside.contains(near.role)) cluster().record(Fault::cut, near);
-        }
-        world().run_for(5s);
+        std::vector<NodeId> near, far;
         for (const NodeId node : world().nodes()) {
-            if (inside.contains(node.role)) cluster().apply(Fault::heal, node);
+            if (inside.contains(node.role)) near.push_back(node);
+            if (outside.contains(node.role) && node != gateway_node(0)) far.push_back(node);
         }
+        cut_apart(cluster(), near, far);
+        world().run_for(5s);
+        for (const NodeId node : near) cluster().apply(Fault::heal, node);
         world().run_for(3s);
         EXPECT_TRUE(traced(TraceKind::reclaimed, {}).empty());
         EXPECT_EQ(denials_during(500ms), 0U);
@@ -495,9 +490,7 @@ TEST_F(Failure, DeadGatewaysDoNotHelpALeaderToSealOneThatOnlyItCannotHear) {
     const NodeId leader = cluster().leader(0);
     for (const std::uint32_t index : {3, 4})
         cluster().apply(Fault::power_loss, gateway_node(index));
-    world().cut(leader, gateway_node(2));
-    world().cut(gateway_node(2), leader);
-    cluster().record(Fault::cut, leader);
+    cut_apart(cluster(), {leader}, {gateway_node(2)});
     world().run_for(blueprint.settings.lease_term + 1s);
     EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, {})), 2 * blueprint.settings.topology.shards);
     cluster().apply(Fault::heal, leader);

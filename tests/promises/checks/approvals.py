@@ -6,7 +6,7 @@ import math
 
 import firm
 from checks.stops import excuses_a_new_life
-from checks.story import DEATHS, DISK_LOSSES, GATEWAYS, SAVED_FATES, approval_of, decided_within
+from checks.story import DEATHS, DISK_LOSSES, SAVED_FATES, approval_of, decided_within
 
 KEEPERS = {"keeper:0", "keeper:1", "keeper:2"}
 REASONS = {"none", *firm.BLOCKS, *firm.REFUSALS}
@@ -347,7 +347,7 @@ def _readings_due(story, fault):
 
 def _gateway_losses(story):
     """The faults in which a gateway died, or was silent for long enough to be given up."""
-    return [fault for fault in story.events["fault"] if fault["node"] in GATEWAYS
+    return [fault for fault in story.events["fault"] if fault["node"] in firm.GATEWAYS
             and (fault["action"] in DEATHS
                  or fault["action"] in SILENCES and fault["undone"] - fault["held"] > GIVEN_UP_S)]
 
@@ -375,7 +375,7 @@ def readings_after_many_deaths(story):
     for fault in losses:
         if not (due := [seen for seen in _readings_due(story, fault) if seen["at"] < fault["undone"]
                         and count_lost(seen["began"] - firm.RECLAIM_DEADLINE_S, seen["at"])
-                        > len(GATEWAYS) / 2]):
+                        > len(firm.GATEWAYS) / 2]):
             continue
         dead, _ = _lives_before_and_ended(story, fault)
         had_held = {seen["account"] for seen in story.events["seen"]

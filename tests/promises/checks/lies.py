@@ -5,7 +5,7 @@ import math
 
 import firm
 from checks import approvals, fills, limits, reports, rules, stops
-from checks.story import DEATHS, GATEWAYS, HEAD_START_S, UNDER_WAY_S_MAX, approval_of
+from checks.story import DEATHS, HEAD_START_S, UNDER_WAY_S_MAX, approval_of
 
 FATE_DELAY_S = 60  # From a request to a planted fate: after all else that its client heard.
 
@@ -45,7 +45,7 @@ def _fault_around(record, request, action, *nodes, lead_s=stops.USABLE_TERM_S):
 def _gateways_from(request):
     """All of them, with its own first."""
     own = request.sent["gateway"]
-    return GATEWAYS[own:] + GATEWAYS[:own]
+    return firm.GATEWAYS[own:] + firm.GATEWAYS[:own]
 
 
 def _rule_throughout(record, kind, target, **fields):
@@ -661,7 +661,7 @@ def _just_late(record, story, *actions, return_after_s=0):
     for action, node in zip(actions, nodes):
         _add_fault(record, action, node, lost_at,
                    return_after_s - 0.002 if node == nodes[-1] else math.inf)
-    last = {**order.sent, "gateway": GATEWAYS.index(nodes[-1])}
+    last = {**order.sent, "gateway": firm.GATEWAYS.index(nodes[-1])}
     record.events += [{**last, "tag": (tag := next(tags)), "at": start - 0.001},
                       {"event": "answer", "tag": tag, "reason": "none", "at": start},
                       {**story.events["seen"][0], "began": late, "at": late,

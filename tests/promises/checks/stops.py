@@ -5,7 +5,7 @@ import itertools
 import math
 
 import firm
-from checks.story import CUTS, DEATHS, GATEWAYS, HANDICAPS, HEAD_START_S, decided_within
+from checks.story import CUTS, DEATHS, HANDICAPS, HEAD_START_S, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
@@ -77,8 +77,8 @@ def new_lives(story):
 
 def cuts_of_most_gateways(story):
     """Cuts from the ledgers alone, which a shard must take for its own (docs/architecture.md)."""
-    return [fault for faults, nodes in story.outages() if len(nodes) > len(GATEWAYS) / 2
-            and all(each["action"] == "cut_from_ledgers" and each["node"] in GATEWAYS
+    return [fault for faults, nodes in story.outages() if len(nodes) > len(firm.GATEWAYS) / 2
+            and all(each["action"] == "cut_from_ledgers" and each["node"] in firm.GATEWAYS
                     for each in faults) for fault in faults]
 
 

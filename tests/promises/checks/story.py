@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 
 import firm
 
-GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 DISK_LOSSES = ("wipe", "rollback", "power_loss")
 DEATHS = ("kill", "damage", *DISK_LOSSES)
 CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers")
@@ -218,12 +217,12 @@ class Story:
         alone: the keepers still hear those, so they aren't lost (docs/architecture.md).
         """
         absences = [(fault, self._return_from(fault)) for fault in self.events["fault"]
-                    if fault["node"] in GATEWAYS and fault["action"] not in HANDICAPS]
+                    if fault["node"] in firm.GATEWAYS and fault["action"] not in HANDICAPS]
         edges = sorted({at for fault, back in absences for at in (fault["began"], back)})
         windows = []
         for start, end in itertools.pairwise(edges):
             absent = [fault for fault, back in absences if fault["began"] <= start < back]
-            renewing = set(GATEWAYS) - {fault["node"] for fault in absent}
+            renewing = set(firm.GATEWAYS) - {fault["node"] for fault in absent}
             unheard = {fault["node"] for fault in absent if fault["action"] == "cut_from_ledgers"}
             if not renewing or len(renewing) < len(unheard):
                 windows.append((start, end))

@@ -2,8 +2,9 @@
 
 import collections
 
+import firm
 from checks import approvals, fills, latency, limits, reports, rules, stops
-from checks.story import GATEWAYS, Story
+from checks.story import Story
 
 CHECKS = (
     limits.overspend, limits.undercharge, limits.closed_twice,
@@ -34,8 +35,8 @@ def _coverage_of_lost_gateways(story):
     """The outside form's faults are not the suite's to choose."""
     lost = [count for _, count in approvals.readings_after_many_deaths(story)]
     short = {"readings of budgets due back with most gateways lost": sum(
-        count < len(GATEWAYS) for count in lost)}
-    long = {"the same, after all were lost and one returned": lost.count(len(GATEWAYS)),
+        count < len(firm.GATEWAYS) for count in lost)}
+    long = {"the same, after all were lost and one returned": lost.count(len(firm.GATEWAYS)),
             "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story))}
     return {"short": short, "long": short | long}.get(story.form, {})
 

@@ -6,12 +6,12 @@ import itertools
 import random
 import time
 
+import firm
 from rig.console import Console
 from rig.layout import COUNTS, NODES, OUTSIDE_WORLD
 
 LEADER = "ledger:leader"
 LEDGERS = ("ledger:0", "ledger:1", "ledger:2")
-GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 KEEPERS = ("keeper:0", "keeper:1", "keeper:2")
 SITE = [node for node in NODES if node not in OUTSIDE_WORLD]
 ACTIONS = ("kill", "wipe", "rollback", "pause", "cut")
@@ -205,7 +205,7 @@ class Director:
         return f"{role}:{self._random.randrange(COUNTS[role])}"
 
     def _on_gateways(self, *actions):
-        return list(zip(actions, self._random.sample(GATEWAYS, len(actions))))
+        return list(zip(actions, self._random.sample(firm.GATEWAYS, len(actions))))
 
     def _hold(self, faults, hold_s=HOLD_S):
         with self._faults(faults):
