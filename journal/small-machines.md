@@ -38,3 +38,17 @@ hour more. That does not fit.
 | No sanitizers on a small machine | A race in the gateway could land unseen. |
 | Ten test programs: those for threads, stored bytes and outside input | Chosen. Building and running them took 369 CPU seconds for threads and 664 for addresses, or about 9 minutes on two cores. The ledger and real clusters are sanitized only on larger machines. |
 | A precompiled header | It would save 30% of compiling, but nothing of clang-tidy, which is the largest part. It also hides missing includes. Not taken. |
+
+## Two clusters on the same ports
+
+A test run failed with "address already in use". One test had stopped its cluster, a benchmark had found those ports free, and
+the first cluster had then started again. There are 28 ranges, so a user with a stopped cluster would meet that once in 28 foundings.
+
+| Option | Why, or why not |
+| --- | --- |
+| A loopback address for each test | Mends the tests and leaves the user's problem. |
+| Other ranges for short-lived clusters | Two lasting clusters still collide, and twice as often. |
+| **A note for each picked range, which holds while the cluster's data exists** | Covers both. It is per user, and is lost at a reboot until the cluster starts again. |
+
+Only the last was built. In 200 foundings beside a stopped cluster, the old picker met it and the new one does not. The first version
+let a cluster that found no unreserved range overwrite the owner's note, so the range looked free once the newcomer was deleted.
