@@ -1,12 +1,13 @@
 #include "ledger/books.h"
 
 #include "base/invariant.h"
+#include "records/v1/layout.h"
 
 namespace headroom::ledger {
 namespace {
 
 // The state is followed by one pair for each account whose cash is beyond cash_max.
-constexpr std::uint8_t checkpoint_format = 1;
+constexpr std::uint8_t checkpoint_format = 2;
 constexpr std::size_t accounts_per_part = 32;
 // No fill costs more than a quarter of the type's range, so a sum that stops here can't overflow.
 constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
@@ -39,20 +40,27 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
     return true;
 }
 
-Result<> Books::restore(Bytes checkpoint) {
-    if (checkpoint.empty()) return {};
-    if (checkpoint[0] != checkpoint_format) {
-        return failure("a checkpoint has format {}, which this release can't read", checkpoint[0]);
-    }
-    Bytes rest = checkpoint.subspan(1);
+bool Books::restore_current(Bytes bytes) {
     State state;
-    bool whole = wire::take(rest, state);
-    for (std::pair<AccountId, WideMicros> beyond; whole && !rest.empty();) {
-        whole = wire::take(rest, beyond) && cash_beyond_.insert(beyond).second;
+    bool whole = wire::take(bytes, state);
+    for (std::pair<AccountId, WideMicros> beyond; whole && !bytes.empty();) {
+        whole = wire::take(bytes, beyond) && cash_beyond_.insert(beyond).second;
     }
-    if (!whole) return failure("a checkpoint of shard {} is damaged", shard_);
+    if (!whole) return false;
     for (const Command& command : state.commands) apply_standing(command);
     state_ = std::move(state);
+    return true;
+}
+
+Result<> Books::restore(Bytes checkpoint) {
+    std::uint8_t format = 0;
+    if (!wire::take(checkpoint, format)) return {};
+    if (format != checkpoint_format && format != records::v1::format) {
+        return failure("a checkpoint has format {}, which this release can't read", format);
+    }
+    if (!(format == checkpoint_format ? restore_current(checkpoint) : restore_v1(checkpoint))) {
+        return failure("a checkpoint of shard {} is damaged", shard_);
+    }
     for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
         if (state_.holders[seat].stage != Stage::vacant) {
             seats_[state_.holders[seat].incarnation] = seat;

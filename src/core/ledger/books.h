@@ -108,6 +108,10 @@ private:
         std::uint64_t runs = 0;
     };
 
+    // Each takes a checkpoint without its format byte, and is false if that is damaged.
+    bool restore_current(Bytes bytes);
+    bool restore_v1(Bytes bytes);
+
     AccountBook& edit(AccountId id);
     void add_cash(AccountId id, WideMicros amount);
     void apply_standing(const Command& command);

@@ -10,6 +10,7 @@
 
 #include "protocol/node.h"
 #include "protocol/reference.h"
+#include "protocol/rules.h"
 #include "protocol/settings.h"
 
 namespace headroom {
@@ -136,15 +137,6 @@ struct ReferencePrice {
     InstrumentId underlying{};
     std::uint32_t padding = 0;
     Price price;
-};
-
-// What operators have set, in full.
-struct Rules {
-    Controls controls;
-    std::uint8_t gateway_killed = 0;
-    std::vector<InstrumentId> restricted;
-    std::vector<Instrument> added_instruments;  // Those beyond the files, in order.
-    std::vector<Account> added_accounts;
 };
 
 // A gateway that hears nothing asks all of the shard's nodes who leads.

@@ -1,5 +1,6 @@
 // What a shard's journal holds. An entry is a version byte and then records, each a tag (its place
-// in ShardRecord, so only ever add to the end) and its fields.
+// in ShardRecord, so only ever add to the end) and its fields. A journal may hold entries of
+// older versions, which v1/ turns into these.
 #pragma once
 
 #include <utility>
@@ -13,7 +14,7 @@
 
 namespace headroom::records {
 
-inline constexpr std::uint8_t shard_format = 1;
+inline constexpr std::uint8_t shard_format = 2;
 
 // A shard keeps each incarnation that it leases to in a numbered seat, until it has reclaimed it.
 using Seat = std::uint32_t;
@@ -95,30 +96,38 @@ void put_record(Buffer& entry, const Record& record) {
     wire::put(entry, record);
 }
 
-// Calls visit(const R&) for each record of the entry, in order.
-template <class Visitor>
-Result<> for_each_record(Bytes entry, Visitor&& visit) {
-    std::uint8_t byte = 0;
-    if (!wire::take(entry, byte) || byte != shard_format) {
-        return failure("a shard's journal entry has format {}, which this release can't read",
-                       byte);
-    }
-    const auto take_if_tagged = [&]<class Record>(Record*) {
-        if (byte != tag_of<Record>()) return false;
-        Record record{};
-        if (!wire::take(entry, record)) return false;
+// Calls visit(const R&) for each record, whose tag is its place in the Variant.
+template <class Variant, class Visitor>
+Result<> take_records(Bytes records, Visitor&& visit) {
+    std::uint8_t tag = 0;
+    const auto take_one = [&]<class Record>(Record record) {
+        if (!wire::take(records, record)) return false;
         visit(std::as_const(record));
         return true;
     };
-    const auto take_any = [&]<class... Records>(std::variant<Records...>*) {
-        return (take_if_tagged(static_cast<Records*>(nullptr)) || ...);
+    const auto take_tagged = [&]<std::size_t... Tags>(std::index_sequence<Tags...>) {
+        return ((tag == Tags && take_one(std::variant_alternative_t<Tags, Variant>{})) || ...);
     };
-    while (wire::take(entry, byte)) {
-        if (!take_any(static_cast<ShardRecord*>(nullptr))) {
-            return failure("a shard's journal entry has a damaged record with tag {}", byte);
+    while (wire::take(records, tag)) {
+        if (!take_tagged(std::make_index_sequence<std::variant_size_v<Variant>>{})) {
+            return failure("a shard's journal entry has a damaged record with tag {}", tag);
         }
     }
     return {};
+}
+
+// The same records in today's format.
+Result<Buffer> upgrade_records(std::uint8_t format, Bytes old);
+
+// Calls visit(const R&) for each record of the entry, in order, whichever release wrote it.
+template <class Visitor>
+Result<> for_each_record(Bytes entry, Visitor&& visit) {
+    std::uint8_t format = 0;
+    if (!wire::take(entry, format)) return failure("a shard's journal entry is empty");
+    if (format == shard_format) return take_records<ShardRecord>(entry, visit);
+    return upgrade_records(format, entry).and_then([&](const Buffer& records) {
+        return take_records<ShardRecord>(records, visit);
+    });
 }
 
 }  // namespace headroom::records
