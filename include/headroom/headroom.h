@@ -15,7 +15,8 @@ extern "C" {
 #define HEADROOM_ABI_VERSION 1
 #define HEADROOM_MARKET_PRICE INT64_MIN
 
-enum { HEADROOM_BUY, HEADROOM_SELL };
+// The last two are sales with a short mark. An amend must repeat its order's side.
+enum { HEADROOM_BUY, HEADROOM_SELL, HEADROOM_SELL_SHORT, HEADROOM_SELL_SHORT_EXEMPT };
 enum { HEADROOM_APPROVE, HEADROOM_BLOCK, HEADROOM_REFUSE_UNAVAILABLE };
 enum {
     HEADROOM_FILL,

@@ -43,6 +43,12 @@ inline constexpr AccountId any_account{UINT32_MAX};
 enum class Incarnation : std::uint64_t {};
 
 enum class Side : std::uint8_t { buy, sell };
+// How a sale is marked. It changes no charge, and goes into the records and to the exchange.
+// It is no enum class, as g++ 12 can't convert braces to a struct with a bit-field of one.
+namespace marks {
+enum ShortSale : std::uint8_t { none, short_sale, exempt };
+}
+using marks::ShortSale;
 
 // Names one approval. It travels with the order to the exchange and comes back on every fill.
 struct Token {
@@ -86,7 +92,10 @@ struct Order {
     // The order only closes a position. If there is no budget for it, it may pass uncharged on the
     // closable quantity, which takes a round trip to fetch. Its price must be within the market
     // collar.
-    bool closes = false;
+    bool closes : 1 = false;
+    // Only for Side::sell. An amend must repeat its order's mark. It shares a byte with `closes`,
+    // as a program that was built without it leaves any padding undefined.
+    ShortSale short_sale : 7 = ShortSale::none;
 };
 
 enum class Verdict : std::uint8_t {
@@ -122,6 +131,7 @@ enum class Reason : std::uint8_t {
     id_too_old = 72,
     deadline_passed = 73,
     gateway_down = 74,
+    exchange_unreachable = 75,
 };
 
 constexpr Verdict verdict_of(Reason reason) {

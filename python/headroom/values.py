@@ -8,6 +8,8 @@ from enum import Enum
 class Side(Enum):
     BUY = 0
     SELL = 1
+    SELL_SHORT = 2
+    SELL_SHORT_EXEMPT = 3
 
 
 class Verdict(Enum):

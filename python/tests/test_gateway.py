@@ -38,6 +38,18 @@ class GatewayTest(unittest.TestCase):
         report = self.next_event(Report)
         self.assertEqual((report.kind, report.token), (ReportKind.AMENDED, second.token))
 
+    def test_an_amend_must_repeat_a_short_mark(self) -> None:
+        first = self.answer_to(Order("A008", "ACME", Side.SELL_SHORT, 10, Decimal(101)))
+        assert first.token is not None
+        for side, kind in [
+            (Side.SELL, ReportKind.AMEND_REJECTED),
+            (Side.SELL_SHORT_EXEMPT, ReportKind.AMEND_REJECTED),
+            (Side.SELL_SHORT, ReportKind.AMENDED),
+        ]:
+            amend = Order("A008", "ACME", side, 12, Decimal(101), replaces=(first.token, 10))
+            self.assertTrue(self.answer_to(amend).approved)
+            self.assertEqual(self.next_event(Report).kind, kind)
+
     def test_unknown_names_are_blocked_with_the_reason(self) -> None:
         for account, symbol, reason in [
             ("nobody", "ACME", "unknown_account"),

@@ -26,6 +26,8 @@ struct Arguments {
     Quantity quantity = 0;
     std::string price;
     bool closes = false;
+    bool short_sale = false;
+    bool short_exempt = false;
     std::uint32_t patience_ms = 100;
     std::uint32_t fill = 0;
     std::string id;
@@ -116,6 +118,8 @@ struct Errand {
 Result<int> send_order(const Errand& errand, Side side) {
     const Arguments& arguments = errand.arguments;
     Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
+    if (arguments.short_sale) order.short_sale = ShortSale::short_sale;
+    if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
     if (!arguments.price.empty()) {
         const auto price = client::parse_decimal(arguments.price);
         if (!price) return failure("--price {}: expected a number such as 99.5", arguments.price);
@@ -215,6 +219,11 @@ void add_order_command(Commands& commands) {
         send.add_option("quantity", arguments->quantity)->required();
         send.add_option("--price", arguments->price, "The limit; without it, a market order");
         send.add_flag("--closes", arguments->closes, "It only closes a position");
+        if (side == Side::sell) {
+            send.add_flag("--short", arguments->short_sale, "Mark it as a short sale");
+            send.add_flag("--short-exempt", arguments->short_exempt, "Mark it as short exempt")
+                ->excludes("--short");
+        }
         send.add_option("--patience-ms", arguments->patience_ms, "How long to wait for budget");
         send.add_option("--gateway", arguments->gateway, "The gateway to try first");
         send.add_option("--fill", arguments->fill, "Have the simulated exchange fill this many")

@@ -249,5 +249,35 @@ TEST(Check, TheSavedSettingHoldsTheAnswerAndWithdrawsAtTheDeadline) {
     EXPECT_EQ(desk.ring.at(desk.ring.head() - 1).entry, Entry::withdrawal);
 }
 
+TEST(Check, OnlyASaleMayHaveAShortMark) {
+    Desk desk;
+    desk.fund(5000);
+    const auto check = [&](Side side, ShortSale mark) {
+        Order order = desk.order(1);
+        order.side = side;
+        order.short_sale = mark;
+        return desk.check(order);
+    };
+    EXPECT_EQ(check(Side::buy, ShortSale::short_sale).reason, Reason::invalid_order);
+    EXPECT_EQ(check(Side::sell, ShortSale{3}).reason, Reason::invalid_order);
+    const Answer answer = check(Side::sell, ShortSale::exempt);
+    ASSERT_EQ(answer.reason, Reason::none);
+    EXPECT_EQ(desk.ring.at(answer.token.serial - 1).short_sale, ShortSale::exempt);
+}
+
+// Programs and rings from before the mark have a whole byte for `closes`, and then anything.
+TEST(Check, APlainBoolForClosesMeansNoShortMark) {
+    std::array<std::uint8_t, sizeof(Order)> order{};
+    static_assert(sizeof(Order) == 104 && sizeof(RingRecord) == 88);
+    std::fill(order.begin() + 96, order.end(), 0xff);
+    order[96] = 1;
+    EXPECT_TRUE(std::bit_cast<Order>(order).closes);
+    EXPECT_EQ(std::bit_cast<Order>(order).short_sale, ShortSale::none);
+    std::array<std::uint8_t, sizeof(RingRecord)> record{};
+    record.back() = 1;
+    EXPECT_TRUE(std::bit_cast<RingRecord>(record).closes);
+    EXPECT_EQ(std::bit_cast<RingRecord>(record).short_sale, ShortSale::none);
+}
+
 }  // namespace
 }  // namespace headroom::gateway

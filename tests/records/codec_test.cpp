@@ -66,8 +66,28 @@ TEST(Codec, NumbersOfEveryLengthTakeSevenBitsToAByte) {
 TEST(Codec, ACutOrNewerEntryIsRefused) {
     Buffer entry = entry_of(samples());
     EXPECT_FALSE(read_entry(Bytes(entry).first(entry.size() - 1)));
-    entry[0] = 2;
-    EXPECT_NE(read_entry(entry).error().find("format 2"), std::string::npos);
+    entry[0] = 3;
+    EXPECT_NE(read_entry(entry).error().find("format 3"), std::string::npos);
+}
+
+TEST(Codec, AShortMarkStaysWithItsOwnRecord) {
+    std::vector<Record> all = samples();
+    all[1].short_sale = ShortSale::short_sale;
+    all[2].short_sale = ShortSale::exempt;
+    EXPECT_EQ(read_entry(entry_of(all)).value(), all);
+}
+
+TEST(Codec, AnEntryOfVersion1IsReadWhole) {
+    const Buffer entry{1,   0,   0,   0,   0,   0,   0,   0,   16,  50,  84,  118, 152, 186, 220,
+                       254, 99,  0,   0,   0,   0,   0,   0,   0,   0,   82,  18,  128, 128, 196,
+                       137, 229, 197, 178, 6,   190, 187, 1,   144, 78,  216, 4,   160, 198, 205,
+                       95,  128, 236, 184, 11,  244, 10,  67,  6,   0,   0,   190, 187, 1,   144,
+                       78,  216, 4,   160, 198, 205, 95,  2,   9,   128, 144, 157, 233, 26,  233,
+                       223, 183, 222, 154, 241, 217, 162, 163, 2,   68,  0,   0,   0,   190, 187,
+                       1,   144, 78,  255, 255, 255, 255, 255, 255, 255, 255, 255, 1,   255, 255,
+                       255, 255, 255, 255, 255, 255, 255, 1,   128, 236, 184, 11,  6,   128, 144,
+                       157, 233, 26,  3,   0,   10,  5,   19,  1,   2,   3};
+    EXPECT_EQ(read_entry(entry).value(), samples());
 }
 
 }  // namespace

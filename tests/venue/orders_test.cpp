@@ -165,5 +165,26 @@ TEST_F(Orders, MalformedMessagesAreRejected) {
     EXPECT_EQ(rejected_frames_, 5);
 }
 
+TEST_F(Orders, AShortSaleStaysOneThroughAmendsARestartAndItsLoginsClosing) {
+    std::vector requests{order(1, 10, {Fate::fill_in_parts, 40'000, 4}), amend(2, 1, 20),
+                         amend(3, 1, 20)};
+    for (OrderRequest& each : requests) each.side = Side::sell;
+    requests[0].short_sale = requests[2].short_sale = ShortSale::exempt;
+    request(requests);
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"amend_rejected 2 x20", "amended 3 x20"}));
+    const Buffer saved = exchange_->save(now_);
+    exchange_ = make_exchange(*this, settings_, reference_);
+    ASSERT_TRUE(exchange_->restore(now_, saved));
+    tell(ledger, DropConfirm{0, 1, 0});
+    run_for(15ms);
+    tell(ledger, CloseLogin{0, login, 2});
+    run_for(1ms);
+    ASSERT_EQ(new_drops(),
+              (Lines{"fill 3 x1", "unsaved 3 x20", "resting 3 x19", "login_closed 0 x0"}));
+    for (const std::size_t index : {0, 1, 2})
+        EXPECT_EQ(drops_[0][index].short_sale, ShortSale::exempt);
+}
+
 }  // namespace
 }  // namespace headroom::venue

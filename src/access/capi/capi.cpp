@@ -10,6 +10,8 @@ namespace {
 using namespace headroom;
 
 static_assert(HEADROOM_SELL == raw(Side::sell));
+static_assert(HEADROOM_SELL_SHORT == HEADROOM_SELL + raw(ShortSale::short_sale));
+static_assert(HEADROOM_SELL_SHORT_EXEMPT == HEADROOM_SELL + raw(ShortSale::exempt));
 static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
 static_assert(HEADROOM_CANCEL_REJECTED == raw(ReportKind::cancel_rejected));
 static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
@@ -25,17 +27,20 @@ Connection from_c(const headroom_connection& connection) {
     return {Incarnation{connection.incarnation}, connection.number};
 }
 
+// A side that is none of the four stays as it is, which makes an invalid order.
 Order from_c(const headroom_order& order) {
+    const bool short_sale =
+        order.side == HEADROOM_SELL_SHORT || order.side == HEADROOM_SELL_SHORT_EXEMPT;
     return {.id = {from_c(order.connection), order.sequence},
             .account = AccountId{order.account},
             .instrument = InstrumentId{order.instrument},
-            .side = Side{order.side},
-            // A side that is neither must not pass for one, and no quantity is an invalid order.
-            .quantity = order.side <= HEADROOM_SELL ? order.quantity : 0,
+            .side = short_sale ? Side::sell : Side{order.side},
+            .quantity = order.quantity,
             .price = Price{order.price},
             .venue_data = order.venue_data,
             .replaces = {from_c(order.replaces), order.replaces_quantity},
-            .closes = order.closes};
+            .closes = order.closes,
+            .short_sale = static_cast<ShortSale>(short_sale ? order.side - HEADROOM_SELL : 0)};
 }
 
 headroom_token to_c(const Token& token) {
@@ -56,7 +61,7 @@ headroom_order to_c(const Order& order) {
             .venue_data = order.venue_data,
             .replaces = to_c(order.replaces.token),
             .replaces_quantity = order.replaces.quantity,
-            .side = raw(order.side),
+            .side = static_cast<std::uint8_t>(raw(order.side) + raw(order.short_sale)),
             .closes = order.closes};
 }
 

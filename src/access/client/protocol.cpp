@@ -14,7 +14,8 @@ Submit to_wire(const Order& order, Duration patience) {
             .venue_data = order.venue_data,
             .patience_us = static_cast<std::uint32_t>(wait / 1us),
             .side = order.side,
-            .closes = order.closes};
+            .closes = order.closes,
+            .short_sale = order.short_sale};
 }
 
 Order from_wire(const Submit& message, Connection connection) {
@@ -25,7 +26,9 @@ Order from_wire(const Submit& message, Connection connection) {
             .quantity = message.quantity,
             .price = message.price,
             .venue_data = message.venue_data,
-            .closes = message.closes != 0};
+            .closes = message.closes != 0,
+            // An unknown mark must not be cut down to a known one.
+            .short_sale = std::min(message.short_sale, ShortSale{127})};
 }
 
 Answered to_wire(std::uint64_t sequence, const Answer& answer) {

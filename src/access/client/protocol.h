@@ -82,7 +82,8 @@ struct Submit {
     std::uint32_t patience_us = 0;
     Side side = Side::buy;
     std::uint8_t closes = 0;
-    std::uint8_t padding[2]{};
+    ShortSale short_sale = ShortSale::none;
+    std::uint8_t padding = 0;
 };
 struct Amend {
     static constexpr std::uint16_t type = 11;

@@ -4,6 +4,7 @@ namespace headroom::lookup {
 
 records::Record approval_of(const DropEvent& unsaved) {
     return {.side = unsaved.side,
+            .short_sale = unsaved.short_sale,
             .token = unsaved.token,
             .connection = unsaved.connection,
             .sequence = unsaved.id,

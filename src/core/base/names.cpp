@@ -42,6 +42,7 @@ std::string_view name_of(Reason reason) {
         case Reason::id_too_old: return "id_too_old";
         case Reason::deadline_passed: return "deadline_passed";
         case Reason::gateway_down: return "gateway_down";
+        case Reason::exchange_unreachable: return "exchange_unreachable";
     }
     // clang-format on
     return "unknown";

@@ -173,6 +173,7 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
         .side = order.side,
         .is_market = order.price == market_price,
         .closes = order.closes,
+        .short_sale = order.short_sale,
     };
     const std::uint64_t serial = ring_.commit();
     if (answer.reason != Reason::none) return;

@@ -41,6 +41,10 @@ bool is_well_formed(const Order& order) {
                                   old.token.unit_charge < Money{} || old.quantity <= 0)) {
         return false;
     }
+    if (order.short_sale != ShortSale::none &&
+        (order.short_sale > ShortSale::exempt || order.side != Side::sell)) {
+        return false;
+    }
     return order.quantity > 0 && order.quantity <= order_quantity_max && order.side <= Side::sell &&
            (order.price == market_price || std::abs(to_double(order.price)) <= price_max);
 }

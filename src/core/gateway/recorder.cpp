@@ -38,6 +38,7 @@ void Recorder::add(std::uint64_t serial, const RingRecord& record) {
                 .reason = record.reason,
                 .side = record.side,
                 .is_market = record.is_market,
+                .short_sale = record.short_sale,
                 .token = {record.incarnation, serial, record.unit_charge},
                 .connection = record.connection,
                 .sequence = record.sequence,

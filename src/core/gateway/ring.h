@@ -48,7 +48,8 @@ struct RingRecord {
     ReportKind report = ReportKind::fill;
     Side side = Side::buy;
     bool is_market = false;
-    bool closes = false;
+    bool closes : 1 = false;
+    ShortSale short_sale : 7 = ShortSale::none;
 
     [[nodiscard]] bool approves() const {
         return entry == Entry::held_approval || (entry == Entry::answer && reason == Reason::none);

@@ -21,7 +21,8 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
             .quantity = approval.quantity,
             .kind = approval.related == 0 ? RequestKind::order : RequestKind::amend,
             .side = approval.side,
-            .is_market = approval.is_market};
+            .is_market = approval.is_market,
+            .short_sale = approval.short_sale};
 }
 
 std::span<const Report> Router::on_reports(Instant now, NodeId from, const ReportBatch& batch) {

@@ -35,7 +35,8 @@ struct OrderRequest {
     RequestKind kind = RequestKind::order;
     Side side = Side::buy;
     std::uint8_t is_market = 0;
-    std::uint8_t padding[5]{};
+    ShortSale short_sale = ShortSale::none;  // An amend that would change it is rejected.
+    std::uint8_t padding[4]{};
 };
 
 // Two streams (see stream.h), each of which confirms the other. Also sent as a heartbeat.
@@ -78,7 +79,8 @@ struct DropEvent {
     std::uint32_t connection = 0;  // For an unsaved order.
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
-    std::uint64_t replaces : 48 = 0;  // For an unsaved amend, the serial that it named.
+    std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
+    ShortSale short_sale : 2 = ShortSale::none;
 };
 static_assert(sizeof(DropEvent) == 64);
 

@@ -17,6 +17,9 @@ constexpr std::uint8_t own_charge = 1 << 6;  // The charge is not quantity x uni
 constexpr std::uint8_t new_incarnation = 1 << 7;
 constexpr int report_shift = 2;  // Reports use bits 2 to 4 for their kind.
 constexpr std::uint8_t fill_tag = raw(Kind::report) | raw(ReportKind::fill) << report_shift;
+// An answer's first byte has no bit to spare, so a short sale has one more byte in front. It is the
+// first byte of a voiding, with the mark where a report has its kind.
+constexpr std::uint8_t mark_mask = 3 << report_shift;
 
 constexpr std::uint64_t zigzag(std::uint64_t number) { return number << 1 ^ (0 - (number >> 63)); }
 
@@ -127,7 +130,12 @@ std::uint8_t tag_of(const Record& record, const Record& previous) {
 Record read_record(Take& take, Record& previous) {
     std::uint8_t tag = 0;
     take.whole = wire::take(take.in, tag);
-    Record record{.kind = static_cast<Kind>(tag & kind_mask)};
+    ShortSale mark = ShortSale::none;
+    if ((tag & kind_mask) == raw(Kind::voided) && (tag & mark_mask) != 0) {
+        mark = static_cast<ShortSale>((tag & mark_mask) >> report_shift);
+        take.whole = wire::take(take.in, tag);
+    }
+    Record record{.kind = static_cast<Kind>(tag & kind_mask), .short_sale = mark};
     record.token.incarnation = previous.token.incarnation;
     if (is_answer(record.kind)) {
         record.side = tag & sells ? Side::sell : Side::buy;
@@ -152,9 +160,12 @@ void EntryWriter::begin(Incarnation incarnation) {
 
 void EntryWriter::add(const Record& record) {
     if (bytes_.size() < size_ + record_bytes_max) bytes_.resize(2 * size_ + record_bytes_max);
+    if (record.short_sale == ShortSale::short_sale || record.short_sale == ShortSale::exempt) {
+        bytes_[size_++] = raw(Kind::voided) | raw(record.short_sale) << report_shift;
+    }
     const std::uint8_t tag = tag_of(record, previous_);
     bytes_[size_] = tag;
-    prefetch_to_write(&bytes_[size_ + record_bytes_max - 1]);
+    prefetch_to_write(&bytes_[size_ + record_bytes_max - 2]);
     Put put{&bytes_[size_ + 1]};
     transcribe(put, tag, record, previous_);
     size_ = static_cast<std::size_t>(put.out - bytes_.data());
@@ -169,7 +180,7 @@ Bytes EntryWriter::finish(std::uint64_t last_serial) {
 Result<EntryHeader> read_header(Bytes entry) {
     EntryHeader header;
     if (!wire::take(entry, header)) return failure("a gateway's journal entry has no header");
-    if (header.version != EntryHeader{}.version) {
+    if (header.version == 0 || header.version > EntryHeader{}.version) {
         return failure("a gateway's journal entry has format {}, which this release can't read",
                        header.version);
     }

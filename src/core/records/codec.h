@@ -27,6 +27,7 @@ struct Record {
     ReportKind report = ReportKind::fill;
     Side side = Side::buy;
     bool is_market = false;
+    ShortSale short_sale = ShortSale::none;
     Token token;  // Only approvals and denials keep the unit charge.
     std::uint32_t connection = 0;
     std::uint64_t sequence = 0;
@@ -42,7 +43,7 @@ struct Record {
 };
 
 struct EntryHeader {
-    std::uint8_t version = 1;
+    std::uint8_t version = 2;  // Version 1 is the same, but has no short sales.
     std::uint8_t padding[7]{};
     Incarnation incarnation{};
     // This entry and those before it hold all approvals up to here, and any voiding of them. One

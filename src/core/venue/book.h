@@ -29,7 +29,8 @@ struct OpenOrder {
     Side side = Side::buy;
     std::uint8_t is_market = 0;
     std::uint8_t steps_left = 0;
-    std::uint8_t padding[5]{};
+    ShortSale short_sale = ShortSale::none;
+    std::uint8_t padding[4]{};
 
     [[nodiscard]] std::int32_t open_quantity() const { return quantity - filled; }
 };

@@ -14,6 +14,7 @@ void Clearing::on_fill(Instant now, const DropEvent& fill) {
     book(now, fill, EventKind::fill, bust_first || happens(mischief_.late_chance));
     DropEvent extra = fill;
     extra.token = {};
+    extra.short_sale = ShortSale::none;
     if (happens(mischief_.no_token_chance)) book(now, extra, EventKind::fill, false);
     if (!busted) return;
     extra.side = fill.side == Side::buy ? Side::sell : Side::buy;

@@ -13,7 +13,7 @@ void report(Login& login, const Report& report) {
 bool can_amend(const OpenOrder& order, const OrderRequest& amend) {
     return order.serial == amend.replaces && order.account == amend.account &&
            order.instrument == amend.instrument && order.side == amend.side &&
-           order.filled < amend.quantity;
+           order.short_sale == amend.short_sale && order.filled < amend.quantity;
 }
 
 }  // namespace
@@ -54,7 +54,8 @@ void Market::on_order(Instant now, Login& login, const OrderRequest& request) {
                            .instrument = request.instrument,
                            .quantity = request.quantity,
                            .side = request.side,
-                           .is_market = request.is_market});
+                           .is_market = request.is_market,
+                           .short_sale = request.short_sale});
     start_script(now, slot, unpack(request.venue_data));
 }
 
@@ -246,7 +247,8 @@ DropEvent Market::drop_event(const OpenOrder& order, DropKind kind) {
             .instrument = order.instrument,
             .quantity = order.open_quantity(),
             .kind = kind,
-            .side = order.side};
+            .side = order.side,
+            .short_sale = order.short_sale};
 }
 
 Market::Saved Market::save(Instant now) const {

@@ -13,8 +13,8 @@ void RecentOrders::add(Instant now, Duration keep, const OrderRequest& request) 
     chunks_.back().last_at = now;
     chunks_.back().entries.push_back({request.serial, request.unit_charge, request.price,
                                       request.client_sequence, request.connection, request.account,
-                                      raw(request.instrument), request.side == Side::sell,
-                                      request.quantity});
+                                      raw(request.instrument), raw(request.short_sale),
+                                      request.side == Side::sell, request.quantity});
     if (request.kind == RequestKind::amend) {
         chunks_.back().amends.emplace_back(request.serial, request.replaces);
     }
@@ -29,7 +29,8 @@ DropEvent RecentOrders::unsaved_event(Incarnation login, const Entry& entry) {
             .quantity = entry.quantity,
             .connection = entry.connection,
             .kind = DropKind::unsaved,
-            .side = entry.is_sell ? Side::sell : Side::buy};
+            .side = entry.is_sell ? Side::sell : Side::buy,
+            .short_sale = static_cast<ShortSale>(entry.short_sale)};
 }
 
 RecentOrders::Saved RecentOrders::save() const {

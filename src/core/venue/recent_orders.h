@@ -20,7 +20,8 @@ public:
         std::uint64_t client_sequence;
         std::uint32_t connection;
         AccountId account;
-        std::uint32_t instrument : 31;
+        std::uint32_t instrument : 29;
+        std::uint32_t short_sale : 2;
         std::uint32_t is_sell : 1;
         std::int32_t quantity;
     };

@@ -26,6 +26,7 @@ void write_archived(Table& table, const Reference& reference, const Record& reco
         out.integer(gateway_of(record.token.incarnation)).blank().blank().blank();
         out.integer(record.quantity).micros(record.price.micros).blank().blank();
     }
+    out.text(short_sale_name(record.short_sale));
     table.end_row();
 }
 
@@ -47,9 +48,9 @@ Result<std::uint64_t> archive_journal(Session& session, const journal::JournalIn
     const std::string prefix = id_text(raw(info.journal)) + "-";
     const config::Path unnamed = folder / (prefix + "new.csv.zst");
     journal::Index last = std::max(last_archived(folder, prefix), info.dropped);
-    const Header header{"event",   "reason",  "token",          "order", "time",
-                        "gateway", "account", "symbol",         "side",  "quantity",
-                        "price",   "charge",  "replaces_serial"};
+    const Header header{"event",   "reason",  "token",           "order",     "time",
+                        "gateway", "account", "symbol",          "side",      "quantity",
+                        "price",   "charge",  "replaces_serial", "short_sale"};
     auto rows = write_table(unnamed, header, [&](Table& table) {
         return read_from(session, info.journal, last + 1, [&](const journal::Entry& entry) {
             last = entry.index;

@@ -3,6 +3,7 @@
 #include "client/names.h"
 #include "lookup/aftermath.h"
 #include "operate/journals.h"
+#include "operate/table.h"
 #include "operate/words.h"
 
 namespace headroom::operate {
@@ -158,6 +159,9 @@ std::string describe_story(const Story& story, const Record& answer, const Refer
         side_name(answer.side), answer.quantity, symbol_of(reference, answer.instrument),
         answer.is_market ? "market, collared at " : "", client::decimal_of(answer.price.micros),
         account_name(reference, answer.account));
+    if (const auto mark = short_sale_name(answer.short_sale); !mark.empty()) {
+        text += fmt::format("marked    {}\n", mark);
+    }
     if (answer.replaces != 0) text += fmt::format("amends    serial {}\n", answer.replaces);
     text += fmt::format("answer    {}{}{}, from gateway:{}{}\n", name_of(verdict_of(answer.reason)),
                         approved ? "" : " ", approved ? "" : name_of(answer.reason),

@@ -67,7 +67,7 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
     const auto write = [&](const Record& record, std::string_view source) {
         if (strays.voided.contains(Strays::key_of(record.token))) source = "voided";
         write_order(table.out, *session.reference(), record);
-        table.out.text(source);
+        table.out.text(source).text(short_sale_name(record.short_sale));
         table.end_row();
     };
     for (const journal::JournalInfo& each : journals) {
@@ -91,8 +91,9 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
     const auto journals =
         session.refresh(ledger_patience).and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
-    const Header header{"token", "order",    "time",  "gateway", "account",         "symbol",
-                        "side",  "quantity", "price", "charge",  "replaces_serial", "source"};
+    const Header header{"token",           "order",  "time",      "gateway", "account",
+                        "symbol",          "side",   "quantity",  "price",   "charge",
+                        "replaces_serial", "source", "short_sale"};
     return write_table(file, header, [&](Table& table) {
         return find_strays(session, *journals).and_then([&](Strays strays) {
             return write_approvals(session, *journals, std::move(strays), table);
@@ -104,8 +105,8 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
     if (auto fresh = session.refresh(ledger_patience); !fresh) return tl::unexpected(fresh.error());
     const Reference& reference = *session.reference();
     std::map<std::pair<std::uint32_t, std::uint32_t>, ledger::DropCursor> seen;
-    const Header header{"fill", "exchange", "account", "symbol",
-                        "side", "quantity", "price",   "token"};
+    const Header header{"fill",     "exchange", "account", "symbol",    "side",
+                        "quantity", "price",    "token",   "short_sale"};
     return write_table(file, header, [&](Table& table) {
         return read_drop_copies(session, [&](auto shard, auto exchange, const DropEvent& event) {
             if (event.kind != DropKind::fill || !seen[{shard, exchange}].note_fill(event.id))
@@ -116,6 +117,7 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
             table.out.integer(event.quantity).micros(event.price.micros);
             table.out.text(event.token.incarnation == Incarnation{} ? ""
                                                                     : client::text_of(event.token));
+            table.out.text(short_sale_name(event.short_sale));
             table.end_row();
         });
     });

@@ -20,6 +20,11 @@ Result<std::uint64_t> write_table(const config::Path& file, Header header,
     return written.map([&] { return table.rows; });
 }
 
+std::string_view short_sale_name(ShortSale mark) {
+    if (mark == ShortSale::short_sale) return "short";
+    return mark == ShortSale::exempt ? "exempt" : "";
+}
+
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record) {
     out.text(client::text_of(record.token)).text(client::text_of(lookup::order_id_of(record)));
     // An exchange's list doesn't say when an order was approved, or what extra an amend was

@@ -25,6 +25,8 @@ struct Table {
 Result<std::uint64_t> write_table(const std::filesystem::path& file, Header header,
                                   const std::function<Result<>(Table&)>& fill);
 
+// For the column `short_sale`.
+std::string_view short_sale_name(ShortSale mark);
 // The columns from `token` to `replaces_serial`.
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record);
 

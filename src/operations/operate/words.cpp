@@ -88,6 +88,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::id_too_old: return "Its id was older than the answers that the gateway remembers.";
         case Reason::deadline_passed: return "Its record was not safe by the answer's deadline.";
         case Reason::gateway_down: return "The gateway was not running.";
+        case Reason::exchange_unreachable: return "The instrument's exchange was not answering.";
     }
     // clang-format on
     return "The reason is unknown to this release.";
