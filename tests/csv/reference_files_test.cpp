@@ -60,8 +60,10 @@ TEST_F(ReferenceFolder, WhatIsWrittenLoadsAsItWas) {
     const Reference before = load_reference(folder_).value();
     ASSERT_TRUE(write_reference(before, folder_ / "copy"));
     const Reference after = load_reference(folder_ / "copy").value();
-    EXPECT_EQ(wire::encode(after.instruments()), wire::encode(before.instruments()));
-    EXPECT_EQ(wire::encode(after.accounts()), wire::encode(before.accounts()));
+    EXPECT_EQ(wire::encode<std::vector<Instrument>>(after.instruments()),
+              wire::encode<std::vector<Instrument>>(before.instruments()));
+    EXPECT_EQ(wire::encode<std::vector<Account>>(after.accounts()),
+              wire::encode<std::vector<Account>>(before.accounts()));
 }
 
 TEST_F(ReferenceFolder, BadInstrumentsAreNamed) {

@@ -47,6 +47,9 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
     if (find_instrument(instrument.symbol)) {
         return failure("the symbol '{}' exists already", instrument.symbol);
     }
+    if (raw(id) >= instruments_max) {
+        return failure("a cluster holds at most {} instruments", instruments_max);
+    }
     if (added.is_option()) {
         if (added.underlying >= id || contract(added.underlying).is_option()) {
             return failure("the underlying of '{}' is not a stock or a future", instrument.symbol);
@@ -55,11 +58,11 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
         added.sector = contract(added.underlying).sector;
     } else {
         added.underlying = id;
-        added.sector =
-            sector_names_.try_emplace(instrument.sector, sector_names_.size()).first->second;
+        if (!sectors_.find(instrument.sector)) sectors_.add(instrument.sector, {});
+        added.sector = sectors_.find(instrument.sector).value_or(0);
     }
-    instrument_names_.emplace(instrument.symbol, raw(id));
-    instruments_.push_back(std::move(instrument));
+    std::string symbol = instrument.symbol;
+    instruments_.add(std::move(symbol), std::move(instrument));
     return id;
 }
 
@@ -73,26 +76,27 @@ Result<AccountId> Reference::add(Account account) {
     if (account.equity > money_max || account.equity < Money{} - money_max) {
         return failure("the equity of '{}' is beyond {}", account.name, to_double(money_max));
     }
+    if (account.positions.size() > opening_positions_max) {
+        return failure("'{}' holds more than {} positions", account.name, opening_positions_max);
+    }
     for (const Position& position : account.positions) {
         if (raw(position.instrument) >= instruments_.size()) {
             return failure("'{}' holds an unknown instrument", account.name);
         }
     }
-    account_names_.emplace(account.name, raw(id));
-    accounts_.push_back(std::move(account));
+    std::string name = account.name;
+    accounts_.add(std::move(name), std::move(account));
     return id;
 }
 
 std::optional<InstrumentId> Reference::find_instrument(std::string_view symbol) const {
-    const auto found = instrument_names_.find(symbol);
-    if (found == instrument_names_.end()) return std::nullopt;
-    return InstrumentId{found->second};
+    const auto found = instruments_.find(symbol);
+    return found ? std::optional(InstrumentId{*found}) : std::nullopt;
 }
 
 std::optional<AccountId> Reference::find_account(std::string_view name) const {
-    const auto found = account_names_.find(name);
-    if (found == account_names_.end()) return std::nullopt;
-    return AccountId{found->second};
+    const auto found = accounts_.find(name);
+    return found ? std::optional(AccountId{*found}) : std::nullopt;
 }
 
 std::vector<Price> Reference::opening_prices(std::size_t spare) const {

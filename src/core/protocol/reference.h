@@ -4,11 +4,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <unordered_map>
+#include <variant>
 #include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
+#include "protocol/named_list.h"
 
 namespace headroom {
 
@@ -53,6 +54,12 @@ struct Account {
     std::vector<Position> positions;  // At the opening, one for each instrument.
 };
 
+// A ledger's prices, a gateway's board and the messages between them are sized for these.
+inline constexpr std::size_t instruments_max = 1'000'000;
+// An account's opening positions are saved in one journal record.
+inline constexpr std::size_t opening_positions_max = 1 << 18;
+
+// A copy costs only as much as what was added since the first one. See NamedList.
 class Reference {
 public:
     // Numbers the sector. For a stock or future it sets `underlying`; an option's must exist, and
@@ -60,8 +67,8 @@ public:
     Result<InstrumentId> add(Instrument instrument);
     Result<AccountId> add(Account account);
 
-    [[nodiscard]] const std::vector<Instrument>& instruments() const { return instruments_; }
-    [[nodiscard]] const std::vector<Account>& accounts() const { return accounts_; }
+    [[nodiscard]] const NamedList<Instrument>& instruments() const { return instruments_; }
+    [[nodiscard]] const NamedList<Account>& accounts() const { return accounts_; }
     [[nodiscard]] const Contract& contract(InstrumentId id) const {
         return instruments_[raw(id)].contract;
     }
@@ -72,16 +79,9 @@ public:
     [[nodiscard]] std::vector<Price> opening_prices(std::size_t spare = 0) const;
 
 private:
-    struct NameHash : std::hash<std::string_view> {
-        using is_transparent = void;
-    };
-    using Names = std::unordered_map<std::string, std::uint32_t, NameHash, std::equal_to<>>;
-
-    std::vector<Instrument> instruments_;
-    std::vector<Account> accounts_;
-    Names instrument_names_;
-    Names account_names_;
-    Names sector_names_;
+    NamedList<Instrument> instruments_;
+    NamedList<Account> accounts_;
+    NamedList<std::monostate> sectors_;
 };
 
 }  // namespace headroom
