@@ -1,0 +1,126 @@
+"""A cluster in a folder, driven as a user would: by commands, HTTP and FIX."""
+
+import csv
+import json
+import re
+import socket
+import subprocess
+import time
+import tomllib
+import urllib.request
+
+REFUSED = 4  # The exit code that says to try again.
+
+
+def wait_for(what, attempt, timeout_s=120):
+    """Returns the first true result of `attempt`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := attempt()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.05)
+    return result
+
+
+class Cluster:
+    def __init__(self, program, folder):
+        self.program, self.folder = program, folder
+        self._banner = ""
+
+    def attempt(self, line):
+        return subprocess.run([self.program, *line.split()], cwd=self.folder, text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=200)
+
+    def run(self, line):
+        done = self.attempt(line)
+        if done.returncode != 0:
+            raise RuntimeError(f"`{line}` exited with {done.returncode}: {done.stdout}")
+        return done.stdout
+
+    def up(self, options=""):
+        self._banner = self.run(f"up {options}")
+        wait_for("the shards and a gateway", lambda: self.get("/health/ready"))
+
+    def command(self, line):
+        self.run(f"{line} --who desk --why drill --timeout 60")
+
+    def order(self, line):
+        """The lines that `headroom order` printed, by their first word."""
+        def decided():
+            done = self.attempt(f"order {line} --patience-ms 1000")
+            return done.returncode != REFUSED and done.stdout
+        return lines_of(wait_for(f"an answer to `{line}`", decided))
+
+    def export(self, what):
+        self.run(f"export {what} export.csv")
+        with open(self.folder / "export.csv", newline="") as file:
+            rows = list(csv.DictReader(file))
+        (self.folder / "export.csv").unlink()
+        return rows
+
+    def get(self, path):
+        """None while the console says that the cluster is unavailable."""
+        token = (self.folder / "data/secrets/viewer.token").read_text().strip()
+        address = re.search(r"http://[^/]+", self._banner)[0]
+        request = urllib.request.Request(address + path, None, {"Authorization": f"Bearer {token}"})
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with direct.open(request, timeout=30) as reply:
+                return json.load(reply)
+        except urllib.error.HTTPError as error:
+            if error.code != 503:
+                raise
+            return None
+
+    def account(self, name):
+        return wait_for(f"account {name}", lambda: self.get(f"/api/v1/accounts/{name}"))
+
+    def fix_session(self, next_number):
+        host, port = re.search(r"gateway:0 .* FIX (.+):(\d+)", self._banner).groups()
+        clients = tomllib.loads((self.folder / "data/secrets/clients.toml").read_text())
+
+        def connect():
+            try:
+                return socket.create_connection((host, int(port)), timeout=60)
+            except ConnectionRefusedError:
+                return None
+        return FixSession(wait_for("FIX", connect), clients["client"][0]["secret"], next_number)
+
+
+def lines_of(text):
+    return dict(line.split(maxsplit=1) for line in text.splitlines())
+
+
+class FixSession:
+    """Goes on from `next_number`, and never resets or resends."""
+
+    def __init__(self, link, secret, next_number):
+        self._link, self._unread = link, b""
+        self.next_number = next_number
+        self.heard = []
+        self.send("A", f"98=0|108=300|554={secret}")
+        self.logon = self.expect({35: "A"})
+
+    def send(self, kind, fields):
+        now = time.strftime("%Y%m%d-%H:%M:%S", time.gmtime())
+        body = f"35={kind}|34={self.next_number}|49=default|52={now}|56=HEADROOM0|{fields}|"
+        body = body.replace("NOW", now)
+        message = f"8=FIX.4.4|9={len(body)}|{body}".replace("|", "\x01").encode()
+        self._link.sendall(message + b"10=%03d\x01" % (sum(message) % 256))
+        self.next_number += 1
+
+    def expect(self, wanted):
+        """The next message that has these fields."""
+        while True:
+            while not (end := re.search(rb"\x0110=\d{3}\x01", self._unread)):
+                if not (more := self._link.recv(1 << 16)):
+                    raise ConnectionError(f"no message with {wanted} came, only {self.heard}")
+                self._unread += more
+            text, self._unread = self._unread[:end.start()].decode(), self._unread[end.end():]
+            pairs = (field.split("=", 1) for field in text.split("\x01"))
+            self.heard.append({int(tag): value for tag, value in pairs})
+            if wanted.items() <= self.heard[-1].items():
+                return self.heard[-1]
+
+    def close(self):
+        self._link.close()
