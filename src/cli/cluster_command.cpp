@@ -45,9 +45,16 @@ Result<int> run_init(const Arguments& arguments) {
         });
 }
 
-// The positions file is optional, so only the counts show that one with a wrong name was left out.
 Result<int> print_firm(const config::ClusterFile& file) {
-    return csv::load_reference(file.reference_folder).map([&](const Reference& firm) {
+    auto loaded = csv::load_new_reference(file.reference_folder);
+    if (!loaded) {
+        fmt::print(stderr,
+                   "warning: the books rest on files that a new cluster would refuse. Leave the "
+                   "files as they are, and check the accounts that this affects: {}\n",
+                   loaded.error());
+        loaded = csv::load_reference(file.reference_folder);
+    }
+    return loaded.map([&](const Reference& firm) {
         std::size_t positions = 0;
         for (const Account& account : firm.accounts()) positions += account.positions.size();
         fmt::print("logins     {}\n", file.clients_path().string());

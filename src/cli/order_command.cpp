@@ -122,7 +122,9 @@ Result<int> send_order(const Errand& errand, Side side) {
     if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
     if (!arguments.price.empty()) {
         const auto price = client::parse_decimal(arguments.price);
-        if (!price) return failure("--price {}: expected a number such as 99.5", arguments.price);
+        if (!price)
+            return failure("--price {}: expected a number such as 99.5, with at most six decimals",
+                           arguments.price);
         order.price = {*price};
     }
     if (arguments.fill != 0) order.venue_data = venue::fill_after(0, arguments.fill);

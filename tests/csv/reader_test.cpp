@@ -29,7 +29,7 @@ TEST_F(Table, ReadsTheSameHoweverItWasSaved) {
              "name,unit_price\rA,1.5\rB,2\r",
              "name;unit_price\nA;1,5\nB;2\n",
              "name\tunit_price\nA\t1.5\nB\t2\n",
-             " Unit Price ,Other,NAME\n 1.5 ,x, A \n2,y,B\n",
+             " Unit Price ,Trader,NAME\n 1.5 ,x, A \n2,y,B\n",
              "Prices, \"as of\" today\n\nname,unit_price\n\nA,1.5\n,\nB,2\n\n",
              "\"name\";\"unit_price\"\n\"A\";\"1.5\"\n\"B\";\"+2.0e0\"\n",
              "name,unit_price\nA,1.5,\nB,2,\n",
@@ -40,8 +40,41 @@ TEST_F(Table, ReadsTheSameHoweverItWasSaved) {
 }
 
 TEST_F(Table, DecimalsAreExact) {
-    EXPECT_EQ(read("name,unit_price\nA,9007199254.740993\nB,-.0000005\nC,1e-06\nD,0.1234564\n"),
-              "A=9007199254740993 B=-1 C=1 D=123456 ");
+    EXPECT_EQ(read("name,unit_price\nA,9007199254.740993\nB,-.0000050\nC,1e-06\n"),
+              "A=9007199254740993 B=-5 C=1 ");
+}
+
+TEST_F(Table, APriceThatSixDecimalsCantHoldIsRefused) {
+    for (const std::string price : {"0.0000004", "-.0000005", "4e-7", "0.0067125", "0.1234564",
+                                    "100000.0000001", "33.333333333333336"}) {
+        EXPECT_THAT(read("name,unit_price\nA," + price),
+                    HasSubstr("column unit_price: '" + price + "' has more than six decimals"));
+    }
+}
+
+TEST_F(Table, TheNoiseOfFloatingPointIsNoDecimal) {
+    EXPECT_EQ(read("name,unit_price\nA,0.30000000000000004\nB,-99.99999999999997\n"
+                   "C,0.299999999999997\nD,1.2500000000000002E-4\n"),
+              "A=300000 B=-100000000 C=300000 D=125 ");
+}
+
+TEST_F(Table, AnotherColumnIsSkippedOnlyIfItCantChangeTheMeaning) {
+    for (const char* bytes : {
+             "name,unit_price,Account Name,ISIN,lastUpdated\nA,1,x,y,z\nB,2,u,v,w\n",
+             "name,unit_price,#haircut\nA,1,0.5\nB,2,0.6\n",
+             "name,unit_price,haircut\nA,1,\nB,2,\n",
+             ",name,unit_price\n0,A,1\n1,B,2\n",
+             "name,unit_price,as_of_date\nA,1,2024-01-02\nB,2,2024-01-02\n",
+         }) {
+        EXPECT_EQ(read(bytes), "A=1000000 B=2000000 ") << bytes;
+    }
+    for (const std::string title : {"L/S", "direction", "price_unit", "status", "Währung", "ccy",
+                                    "currency_name", "nore", "date"}) {
+        EXPECT_THAT(read("name,unit_price," + title + "\nA,1,x\nB,2,y\n"),
+                    HasSubstr("column " + title + ": '"));
+    }
+    EXPECT_THAT(read(",name,unit_price\nshort,A,1\n"), HasSubstr("line 2, column 1: 'short'"));
+    EXPECT_THAT(read("name,unit_price,\nA,1,000\n"), HasSubstr("line 2, column 3: '000'"));
 }
 
 TEST_F(Table, NegativesMayBeWrittenAsSpreadsheetsShowThem) {
@@ -96,6 +129,7 @@ TEST_F(Table, ErrorsNameTheFileLineColumnAndCause) {
         {"name,unit_price\nA\"x,1\n", "line 2: a stray quote"},
         {"name,unit_price\nCaf\xE9,1\n", "column name: this is not UTF-8"},
         {{"n\0a\0m\0e\0", 8}, "not UTF-8"},
+        {"A,1\nname,unit_price\nz,2\n", "line 1: this row is above the header"},
         {"name,cost\n", "line 1: the header has no column unit_price"},
         {"name,unit_price,Name\n", "the column name twice"},
         {"", "no header row"},
@@ -113,6 +147,8 @@ TEST_F(Table, AnIntegerMustBeWholeAndInRange) {
     };
     EXPECT_EQ(integer("12.0"), "12");
     EXPECT_EQ(integer("1e3"), "1000");
+    EXPECT_EQ(integer("\"1,000\""), "1000");
+    EXPECT_THAT(integer("1.000"), HasSubstr("write 1000 or 1.0000"));
     EXPECT_THAT(integer("1.5"), HasSubstr("not a whole number"));
     EXPECT_THAT(integer("-6"), HasSubstr("from -5 to 5000"));
     EXPECT_THAT(integer("99999999999999999999"), HasSubstr("too large"));

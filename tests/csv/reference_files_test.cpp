@@ -2,6 +2,7 @@
 
 #include "base/wire.h"
 #include "csv/folder.h"
+#include "csv/table_files.h"
 
 namespace headroom::csv {
 namespace {
@@ -31,14 +32,14 @@ protected:
     }
     // It mends the files again, for the next case.
     std::string error() {
-        const auto reference = load_reference(folder_);
+        const auto reference = load_new_reference(folder_);
         put_all();
         return reference ? "" : reference.error();
     }
 };
 
 TEST_F(ReferenceFolder, Loads) {
-    const Reference reference = load_reference(folder_).value();
+    const Reference reference = load_new_reference(folder_).value();
     const Contract& option = reference.contract(InstrumentId{2});
     EXPECT_EQ(reference.find_instrument("ACME C100"), InstrumentId{2});
     EXPECT_EQ(option.underlying, reference.find_instrument("ACME"));
@@ -57,7 +58,7 @@ TEST_F(ReferenceFolder, Loads) {
 }
 
 TEST_F(ReferenceFolder, WhatIsWrittenLoadsAsItWas) {
-    const Reference before = load_reference(folder_).value();
+    const Reference before = load_new_reference(folder_).value();
     ASSERT_TRUE(write_reference(before, folder_ / "copy"));
     const Reference after = load_reference(folder_ / "copy").value();
     EXPECT_EQ(wire::encode<std::vector<Instrument>>(after.instruments()),
@@ -74,6 +75,10 @@ TEST_F(ReferenceFolder, BadInstrumentsAreNamed) {
         {"A,B,t,stock,1,1,0.1\n", "column underlying"},
         {"A,,t,stock,1,1,0.1\nA,,t,stock,1,1,0.1\n", "line 3: the symbol 'A' exists already"},
         {"P,Z,t,put,1,,0.1,1,1,1\nA,,t,stock,1,1,0.1\n", "line 2: the underlying 'Z' is not"},
+        {"A,,,stock,1,1,0.1\n", "line 2, column sector: it names no sector"},
+        {"A,,#N/A,stock,1,1,0.1\n", "line 2, column sector: it names no sector"},
+        {"A,,t,stock,100,1,0.1,95,30,0.2\n", "column strike: only a call or a put"},
+        {"A,,t,stock,1,0.0000004,0.1\n", "column price: '0.0000004' has more than six decimals"},
         {"", "it lists no instruments"},
     };
     for (const auto& [rows, cause] : cases) {
@@ -98,8 +103,83 @@ TEST_F(ReferenceFolder, BadAccountsAndPositionsAreNamed) {
     EXPECT_THAT(error(), HasSubstr("positions.csv: the positions of 'B' come to"));
 }
 
+TEST_F(ReferenceFolder, ASideMustAgreeWithTheSign) {
+    const std::string header = "account,symbol,Side,quantity\n";
+    put("positions.csv", header + "B,ACME,Short,\"-1,000\"\nB,OIL,L,5\n");
+    EXPECT_EQ(load_new_reference(folder_).value().accounts()[1].positions.at(0).quantity, -1000);
+    for (const char* row : {"B,ACME,Short,1000", "B,ACME,buy,-1", "B,ACME,2,1000"}) {
+        put("positions.csv", header + row);
+        EXPECT_THAT(error(), HasSubstr("positions.csv, line 2, column side: "));
+    }
+}
+
+TEST_F(ReferenceFolder, ANameDoesNotDecideHowNumbersAreWritten) {
+    put("accounts.csv", "account;desk;kind;equity\n1001.01;d;client;250.000\n");
+    EXPECT_THAT(error(), HasSubstr("'250.000' is ambiguous"));
+}
+
+TEST_F(ReferenceFolder, AllFilesAndImportsAreInOneCurrency) {
+    const std::string accounts = "account,desk,kind,equity,Currency\n";
+    const auto import_error = [&](const std::string& currency) {
+        const ReferenceFiles files{.accounts = put(".new", accounts + "C,d,house,1," + currency)};
+        const auto more = extend_reference(load_new_reference(folder_).value(), files, folder_);
+        return more ? "" : more.error();
+    };
+    EXPECT_THAT(import_error("JPY"), HasSubstr("column Currency: 'JPY'"));
+    put("accounts.csv", accounts + "007,d,client,1,USD\nB,d,client,1,USD\n");
+    EXPECT_EQ(import_error("USD"), "");
+    EXPECT_THAT(import_error("JPY"), HasSubstr("'JPY': other rows have 'USD'"));
+    put("positions.csv", "account,symbol,quantity,ccy\nB,OIL,1,EUR\n");
+    EXPECT_THAT(error(), HasSubstr("line 2, column ccy: 'EUR': other rows have 'USD'"));
+}
+
+TEST_F(ReferenceFolder, AFileThatWouldBeSkippedIsRefused) {
+    for (const char* name : {"Positions.csv", "positions.CSV", "position.csv", "positions.csv.gz",
+                             "positions.csv.txt", "Positions (1).xlsx", "holdings.csv"}) {
+        std::filesystem::rename(folder_ / "positions.csv", folder_ / name);
+        EXPECT_THAT(error(), HasSubstr(std::string(name) + ": it would not be read"));
+        std::filesystem::remove(folder_ / name);
+    }
+    for (const char* name : {"positions.csv.zst", "POSITIONS.csv", "accounts-2.csv"}) {
+        put(name, "");
+        EXPECT_THAT(error(), HasSubstr(std::string(name) + ": only "));
+        std::filesystem::remove(folder_ / name);
+    }
+    for (const char* name : {"README.md", "positions.csv.bak", "._positions.csv", "orders.csv"}) {
+        put(name, "");
+    }
+    EXPECT_EQ(error(), "");
+}
+
+TEST_F(ReferenceFolder, AWorkloadsEventsAreNeverSkipped) {
+    put("orders.csv", "");
+    const auto refusal_of = [&](const char* name) {
+        const auto file = put(name, "time_us,account,amount\n");
+        const auto checked = check_workload_folder(folder_, {});
+        EXPECT_TRUE(check_workload_folder(folder_, file));
+        std::filesystem::remove(file);
+        return checked ? "" : checked.error();
+    };
+    EXPECT_THAT(refusal_of("Ticks.csv"), HasSubstr("save it as ticks.csv"));
+    put("ticks.csv", "");
+    EXPECT_THAT(refusal_of("Faults.csv"), HasSubstr("save it as faults.csv"));
+    EXPECT_THAT(refusal_of("dividends.csv"), HasSubstr("no events of this kind"));
+}
+
+TEST_F(ReferenceFolder, AFoundedClustersFilesKeepTheMeaningThatTheyHad) {
+    put_instruments("X,,,stock,1,0.0067125,0.1\nY,,,stock,1,1,0.1,5\n");
+    put("accounts.csv", "account,desk,kind,equity,currency\nA,d,client,1,USD\nB,d,client,1,JPY\n");
+    put("positions.csv", "account,symbol,side,quantity\nA,X,short,2.000\n");
+    put("Positions.csv", "account,symbol,quantity\nB,X,1\n");
+    const Reference reference = load_reference(folder_).value();
+    EXPECT_EQ(reference.contract(InstrumentId{0}).opening_price, Price{6713});
+    EXPECT_EQ(reference.contract(InstrumentId{1}).sector, 0U);
+    EXPECT_EQ(reference.accounts()[0].positions.at(0).quantity, 2);
+    EXPECT_TRUE(reference.accounts()[1].positions.empty());
+}
+
 TEST_F(ReferenceFolder, AdditionsFollowWhatExists) {
-    const Reference base = load_reference(folder_).value();
+    const Reference base = load_new_reference(folder_).value();
     const ReferenceFiles files{put_instruments("OIL P5,OIL,,put,1000,,,5,10,0.5\n"),
                                put("accounts.csv", "account,desk,kind,equity\nC,d,client,1\n"),
                                put("positions.csv", "account,symbol,quantity\nC,OIL P5,2\n")};

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "csv/reference_files.h"
+#include "csv/table_files.h"
 #include "workload/folder.h"
 #include "workload/generator.h"
 
@@ -119,7 +120,9 @@ Result<Prepared> generate(const workload::Recipe& recipe, Schedules& schedules) 
 }
 
 Result<Prepared> load(const Source& source, Schedules& schedules) {
-    auto reference = csv::load_reference(source.name);
+    auto reference = csv::check_workload_folder(source.name, source.faults_file).and_then([&] {
+        return csv::load_new_reference(source.name);
+    });
     if (!reference) return tl::unexpected(reference.error());
     Prepared prepared{.reference = std::move(*reference)};
 

@@ -19,7 +19,8 @@ Result<> admit_first_client(const config::ClusterFile& file) {
 
 Result<Descriptor> provision(config::ClusterFile& file) {
     // A file with a mistake must not be pinned, or mending it would be refused.
-    if (auto reference = csv::load_reference(file.reference_folder); !reference) {
+    const auto load = config::is_founded(file) ? csv::load_reference : csv::load_new_reference;
+    if (auto reference = load(file.reference_folder); !reference) {
         return tl::unexpected(reference.error());
     }
     auto claim = config::found(file);

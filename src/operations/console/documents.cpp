@@ -233,16 +233,4 @@ std::string receipt_json(const operate::Receipt& receipt) {
                     {"message", operate::describe(receipt)}});
 }
 
-Result<Query> parse_fields(const std::string& body) {
-    const Json json = Json::parse(body, nullptr, false);
-    if (!json.is_object()) return failure("the body must be a JSON object");
-    Query fields;
-    for (const auto& [name, value] : json.items()) {
-        if (!value.is_string() && !value.is_number() && !value.is_boolean())
-            return failure("'{}' must be a string, a number or a boolean", name);
-        fields[name] = value.is_string() ? value.get<std::string>() : value.dump();
-    }
-    return fields;
-}
-
 }  // namespace headroom::console

@@ -168,7 +168,7 @@ Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
                              const std::string& who, const std::string& why, Duration timeout) {
     if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
     const auto base = session.reference();
-    const auto all = csv::extend_reference(*base, files);
+    const auto all = csv::extend_reference(*base, files, session.file().reference_folder);
     if (!all) return tl::unexpected(all.error());
 
     Command instruments = new_command(who, why);

@@ -33,7 +33,10 @@ Candidate try_line(std::string_view line, char separator, std::span<const Column
     Splitter splitter(separator, 1);
     splitter.split(line, true);
     const Splitter::Row row = splitter.rows().empty() ? Splitter::Row{} : splitter.rows()[0];
-    Candidate candidate{{.separator = separator, .width = row.width}};
+    Candidate candidate{{.separator = separator}};
+    for (std::size_t index = 0; index < row.width; ++index) {
+        candidate.header.names.emplace_back(splitter.field(row, index));
+    }
     for (const Column& column : columns) {
         const std::string wanted = squeezed(column.name);
         std::size_t found = absent;

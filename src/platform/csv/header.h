@@ -13,7 +13,7 @@ struct Header {
     char separator = ',';
     std::uint64_t line = 1;
     std::size_t end = 0;  // The offset of the line break after it.
-    std::size_t width = 0;
+    std::vector<std::string> names;
     std::vector<std::size_t> field_of;  // For each wanted column, or `absent`.
 };
 

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
+#include <cmath>
 
 #include "base/parse.h"
 #include "csv/file.h"
 #include "csv/header.h"
 #include "csv/number.h"
+#include "csv/other_columns.h"
 #include "csv/splitter.h"
 #include "csv/text.h"
 
@@ -33,31 +35,60 @@ std::string printable(std::string_view cause) {
     return text;
 }
 
+// An account called 1001.01 says nothing of how numbers are written.
+bool holds_names(const Column& column) {
+    return column.name == "account" || column.name == "desk" || column.name == "symbol" ||
+           column.name == "underlying" || column.name == "sector";
+}
+
+// Spreadsheets write 0.1 + 0.2 as 0.30000000000000004. A double is good for 15 digits, and a few
+// steps of arithmetic spoil two more.
+bool is_noise_around(double written, std::int64_t micros) {
+    return std::abs(written - static_cast<double>(micros) / 1e6) <= 1e-13 * std::abs(written);
+}
+
 }  // namespace
 
 struct Reader::State {
-    State(const std::filesystem::path& path, std::vector<Column> wanted)
-        : name(path.string()), columns(std::move(wanted)), file(path) {}
+    struct Other {
+        std::size_t field = 0;
+        OtherColumn kind = OtherColumn::unknown;
+        std::string first_value;
+    };
+
+    State(const std::filesystem::path& path, std::vector<Column> wanted, Scrutiny scrutiny,
+          Currency* currency)
+        : name(path.string()),
+          columns(std::move(wanted)),
+          is_strict(scrutiny == Scrutiny::full),
+          currency(currency),
+          file(path) {}
 
     void open();
     bool read_block();
     bool advance();
+    void check_title_rows();
+    void list_others();
     void check_row();
+    void check_other(Other& other);
     void fail(std::uint64_t line, std::string_view cause);
     void fail_field(std::size_t column, std::string_view cause);
-    [[nodiscard]] DecimalMark mark_of_first_rows() const;
+    [[nodiscard]] DecimalMark mark_of_first_rows(bool with_names) const;
     [[nodiscard]] bool at_end() const { return block.size() < InputFile::block_bytes; }
     [[nodiscard]] std::string_view field(std::size_t column) const {
         return splitter->field(row, header.field_of[column]);
     }
-    Scaled scaled(std::size_t column, int decimals);
+    Scaled scaled(std::size_t column, int decimals, DecimalMark decimal_mark);
     double real(std::size_t column, std::string_view digits, const char* exponent);
 
     std::string name;
     std::vector<Column> columns;
+    bool is_strict;
+    Currency* currency;
     InputFile file;
     std::string block;
     Header header;
+    std::vector<Other> others;
     std::unique_ptr<Splitter> splitter;
     DecimalMark mark = DecimalMark::unknown;
     std::size_t next_row = 0;
@@ -76,7 +107,42 @@ void Reader::State::open() {
     header = std::move(*found);
     splitter = std::make_unique<Splitter>(header.separator, header.line);
     splitter->split(std::string_view(block).substr(header.end), at_end());
-    mark = mark_of_first_rows();
+    mark = mark_of_first_rows(true);
+    if (!is_strict) return;
+    check_title_rows();
+    list_others();
+    if (const DecimalMark shown = mark_of_first_rows(false); shown != mark) {
+        const bool agree = shown == DecimalMark::likely_point && mark == DecimalMark::point;
+        mark = agree ? shown : DecimalMark::unknown;
+    }
+}
+
+// Sorting a file can move its header below some of its rows.
+void Reader::State::check_title_rows() {
+    Splitter above(header.separator, 1);
+    above.split(std::string_view(block).substr(0, header.end), true);
+    for (const Splitter::Row& each : above.rows()) {
+        bool is_whole = each.line < header.line;
+        bool has_number = false;
+        for (std::size_t column = 0; column < columns.size(); ++column) {
+            if (!columns[column].required) continue;
+            const std::string_view value = above.field(each, header.field_of[column]);
+            is_whole = is_whole && (!value.empty() || columns[column].name == "price");
+            has_number = has_number || plain_number(value, DecimalMark::point).has_value();
+        }
+        if (is_whole && has_number) fail(each.line, "this row is above the header; move it below");
+    }
+}
+
+void Reader::State::list_others() {
+    for (std::size_t index = 0; index < header.names.size(); ++index) {
+        if (std::ranges::count(header.field_of, index) != 0) continue;
+        OtherColumn kind = classify(header.names[index]);
+        const bool is_unchecked = (kind == OtherColumn::currency && currency == nullptr) ||
+                                  (kind == OtherColumn::row_number && index != 0);
+        if (is_unchecked) kind = OtherColumn::unknown;
+        if (kind != OtherColumn::remark) others.push_back({index, kind});
+    }
 }
 
 bool Reader::State::read_block() {
@@ -85,12 +151,13 @@ bool Reader::State::read_block() {
     return read.has_value();
 }
 
-DecimalMark Reader::State::mark_of_first_rows() const {
+DecimalMark Reader::State::mark_of_first_rows(bool with_names) const {
     bool point = false;
     bool comma = false;
     for (const Splitter::Row& each : splitter->rows()) {
-        for (const std::size_t index : header.field_of) {
-            const DecimalMark shown = mark_shown_by(splitter->field(each, index));
+        for (std::size_t column = 0; column < columns.size(); ++column) {
+            if (!with_names && holds_names(columns[column])) continue;
+            const DecimalMark shown = mark_shown_by(splitter->field(each, header.field_of[column]));
             point |= shown == DecimalMark::point;
             comma |= shown == DecimalMark::comma;
         }
@@ -115,21 +182,45 @@ bool Reader::State::advance() {
 void Reader::State::check_row() {
     // An unquoted 1,000 shifts the fields after it, so spare fields are allowed only if they are
     // empty and every row has as many.
-    const std::size_t width = std::max<std::size_t>(row.width, header.width);
+    const std::size_t named = header.names.size();
+    const std::size_t width = std::max<std::size_t>(row.width, named);
     if (padded_width == 0) padded_width = width;
     bool fits = width == padded_width;
-    for (std::size_t index = header.width; index < row.width; ++index) {
+    for (std::size_t index = named; index < row.width; ++index) {
         fits = fits && splitter->field(row, index).empty();
     }
     if (!fits) {
         fail(row.line, fmt::format("the row has {} fields, not {}; quote any field that contains "
                                    "the separator",
-                                   row.width, width == padded_width ? header.width : padded_width));
+                                   row.width, width == padded_width ? named : padded_width));
     }
     for (std::size_t column = 0; !row.ascii && column < columns.size(); ++column) {
         if (is_utf8(field(column))) continue;
         fail_field(column, "this is not UTF-8 text; save the file as \"CSV UTF-8\"");
     }
+    for (Other& other : others) check_other(other);
+}
+
+void Reader::State::check_other(Other& other) {
+    const std::string_view value = splitter->field(row, other.field);
+    if (value.empty()) return;
+    if (other.kind == OtherColumn::row_number && parse_number<std::uint64_t>(value)) return;
+    std::string cause = "Headroom does not read this column, and it may change what the row means";
+    if (other.kind == OtherColumn::date || other.kind == OtherColumn::currency) {
+        const bool is_date = other.kind == OtherColumn::date;
+        std::string& wanted = is_date ? other.first_value : currency->name;
+        if (wanted.empty()) wanted = value;
+        if (wanted == value) return;
+        cause = fmt::format("other rows have '{}', and {}", wanted.substr(0, 64),
+                            is_date ? "all must be of one day" : "no currency is converted");
+    }
+    const std::string title = header.names[other.field].substr(0, 64);
+    if (!error.empty()) return;
+    error = printable(fmt::format(
+        "{}, line {}, column {}: '{}': {}. Work it into the other columns; then remove it, or "
+        "name it #{}",
+        name, row.line, title.empty() ? std::to_string(other.field + 1) : title,
+        value.substr(0, 64), cause, title));
 }
 
 void Reader::State::fail(std::uint64_t line, std::string_view cause) {
@@ -142,10 +233,11 @@ void Reader::State::fail_field(std::size_t column, std::string_view cause) {
                         printable(cause));
 }
 
-Scaled Reader::State::scaled(std::size_t column, int decimals) {
-    const auto result = plain_number(field(column), mark).and_then([&](const std::string& plain) {
-        return scale(plain, decimals);
-    });
+Scaled Reader::State::scaled(std::size_t column, int decimals, DecimalMark decimal_mark) {
+    const auto result =
+        plain_number(field(column), decimal_mark).and_then([&](const std::string& plain) {
+            return scale(plain, decimals);
+        });
     if (!result) fail_field(column, result.error());
     return result.value_or(Scaled{});
 }
@@ -167,8 +259,9 @@ std::optional<std::filesystem::path> find_table(const std::filesystem::path& fol
     return std::nullopt;
 }
 
-Reader::Reader(const std::filesystem::path& file, std::vector<Column> columns)
-    : state_(std::make_unique<State>(file, std::move(columns))) {
+Reader::Reader(const std::filesystem::path& file, std::vector<Column> columns, Scrutiny scrutiny,
+               Currency* currency)
+    : state_(std::make_unique<State>(file, std::move(columns), scrutiny, currency)) {
     state_->open();
 }
 
@@ -192,7 +285,15 @@ std::int64_t Reader::integer(std::size_t column, std::int64_t min, std::int64_t 
     if (const auto plain = parse_number<std::int64_t>(state_->field(column))) {
         value = *plain;
     } else {
-        const Scaled scaled = state_->scaled(column, 0);
+        // Nobody gives a whole number three decimals by choice. So with commas between the fields
+        // 1,000 is a thousand, and 1.000 may be one too.
+        DecimalMark mark = state_->mark;
+        if (mark == DecimalMark::likely_point) {
+            const bool is_doubtful =
+                state_->is_strict && text(column).find('.') != std::string::npos;
+            mark = is_doubtful ? DecimalMark::unknown : DecimalMark::point;
+        }
+        const Scaled scaled = state_->scaled(column, 0, mark);
         if (!scaled.exact) fail(column, fmt::format("'{}' is not a whole number", text(column)));
         value = scaled.value;
     }
@@ -202,7 +303,20 @@ std::int64_t Reader::integer(std::size_t column, std::int64_t min, std::int64_t 
     return ok() ? value : 0;
 }
 
-std::int64_t Reader::micros(std::size_t column) { return state_->scaled(column, 6).value; }
+std::int64_t Reader::micros(std::size_t column) {
+    const Scaled scaled = state_->scaled(column, 6, state_->mark);
+    if (scaled.exact || !state_->is_strict || is_noise_around(number(column), scaled.value)) {
+        return scaled.value;
+    }
+    fail(column, fmt::format("'{}' has more than six decimals, which a price can't hold; round it, "
+                             "or quote a larger unit and divide the multiplier to match",
+                             text(column).substr(0, 64)));
+    return 0;
+}
+
+std::int64_t Reader::rounded_micros(std::size_t column) {
+    return state_->scaled(column, 6, state_->mark).value;
+}
 
 double Reader::number(std::size_t column) {
     return state_->real(column, state_->field(column), "");

@@ -1,8 +1,8 @@
 // Reads a table as people and spreadsheets save it, one row at a time.
 //
 // The file is UTF-8, plain or compressed with zstd. Fields are separated by commas, semicolons or
-// tabs. Headers match whatever their order, letter case and spacing; other columns, empty rows and
-// title rows above the header are skipped.
+// tabs. Headers match whatever their order, letter case and spacing; empty rows and title rows
+// above the header are skipped, and so are other columns that can't change the meaning.
 //
 // The first error sticks and ends the reading, so a caller reads a whole row, looks at ok() before
 // it uses the values, and returns status() after the loop.
@@ -13,6 +13,7 @@
 #include <initializer_list>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -25,6 +26,18 @@ struct Column {
     bool required = true;   // A column that is left out reads as empty.
 };
 
+enum class Scrutiny : std::uint8_t {
+    full,
+    // For the files that a cluster was founded on, which can't be mended any more. Other columns
+    // are skipped and prices rounded. What passes full scrutiny reads the same this way.
+    waived,
+};
+
+// The currency that a set of files is in. Without one, a currency column is refused.
+struct Currency {
+    std::string name;  // Until a file names it, this is empty.
+};
+
 // FOLDER/NAME.csv or FOLDER/NAME.csv.zst, whichever exists.
 std::optional<std::filesystem::path> find_table(const std::filesystem::path& folder,
                                                 std::string_view name);
@@ -32,7 +45,8 @@ std::optional<std::filesystem::path> find_table(const std::filesystem::path& fol
 class Reader {
 public:
     // Below, `column` is a position in `columns`. A failure to open shows in status().
-    Reader(const std::filesystem::path& file, std::vector<Column> columns);
+    Reader(const std::filesystem::path& file, std::vector<Column> columns,
+           Scrutiny scrutiny = Scrutiny::full, Currency* currency = nullptr);
     ~Reader();
 
     // Moves to the next row. False at the end, or after an error.
@@ -49,8 +63,10 @@ public:
     // On an empty or unfit field, these record an error and return zero.
     std::int64_t integer(std::size_t column, std::int64_t min = INT64_MIN,
                          std::int64_t max = INT64_MAX);
-    // A decimal number in millionths. Further digits round to the nearest.
+    // A price in millionths. Further digits are an error, but for the noise of floating point.
     std::int64_t micros(std::size_t column);
+    // A sum of money, which nothing multiplies. So further digits round to the nearest.
+    std::int64_t rounded_micros(std::size_t column);
     double number(std::size_t column);
     // Like number(), but 12% is 0.12.
     double fraction(std::size_t column);

@@ -1,8 +1,10 @@
 #include "csv/reference_files.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "csv/reader.h"
+#include "csv/table_files.h"
 #include "csv/writer.h"
 
 namespace headroom::csv {
@@ -16,6 +18,20 @@ constexpr Quantity position_max = 1'000'000'000'000;
 const std::initializer_list<std::string_view> instrument_kinds{"stock", "future", "call", "put"};
 const std::initializer_list<std::string_view> account_kinds{"client", "house"};
 
+struct Reading {
+    Scrutiny scrutiny = Scrutiny::full;
+    Currency* currency = nullptr;
+
+    [[nodiscard]] bool is_strict() const { return scrutiny == Scrutiny::full; }
+};
+
+bool is_blank(std::string_view name) {
+    constexpr std::array fillers{"",   "-",   "--",   "?",    "n/a",     "#n/a",        "n.a.",
+                                 "na", "nan", "none", "null", "unknown", "unclassified"};
+    return std::ranges::any_of(fillers,
+                               [&](const char* each) { return boost::iequals(name, each); });
+}
+
 struct InstrumentRow {
     std::uint64_t line = 0;
     Instrument instrument;
@@ -23,7 +39,7 @@ struct InstrumentRow {
     bool has_scan_range = false;
 };
 
-InstrumentRow read_instrument(Reader& reader) {
+InstrumentRow read_instrument(Reader& reader, Reading reading) {
     enum { symbol, kind, multiplier, price, scan_range, sector, underlying, strike, days, vol };
     InstrumentRow row{reader.line(),
                       {std::string(reader.text(symbol)), std::string(reader.text(sector))},
@@ -44,6 +60,15 @@ InstrumentRow read_instrument(Reader& reader) {
     if (!row.underlying.empty() && row.underlying != row.instrument.symbol) {
         reader.fail(underlying, "for a stock or a future it must be empty or the symbol itself");
     }
+    if (!reading.is_strict()) return row;
+    if (is_blank(row.instrument.sector)) {
+        reader.fail(sector,
+                    "it names no sector, and all such rows would offset each other as one; write "
+                    "the sector, or the symbol for a sector of its own");
+    }
+    if (!is_blank(reader.text(strike)) && reader.number(strike) != 0) {
+        reader.fail(strike, "only a call or a put has a strike; mend the kind, or leave it empty");
+    }
     return row;
 }
 
@@ -60,17 +85,19 @@ Result<InstrumentId> add_instrument(Reference& reference, InstrumentRow row) {
     return reference.add(std::move(row.instrument));
 }
 
-Result<> read_instruments(Reference& reference, const fs::path& file) {
-    Reader reader(file, {{"symbol"},
-                         {"kind"},
-                         {"multiplier"},
-                         {"price"},
-                         {"scan_range"},
-                         {"sector"},
-                         {"underlying", false},
-                         {"strike", false},
-                         {"expiry_days", false},
-                         {"volatility", false}});
+Result<> read_instruments(Reference& reference, const fs::path& file, Reading reading) {
+    Reader reader(file,
+                  {{"symbol"},
+                   {"kind"},
+                   {"multiplier"},
+                   {"price"},
+                   {"scan_range"},
+                   {"sector"},
+                   {"underlying", false},
+                   {"strike", false},
+                   {"expiry_days", false},
+                   {"volatility", false}},
+                  reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
         const auto added = add_instrument(reference, std::move(row));
@@ -78,7 +105,7 @@ Result<> read_instruments(Reference& reference, const fs::path& file) {
     };
     std::vector<InstrumentRow> waiting;
     while (reader.next()) {
-        InstrumentRow row = read_instrument(reader);
+        InstrumentRow row = read_instrument(reader, reading);
         if (!reader.ok()) break;
         if (row.instrument.contract.is_option() && !reference.find_instrument(row.underlying)) {
             waiting.push_back(std::move(row));
@@ -91,14 +118,14 @@ Result<> read_instruments(Reference& reference, const fs::path& file) {
 }
 
 // Returns the accounts with no positions yet, each checked as if it were added to `reference`.
-Result<Reference> read_accounts(Reference reference, const fs::path& file) {
+Result<Reference> read_accounts(Reference reference, const fs::path& file, Reading reading) {
     enum { name, desk, kind, equity, cancel };
-    Reader reader(file,
-                  {{"account"}, {"desk"}, {"kind"}, {"equity"}, {"cancel_on_deficit", false}});
+    Reader reader(file, {{"account"}, {"desk"}, {"kind"}, {"equity"}, {"cancel_on_deficit", false}},
+                  reading.scrutiny, reading.currency);
     while (reader.next()) {
         Account account{std::string(reader.text(name)), std::string(reader.text(desk))};
         account.kind = static_cast<AccountKind>(reader.choice(kind, account_kinds));
-        account.equity = Money{reader.micros(equity)};
+        account.equity = Money{reader.rounded_micros(equity)};
         account.cancel_on_deficit =
             reader.empty(cancel) ||
             reader.choice(cancel, {"yes", "no", "true", "false", "y", "n", "1", "0"}) % 2 == 0;
@@ -109,10 +136,27 @@ Result<Reference> read_accounts(Reference reference, const fs::path& file) {
     return reader.status().map([&] { return std::move(reference); });
 }
 
+// The sign alone says which way a position is. A side may repeat that, but can't overrule it, since
+// a node of a cluster that was founded before sides were checked has to read the same files.
+void check_side(Reader& reader, std::size_t column, Quantity quantity) {
+    if (quantity == 0 || reader.empty(column)) return;
+    const bool is_short =
+        reader.choice(column, {"long", "short", "buy", "sell", "l", "s", "b", "sell short"}) % 2 !=
+        0;
+    if (is_short == (quantity < 0)) return;
+    reader.fail(column, fmt::format("'{}' contradicts the quantity {}; a short is written as {}, "
+                                    "and a long as {}",
+                                    reader.text(column), quantity, -std::abs(quantity),
+                                    std::abs(quantity)));
+}
+
 // `added` holds the last accounts of `names`.
-Result<> read_positions(const Reference& names, std::vector<Account>& added, const fs::path& file) {
-    enum { name, symbol, quantity };
-    Reader reader(file, {{"account"}, {"symbol"}, {"quantity"}});
+Result<> read_positions(const Reference& names, std::vector<Account>& added, const fs::path& file,
+                        Reading reading) {
+    enum { name, symbol, quantity, side };
+    std::vector<Column> columns{{"account"}, {"symbol"}, {"quantity"}};
+    if (reading.is_strict()) columns.push_back({"side", false});
+    Reader reader(file, std::move(columns), reading.scrutiny, reading.currency);
     const std::size_t first_added = names.accounts().size() - added.size();
     boost::unordered_flat_map<std::pair<AccountId, InstrumentId>, std::size_t> places;
     while (reader.next()) {
@@ -130,7 +174,9 @@ Result<> read_positions(const Reference& names, std::vector<Account>& added, con
         const auto [place, is_new] = places.try_emplace({*account, *instrument}, positions.size());
         if (is_new) positions.push_back({.instrument = *instrument});
         Quantity& total = positions[place->second].quantity;
-        total += reader.integer(quantity, -position_max, position_max);
+        const Quantity lots = reader.integer(quantity, -position_max, position_max);
+        if (reading.is_strict()) check_side(reader, side, lots);
+        total += lots;
         if (std::abs(total) > position_max) {
             reader.fail(quantity, fmt::format("the rows add up to more than {}", position_max));
         }
@@ -152,13 +198,13 @@ Result<> check_worth(const Reference& reference, const Account& account, const f
                    file.string(), account.name, worth, worth_max);
 }
 
-Result<> add_accounts(Reference& reference, const ReferenceFiles& files) {
-    const auto names = read_accounts(reference, files.accounts);
+Result<> add_accounts(Reference& reference, const ReferenceFiles& files, Reading reading) {
+    const auto names = read_accounts(reference, files.accounts, reading);
     if (!names) return tl::unexpected(names.error());
     std::vector<Account> added(names->accounts().begin() + std::ssize(reference.accounts()),
                                names->accounts().end());
     if (!files.positions.empty()) {
-        if (auto read = read_positions(*names, added, files.positions); !read) return read;
+        if (auto read = read_positions(*names, added, files.positions, reading); !read) return read;
     }
     for (Account& account : added) {
         std::erase_if(account.positions, [](const Position& each) { return each.quantity == 0; });
@@ -212,25 +258,23 @@ Result<> write_positions(const Reference& reference, const fs::path& file) {
     return writer.finish();
 }
 
-}  // namespace
-
-Result<Reference> extend_reference(Reference base, const ReferenceFiles& files) {
+Result<Reference> extend(Reference base, const ReferenceFiles& files, Reading reading) {
     if (files.accounts.empty() && !files.positions.empty()) {
         return failure("{}: positions can be added only with their accounts",
                        files.positions.string());
     }
     Result<> read;
-    if (!files.instruments.empty()) read = read_instruments(base, files.instruments);
-    if (read && !files.accounts.empty()) read = add_accounts(base, files);
+    if (!files.instruments.empty()) read = read_instruments(base, files.instruments, reading);
+    if (read && !files.accounts.empty()) read = add_accounts(base, files, reading);
     return read.map([&] { return std::move(base); });
 }
 
-Result<Reference> load_reference(const fs::path& folder) {
+Result<Reference> load(const fs::path& folder, Reading reading) {
     const ReferenceFiles files{
         find_table(folder, "instruments").value_or(folder / "instruments.csv"),
         find_table(folder, "accounts").value_or(folder / "accounts.csv"),
         find_table(folder, "positions").value_or(fs::path{})};
-    auto reference = extend_reference({}, files);
+    auto reference = extend({}, files, reading);
     if (reference && reference->instruments().empty()) {
         return failure("{}: it lists no instruments", files.instruments.string());
     }
@@ -238,6 +282,37 @@ Result<Reference> load_reference(const fs::path& folder) {
         return failure("{}: it lists no accounts", files.accounts.string());
     }
     return reference;
+}
+
+// All rows agree, so the first of each file will do.
+Currency currency_of(const fs::path& folder) {
+    Currency currency;
+    for (const auto& [table, key] :
+         {std::pair{"instruments", "symbol"}, {"accounts", "account"}, {"positions", "account"}}) {
+        if (const auto file = find_table(folder, table)) {
+            std::ignore = Reader(*file, {{key}}, Scrutiny::full, &currency).next();
+        }
+    }
+    return currency;
+}
+
+}  // namespace
+
+Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
+                                   const fs::path& founding_folder) {
+    Currency currency = founding_folder.empty() ? Currency{} : currency_of(founding_folder);
+    return extend(std::move(base), files,
+                  {.currency = currency.name.empty() ? nullptr : &currency});
+}
+
+Result<Reference> load_new_reference(const fs::path& folder) {
+    Currency currency;
+    return check_reference_folder(folder).and_then(
+        [&] { return load(folder, {.currency = &currency}); });
+}
+
+Result<Reference> load_reference(const fs::path& folder) {
+    return load(folder, {.scrutiny = Scrutiny::waived});
 }
 
 Result<> write_reference(const Reference& reference, const fs::path& folder) {

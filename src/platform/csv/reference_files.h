@@ -9,7 +9,11 @@
 namespace headroom::csv {
 
 // Ids follow the order of the rows, except that an option waits for its underlying.
-// Only positions.csv may be missing.
+// Only positions.csv may be missing. It refuses whatever it might misread.
+Result<Reference> load_new_reference(const std::filesystem::path& folder);
+
+// For the files that a cluster was founded on. Its journals rest on what they were taken to mean
+// then, so this also accepts what only an earlier release would have let through.
 Result<Reference> load_reference(const std::filesystem::path& folder);
 
 // An empty path is a file that isn't given.
@@ -20,7 +24,9 @@ struct ReferenceFiles {
 };
 
 // Returns `base` with the files' rows after its own, so the additions are the ids past its sizes.
-Result<Reference> extend_reference(Reference base, const ReferenceFiles& files);
+// They may name a currency only if it is the one that the files in `founding_folder` name.
+Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
+                                   const std::filesystem::path& founding_folder = {});
 
 // load_reference gives the same ids and values back.
 Result<> write_reference(const Reference& reference, const std::filesystem::path& folder);
