@@ -19,12 +19,13 @@ CLI::Option* add_choice(CLI::App& command, const std::string& flag, Target& targ
         ->check(CLI::IsMember(names));
 }
 
+constexpr std::string_view workload_names = "peak, tight, fragmentation, shock, chaos, day";
+
 // The flags that say which workload.
 class SourceFlags {
 public:
     void add_to(CLI::App& command) {
-        command
-            .add_option("workload", source_.name, "peak, fragmentation, shock, chaos or a folder")
+        command.add_option("workload", source_.name, fmt::format("{} or a folder", workload_names))
             ->required();
         const auto add = [&](const std::string& flag, auto& value, const std::string& help) {
             shaping_.push_back(command.add_option(flag, value, help)->capture_default_str());
@@ -38,6 +39,9 @@ public:
         add("--shock-fall", recipe_.shock_fall, "How far prices fall; negative for a rise");
         shaping_.push_back(add_choice(command, "--shock-shape", recipe_.shock_shape,
                                       workload::shock_shapes_by_name(), "How prices move"));
+        shaping_.push_back(
+            command.add_flag("--life-speed", recipe_.life_speed,
+                             "Play a stretch of the day, and not all of it compressed"));
     }
 
     void add_gateways_to(CLI::App& command) {
@@ -57,8 +61,7 @@ public:
             return validate(recipe).map([&] { return source; });
         }
         if (!std::filesystem::is_directory(source.name)) {
-            return failure("'{}' is neither peak, fragmentation, shock, chaos nor a folder",
-                           source.name);
+            return failure("'{}' is neither {} nor a folder", source.name, workload_names);
         }
         for (const CLI::Option* flag : shaping_) {
             if (*flag) fmt::print(stderr, "{} has no effect on a folder\n", flag->get_name());

@@ -6,65 +6,82 @@
 #include <set>
 
 #include "model/charge.h"
-#include "model/run.h"
+#include "rows.h"
 #include "venue/script.h"
+#include "workload/need.h"
 
 namespace headroom::workload {
 namespace {
-
-Recipe small(Kind kind) {
-    return {.kind = kind,
-            .seed = 7,
-            .seconds = 6,
-            .orders_per_s = 100'000,
-            .ticks_per_s = 20'000,
-            .gateways = 12,
-            .accounts = 1200};
-}
-
-struct Row : ScheduledOrder {
-    std::uint32_t gateway = 0;
-    friend bool operator==(const Row&, const Row&) = default;
-};
-
-std::vector<Row> rows_of(const Generator& generator) {
-    std::vector<Row> rows;
-    for (std::uint32_t index = 0; index < generator.recipe().gateways; ++index) {
-        generator.orders(index, [&](std::uint32_t gateway, const ScheduledOrder& order) {
-            rows.push_back({order, gateway});
-        });
-    }
-    std::stable_sort(rows.begin(), rows.end(),
-                     [](const Row& a, const Row& b) { return a.time_us < b.time_us; });
-    return rows;
-}
-
-template <class Predicate>
-double share_of(const std::vector<Row>& rows, Predicate predicate) {
-    return static_cast<double>(std::count_if(rows.begin(), rows.end(), predicate)) /
-           static_cast<double>(rows.size());
-}
-
-template <class Key>
-std::vector<double> counts_by(const std::vector<Row>& rows, Key key) {
-    std::vector<double> counts;
-    for (const Row& row : rows) {
-        counts.resize(std::max<std::size_t>(counts.size(), key(row) + 1));
-        ++counts[key(row)];
-    }
-    return counts;
-}
-
-double limit_of(const Reference& reference, const Account& account) {
-    const model::Portfolio portfolio = model::opening_portfolio(reference, account);
-    return to_double(model::limit_from_tables(portfolio));
-}
 
 double charge_of(const Reference& reference, const Row& row) {
     const Contract& contract = reference.contract(row.instrument);
     const model::Quote both = model::quote_for(contract, contract.opening_price);
     const model::SideQuote quote = row.side == Side::buy ? both.buy : both.sell;
     return quote.loss * contract.multiplier * row.quantity;
+}
+
+struct Needed {
+    double most = 0;
+    double mean = 0;
+};
+
+// By account. Prices hardly move in a calm run, so no order is taken to lock in a loss.
+std::vector<Needed> needs_of(const Generator& generator, const std::vector<Row>& rows) {
+    const Reference& reference = generator.reference();
+    const LossTable losses(reference, reference.opening_prices());
+    std::vector<Need> needs;
+    for (const Account& account : reference.accounts())
+        needs.emplace_back(losses, account.positions);
+    for (const Row& row : rows) needs[raw(row.account)].add(row, to_double(row.price));
+    std::vector<Needed> needed;
+    needed.reserve(needs.size());
+    for (const Need& need : needs) needed.push_back({need.most(), need.mean()});
+    return needed;
+}
+
+std::uint64_t fingerprint_of(const Generator& generator) {
+    std::uint64_t print = 0;
+    const auto mix = [&](auto... values) {
+        ((print = (print ^ static_cast<std::uint64_t>(values)) * 0x100000001b3 + (print >> 32)),
+         ...);
+    };
+    for (const Account& account : generator.reference().accounts()) {
+        mix(account.equity.micros, account.kind, account.desk.back());
+        for (const Position& position : account.positions)
+            mix(position.instrument, position.quantity);
+    }
+    for (const Row& row : rows_of(generator)) {
+        mix(row.time_us, row.gateway, row.account, row.instrument, row.side, row.quantity,
+            row.price.micros, row.venue_data);
+    }
+    generator.ticks(
+        [&](const ScheduledTick& tick) { mix(tick.time_us, tick.underlying, tick.price.micros); });
+    return print;
+}
+
+// Figures of different versions can be compared only while these stay. They are the first
+// release's.
+TEST(Generator, PeakAndShockNeverChange) {
+    EXPECT_EQ(fingerprint_of(Generator(small(Kind::peak))), 1748939393038841694U);
+    EXPECT_EQ(fingerprint_of(Generator(small(Kind::shock))), 3722530945699463957U);
+}
+
+TEST(Generator, TightIsPeakWithATenthOfTheAccountsNearTheirTrueNeed) {
+    const Generator peak(small(Kind::peak));
+    const Generator tight(small(Kind::tight));
+    const auto rows = rows_of(tight);
+    EXPECT_TRUE(rows == rows_of(peak));
+
+    const std::vector<Needed> needs = needs_of(tight, rows);
+    std::vector<double> ratios;
+    for (std::uint32_t id = 0; id < needs.size(); ++id) {
+        const Account& account = tight.reference().account(AccountId{id});
+        if (account.equity == peak.reference().account(AccountId{id}).equity) continue;
+        ratios.push_back(opening_limit(account, tight.reference()) / needs[id].most);
+    }
+    ASSERT_NEAR(static_cast<double>(ratios.size()), 110, 10);
+    EXPECT_NEAR(std::ranges::min(ratios), 0.6, 0.03);
+    EXPECT_NEAR(std::ranges::max(ratios), 1.1, 0.03);
 }
 
 TEST(Generator, ARecipeDecidesEveryRow) {
@@ -119,7 +136,7 @@ TEST(Generator, AboutATenthOfTheAccountsRunIntoTheirLimit) {
     const Reference& reference = generator.reference();
     std::vector<double> room;
     for (const Account& account : reference.accounts())
-        room.push_back(limit_of(reference, account));
+        room.push_back(opening_limit(account, reference));
     EXPECT_GT(std::ranges::min(room), 0);
 
     using Release = std::tuple<std::int64_t, AccountId, double>;
@@ -151,15 +168,9 @@ TEST(Generator, TheFragmentedAccountShiftsAndWantsMostOfItsLimit) {
     std::erase_if(rows, [&](const Row& row) { return row.account != hot; });
 
     double charged = 0;
-    double mean_demand = 0;
-    for (const Row& row : rows) {
-        const double charge = charge_of(generator.reference(), row);
-        const venue::Script script = venue::unpack(row.venue_data);
-        const double absorbing_s = 2.0 * script.fill_quantity / row.quantity;
-        charged += charge;
-        mean_demand += charge * (script.life_us / 1e6 + absorbing_s) / generator.recipe().seconds;
-    }
-    const double limit = limit_of(generator.reference(), generator.reference().account(hot));
+    for (const Row& row : rows) charged += charge_of(generator.reference(), row);
+    const double mean_demand = needs_of(generator, rows)[raw(hot)].mean;
+    const double limit = opening_limit(generator.reference().account(hot), generator.reference());
     EXPECT_NEAR(limit / (charged / static_cast<double>(rows.size())), 2000, 100);
     EXPECT_NEAR(mean_demand / limit, 0.85, 0.04);
 

@@ -1,19 +1,17 @@
 #include "workload/firm.h"
 
-#include "base/invariant.h"
 #include "base/parallel.h"
-#include "workload/funding.h"
 
 namespace headroom::workload {
 namespace {
 
-constexpr std::uint32_t desks = 40;
 constexpr double hot_share = 0.75;    // Of orders, from the busiest 1% of accounts.
 constexpr double stray_share = 0.03;  // Of an account's orders, on gateways not its own.
 constexpr std::uint32_t tight_every = 10;
 
-// A fragmentation workload's hot account, as parts of its limit. Fills hold their charge until a
-// run absorbs them, so at the usual 5% they alone would take the whole limit in under a second.
+// A fragmentation workload's hot account, as parts of its limit, with each order counted alone.
+// Fills are few, so that the demand stays level. The lifetimes are a first guess, which Peak
+// corrects.
 constexpr double hot_open_demand = 0.80;
 constexpr double hot_fill_demand = 0.05;
 constexpr double absorb_s = 2;
@@ -80,7 +78,7 @@ std::vector<Room> draw_rooms(Dice& dice, const Recipe& recipe) {
 
 }  // namespace
 
-Firm found_firm(const Recipe& recipe, const Market& market, Reference& reference) {
+Firm found_firm(const Recipe& recipe, const Market& market, const Reference& reference) {
     Dice dice(recipe.seed, Stream::firm);
     const std::vector<double> shares = activity_shares(recipe);
     const std::vector<std::uint32_t> id_of_rank = dice.permutation(recipe.accounts);
@@ -90,6 +88,7 @@ Firm found_firm(const Recipe& recipe, const Market& market, Reference& reference
 
     Firm firm;
     firm.traders.resize(recipe.accounts);
+    firm.rooms.resize(recipe.accounts);
     firm.routes.resize(recipe.gateways);
     for (std::uint32_t rank = 0; rank < recipe.accounts; ++rank) {
         Trader& trader = firm.traders[id_of_rank[rank]];
@@ -109,21 +108,16 @@ Firm found_firm(const Recipe& recipe, const Market& market, Reference& reference
     }
 
     const Funding funding(recipe, market, reference);
-    std::vector<Account> accounts(recipe.accounts);
+    firm.accounts.resize(recipe.accounts);
     on_all_cores(recipe.accounts, [&](std::size_t rank) {
         const std::uint32_t id = id_of_rank[rank];
         Dice own(recipe.seed, Stream::account, id);
         const bool hot = rank < hot_accounts(recipe);
-        accounts[id] = funding.open_account(own, firm.traders[id],
-                                            {shares[rank] * recipe.orders_per_s, hot, rooms[rank]});
-        accounts[id].name = fmt::format("A{:05}", id);
-        accounts[id].desk = fmt::format("desk-{:02}", own.below(desks));
-        accounts[id].kind = own.chance(hot ? 0.5 : 0.1) ? AccountKind::house : AccountKind::client;
+        firm.rooms[id] = rooms[rank];
+        firm.accounts[id] = funding.open_account(
+            own, firm.traders[id], {shares[rank] * recipe.orders_per_s, hot, rooms[rank]});
+        label(own, firm.accounts[id], id, hot ? 0.5 : 0.1);
     });
-    for (Account& account : accounts) {
-        const bool added = reference.add(std::move(account)).has_value();
-        INVARIANT(added);
-    }
     return firm;
 }
 

@@ -2,7 +2,7 @@
 // has.
 #pragma once
 
-#include "workload/trader.h"
+#include "workload/funding.h"
 
 namespace headroom::workload {
 
@@ -13,13 +13,15 @@ struct Route {
 };
 
 struct Firm {
-    std::vector<Trader> traders;             // By account.
+    std::vector<Trader> traders;  // By account, like the next two.
+    std::vector<Room> rooms;
+    std::vector<Account> accounts;
     std::vector<std::vector<Route>> routes;  // By gateway.
     // In a fragmentation workload the busiest account has no routes, because its flow shifts.
     Route shifting;
 };
 
-// Adds the accounts to `reference`, which holds the market's instruments.
-Firm found_firm(const Recipe& recipe, const Market& market, Reference& reference);
+// `reference` holds the market's instruments.
+Firm found_firm(const Recipe& recipe, const Market& market, const Reference& reference);
 
 }  // namespace headroom::workload

@@ -1,38 +1,36 @@
 #include "workload/funding.h"
 
+#include "base/invariant.h"
 #include "base/parallel.h"
 #include "model/run.h"
 
 namespace headroom::workload {
 namespace {
 
+constexpr std::uint32_t desks = 40;
 constexpr double holdings_mean = 25;
 constexpr std::size_t holdings_max = 200;
 constexpr std::size_t hot_names_min = 60;
 
-// Without repeats, so there may be fewer than `count` in a small market.
-std::vector<InstrumentId> draw_names(Dice& dice, const Market& market, std::size_t count) {
-    std::vector<InstrumentId> names;
-    for (std::size_t tries = 0; names.size() < count && tries < 4 * count; ++tries) {
-        const InstrumentId name = market.draw_instrument(dice);
-        if (std::find(names.begin(), names.end(), name) == names.end()) names.push_back(name);
-    }
-    return names;
-}
+}  // namespace
 
-// Most portfolios are long, some are short and the rest are hedged.
 double draw_long_share(Dice& dice) {
     const double style = dice.fraction();
     if (style < 0.55) return 0.95;
     return style < 0.7 ? 0.1 : 0.5;
 }
 
-std::vector<Position> draw_positions(Dice& dice, const Market& market,
-                                     std::span<const InstrumentId> names, double gross_risk) {
-    const double long_share = draw_long_share(dice);
+std::size_t draw_holding_count(Dice& dice) {
+    const auto wanted = std::lround(holdings_mean * dice.heavy_tailed(0.8));
+    return std::clamp<std::size_t>(wanted, 1, holdings_max);
+}
+
+std::vector<Position> draw_positions(Dice& dice, const Reference& reference,
+                                     std::span<const InstrumentId> names, double gross_risk,
+                                     double long_share) {
     std::vector<Position> positions;
     for (const InstrumentId name : names) {
-        const Contract& contract = market.contract(name);
+        const Contract& contract = reference.contract(name);
         const double risk = gross_risk / static_cast<double>(names.size()) * dice.heavy_tailed(0.8);
         const Quantity lots = std::max<Quantity>(1, std::llround(risk / lot_risk(contract)));
         const bool gains_on_a_rise = dice.chance(long_share);
@@ -44,7 +42,28 @@ std::vector<Position> draw_positions(Dice& dice, const Market& market,
     return positions;
 }
 
-}  // namespace
+double opening_limit(const Account& account, const Reference& reference) {
+    return to_double(model::limit_from_tables(model::opening_portfolio(reference, account)));
+}
+
+void set_limit(Account& account, const Reference& reference, double limit) {
+    account.equity = {};
+    const double margin = -opening_limit(account, reference);
+    account.equity = {std::llround((margin + limit) * 100) * 10'000};
+}
+
+void label(Dice& dice, Account& account, std::uint32_t id, double house_chance) {
+    account.name = fmt::format("A{:05}", id);
+    account.desk = fmt::format("desk-{:02}", dice.below(desks));
+    account.kind = dice.chance(house_chance) ? AccountKind::house : AccountKind::client;
+}
+
+void enrol(std::vector<Account> accounts, Reference& reference) {
+    for (Account& account : accounts) {
+        const bool added = reference.add(std::move(account)).has_value();
+        INVARIANT(added);
+    }
+}
 
 Funding::Funding(const Recipe& recipe, const Market& market, const Reference& reference)
     : recipe_(recipe),
@@ -79,7 +98,7 @@ double Funding::draw_limit(Dice& dice, const Trader& trader, const Appetite& app
 
     const double open = appetite.orders_per_s * trader.lifetime.mean_open_s(recipe_.seconds);
     if (appetite.room == Room::tight) {
-        return std::max(0.5, open * dice.between(0.6, 1.1)) * charges.mean;
+        return std::max(0.5, open * draw_tightness(dice)) * charges.mean;
     }
     // A few cores complete some tens of runs a second, so most accounts see none during the
     // workload, and all their fills stay charged.
@@ -88,16 +107,10 @@ double Funding::draw_limit(Dice& dice, const Trader& trader, const Appetite& app
     return need * dice.spread(1.2, 20);
 }
 
-double Funding::margin_of(const Account& account) const {
-    const model::Portfolio portfolio = model::opening_portfolio(reference_, account);
-    return to_double(account.equity - model::limit_from_tables(portfolio));
-}
-
 Account Funding::open_account(Dice& dice, Trader& trader, const Appetite& appetite) const {
-    const auto wanted = std::lround(holdings_mean * dice.heavy_tailed(0.8));
-    const std::size_t holdings = std::clamp<std::size_t>(wanted, 1, holdings_max);
-    trader.names = draw_names(dice, market_,
-                              std::max(holdings + holdings / 2, appetite.hot ? hot_names_min : 3));
+    const std::size_t holdings = draw_holding_count(dice);
+    trader.names = draw_names(std::max(holdings + holdings / 2, appetite.hot ? hot_names_min : 3),
+                              [&] { return market_.draw_instrument(dice); });
     const double limit = draw_limit(dice, trader, appetite);
 
     // The portfolio's risk against the room that is left. Above about 2.5, a 5% fall takes all the
@@ -107,8 +120,9 @@ Account Funding::open_account(Dice& dice, Trader& trader, const Appetite& appeti
 
     Account account;
     const auto held = std::span(trader.names).first(std::min(holdings, trader.names.size()));
-    account.positions = draw_positions(dice, market_, held, limit * leverage);
-    account.equity = {std::llround((margin_of(account) + limit) * 100) * 10'000};
+    account.positions =
+        draw_positions(dice, reference_, held, limit * leverage, draw_long_share(dice));
+    set_limit(account, reference_, limit);
     return account;
 }
 

@@ -1,7 +1,10 @@
 // Makes the named workloads. docs/benchmarks.md describes what is in them.
 #pragma once
 
-#include "workload/firm.h"
+#include <variant>
+
+#include "workload/day.h"
+#include "workload/peak.h"
 
 namespace headroom::workload {
 
@@ -17,17 +20,12 @@ public:
 
     // One gateway's orders, in time order. Several threads may each make a gateway's at once.
     void orders(std::uint32_t gateway, const OrderSink& sink) const;
-    void ticks(const TickSink& sink) const { market_.ticks(sink); }
+    void ticks(const TickSink& sink) const;
 
 private:
-    [[nodiscard]] std::vector<double> pace_of(Dice& dice) const;
-    [[nodiscard]] double shifting_share(std::uint32_t gateway, std::int64_t time_us) const;
-
     Recipe recipe_;
     Reference reference_;
-    Market market_;
-    Firm firm_;
-    std::vector<double> firm_pace_;  // The bursts that all gateways share, by millisecond.
+    std::variant<Peak, Day> flow_;
 };
 
 }  // namespace headroom::workload

@@ -22,11 +22,6 @@ constexpr double own_volatility_per_scan = 2;
 constexpr double trading_year_us = 252 * 6.5 * 3600 * 1e6;
 constexpr double bid_ask_bounce = 1e-4;
 
-void add(Reference& reference, Instrument instrument) {
-    const bool added = reference.add(std::move(instrument)).has_value();
-    INVARIANT(added);
-}
-
 Instrument draw_underlying(Dice& dice, std::uint32_t rank, const Weights& by_sector) {
     Instrument instrument{.sector = sectors[dice.pick(by_sector)]};
     Contract& contract = instrument.contract;
@@ -59,6 +54,11 @@ Instrument draw_option(Dice& dice, const Instrument& underlying, std::uint32_t n
 
 }  // namespace
 
+void list(Reference& reference, Instrument instrument) {
+    const bool added = reference.add(std::move(instrument)).has_value();
+    INVARIANT(added);
+}
+
 Market::Path::Path(Dice& dice, double volatility, std::int64_t step_us, std::int64_t length_us)
     : steps_per_us_(1 / static_cast<double>(step_us)), steps_(length_us / step_us + 2) {
     const double sigma = volatility * std::sqrt(static_cast<double>(step_us) / trading_year_us);
@@ -77,10 +77,10 @@ double Market::Path::at(std::int64_t time_us) const {
 Market::Market(const Recipe& recipe, Reference& reference)
     : recipe_(recipe), reference_(reference), shock_(recipe) {
     Dice dice(recipe.seed, Stream::instruments);
-    const std::uint32_t underlyings = std::clamp(recipe.accounts / 4, 50U, 3000U);
+    const std::uint32_t underlyings = underlying_count(recipe);
     const Weights by_sector(zipf_shares(sectors.size(), 1, 4));
     for (std::uint32_t rank = 0; rank < underlyings; ++rank) {
-        add(reference, draw_underlying(dice, rank, by_sector));
+        list(reference, draw_underlying(dice, rank, by_sector));
     }
     std::vector<double> shares = zipf_shares(underlyings, 1, 3);
     by_ticks_ = Weights(shares);
@@ -90,7 +90,7 @@ Market::Market(const Recipe& recipe, Reference& reference)
     const double per_option = option_share / (1 - option_share) / optioned_share / options_each;
     for (std::uint32_t rank = 0; rank < optioned; ++rank) {
         for (std::uint32_t number = 0; number < options_each; ++number) {
-            add(reference, draw_option(dice, reference.instruments()[rank], number));
+            list(reference, draw_option(dice, reference.instruments()[rank], number));
             shares.push_back(shares[rank] * per_option);
         }
     }

@@ -51,6 +51,13 @@ private:
     std::vector<Path> own_paths_;
 };
 
+inline std::uint32_t underlying_count(const Recipe& recipe) {
+    return std::clamp(recipe.accounts / 4, 50U, 3000U);
+}
+
+// The instrument must be valid.
+void list(Reference& reference, Instrument instrument);
+
 // To the nearest cent, and at least one.
 inline Price in_cents(double price) {
     return {std::max<std::int64_t>(1, std::llround(price * 100)) * 10'000};

@@ -5,10 +5,10 @@
 namespace headroom::workload {
 
 const std::map<std::string, Kind>& kinds_by_name() {
-    static const std::map<std::string, Kind> kinds{{"peak", Kind::peak},
-                                                   {"fragmentation", Kind::fragmentation},
-                                                   {"shock", Kind::shock},
-                                                   {"chaos", Kind::chaos}};
+    static const std::map<std::string, Kind> kinds{
+        {"peak", Kind::peak},   {"fragmentation", Kind::fragmentation},
+        {"shock", Kind::shock}, {"chaos", Kind::chaos},
+        {"day", Kind::day},     {"tight", Kind::tight}};
     return kinds;
 }
 
@@ -43,6 +43,8 @@ Result<> validate(const Recipe& recipe) {
             return failure("{} must be from {} to {}, not {}", flag, min, max, value);
         }
     }
+    if (recipe.life_speed && recipe.kind != Kind::day)
+        return failure("--life-speed is only for day");
     return {};
 }
 

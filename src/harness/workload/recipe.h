@@ -9,7 +9,7 @@
 
 namespace headroom::workload {
 
-enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos };
+enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos, day, tight };
 
 enum class ShockShape : std::uint8_t {
     market,      // All prices fall within 100 ms.
@@ -34,6 +34,7 @@ struct Recipe {
     double hot_limit_orders = 2000;  // Fragmentation: the busiest account's limit, in mean orders.
     ShockShape shock_shape = ShockShape::market;
     double shock_fall = 0.05;  // Negative for a rise.
+    bool life_speed = false;   // Day: a stretch of it as long as the run, and not all of it.
 
     [[nodiscard]] bool has_shock() const { return kind == Kind::shock || kind == Kind::chaos; }
     [[nodiscard]] std::int64_t length_us() const {

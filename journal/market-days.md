@@ -1,0 +1,60 @@
+# Days shaped like real ones
+
+`shock` moves all names together, and its tight accounts are sized by the product's own charges. The
+product approved 95% of its orders, and 10 to 25% on three days fitted to real markets. A yardstick that
+shares the product's assumptions can't judge it, so `day` and `tight` use only real data and the risk model.
+
+## Sources
+
+Only the parameters below are kept, and none of the data.
+
+| Data | Credit |
+| --- | --- |
+| The 3,000 most traded US stocks on 24 and 27 June and 19 July 2016 | [pystock-data](https://github.com/eliangcs/pystock-data) by Chang-Hung Liang, CC BY-SA 4.0 |
+| 25 markets by the minute on those days, 6 May 2010 and 12 March 2020 | Oanda's quotes, in [FutureSharks/financial-data](https://github.com/FutureSharks/financial-data), GPL 3 |
+| 24,894 BTC/USD orders of 1 May 2015 | Bitstamp's feed, in [obAnalytics](https://github.com/phil8192/ob-analytics) by Philip Stubbings, GPL 2 or later |
+
+## The fits
+
+Lines are least squares on the logarithm of a stock's rank by value traded. A stock's own move is what is
+left after its beta and its sector's median, in units of its usual daily move. Triples are the ordinary day,
+27 June and 24 June. The session is 13:30 to 20:00 UTC.
+
+| What | Measured | Generated |
+| --- | --- | --- |
+| Price | ln = 6.44 - 0.44 ln rank, deviation 0.84 | the same, with 30 added to the rank |
+| Usual move, in basis points | ln = 4.77 + 0.082 ln rank, deviation 0.55 | the same |
+| Beta for each 1% of usual move | mean 0.44 to 0.50, deviation 0.2, down to -0.8 | normal at 0.47, and 0.3% inverse funds |
+| Value traded by the top 1, 100 and 1,000 | 2.1%, 38%, 89% | 1 / (rank + 7): 2%, 43%, 81% |
+| The index's deviation in a session | 0.34%, 1.06%, 1.21%; 3.9% in 2010; 5.1% in 2020 | log-uniform from 0.34% to 5% |
+| Its overnight gap, in those deviations | -2.6 to 0 | normal at -0.9, within -6.5% and 4% |
+| Deviation between sectors | 0.33%, 0.53%, 1.34% | 0.33% x (the index's / 0.34%)^0.7 |
+| Median own move | 0.31, 0.55, 0.71; the 99th percentile is 5 to 7 times that | a normal whose scale is log-normal |
+| Median own gap | 0.13, 0.15, 0.44; the 99th percentile is 10 to 12 times that | the same, with a wider scale |
+| Volatility by half hour, against the day's mean | 2.0 first, 0.7 to 0.8 at noon, 1.1 last | two exponentials, times spells of 20 minutes |
+| Quotes against volatility, as an exponent | 0.69, 0.83, 1.35; 0.18 in 2010 | 0.75, and at most twice the usual rate |
+| The crash of 2010 | 5% in 15 minutes, and mostly back in 8 | 4 to 7%, with time constants of 3.5 and 5 minutes |
+| Futures in a calm session | 0.04% (two-year note) to 1.3% (grain); betas from -0.3 to 1.2 | nine classes |
+| Order size over the mean, at 10, 50, 90 and 99% | 0.05, 0.79, 2.25, 6.1 | ten quantiles, interpolated |
+| Lifetime, the same | 0.13, 8.9, 81 and 1,160 s; a median of 0.28 s if it fills | the same, times the account's own factor |
+
+The data names no traders. So the mix of styles, their bursts, gateways and limits are assumptions, as are
+the rate of news, the sweeps and a scan range of 5.5 usual moves. So are the factors on lifetimes, from 0.002
+for a fast market maker to 1: at the tape's own, 20 s at full rate would leave over 20 million orders open.
+Wild days are far more common among the seeds than in life.
+
+## Choices
+
+- **An account plans bursts, and a gateway writes them out.** Closing and flipping need an account's history,
+  and gateways must be generated apart. Keeping all orders of a full day would take 1.6 GB on every machine
+  that plays a gateway. A burst takes 32 bytes, and its orders follow from it.
+- **Need is found by replay**, not by formula: each account's own orders go through the model's 251 scenarios.
+  Founding a full-size `day` takes about 30 CPU seconds, and `tight` 13; both took under 2 s on 32 cores.
+- **The fragmented account keeps its stated limit**, and its lifetimes are stretched until its true need is
+  85% of that. Shrinking the limit would have given up the 2,000 mean orders.
+- **Lifetimes are not compressed.** The order rate isn't either, and together they set how many are open.
+
+The first fit was too wild. With own moves in proportion to the usual move, a flat day closed with 37
+names beyond 10%, where the real ordinary day had 5 and the other two 62 and 89. Above a usual move of 2% they now
+grow with its square root. The first limits were too easy: an ideal checker approved over 99.6% even in a fall
+of 11%. Portfolios are now larger against the flow, and less is kept for losses.
