@@ -6,6 +6,7 @@
 #include "bench/floor.h"
 #include "bench/prepare.h"
 #include "bench/scratch.h"
+#include "runtime/clock.h"
 
 namespace {
 
@@ -35,7 +36,12 @@ std::string measure(const bench::Stage& stage, bench::CorePlan plan, const Polic
     if (!policy.pinned) std::ranges::fill(plan.check_cpu, bench::any_cpu);
     const sched_param priority{policy.scheduler == SCHED_FIFO ? 1 : 0};
     if (sched_setscheduler(0, policy.scheduler, &priority) != 0) return "not permitted";
-    const auto late_ppm = bench::measure_floor(stage, plan, length);
+    bench::Floor floor(stage);
+    const auto late_ppm =
+        floor.prepare(plan, length, bench::Floor::Seating::everywhere).and_then([&] {
+            floor.begin(runtime::now() + 50ms);
+            return floor.finish();
+        });
     return late_ppm ? fmt::format("{:.0f}", late_ppm->value_or(0)) : late_ppm.error();
 }
 

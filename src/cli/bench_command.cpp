@@ -209,8 +209,10 @@ void add_play(Commands& commands) {
         .add_option("--linger", flags->how.linger_s, "Seconds to stay after the end, for settle")
         ->capture_default_str();
     command
-        .add_option("--floor", flags->how.floor_s, "Seconds to play against an empty check first")
-        ->check(CLI::Range(0.0, 60.0));
+        .add_option("--floor", flags->how.floor_s, "Seconds of the run to time an empty check for")
+        ->check(CLI::Range(0.0, 86'400.0));
+    command.add_option("--floor-cpu", flags->how.floor_cpu, "A core for the empty check alone")
+        ->check(CLI::Range(0, CPU_SETSIZE - 1));
     command.add_option("--cpu", flags->how.cpu, "A core for the check thread alone")
         ->check(CLI::Range(0, CPU_SETSIZE - 1));
     add_choice(command, "--waiting", flags->how.waiting, bench::waitings_by_name(),

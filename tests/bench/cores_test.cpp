@@ -39,6 +39,15 @@ TEST(Cores, ManyGatewaysShareCoresEvenlyAndYield) {
     }
 }
 
+TEST(Cores, TheFloorHasACoreThatNothingElseUses) {
+    const CorePlan plan = plan_for(32, 60);
+    const int cpu = plan.floor_cpu.value_or(any_cpu);
+    EXPECT_GE(cpu, 100);
+    EXPECT_THAT(plan.check_cpu, Not(Contains(cpu)));
+    EXPECT_THAT(plan.service_cpus, Not(Contains(cpu)));
+    EXPECT_THAT(plan.risk_cpus, Not(Contains(cpu)));
+}
+
 TEST(Cores, ThoseThatTakeDeviceInterruptsComeFirst) {
     std::istringstream interrupts(
         "      CPU0  CPU1  CPU3\n"

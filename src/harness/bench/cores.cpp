@@ -54,7 +54,12 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
     plan.waiting = plan.check_cores == gateways ? Waiting::spin : Waiting::yield;
     plan.check_cpu = deal(std::span(cpus).last(plan.check_cores), orders_by_gateway);
     plan.service_cpus.assign(cpus.begin(), cpus.end() - plan.check_cores);
-    plan.risk_cores = std::min(plan.risk_cores, cores - plan.check_cores);
+    plan.floor_cpu.reset();
+    if (plan.service_cpus.size() > 1) {
+        plan.floor_cpu = plan.service_cpus.back();
+        plan.service_cpus.pop_back();
+    }
+    plan.risk_cores = std::min<std::uint32_t>(plan.risk_cores, plan.service_cpus.size());
     plan.risk_cpus.assign(cpus.begin(), cpus.begin() + plan.risk_cores);
     return plan;
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <istream>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,10 +26,11 @@ struct CorePlan {
     Waiting waiting = Waiting::sleep;
     std::vector<int> check_cpu;  // By gateway.
     std::uint32_t check_cores = 0;
+    std::optional<int> floor_cpu = any_cpu;  // None if the check threads leave no core to spare.
     std::uint32_t risk_cores = 0;
     // Empty on a machine too small to divide.
     std::vector<int> risk_cpus;
-    std::vector<int> service_cpus;  // All but the check threads'. Risk runs yield to the services.
+    std::vector<int> service_cpus;  // All the others. Risk runs yield to the services.
 };
 
 // Zero lets the plan choose.
@@ -37,7 +39,7 @@ struct CoreWishes {
     std::uint32_t risk_cores = 0;
 };
 
-// Check threads get the last of `cpus`.
+// Check threads get the last of `cpus`, and the floor the one before.
 CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
                     CoreWishes wishes = {});
 

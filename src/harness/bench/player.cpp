@@ -106,6 +106,7 @@ void Player::play() {
     notice_resumes();
     seat_.ready.set(1);
     wait_for_start();
+    before_playing();
 
     std::uint64_t position = seat_.begun.get();
     if (restarted) position = pass_over(position, now_ns(), true);
@@ -113,6 +114,7 @@ void Player::play() {
         __builtin_prefetch(&orders_[std::min(position + prefetch_ahead, orders_.size() - 1)]);
         Order order = order_at(orders_, position);
         const std::int64_t due_ns = start_ns_ + orders_[position].time_us * 1000;
+        before_waiting(due_ns);
         std::int64_t called_ns = wait_until(due_ns);
         if (due_ns < resumed_ns.load(std::memory_order_relaxed)) [[unlikely]] {
             position = pass_over(position, resumed_ns, false);
@@ -128,6 +130,7 @@ void Player::play() {
         }
         if (++position % backlog_poll_every == 0) poll();
     }
+    after_playing();
 }
 
 void Player::answered(const Order& order, const Answer& answer, std::int64_t called_ns) {

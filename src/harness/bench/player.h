@@ -28,6 +28,12 @@ protected:
     // If it returns nothing, it calls answered() later.
     virtual std::optional<Answer> check(const Order& order, std::int64_t called_ns) = 0;
     virtual void poll() = 0;
+    // For a player that gives up its core at times.
+    virtual void before_playing() {}
+    virtual void before_waiting(std::int64_t /*due_ns*/) {}
+    virtual void after_playing() {}
+
+    std::int64_t wait_until(std::int64_t due_ns);
 
     void answered(const Order& order, const Answer& answer, std::int64_t called_ns);
 
@@ -38,7 +44,6 @@ protected:
 
 private:
     void wait_for_start();
-    std::int64_t wait_until(std::int64_t due_ns);
     std::uint64_t pass_over(std::uint64_t first, std::int64_t until_ns, bool killed);
 
     Board& board_;

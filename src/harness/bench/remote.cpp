@@ -42,10 +42,16 @@ Result<> record_faults(const Path& file, Instant start, history::Recorder& recor
     return {};
 }
 
-Result<> print_floor(const Stage& stage, std::uint32_t gateway, const PlayOptions& how) {
-    const CorePlan plan{.waiting = how.waiting, .check_cpu = std::vector(gateway + 1, how.cpu)};
-    const Duration length(static_cast<std::int64_t>(how.floor_s * 1e9));
-    return measure_floor(stage, plan, length).map([](std::optional<double> late_ppm) {
+Result<> prepare_floor(Floor& floor, std::uint32_t gateway, const PlayOptions& how,
+                       Duration length) {
+    const CorePlan plan{.waiting = how.waiting,
+                        .check_cpu = std::vector(gateway + 1, how.cpu),
+                        .floor_cpu = how.floor_cpu};
+    return floor.prepare(plan, std::min(length, Duration(std::llround(how.floor_s * 1e9))));
+}
+
+Result<> print_floor(Floor& floor) {
+    return floor.finish().map([](std::optional<double> late_ppm) {
         if (late_ppm) fmt::print(stderr, "floor_late_ppm {:.0f}\n", *late_ppm);
     });
 }
@@ -61,17 +67,24 @@ Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how)
     const Stage stage(options.history / fmt::format("stage-{}-{}-{:.0f}", role_name(node.role),
                                                     node.index, options.start_unix_s));
     Board& board = stage.board();
+    std::vector<int> others = allowed_cpus();
+    std::erase(others, how.cpu);
+    Floor floor(stage);
     if (board.start_ns == 0) {
         const auto prepared = prepare(options.source, &stage, node);
         if (!prepared) return tl::unexpected(prepared.error());
         if (node.role == Role::gateway && how.floor_s > 0) {
-            if (auto printed = print_floor(stage, node.index, how); !printed) return printed;
+            run_on(others);
+            const Duration length = prepared->length_us * 1us;
+            if (auto ready = prepare_floor(floor, node.index, how, length); !ready) return ready;
+            std::erase(others, how.floor_cpu);
         }
         const auto& recipe = options.source.recipe;
         board.orders = recipe ? static_cast<std::uint64_t>(recipe->orders_per_s * recipe->seconds)
                               : prepared->orders();
         board.length_us = prepared->length_us;
         board.start_ns = nanos(start_of(options));
+        floor.begin(Instant{Duration(board.start_ns)});
     } else if (std::chrono::abs(start_of(options) - Instant{Duration(board.start_ns)}) > 1s) {
         // The elapsed clock has started again, and the board may have lost its last writes.
         return failure("{} is from before a reboot; move it away", stage.folder().string());
@@ -80,14 +93,12 @@ Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how)
     }
     board.waiting = how.waiting;
     if (node.role == Role::gateway) board.seats[node.index].cpu = how.cpu;
-    std::vector<int> others = allowed_cpus();
-    std::erase(others, how.cpu);
     run_on(others);
 
     const Instant end{Duration(board.start_ns + board.length_us * 1000)};
-    return play(*file, node, stage, end + std::chrono::seconds(how.linger_s)).map([&] {
-        std::filesystem::remove_all(stage.folder());
-    });
+    return play(*file, node, stage, end + std::chrono::seconds(how.linger_s))
+        .and_then([&] { return print_floor(floor); })
+        .map([&] { std::filesystem::remove_all(stage.folder()); });
 }
 
 Result<> settle_remote(RemoteOptions options) {

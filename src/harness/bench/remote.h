@@ -18,8 +18,9 @@ struct PlayOptions {
     unsigned linger_s = 60;  // It stays for so long after the workload's end.
     Waiting waiting = Waiting::sleep;
     int cpu = any_cpu;  // For the check thread alone.
-    double floor_s =
-        0;  // A gateway first plays so much against an empty check, and prints how late.
+    // For so long a gateway also plays against an empty check, and at the end prints how late.
+    double floor_s = 0;
+    int floor_cpu = any_cpu;
 };
 
 // Plays one gateway's, exchange's or the feed's part. Started again with the same history folder, a

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "bench/apart.h"
 #include "bench/facts.h"
 #include "bench/floor.h"
 #include "bench/injector.h"
@@ -17,7 +18,6 @@
 namespace headroom::bench {
 namespace {
 
-constexpr Duration floor_length_max = 5s;
 constexpr Duration start_patience = 600s;
 constexpr Duration settle_patience = 60s;
 constexpr Duration watch_interval = 50ms;
@@ -51,18 +51,27 @@ public:
           recorder_(cluster.file().history_folder),
           injector_(cluster, recorder_) {}
 
-    Result<> perform(LocalFacts facts, Instant began) {
+    Result<> perform(LocalFacts facts, Floor& floor, Instant began) {
         return open()
+            .and_then([&] { return check_gateways_apart(); })
             .and_then([&] {
                 start_ = runtime::now() + 500ms;
                 facts.set_up = start_ - began;
                 recorder_.write(setup_of(cluster_.file(), prepared_, start_));
                 stage_.board().start_ns = nanos(start_);
+                floor.begin(start_);
                 say("Playing {} orders and {} faults over {:.1f} s", prepared_.orders(),
                     prepared_.faults.size(), static_cast<double>(prepared_.length_us) / 1e6);
                 return play();
             })
+            .and_then([&] { return check_gateways_apart(); })
             .and_then([&] { return close(); })
+            .and_then([&](std::uint64_t journal_bytes) {
+                return floor.finish().map([&](std::optional<double> late_ppm) {
+                    facts.floor_late_ppm = late_ppm;
+                    return journal_bytes;
+                });
+            })
             .map([&](std::uint64_t journal_bytes) {
                 recorder_.write_facts(facts_json(options_.source, cluster_.file(),
                                                  prepared_.orders(), journal_bytes, facts));
@@ -77,6 +86,14 @@ private:
             .and_then([&] { return wait_for_seats(&Seat::ready, "ready"); })
             .and_then([&] { return injector_.take_snapshots(prepared_.faults); })
             .and_then([&] { return cluster_.wait_gateways_ready(start_patience); });
+    }
+
+    Result<> check_gateways_apart() {
+        std::vector<int> processes;
+        for (const NodeId gateway : cluster_.file().nodes(Role::gateway)) {
+            processes.push_back(cluster_.pid(node_name(gateway)));
+        }
+        return check_apart(processes, stage_.folder());
     }
 
     Result<> play() {
@@ -154,13 +171,17 @@ Result<> perform_on_cluster(config::ClusterFile& file, const Scratch& scratch, c
     }
     seat_players(stage.board(), facts.plan);
     stage.board().orders = prepared.orders();
+    Floor floor(stage);
+    if (auto ready = floor.prepare(facts.plan, Duration(prepared.length_us * 1000)); !ready) {
+        return ready;
+    }
     const std::vector<int> all_cpus = allowed_cpus();
     run_on(facts.plan.service_cpus);
     auto performed =
         cluster::LocalCluster::create(file, scratch.disk(), with_players(scratch, stage))
             .and_then([&](const auto& cluster) {
                 file = cluster->file();
-                return Performance(*cluster, stage, prepared, options).perform(facts, began);
+                return Performance(*cluster, stage, prepared, options).perform(facts, floor, began);
             });
     run_on(all_cpus);
     return performed;
@@ -182,14 +203,9 @@ Result<bool> run(const RunOptions& options) {
     std::ifstream interrupts("/proc/interrupts");
     sort_by_interrupts(cpus, interrupts);
     const auto plan = [&] { return plan_cores(cpus, prepared->orders_by_gateway, options.cores); };
-    const std::vector<Descriptor> claims = claim_cores(cpus, plan().check_cores);
+    const std::vector<Descriptor> claims = claim_cores(cpus, plan().check_cores + 1);
     LocalFacts facts{plan()};
     facts.plan.waiting = options.waiting.value_or(facts.plan.waiting);
-    const Duration floor_length = std::min(floor_length_max, Duration(prepared->length_us * 1000));
-    say("Timing an empty check for {:.1f} s", seconds_in(floor_length));
-    const auto floor = measure_floor(stage, facts.plan, floor_length);
-    if (!floor) return tl::unexpected(floor.error());
-    facts.floor_late_ppm = *floor;
 
     lay_out(*file, options, *prepared, facts.plan, scratch);
     say("Starting {} processes for {} accounts and {} gateways", file->process_names().size(),
