@@ -1,6 +1,9 @@
 // A gateway that talks to its exchange itself. It sends an order only after an approve, with the
 // token, and passes every report back, which is what frees the order's charge.
 //
+// The cluster's exchange nodes must be adapters that see this connection (docs/clients.md). With
+// the simulated exchanges, the order is refused with no_adapter.
+//
 //     example_own_exchange CLUSTER_FILE GATEWAY_INDEX
 #include <headroom/gateway.h>
 

@@ -33,7 +33,8 @@ public:
 struct GatewayOptions {
     std::string cluster_file;
     std::uint32_t index = 0;
-    // The caller sends approved orders to the exchanges itself, and calls report().
+    // The caller sends approved orders to the exchanges itself, and calls report(). The cluster's
+    // exchange nodes must be adapters that see those orders, or all are refused with no_adapter.
     bool own_exchange_connection = false;
     // Pass the built-in connection's reports to Listener::on_report. The caller must then poll.
     bool deliver_reports = true;
@@ -47,7 +48,8 @@ public:
     Gateway(const Gateway&) = delete;
     Gateway& operator=(const Gateway&) = delete;
 
-    // True while it has fresh prices and a lease from every shard.
+    // True while it has fresh prices and a lease from every shard. In its first second, every
+    // exchange must have answered too.
     [[nodiscard]] bool ready() const;
     [[nodiscard]] bool wait_until_ready(Duration timeout) const;
     [[nodiscard]] Incarnation incarnation() const;

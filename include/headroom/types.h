@@ -132,6 +132,7 @@ enum class Reason : std::uint8_t {
     deadline_passed = 73,
     gateway_down = 74,
     exchange_unreachable = 75,
+    no_adapter = 76,
 };
 
 constexpr Verdict verdict_of(Reason reason) {

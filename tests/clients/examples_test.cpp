@@ -56,9 +56,9 @@ TEST_F(Examples, EmbeddedFromAnInstalledPackage) {
     EXPECT_EQ(run("own/example_embedded cluster.toml 2"), whole_story);
 }
 
-TEST_F(Examples, OwnExchangeConnection) {
-    EXPECT_THAT(run("example_own_exchange cluster.toml 2"),
-                testing::MatchesRegex("approve none\nsent 10 at .*\nacknowledged\nexit 0\n"));
+TEST_F(Examples, OwnExchangeConnectionIsRefusedBesideASimulatedExchange) {
+    EXPECT_EQ(run("example_own_exchange cluster.toml 2"),
+              "refuse-unavailable no_adapter\nexit 1\n");
 }
 
 TEST_F(Examples, CInterface) {

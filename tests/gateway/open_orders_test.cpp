@@ -138,5 +138,48 @@ TEST_F(Books, FillsFarBeyondTheirOrdersNeverWrapIntoFreeBudget) {
     }
 }
 
+TEST_F(Books, AFillAfterAnOrdersEndIsUseAtItsOwnTokensCharge) {
+    const Token cancelled = approve(desk.order(10));
+    report(cancelled, ReportKind::cancelled);
+    report(cancelled, ReportKind::fill, 7);
+    EXPECT_EQ(used(), 7 * cancelled.unit_charge.micros);
+
+    const Token filled = approve(desk.order(10));
+    report(filled, ReportKind::fill, 10);
+    report(filled, ReportKind::fill, 3);
+    EXPECT_EQ(used(), 20 * filled.unit_charge.micros);
+}
+
+TEST_F(Books, SoIsOneUnderEitherTokenThatAnAmendLeftBehind) {
+    const Token old = approve(desk.order(10));
+    const Token taken = amend(old, 10, 10, 103);
+    report(taken, ReportKind::amended);
+    const Token rejected = amend(taken, 10, 10, 106);
+    report(rejected, ReportKind::amend_rejected);
+    report(old, ReportKind::fill, 2);
+    report(rejected, ReportKind::fill, 3);
+    report(taken, ReportKind::cancelled);
+    EXPECT_EQ(used(), 2 * old.unit_charge.micros + 3 * rejected.unit_charge.micros);
+}
+
+TEST_F(Books, AFillOfAForgottenOrderIsNotPassedOver) {
+    std::vector<Token> tokens(3);
+    for (Token& token : tokens) report(token = approve(desk.order(1)), ReportKind::cancelled);
+    EXPECT_FALSE(orders.on_report({.token = tokens[0], .quantity = 1}));
+    EXPECT_TRUE(orders.on_report({.token = tokens[0], .kind = ReportKind::cancelled}));
+    EXPECT_TRUE(orders.on_report({.token = tokens[1], .quantity = 1}));
+}
+
+TEST_F(Books, ALateFillTakesBackTheClosableQuantityThatItsCancelReturned) {
+    orders.add(1, {.quantity = 10, .side = Side::sell, .closes = true});
+    report({Desk::life, 1}, ReportKind::cancelled);
+    report({Desk::life, 1}, ReportKind::fill, 4);
+    std::vector<ClosingUsage> usage;
+    closings.take_usage(0, usage);
+    ASSERT_EQ(usage.size(), 1U);
+    EXPECT_EQ(usage[0].key.side, Side::sell);
+    EXPECT_EQ(usage[0].returned, 6);
+}
+
 }  // namespace
 }  // namespace headroom::gateway

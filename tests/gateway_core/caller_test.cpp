@@ -121,5 +121,49 @@ TEST_F(Caller, ReportsThatAreNeverPolledStopOrdersAndNoneIsLost) {
     approve(order(roomy, 1));
 }
 
+// No ledger would hear of the fills, and a restart would forget them.
+TEST_F(Caller, AnOwnConnectionWithNoAdapterApprovesNothing) {
+    has_adapter = false;
+    start(/*own_exchange_connection=*/true);
+    EXPECT_EQ(checker().check(order(roomy, 10)).reason, Reason::no_adapter);
+    ASSERT_FALSE(cluster->alerts().empty());
+    EXPECT_NE(cluster->alerts()[0].find("no adapter"), std::string::npos);
+}
+
+TEST_F(Caller, AnOwnConnectionStopsWhileItsAdapterIsAway) {
+    start(/*own_exchange_connection=*/true);
+    world().pause({Role::exchange, 0});
+    run_for(600ms);
+    EXPECT_EQ(checker().check(order(roomy, 10)).reason, Reason::no_adapter);
+    world().resume({Role::exchange, 0});
+    run_for(300ms);
+    approve(order(roomy, 10));
+}
+
+TEST_F(Caller, AFillAfterItsCancelIsNotSpentAgain) {
+    start(/*own_exchange_connection=*/true);
+    ASSERT_FALSE(checker().submit(order(tight, 100), 1s));
+    for (int turn = 0; turn < 100; ++turn, run_for(1ms)) checker().poll(*this);
+    ASSERT_EQ(last.reason, Reason::none);
+    report(last.token, ReportKind::cancelled);
+    run_for(50ms);
+    report(last.token, ReportKind::fill, 100);
+    run_for(50ms);
+    if (const auto answer = checker().submit(order(tight, 100), 100ms)) last = *answer;
+    for (int turn = 0; turn < 200; ++turn, run_for(1ms)) checker().poll(*this);
+    EXPECT_EQ(last.reason, Reason::no_headroom);
+}
+
+TEST_F(Caller, AFillThatCannotBeChargedEndsTheIncarnation) {
+    start(/*own_exchange_connection=*/true);
+    Token token = approve(order(roomy, 10));
+    token.serial += 100;
+    report(token, ReportKind::fill, 1);
+    run_for(500ms);
+    EXPECT_EQ(checker().check(order(roomy, 10)).reason, Reason::stale_connection);
+    connect();
+    approve(order(roomy, 10));
+}
+
 }  // namespace
 }  // namespace headroom::sim

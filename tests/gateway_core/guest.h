@@ -31,6 +31,7 @@ protected:
         memory_.resize(size / sizeof(Line) + 1);
         const auto ring =
             gateway::Ring::attach(std::as_writable_bytes(std::span(memory_)).first(size));
+        if (own_exchange_connection && has_adapter) pose_as_adapters();
         world().add(node, [=, this](Host& host) {
             auto made = std::make_unique<gateway::Core>(
                 host, cluster->settings(), cluster->firm(), ring.value(),
@@ -39,7 +40,7 @@ protected:
             core = made.get();
             return made;
         });
-        run_for(1s);
+        run_for(has_adapter ? 1s : 2s);
         ASSERT_TRUE(core->board().ready(world().clock(node)));
         connect();
     }
@@ -68,6 +69,16 @@ protected:
     }
 
 private:
+    void pose_as_adapters() {
+        world().on_send = [this](NodeId from, NodeId to, Frame frame) {
+            if (frame.type != ExchangePong::type || to != node) return true;
+            ExchangePong pong = wire::decode<ExchangePong>(frame.body).value();
+            if (std::exchange(pong.sees_own_connections, 1) != 0) return true;
+            world().host(from).send(to, pong);
+            return false;
+        };
+    }
+
     struct alignas(64) Line {
         std::array<std::byte, 64> bytes{};
     };
@@ -78,6 +89,7 @@ private:
 
 protected:
     Blueprint blueprint;
+    bool has_adapter = true;
     std::optional<Cluster> cluster;
     gateway::Core* core = nullptr;
     Connection connection;

@@ -34,7 +34,7 @@ BLOCKS = ("unknown_account", "unknown_instrument", "invalid_order", "no_headroom
           "message_rate", "not_permitted", "no_price")
 REFUSALS = ("budget_elsewhere", "lease_expired", "prices_stale", "price_move", "recalled",
             "journal_behind", "too_many_orders", "stale_connection", "id_too_old",
-            "deadline_passed", "gateway_down")
+            "deadline_passed", "gateway_down", "exchange_unreachable", "no_adapter")
 
 # Each request's price ends in a number of its own, its tag. That finds the request again in any
 # record, whichever protocol carried it and whether or not it was ever answered.

@@ -186,5 +186,48 @@ TEST_F(Orders, AShortSaleStaysOneThroughAmendsARestartAndItsLoginsClosing) {
         EXPECT_EQ(drops_[0][index].short_sale, ShortSale::exempt);
 }
 
+TEST_F(Orders, OneThatHasExpiredIsRejectedUnlessItHadArrivedBefore) {
+    std::vector requests{order(1, 5), order(2, 5), order(3, 5), order(4, 5), amend(5, 1, 9)};
+    requests[0].expires = expiry_at(now_ + 2ms);
+    requests[1].expires = requests[4].expires = expiry_at(now_);
+    requests[2].expires = withdrawn;
+    requests[3].expires = expiry_at(now_ + 1h);
+    request(requests);
+    requests[0].expires = withdrawn;
+    tell(gateway, OrderBatch{login, 0, 0, requests});
+    run_for(1s);
+    EXPECT_EQ(new_reports(),
+              (Lines{"rejected 2 x5", "rejected 3 x5", "rejected 4 x5", "amend_rejected 5 x9"}));
+    EXPECT_EQ(control().open_orders, 1);
+}
+
+TEST(Expiry, HoldsAcrossTheWrapOfItsMilliseconds) {
+    const Instant wrap{1ms * (std::int64_t{1} << 32)};
+    for (const Duration ahead : {0ms, 1ms, 2ms, 300ms}) {
+        EXPECT_FALSE(has_expired(expiry_at(wrap + ahead), wrap - 100ms, 1s));
+        EXPECT_TRUE(has_expired(expiry_at(wrap + ahead), wrap + ahead, 1s));
+    }
+}
+
+TEST_F(Orders, OvertradingShowsOnTheReportsAndTheDropCopyUntilTheLoginIsClosed) {
+    control({.action = ExchangeAction::set_mischief, .overtrading = {1, 1}});
+    request({order(1, 1), cancel(1)});
+    run_for(30ms);
+    request({order(2, 1, {Fate::fill, 0, 1})});
+    run_for(30ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancelled 1 x1", "fill 1 x1", "fill 2 x1", "fill 2 x1"}));
+    request({order(3, 1), cancel(3)});
+    tell(ledger, CloseLogin{0, login, 3});
+    run_for(30ms);
+    EXPECT_EQ(new_drops(), (Lines{"fill 1 x1", "fill 2 x1", "fill 2 x1", "login_closed 0 x0"}));
+}
+
+TEST_F(Orders, AStoredControlWithoutOvertradingIsCarriedOut) {
+    request({order(1, 1)});
+    const Buffer stored = wire::encode(ExchangeControl{.action = ExchangeAction::cancel_all});
+    exchange_->on_message(now_, {Role::tool, 1}, {ExchangeControl::type, Bytes(stored).first(64)});
+    EXPECT_EQ(control().open_orders, 0);
+}
+
 }  // namespace
 }  // namespace headroom::venue

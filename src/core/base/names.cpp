@@ -43,6 +43,7 @@ std::string_view name_of(Reason reason) {
         case Reason::deadline_passed: return "deadline_passed";
         case Reason::gateway_down: return "gateway_down";
         case Reason::exchange_unreachable: return "exchange_unreachable";
+        case Reason::no_adapter: return "no_adapter";
     }
     // clang-format on
     return "unknown";

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/huge_pages.h"
+#include "gateway/values.h"
 #include "model/charge.h"
 #include "protocol/budget.h"
 
@@ -65,7 +66,10 @@ struct alignas(64) ShardLine {
 
 struct Board {
     Board(const Topology& topology, std::size_t accounts_max, std::size_t instruments_max)
-        : accounts(accounts_max), instruments(instruments_max), shards(topology.shards) {
+        : accounts(accounts_max),
+          instruments(instruments_max),
+          shards(topology.shards),
+          values(instruments_max) {
         for (std::uint32_t id = 0; id < accounts_max; ++id) {
             accounts[id].shard = topology.shard_of(AccountId{id});
         }
@@ -81,11 +85,16 @@ struct Board {
     std::atomic<Instant> prices_until{};
     std::atomic<Reason> overload{Reason::none};
     std::atomic<std::uint32_t> retry_after_us{0};
+    std::atomic<std::uint32_t> unreachable{0};  // One bit for each exchange.
+    Reason when_unreachable = Reason::exchange_unreachable;
+    std::atomic<bool> exchanges_tried{false};
+    std::atomic<bool> foreign_cancels_full{false};
+    Values values;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
 
     [[nodiscard]] bool ready(Instant now) const {
-        return now < prices_until.load() &&
+        return now < prices_until.load() && exchanges_tried.load() &&
                std::all_of(shards.begin(), shards.end(),
                            [&](const ShardLine& shard) { return now < shard.lease_until.load(); });
     }

@@ -183,6 +183,7 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
 
 bool Checker::cancel(const Token& token, AccountId account) {
     if (!ring_.has_room(waiting_.capacity() + 1)) return false;
+    if (token.incarnation != announced_ && board_.foreign_cancels_full.load()) return false;
     ring_.push({.incarnation = token.incarnation,
                 .unit_charge = token.unit_charge,
                 .related = token.serial,

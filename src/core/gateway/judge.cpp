@@ -61,13 +61,13 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
     const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
     priced_by_ = quote;
-    const double mark_size = std::abs(quote.mark);
 
     answer.worst_price = order.price;
     if (order.price == market_price) {
-        if (!(mark_size > 0 && mark_size <= price_max)) return Reason::no_price;
-        const double collar = market_collar_ * mark_size * sign_of(order.side);
-        answer.worst_price = price_near(quote.mark + collar);
+        const double value = market_value(order);
+        if (!(std::abs(value) > 0 && std::abs(value) <= price_max)) return Reason::no_price;
+        const double collar = market_collar_ * std::abs(value) * sign_of(order.side);
+        answer.worst_price = price_near(value + collar);
     }
     answer.token.unit_charge =
         model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
@@ -81,16 +81,32 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     return rule != Reason::none && clock_() >= lease_until ? Reason::lease_expired : rule;
 }
 
+// A mark is on the order's safe side of the value. It stands in for it where that costs less than
+// half of the collar, as for stocks and futures, which spares them two cache lines.
+double Judge::market_value(const Order& order) const {
+    const auto& quotes = board_.instruments[raw(order.instrument)].quotes;
+    const double band =
+        quotes[raw(Side::sell)].load(relaxed).mark - quotes[raw(Side::buy)].load(relaxed).mark;
+    const bool is_narrow = 2 * std::abs(band) < market_collar_ * std::abs(priced_by_.mark);
+    return is_narrow ? priced_by_.mark : board_.values.of(order.instrument);
+}
+
+// What is within the collar of its side's mark is within that of the value too.
+bool Judge::is_beyond_collar(const Order& order, double collar) const {
+    const auto is_beyond = [&](double value) {
+        return through_market(order.side, order.price, value) > collar * std::abs(value);
+    };
+    return order.price != market_price && is_beyond(priced_by_.mark) &&
+           is_beyond(board_.values.of(order.instrument));
+}
+
 Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts) {
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
     const ShardLine& shard = board_.shards[line.shard];
     const double mark_size = std::abs(priced_by_.mark);
     if (instrument.restricted.load(relaxed) >> line.shard & 1) return Reason::restricted;
     const double collar = shard.price_collar.load(relaxed);
-    if (collar != 0 && order.price != market_price &&
-        through_market(order.side, order.price, priced_by_.mark) > collar * mark_size) {
-        return Reason::price_collar;
-    }
+    if (collar != 0 && is_beyond_collar(order, collar)) return Reason::price_collar;
     const double lot_value =
         std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier;
     const Reason size = check_size(shard, order, lot_value);
@@ -128,12 +144,7 @@ Reason Judge::spend(const Order& order, Answer& answer) {
     const bool short_of_money = reason == Reason::no_headroom || reason == Reason::deficit ||
                                 reason == Reason::budget_elsewhere || reason == Reason::price_move;
     if (!order.closes || !short_of_money || order.replaces.token.serial != 0) return reason;
-    const double mark =
-        board_.instruments[raw(order.instrument)].quotes[raw(order.side)].load(relaxed).mark;
-    if (order.price != market_price &&
-        through_market(order.side, order.price, mark) > market_collar_ * std::abs(mark)) {
-        return reason;
-    }
+    if (is_beyond_collar(order, market_collar_)) return reason;
     return spend_closable(line, order, answer);
 }
 
@@ -208,6 +219,10 @@ Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& 
     if (now >= lease_until) return Reason::lease_expired;
     if (shard.killed.load(acquire)) return Reason::kill_switch;
     if (now >= prices_until) return Reason::prices_stale;
+    const std::uint32_t unreachable = board_.unreachable.load(acquire);
+    if (unreachable != 0 && (unreachable >> topology_.exchange_of(order.instrument) & 1) != 0) {
+        return board_.when_unreachable;
+    }
     return board_.overload.load(relaxed);
 }
 

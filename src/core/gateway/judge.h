@@ -12,7 +12,10 @@ using Clock = std::function<Instant()>;
 class Judge {
 public:
     Judge(Board& board, const Settings& settings, const Clock& clock)
-        : board_(board), clock_(clock), market_collar_(settings.market_collar) {}
+        : board_(board),
+          clock_(clock),
+          market_collar_(settings.market_collar),
+          topology_(settings.topology) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
     // Only the first look at an order `counts` for the duplicate and rate rules.
@@ -23,6 +26,8 @@ public:
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
 
 private:
+    [[nodiscard]] double market_value(const Order& order) const;
+    [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
     Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
     Reason count_order(AccountLine& line, const ShardLine& shard, const Order& order);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
@@ -35,6 +40,7 @@ private:
     const Clock& clock_;
     double market_collar_;
     model::SideQuote priced_by_;
+    Topology topology_;
 };
 
 }  // namespace headroom::gateway

@@ -11,6 +11,8 @@ constexpr std::uint64_t purses_ahead = 12;
 constexpr std::uint64_t open_orders_per_ring_record = 2;
 // Rises shrink as their orders end, so they are counted again even if prices stand still.
 constexpr Duration sweep_again_after = 100ms;
+// It is not called ready before the exchanges have answered, or a first order would be refused.
+constexpr Duration first_answer_wait = 1s;
 
 }  // namespace
 
@@ -25,12 +27,15 @@ Life::Life(Surroundings& around, Incarnation incarnation)
       recorder_(around.host, around.settings, incarnation, around.ring, around.board,
                 around.counts),
       router_(around.host, around.settings, incarnation),
+      watch_(around.host, around.settings, around.own_exchange_connection),
       next_position_(around.ring.tail()) {
     const Incarnation predecessor = around.ring.hand_to(incarnation);
     for (std::uint32_t shard = 0; shard < around.settings.topology.shards; ++shard) {
         links_.emplace_back(around.host, around.settings, shard, incarnation, predecessor, purses_,
                             closings_);
     }
+    around.board.unreachable.store(UINT32_MAX);
+    around.board.exchanges_tried.store(false);
     around.board.incarnation.store(incarnation);
 }
 
@@ -46,6 +51,10 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     if (recorder_.on_message(now, from, frame)) return;
     host.dispatch<ReportBatch>(frame, [&](const ReportBatch& batch) {
         on_reports(now, router_.on_reports(now, from, batch));
+    });
+    host.dispatch<ExchangePong>(frame, [&](const ExchangePong& pong) {
+        watch_.on_pong(now, from, pong);
+        publish_routes(now);
     });
     host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
         if (is_ours(update) && links_[update.shard].accept(now, update)) on_update(now, update);
@@ -68,6 +77,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
                                       update.journal_index));
     }
     for (const Rules& rules : update.rules) market.apply(update.shard, rules);
+    bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
     market.guard().begin_rebase(update.shard, update.prices, update.lean, market.prices());
     for (const ClosingGrant& grant : update.closings) {
         if (is_known(grant.key.account)) closings_.on_grant(now, grant);
@@ -77,11 +87,13 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         board.accounts[raw(account)].terms.store(terms);
         if (terms.stop == Reason::none) continue;
         purses_.refresh(account);
+        kills = kills || terms.stop == Reason::kill_switch;
         if (terms.stop == Reason::recalled || terms.stop == Reason::kill_switch) {
             closings_.withdraw(account);
         }
     }
     market.guard().end_rebase(update.shard);
+    if (kills) withdraw_killed(now);
     if (update.sequence == 0) {
         // Between sessions a run may have completed without waiting for us, and may no longer
         // certify what we were granted.
@@ -90,10 +102,49 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const Budget& budget : update.budgets) {
         if (is_known(budget.account)) purses_.on_budget(budget);
     }
+    if (update.lease_renewed != Instant{}) {
+        watch_.on_lease(now, update.shard, update.lease_renewed);
+        publish_routes(now);
+    }
     const ShardLink& link = links_[update.shard];
     publish(board.shards[update.shard].lease_until, link.lease_until());
     if (update.lease_renewed == Instant{}) return;
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
+}
+
+void Life::withdraw_killed(Instant now) {
+    router_.withdraw([this](AccountId account) { return is_killed(account); });
+    for (auto& [serial, request] : held_) {
+        if (is_killed(request.account)) request.expires = withdrawn;
+    }
+    look_for_kills_until_ = now + order_age_max(around_.settings);
+}
+
+bool Life::is_killed(AccountId account) const {
+    const AccountLine& line = around_.board.accounts[raw(account)];
+    return line.terms.load().stop == Reason::kill_switch ||
+           around_.board.shards[line.shard].killed.load();
+}
+
+std::uint32_t Life::expiry_of(const RingRecord& approval) const {
+    // Only an approval from about the time of a kill can have missed it. For the others, a look
+    // would take the account's line from the check thread for nothing.
+    if (approval.decided < look_for_kills_until_ && is_killed(approval.account)) return withdrawn;
+    const Settings& settings = around_.settings;
+    const bool held = approval.entry == Entry::held_approval;
+    return watch_.expiry(settings.topology.shard_of(approval.account),
+                         settings.topology.exchange_of(approval.instrument), approval.decided,
+                         order_age_max(settings) + (held ? settings.answer_deadline : Duration{}));
+}
+
+void Life::publish_routes(Instant now) {
+    const std::uint32_t unreachable = watch_.unreachable(now) | router_.behind();
+    Board& board = around_.board;
+    publish(board.unreachable, unreachable);
+    publish(board.foreign_cancels_full, router_.any_full());
+    if (began_at_ == Instant{}) began_at_ = now;
+    if (unreachable == 0 || now - began_at_ > first_answer_wait)
+        publish(board.exchanges_tried, true);
 }
 
 bool Life::read_ring(Instant now) {
@@ -167,9 +218,9 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
         orders_.add_unfitting_amend(serial, record);
     }
     if (record.entry == Entry::held_approval) {
-        held_.emplace(serial, Router::request_for(serial, record));
+        held_.emplace(serial, Router::request_for(serial, record, expiry_of(record)));
     } else if (!around_.own_exchange_connection) {
-        router_.route(serial, record);
+        router_.route(serial, record, expiry_of(record));
     }
 }
 
@@ -211,11 +262,7 @@ void Life::on_cancel(std::uint64_t serial) {
     const OpenOrder* order = orders_.find(serial);
     if (order == nullptr || around_.own_exchange_connection) return;
     for (const std::uint64_t token : orders_.serials_of(serial)) {
-        if (token == 0) continue;
-        router_.route({.serial = token,
-                       .account = order->account,
-                       .instrument = order->instrument,
-                       .kind = RequestKind::cancel});
+        if (token != 0) router_.route_cancel(token, order->account, order->instrument);
     }
 }
 
@@ -251,7 +298,14 @@ void Life::on_report(const Report& report) {
         if (foreign_cancels_.is_outcome(report)) deliver(report);
         return;
     }
-    orders_.on_report(report);
+    if (!orders_.on_report(report) && !std::exchange(lost_count_, true)) {
+        // The ledger's books are whole, and take over from those of an incarnation that has ended.
+        around_.board.overload.store(Reason::stale_connection);
+        around_.host.log(Severity::alert,
+                         fmt::format("a fill of {} came for serial {}, which is no order that this "
+                                     "gateway remembers; its incarnation ends",
+                                     report.quantity, report.token.serial));
+    }
     recorder_.add(report);
     deliver(report);
 }
@@ -280,10 +334,12 @@ void Life::flush(Instant now) {
     purses_.refresh_in_turn(now);
     closings_.expire(now);
     remark(now);
+    watch_.ping(now);
     for (ShardLink& link : links_) around_.counts.refill_messages += link.flush(now) ? 1 : 0;
     // Only a shard that knows this incarnation would close its logins after its death.
     if (known_to_a_shard_ && !around_.own_exchange_connection) router_.flush(now);
     recorder_.flush(now, next_position_);
+    publish_routes(now);
 
     Reason overload = Reason::none;
     // Reports that the caller has not polled count too, or they would pile up all day.
@@ -293,7 +349,7 @@ void Life::flush(Instant now) {
     if (recorder_.backlog(now) > around_.settings.unsaved_age_max) {
         overload = Reason::journal_behind;
     }
-    publish(around_.board.overload, overload);
+    if (!lost_count_) publish(around_.board.overload, overload);
 }
 
 GatewayView Life::view(Instant now, bool with_accounts) const {

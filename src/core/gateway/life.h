@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "gateway/exchange_watch.h"
 #include "gateway/foreign_cancels.h"
 #include "gateway/market.h"
 #include "gateway/recorder.h"
@@ -37,9 +38,9 @@ public:
     bool read_ring(Instant now);
     void flush(Instant now);
 
-    // The cluster has given this incarnation up.
+    // The cluster has given this incarnation up, or must.
     [[nodiscard]] bool ended() const {
-        return told_dead_ || recorder_.sealed() || router_.closed();
+        return told_dead_ || recorder_.sealed() || router_.closed() || lost_count_;
     }
     [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
 
@@ -58,6 +59,10 @@ private:
     void deliver(const Report& report);
     void on_update(Instant now, const BudgetUpdate& update);
     void remark(Instant now);
+    void withdraw_killed(Instant now);
+    [[nodiscard]] bool is_killed(AccountId account) const;
+    [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval) const;
+    void publish_routes(Instant now);
 
     Surroundings& around_;
     const Incarnation incarnation_;
@@ -67,6 +72,7 @@ private:
     Remarker remarker_;
     Recorder recorder_;
     Router router_;
+    ExchangeWatch watch_;
     ForeignCancels foreign_cancels_;
     std::deque<ShardLink> links_;
     boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;  // By serial, until released.
@@ -74,8 +80,11 @@ private:
     std::uint64_t next_position_;
     std::uint64_t read_this_turn_ = 0;
     Instant swept_at_;
+    Instant began_at_;
+    Instant look_for_kills_until_;
     bool known_to_a_shard_ = false;
     bool told_dead_ = false;
+    bool lost_count_ = false;  // A fill came that it can't charge to any account.
 };
 
 }  // namespace headroom::gateway

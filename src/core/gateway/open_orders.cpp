@@ -50,10 +50,20 @@ void OpenOrders::add_unfitting_amend(std::uint64_t serial, const RingRecord& app
     unfitting_.emplace(serial, approval.related);
 }
 
-void OpenOrders::on_report(const Report& report) {
+bool OpenOrders::on_report(const Report& report) {
+    const Place place = by_serial_.find(report.token.serial);
+    if (place != SerialMap::none) {
+        on_open_report(place, report);
+    } else if (report.kind == ReportKind::fill && report.quantity > 0) {
+        const EndedOrders::Entry* ended = ended_.find(report.token.serial);
+        if (ended == nullptr) return false;
+        owe(ended->key(), ended->unit_charge, report.quantity);
+    }
+    return true;
+}
+
+void OpenOrders::on_open_report(Place place, const Report& report) {
     const std::uint64_t serial = report.token.serial;
-    const Place place = by_serial_.find(serial);
-    if (place == SerialMap::none) return;
     OpenOrder& order = places_[place];
     const bool refused =
         report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
@@ -72,13 +82,16 @@ void OpenOrders::on_report(const Report& report) {
     if (ended || order.open() == 0) end(place, serial);
 }
 
-// The ledger will absorb all that the fill says, so whatever was not open is a debt.
 void OpenOrders::on_fill(OpenOrder& order, Quantity quantity) {
     const Quantity within = std::min(quantity, order.open());
     order.filled += static_cast<std::int32_t>(within);
-    if (within == quantity) return;
-    const Money absorbed = times(order.unit_charge, quantity).value_or(money_max);
-    purses_.release(order.account, order.cost_of(within) - absorbed);
+    if (within < quantity) owe(order.key(), order.unit_charge, quantity - within);
+}
+
+// The ledger will absorb all that a fill says, so whatever was not open is a debt.
+void OpenOrders::owe(const ClosingKey& key, Money unit_charge, Quantity quantity) {
+    if (unit_charge == Money{}) return closings_.give_back(key, -quantity);
+    purses_.release(key.account, Money{} - times(unit_charge, quantity).value_or(money_max));
 }
 
 void OpenOrders::settle_amend(Place place, bool accepted) {
@@ -88,6 +101,8 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
     by_serial_.erase(accepted ? amend.replaces : amend.serial);
     OpenOrder& order = places_[place];
     order.amending = false;
+    ended_.add(accepted ? amend.replaces : amend.serial,
+               accepted ? order.unit_charge : amend.unit_charge, order.key());
     if (accepted) {
         give_back_closable(order);
         order.unit_charge = amend.unit_charge;
@@ -119,6 +134,7 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
     give_back_closable(order);
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
+    ended_.add(serial, order.unit_charge, order.key());
     order.unit_charge = {};
     places_.remove(place);
 }

@@ -9,6 +9,7 @@
 #include "base/serial_map.h"
 #include "base/slab.h"
 #include "gateway/closings.h"
+#include "gateway/ended_orders.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
@@ -25,6 +26,7 @@ struct alignas(32) OpenOrder {
     std::int32_t filled = 0;
 
     [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }
+    [[nodiscard]] ClosingKey key() const { return {account, instrument, side}; }
     // The check has already refused any order for which this would overflow.
     [[nodiscard]] Money cost_of(Quantity lots) const { return {unit_charge.micros * lots}; }
 };
@@ -35,9 +37,9 @@ public:
     using Place = SerialMap::Place;
     static constexpr std::size_t prefetch_reports_max = 64;
 
-    // Memory for `expected` orders is taken at once.
+    // Memory for `expected` orders is taken at once. Half as many are remembered after their end.
     OpenOrders(Purses& purses, Closings& closings, std::size_t expected)
-        : purses_(purses), closings_(closings), places_(expected) {
+        : purses_(purses), closings_(closings), places_(expected), ended_(expected / 2) {
         by_serial_.reserve(2 * expected);
     }
 
@@ -48,8 +50,9 @@ public:
     // For an amend that doesn't fit, but that the caller may have sent all the same. It holds its
     // whole charge as an order of its own, and ends the one that it replaces if it takes effect.
     void add_unfitting_amend(std::uint64_t serial, const RingRecord& approval);
-    // A report on an order that has ended is ignored.
-    void on_report(const Report& report);
+    // Every fill is use, also one beyond its order or after its end. False for a fill whose order
+    // it doesn't remember: these books are then wrong for good.
+    bool on_report(const Report& report);
 
     // Starts loading all that these reports will touch, so that the cache misses overlap.
     void prefetch(std::span<const Report> reports) const;
@@ -74,7 +77,9 @@ private:
         std::int32_t quantity = 0;
     };
 
+    void on_open_report(Place place, const Report& report);
     void on_fill(OpenOrder& order, Quantity quantity);
+    void owe(const ClosingKey& key, Money unit_charge, Quantity quantity);
     void settle_amend(Place place, bool accepted);
     void take_over(OpenOrder& order, std::uint64_t replaced_serial);
     void end(Place place, std::uint64_t serial);
@@ -84,6 +89,7 @@ private:
     Closings& closings_;
     Slab<OpenOrder> places_;
     SerialMap by_serial_;
+    EndedOrders ended_;
     boost::unordered_flat_map<Place, Amend> amends_;
     // The serial that each unfitting amend replaces, until the exchange has answered it.
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;

@@ -10,6 +10,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
     for (const InstrumentId id : requoted_) {
         const Contract& contract = reference.contract(id);
         board_.instruments[raw(id)].multiplier = contract.multiplier;
+        board_.values.add(id, contract, prices[raw(contract.underlying)]);
         groups_.push_back(static_cast<std::uint8_t>(price_group_of(id, contract.sector)));
         for (Shard& shard : shards_) {
             shard.watched.push_back({contract.opening_price, !contract.is_option()});
@@ -24,6 +25,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
 void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId underlying : changed) {
         if (raw(underlying) >= groups_.size()) continue;
+        board_.values.set_price(underlying, prices[raw(underlying)]);
         for (Shard& shard : shards_) measure(shard, underlying, prices[raw(underlying)]);
     }
     for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) publish_breaches(shard, false);

@@ -8,7 +8,8 @@ constexpr Duration confirm_within = 10ms;
 
 }  // namespace
 
-OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approval) {
+OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approval,
+                                 std::uint32_t expires) {
     return {.serial = serial,
             .replaces = approval.related,
             .unit_charge = approval.unit_charge,
@@ -22,8 +23,58 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
             .kind = approval.related == 0 ? RequestKind::order : RequestKind::amend,
             .side = approval.side,
             .is_market = approval.is_market,
-            .short_sale = approval.short_sale};
+            .short_sale = approval.short_sale,
+            .expires = expires};
 }
+
+// A caller may repeat a cancel for as long as an exchange is away.
+void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument) {
+    Login& login = logins_[topology_.exchange_of(instrument)];
+    if (login.overdue() && !login.cancels.insert(serial).second) return;
+    login.requests.push({.serial = serial,
+                         .account = account,
+                         .instrument = instrument,
+                         .kind = RequestKind::cancel});
+}
+
+void Router::withdraw(const std::function<bool(AccountId)>& is_stopped) {
+    for (Login& login : logins_) {
+        for (OrderRequest& request : login.requests.unconfirmed()) {
+            if (request.kind <= RequestKind::amend && is_stopped(request.account)) {
+                request.expires = withdrawn;
+            }
+        }
+    }
+}
+
+// Their expiry would do, but for an exchange whose clock has started again.
+void Router::withdraw_stale(Instant now, Login& login) const {
+    StreamSender<OrderRequest>& requests = login.requests;
+    auto& lengths = login.lengths;
+    if (lengths.empty() || lengths.back().second < requests.end()) {
+        lengths.emplace_back(now, requests.end());
+    }
+    for (; !lengths.empty(); lengths.pop_front()) {
+        const auto [reached_at, length] = lengths.front();
+        if (length > requests.first() && now - reached_at < age_max_) break;
+        for (auto next = std::max(login.withdrawn_before, requests.first()); next < length;
+             ++next) {
+            requests.unconfirmed()[next - requests.first()].expires = withdrawn;
+        }
+        login.withdrawn_before = length;
+    }
+    if (!login.cancels.empty() && !login.overdue()) login.cancels.clear();
+}
+
+std::uint32_t Router::behind() const {
+    std::uint32_t bits = 0;
+    for (std::uint32_t index = 0; index < logins_.size(); ++index) {
+        bits |= std::uint32_t{logins_[index].overdue() || logins_[index].full()} << index;
+    }
+    return bits;
+}
+
+bool Router::any_full() const { return std::ranges::any_of(logins_, &Login::full); }
 
 std::span<const Report> Router::on_reports(Instant now, NodeId from, const ReportBatch& batch) {
     if (batch.login != incarnation_ || from.index >= logins_.size()) return {};
@@ -40,6 +91,7 @@ void Router::flush(Instant now) {
     batch_.login = incarnation_;
     for (std::uint32_t exchange = 0; exchange < logins_.size(); ++exchange) {
         Login& login = logins_[exchange];
+        withdraw_stale(now, login);
         // A quiet login sends at once. A busy one gathers while its last batch is on the way.
         if (login.requests.in_flight() && now - login.sent_at < gather_max_) continue;
         do {

@@ -1,5 +1,13 @@
 // One incarnation's logins at the exchanges.
+//
+// A request that is not confirmed may have arrived or not, so only the exchange can say what became
+// of it. One that must no longer trade keeps its place in the stream, marked as withdrawn: the
+// exchange either has it already, or rejects it.
 #pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <functional>
 
 #include "gateway/ring.h"
 #include "protocol/exchange.h"
@@ -14,41 +22,62 @@ public:
         : host_(host),
           topology_(settings.topology),
           gather_max_(2 * settings.tick),
+          age_max_(order_age_max(settings)),
           incarnation_(incarnation),
           logins_(topology_.exchanges) {}
 
-    static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval);
+    static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval,
+                                    std::uint32_t expires);
     void route(const OrderRequest& request) {
         logins_[topology_.exchange_of(request.instrument)].requests.push(request);
     }
     // Faster than route(request_for()), whose copy waits for every earlier store.
-    void route(std::uint64_t serial, const RingRecord& approval) {
+    void route(std::uint64_t serial, const RingRecord& approval, std::uint32_t expires) {
         OrderRequest* request =
             &logins_[topology_.exchange_of(approval.instrument)].requests.push();
-        new (request) OrderRequest(request_for(serial, approval));
+        new (request) OrderRequest(request_for(serial, approval, expires));
         prefetch_to_write(request + 4);
     }
     void route_to_all(const OrderRequest& request) {
         for (Login& login : logins_) login.requests.push(request);
     }
+    void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument);
+    // Withdraws the unconfirmed orders and amends of these accounts.
+    void withdraw(const std::function<bool(AccountId)>& is_stopped);
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
     void flush(Instant now);
 
+    // A bit for each exchange that has left a request unconfirmed for too long, or too many.
+    [[nodiscard]] std::uint32_t behind() const;
+    [[nodiscard]] bool any_full() const;
     // An exchange has been told that this incarnation is dead.
     [[nodiscard]] bool closed() const { return closed_; }
 
 private:
+    // So many more requests may follow as the ring holds.
+    static constexpr std::size_t queued_max = 4 * StreamSender<OrderRequest>::window_items_max;
+
     struct Login {
         StreamSender<OrderRequest> requests;
         std::uint64_t reports_wanted = 0;
         bool owes_confirmation = false;
         Instant sent_at;
+        // When the stream reached each of these lengths, for those that are not confirmed.
+        std::deque<std::pair<Instant, std::uint64_t>> lengths;
+        std::uint64_t withdrawn_before = 0;
+        boost::unordered_flat_set<std::uint64_t> cancels;  // Those queued while it is overdue.
+
+        [[nodiscard]] bool overdue() const { return withdrawn_before > requests.first(); }
+        [[nodiscard]] bool full() const { return requests.unconfirmed().size() >= queued_max; }
     };
+
+    void withdraw_stale(Instant now, Login& login) const;
 
     Host& host_;
     Topology topology_;
     Duration gather_max_;
+    Duration age_max_;
     Incarnation incarnation_;
     std::vector<Login> logins_;
     OrderBatch batch_;

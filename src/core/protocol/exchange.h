@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/node.h"
+#include "protocol/settings.h"
 
 namespace headroom {
 
@@ -19,6 +20,23 @@ enum class RequestKind : std::uint8_t {
     // that it named: cancelled or cancel_rejected.
     foreign_cancel,
 };
+
+// An order or amend that has not reached its exchange this long after its approval never trades.
+inline Duration order_age_max(const Settings& settings) { return settings.lease_term / 2; }
+
+// An expiry is a time on the exchange's clock, in milliseconds that wrap, or one of these two.
+inline constexpr std::uint32_t never_expires = 0;
+inline constexpr std::uint32_t withdrawn = 1;
+constexpr std::uint32_t expiry_at(Instant time) {
+    const auto millis = static_cast<std::uint32_t>(time.time_since_epoch() / 1ms);
+    return millis > withdrawn ? millis : UINT32_MAX;
+}
+// No expiry lies much more than a lease ahead, unless it is from before the exchange's last boot.
+constexpr bool has_expired(std::uint32_t expiry, Instant now, Duration lease_term) {
+    if (expiry <= withdrawn) return expiry == withdrawn;
+    const std::uint32_t left_ms = expiry - static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
+    return left_ms == 0 || left_ms * 1ms > 2 * lease_term;
+}
 
 struct OrderRequest {
     std::uint64_t serial = 0;  // The token's. A cancel names the order's token here.
@@ -36,7 +54,24 @@ struct OrderRequest {
     Side side = Side::buy;
     std::uint8_t is_market = 0;
     ShortSale short_sale = ShortSale::none;  // An amend that would change it is rejected.
-    std::uint8_t padding[4]{};
+    // An order or amend that has expired when it first arrives is rejected.
+    std::uint32_t expires = never_expires;
+};
+static_assert(sizeof(OrderRequest) == 72);
+
+// From every gateway, also one with no login. It is answered at once, and only while orders can be
+// passed on.
+struct ExchangePing {
+    static constexpr MessageType type = 406;
+    Instant sent;
+};
+struct ExchangePong {
+    static constexpr MessageType type = 407;
+    ExchangePing ping;
+    Instant clock;  // The one that judges expiries.
+    // Set by an adapter whose drop copies and CloseLogin also cover the orders that callers send
+    // over exchange connections of their own.
+    std::uint64_t sees_own_connections = 0;
 };
 
 // Two streams (see stream.h), each of which confirms the other. Also sent as a heartbeat.

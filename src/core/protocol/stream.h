@@ -72,6 +72,8 @@ public:
     [[nodiscard]] std::uint64_t first() const { return first_; }
     [[nodiscard]] std::uint64_t end() const { return first_ + items_.size(); }
     [[nodiscard]] const Items& unconfirmed() const { return items_; }
+    // The receiver may get an item as it was or as it is changed here, but only once.
+    [[nodiscard]] Items& unconfirmed() { return items_; }
 
 private:
     Items items_;

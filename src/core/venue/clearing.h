@@ -24,6 +24,10 @@ public:
     void flush(Instant now);
 
     void set_mischief(const Mischief& mischief) { mischief_ = mischief; }
+    [[nodiscard]] Duration delay() const { return mischief_.delay; }
+    bool happens(double chance);
+    // From 0 to `most`.
+    std::uint64_t draw(std::uint64_t most) { return host_.random() % (most + 1); }
     void stall_until(Instant until) { stalled_until_ = until; }
 
     [[nodiscard]] std::uint64_t fills() const;
@@ -36,7 +40,6 @@ public:
 private:
     void book(Instant now, DropEvent fill, EventKind kind, bool late);
     Quantity& net_fill(AccountId account, InstrumentId instrument);
-    bool happens(double chance);
 
     Host& host_;
     Topology topology_;

@@ -17,6 +17,13 @@ struct Mischief {
     Duration delay = 20ms;
 };
 
+// Trades that no open quantity covers, reported to the gateway and on the drop copy alike. They
+// come up to Mischief::delay after the order's end, unless its login has been closed by then.
+struct Overtrading {
+    double after_cancel_chance = 0;  // Some of what was cancelled, or expired, fills all the same.
+    double overfill_chance = 0;      // An order that has filled whole fills up to as much again.
+};
+
 enum class ExchangeAction : std::uint32_t {
     query,
     cancel_all,
@@ -31,6 +38,7 @@ struct ExchangeControl {
     std::uint32_t with_net_fills = 0;
     Mischief mischief;
     Duration stall{};
+    Overtrading overtrading;  // For set_mischief.
 };
 
 struct NetFill {

@@ -11,6 +11,8 @@ constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
 // Version 1 lacks the list of amends, which comes first.
 constexpr std::uint32_t saved_version = 2;
+// A killed exchange replays the messages that it stored, and release 0.1's controls end here.
+constexpr std::size_t short_control_bytes = offsetof(ExchangeControl, overtrading);
 
 struct SavedExchange {
     std::vector<Logins::Saved> logins;
@@ -48,6 +50,8 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (prices_.on_message(now, from, frame)) return;
+        const auto on_ping = [&](ExchangePing ping) { host_.send(from, ExchangePong{ping, now}); };
+        if (host_.dispatch<ExchangePing>(frame, on_ping)) return;
         has_news_ = true;
         host_.dispatch<OrderBatch>(frame, [&](const auto& batch) { on_orders(now, from, batch); });
         host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
@@ -56,6 +60,12 @@ public:
         });
         host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request); });
         host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
+        Buffer lengthened;
+        if (frame.type == ExchangeControl::type && frame.body.size() == short_control_bytes) {
+            lengthened.assign(frame.body.begin(), frame.body.end());
+            lengthened.resize(sizeof(ExchangeControl));
+            frame.body = lengthened;
+        }
         host_.dispatch<ExchangeControl>(frame,
                                         [&](const auto& ask) { on_control(now, from, ask); });
     }
@@ -70,7 +80,8 @@ public:
             has_news_ = false;
         }
         // Whatever is unconfirmed may be waiting for its turn, or to be sent again.
-        if (has_news_ || clearing_.backlog() > 0 || logins_.unconfirmed_reports() > 0) {
+        if (has_news_ || market_.extra_fills_due() > 0 || clearing_.backlog() > 0 ||
+            logins_.unconfirmed_reports() > 0) {
             return std::min(next_ping, flush_at_);
         }
         return std::min(next_ping, std::max(flush_at_, market_.next_due(next_ping)));
@@ -179,6 +190,7 @@ private:
                 break;
             case ExchangeAction::set_mischief:
                 clearing_.set_mischief(control.mischief);
+                market_.set_overtrading(control.overtrading);
                 break;
             case ExchangeAction::stall_fills:
                 clearing_.stall_until(now + control.stall);
@@ -186,9 +198,12 @@ private:
             default:
                 return host_.reject_frame();
         }
-        ExchangeView view{
-            control.id,        market_.orders_received(), market_.open_orders(),
-            clearing_.fills(), clearing_.backlog(),       logins_.unconfirmed_reports()};
+        ExchangeView view{control.id,
+                          market_.orders_received(),
+                          market_.open_orders(),
+                          clearing_.fills(),
+                          clearing_.backlog() + market_.extra_fills_due(),
+                          logins_.unconfirmed_reports()};
         if (control.with_net_fills != 0) view.net_fills = clearing_.net_fills();
         host_.send(from, view);
     }

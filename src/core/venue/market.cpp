@@ -22,6 +22,7 @@ Market::Market(const Settings& settings, std::size_t accounts, Logins& logins, C
                ExchangeObserver& observer, LatestPrice latest_price)
     : topology_(settings.topology),
       remember_for_(3 * settings.unsaved_age_max),
+      lease_term_(settings.lease_term),
       logins_(logins),
       clearing_(clearing),
       observer_(observer),
@@ -43,7 +44,8 @@ void Market::on_request(Instant now, Login& login, const OrderRequest& request) 
 
 void Market::on_order(Instant now, Login& login, const OrderRequest& request) {
     ++orders_received_;
-    if (!is_acceptable(login, request)) return answer(now, login, request, EventKind::rejected);
+    if (!is_acceptable(now, login, request))
+        return answer(now, login, request, EventKind::rejected);
     answer(now, login, request, EventKind::accepted);
     const Slot slot = add({.serial = request.serial,
                            .alias = request.serial,
@@ -65,7 +67,7 @@ void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
         return answer(now, login, request, EventKind::amend_rejected);
     }
     OpenOrder& order = book_[slot];
-    const bool accepted = is_acceptable(login, request) && can_amend(order, request);
+    const bool accepted = is_acceptable(now, login, request) && can_amend(order, request);
     answer(now, login, request, accepted ? EventKind::amended : EventKind::amend_rejected);
     if (order.alias != order.serial) login.slots->erase(order.alias);
     order.alias = request.serial;
@@ -91,7 +93,8 @@ void Market::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& re
     cancel(now, slot);
 }
 
-bool Market::is_acceptable(const Login& login, const OrderRequest& request) const {
+bool Market::is_acceptable(Instant now, const Login& login, const OrderRequest& request) const {
+    if (has_expired(request.expires, now, lease_term_)) return false;
     return request.quantity > 0 && request.side <= Side::sell &&
            raw(request.account) < book_.accounts() &&
            unpack(request.venue_data).fate != Fate::reject && login.find(request.serial) == no_slot;
@@ -133,6 +136,10 @@ void Market::advance(Instant now) {
     // In a loop of their own, the cache misses of these removals overlap.
     for (const Slot slot : ended_) remove(slot);
     ended_.clear();
+    while (!extra_fills_.empty() && extra_fills_.begin()->first <= now) {
+        OpenOrder order = extra_fills_.extract(extra_fills_.begin()).mapped();
+        if (logins_[order.login].session) fill(now, order, order.quantity);
+    }
 }
 
 void Market::play_step(Instant now, Slot slot) {
@@ -143,7 +150,11 @@ void Market::play_step(Instant now, Slot slot) {
     if (order.steps_left == 0) {
         logins_[order.login].slots->prefetch(order.serial);
         book_.prefetch_neighbours(slot);
-        if (order.open_quantity() > 0) release(now, order, EventKind::expired);
+        if (order.open_quantity() > 0) {
+            release(now, order, EventKind::expired);
+        } else {
+            maybe_fill_again(now, order, overtrading_.overfill_chance, order.quantity);
+        }
         return ended_.push_back(slot);
     }
     order.due += order.step;
@@ -163,6 +174,16 @@ void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity) {
     report(logins_[order.login], {event.token, event.price, quantity, ReportKind::fill});
 }
 
+void Market::maybe_fill_again(Instant now, const OpenOrder& order, double chance,
+                              std::int32_t most) {
+    if (!clearing_.happens(chance)) return;
+    OpenOrder extra = order;
+    extra.filled = 0;
+    extra.quantity = 1 + static_cast<std::int32_t>(clearing_.draw(most - 1));
+    const Duration delay(clearing_.draw(std::max(clearing_.delay(), 0ns).count()));
+    extra_fills_.emplace(now + delay, extra);
+}
+
 void Market::cancel(Instant now, Slot slot) {
     release(now, book_[slot], EventKind::cancelled);
     remove(slot);
@@ -174,6 +195,7 @@ void Market::release(Instant now, const OpenOrder& order, EventKind kind) {
                              event.quantity, kind, order.side});
     Login& login = logins_[order.login];
     report(login, {event.token, order.price, event.quantity, ReportKind::cancelled});
+    maybe_fill_again(now, order, overtrading_.after_cancel_chance, event.quantity);
     if (!login.session) {
         // A shard that has yet to close the login will just not find the order resting.
         const std::uint32_t shard = topology_.shard_of(order.account);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "venue/book.h"
 #include "venue/clearing.h"
@@ -30,6 +31,9 @@ public:
     void advance(Instant now);
     [[nodiscard]] Instant next_due(Instant latest) const { return timers_.next_due(latest); }
 
+    void set_overtrading(const Overtrading& overtrading) { overtrading_ = overtrading; }
+    [[nodiscard]] std::size_t extra_fills_due() const { return extra_fills_.size(); }
+
     void cancel_account(Instant now, const AccountCancel& request);
     void cancel_login(Instant now, const Login& login);
     // Puts the answer to a CloseLogin on the shard's drop copy.
@@ -51,11 +55,13 @@ private:
     void on_order(Instant now, Login& login, const OrderRequest& request);
     void on_amend(Instant now, Login& login, const OrderRequest& request);
     void on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request);
-    [[nodiscard]] bool is_acceptable(const Login& login, const OrderRequest& request) const;
+    [[nodiscard]] bool is_acceptable(Instant now, const Login& login,
+                                     const OrderRequest& request) const;
     void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
     void start_script(Instant now, Slot slot, Script script);
     void play_step(Instant now, Slot slot);
     void fill(Instant now, OpenOrder& order, std::int32_t quantity);
+    void maybe_fill_again(Instant now, const OpenOrder& order, double chance, std::int32_t most);
     void cancel(Instant now, Slot slot);
     void release(Instant now, const OpenOrder& order, EventKind kind);
     Slot add(const OpenOrder& order);
@@ -65,6 +71,7 @@ private:
 
     Topology topology_;
     Duration remember_for_;
+    Duration lease_term_;
     Logins& logins_;
     Clearing& clearing_;
     ExchangeObserver& observer_;
@@ -73,6 +80,8 @@ private:
     TimerWheel<Timer> timers_;
     std::vector<Timer> due_;
     std::vector<Slot> ended_;
+    Overtrading overtrading_;
+    std::multimap<Instant, OpenOrder> extra_fills_;  // Each fills its whole quantity.
     std::uint64_t orders_received_ = 0;
 };
 

@@ -73,7 +73,23 @@ public:
         return std::min(world_.now_,
                         setting->at + setting->true_length(instant - setting->to) + 1ns);
     }
-    void set_drift(double drift) { settings_.push_back({world_.now_, clock(), drift}); }
+    void set_drift(double drift) {
+        if (running_drift_) {
+            running_drift_ = drift;
+        } else {
+            settings_.push_back({world_.now_, clock(), drift});
+        }
+    }
+    void stop_clock() {
+        running_drift_ = settings_.back().drift;
+        settings_.push_back({world_.now_, clock(), -1});
+    }
+    void restart_clock() {
+        if (!running_drift_) return;
+        // A reading from just before the stop must differ from one just after it.
+        settings_.back() = {world_.now_, settings_.back().to + 1ns, *running_drift_};
+        running_drift_.reset();
+    }
     void reset_clock() {
         const double drift = settings_.empty() ? 0 : settings_.back().drift;
         const Duration origin = boot_spacing * random_.below(100'000) + random_.between(10s, 11s);
@@ -111,6 +127,7 @@ private:
     std::string label_;
     Random random_;
     std::vector<Setting> settings_;
+    std::optional<double> running_drift_;  // Set while the clock stands still.
 };
 
 World::World(std::uint64_t seed, Network network) : random_(seed), network_(network) {}
@@ -160,6 +177,7 @@ bool World::running(NodeId id) const {
 void World::kill(NodeId id) {
     Machine& target = machine(id);
     target.node.reset();
+    target.restart_clock();
     target.paused = false;
     target.tick_due = never;
     free_packets_.insert(free_packets_.end(), target.waiting.begin(), target.waiting.end());
@@ -175,9 +193,16 @@ void World::start(NodeId id) {
 
 void World::pause(NodeId id) { machine(id).paused = machine(id).node != nullptr; }
 
+void World::freeze(NodeId id) {
+    if (!running(id)) return;
+    pause(id);
+    machine(id).stop_clock();
+}
+
 void World::resume(NodeId id) {
     Machine& target = machine(id);
     if (!target.paused) return;
+    target.restart_clock();
     target.paused = false;
     target.tick_due = never;
     // A process may be frozen anywhere in its loop, so its timers or its sockets may come first.

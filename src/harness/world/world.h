@@ -64,6 +64,8 @@ public:
     [[nodiscard]] Duration true_time(NodeId id, Instant instant);
     // With 0.01 the clock gains 10 ms each second. It does not jump.
     void set_drift(NodeId id, double drift);
+    // Pauses the node with its clock, as a hypervisor may. Both go on at resume().
+    void freeze(NodeId id);
     // Gives the clock a new origin, as a reboot does. Only while the node is down.
     void reset_clock(NodeId id);
 

@@ -89,6 +89,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::deadline_passed: return "Its record was not safe by the answer's deadline.";
         case Reason::gateway_down: return "The gateway was not running.";
         case Reason::exchange_unreachable: return "The instrument's exchange was not answering.";
+        case Reason::no_adapter: return "No adapter was watching the gateway's own connection.";
     }
     // clang-format on
     return "The reason is unknown to this release.";

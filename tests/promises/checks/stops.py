@@ -14,7 +14,7 @@ OUTAGE_SURVIVED_S = USABLE_TERM_S - firm.LEASE_RENEWAL_S
 STALL_ORDERS = 10
 STALL_ORDERS_ON_ONE_GATEWAY = 5
 # These can strike any order of a gateway that is short of a core, whatever its shard.
-SLOWNESS = ("prices_stale", "journal_behind", "deadline_passed")
+SLOWNESS = ("prices_stale", "journal_behind", "deadline_passed", "exchange_unreachable")
 
 
 def _gateways_cut(faults, actions):

@@ -1,0 +1,51 @@
+// The tokens that were last taken out of force, for a fill that comes under one all the same.
+//
+// Every order ends and almost none fills afterwards. So adding is one sequential store, and finding
+// searches from the newest.
+#pragma once
+
+#include <bit>
+
+#include "base/huge_pages.h"
+#include "protocol/budget.h"
+
+namespace headroom::gateway {
+
+class EndedOrders {
+public:
+    struct Entry {
+        std::uint64_t serial = 0;
+        Money unit_charge;
+        AccountId account{};
+        std::uint32_t instrument : 31 = 0;
+        std::uint32_t sells : 1 = 0;
+
+        [[nodiscard]] ClosingKey key() const {
+            return {account, InstrumentId{instrument}, sells ? Side::sell : Side::buy};
+        }
+    };
+    static_assert(sizeof(Entry) == 24);
+
+    explicit EndedOrders(std::size_t capacity) : entries_(std::bit_ceil(capacity)) {}
+
+    void add(std::uint64_t serial, Money unit_charge, const ClosingKey& key) {
+        entries_[count_++ & (entries_.size() - 1)] = {serial, unit_charge, key.account,
+                                                      raw(key.instrument), key.side == Side::sell};
+    }
+
+    // Null if it has been forgotten, or was never added.
+    [[nodiscard]] const Entry* find(std::uint64_t serial) const {
+        const std::uint64_t oldest = count_ - std::min<std::uint64_t>(count_, entries_.size());
+        for (std::uint64_t position = count_; position > oldest;) {
+            const Entry& entry = entries_[--position & (entries_.size() - 1)];
+            if (entry.serial == serial) return &entry;
+        }
+        return nullptr;
+    }
+
+private:
+    Table<Entry> entries_;
+    std::uint64_t count_ = 0;
+};
+
+}  // namespace headroom::gateway

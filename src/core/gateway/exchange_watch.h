@@ -1,0 +1,64 @@
+// Whether each exchange answers, and until when, by its own clock, it may take an order.
+//
+// Once an order is in a socket the gateway can't call it back, and a gateway whose clock stood
+// still while a hypervisor paused it can't tell that its lease is over. So the exchange decides:
+// each order names its expiry on the exchange's clock. That is worked out from a reading of that
+// clock which came before the request for the lease, so time that the gateway has missed since then
+// only makes the order expire sooner.
+#pragma once
+
+#include <deque>
+
+#include "protocol/exchange.h"
+#include "protocol/settings.h"
+
+namespace headroom::gateway {
+
+class ExchangeWatch {
+public:
+    // With `needs_adapter`, an exchange node counts only if it sees the caller's own connections.
+    ExchangeWatch(Host& host, const Settings& settings, bool needs_adapter);
+
+    void on_pong(Instant now, NodeId from, const ExchangePong& pong);
+    // Call it before the lease goes on the Board. `asked` is when it was requested.
+    void on_lease(Instant now, std::uint32_t shard, Instant asked);
+    void ping(Instant now);
+
+    // A bit for each exchange that is silent, or whose clock has run away from some lease.
+    [[nodiscard]] std::uint32_t unreachable(Instant now) const;
+    // For OrderRequest::expires: the end of the lease that was in force when the order was
+    // `decided`, or the end of its `life` if that comes first.
+    [[nodiscard]] std::uint32_t expiry(std::uint32_t shard, std::uint32_t exchange, Instant decided,
+                                       Duration life) const;
+
+private:
+    // From `at` on, the exchange's clock is at least `lead` ahead of ours, but for drift.
+    struct Reading {
+        Instant at;
+        Duration lead{};
+    };
+    struct Exchange {
+        std::deque<Reading> readings;
+        Instant answers_until;
+        bool warned = false;
+    };
+    struct Lease {
+        Instant since;
+        Instant until;
+        std::vector<std::optional<Duration>> leads;  // By exchange, when it was requested.
+    };
+
+    [[nodiscard]] std::optional<Duration> lead_at(const Exchange& exchange, Instant time) const;
+    [[nodiscard]] Duration lead_at(Reading reading, Instant time) const;
+
+    Host& host_;
+    const Duration lease_term_;
+    const Duration age_max_;
+    const double drift_max_;
+    const bool needs_adapter_;
+    std::vector<Exchange> exchanges_;
+    std::vector<std::deque<Lease>> leases_;  // By shard, oldest first.
+    Instant ping_due_;
+};
+
+}  // namespace headroom::gateway

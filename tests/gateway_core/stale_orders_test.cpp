@@ -1,0 +1,210 @@
+// Orders that can't reach their exchange in time, and a gateway whose clock has stood still.
+#include "guest.h"
+#include "venue/script.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr NodeId exchange{Role::exchange, 0};
+
+struct Stale : Guest, Listener {
+    // It fills as soon as it is accepted.
+    Answer send(AccountId account = roomy, InstrumentId instrument = {}) {
+        Order eager = order(account, 10);
+        eager.instrument = instrument;
+        eager.venue_data = venue::fill_after(0, 10);
+        return checker().check(eager);
+    }
+    Token approve(AccountId account = roomy) {
+        const Answer answer = send(account);
+        EXPECT_EQ(answer.reason, Reason::none);
+        return answer.token;
+    }
+    void command(const Command& command) {
+        const std::uint64_t id = cluster->tool().command(command);
+        ASSERT_TRUE(world().run_until([&] { return cluster->tool().finished(id); }, 3s));
+        run_for({});
+    }
+    std::optional<ReportKind> fate_of(const Token& token) {
+        while (checker().poll(*this) != 0) continue;
+        const auto found = fates.find(token);
+        return found == fates.end() ? std::nullopt : std::optional(found->second);
+    }
+    std::uint64_t fills() { return cluster->tool().exchange(exchange.index).value().fills; }
+    void on_report(const Report& report) override {
+        EXPECT_TRUE(fates.emplace(report.token, report.kind).second);
+    }
+
+    std::map<Token, ReportKind> fates;
+};
+
+TEST_F(Stale, OnlyOrdersForTheSilentExchangeAreRefusedAndOnlyWhileItIs) {
+    start();
+    world().isolate(exchange);
+    run_for(510ms);
+    EXPECT_EQ(send().reason, Reason::exchange_unreachable);
+    EXPECT_EQ(send(roomy, InstrumentId{1}).reason, Reason::none);
+    EXPECT_TRUE(core->board().ready(world().clock(node)));
+    run_for(5s);
+    world().heal(exchange);
+    run_for(300ms);
+    const Token token = approve();
+    run_for(20ms);
+    EXPECT_EQ(fate_of(token), ReportKind::fill);
+}
+
+TEST_F(Stale, OneThatWasLostIsRejectedAndFreedButOneThatArrivedIsNot) {
+    start();
+    world().cut(exchange, node);
+    const Token arrived = approve();
+    run_for(10ms);
+    world().cut(node, exchange);
+    const Token lost = approve();
+    run_for(2s);
+    EXPECT_EQ(fate_of(lost), std::nullopt);
+    world().heal_all();
+    run_for(500ms);
+    EXPECT_EQ(fate_of(arrived), ReportKind::fill);
+    EXPECT_EQ(fate_of(lost), ReportKind::rejected);
+    EXPECT_EQ(view().open_orders, 0U);
+    EXPECT_EQ(fills(), 1U);
+}
+
+TEST_F(Stale, OneThatSatInTheNetworkIsRejected) {
+    start();
+    world().stall(node, exchange, 520ms);
+    const Token token = approve();
+    run_for(1s);
+    EXPECT_EQ(fate_of(token), ReportKind::rejected);
+}
+
+TEST_F(Stale, OneThatIsOnlyDelayedTrades) {
+    start();
+    world().stall(node, exchange, 450ms);
+    const Token token = approve();
+    run_for(1s);
+    EXPECT_EQ(fate_of(token), ReportKind::fill);
+}
+
+TEST_F(Stale, OneThatSatInTheRingIsRejected) {
+    start();
+    world().pause(node);
+    const Token token = approve();
+    run_for(600ms);
+    world().resume(node);
+    run_for(100ms);
+    EXPECT_EQ(fate_of(token), ReportKind::rejected);
+}
+
+TEST_F(Stale, AnExchangeWithANewClockIsFollowed) {
+    start();
+    for (int boots = 0; boots < 6; ++boots) {
+        world().kill({Role::exchange, 1});
+        world().reset_clock({Role::exchange, 1});
+        world().start({Role::exchange, 1});
+        run_for(300ms);
+        EXPECT_EQ(core->board().unreachable.load(), 0U);
+    }
+    const Answer answer = send(roomy, InstrumentId{1});
+    run_for(20ms);
+    EXPECT_EQ(fate_of(answer.token), ReportKind::fill);
+}
+
+TEST_F(Stale, CancelsThatAreRepeatedThroughAnOutageQueueOnce) {
+    start();
+    const Token token = checker().check(order(roomy, 10)).token;
+    run_for(20ms);
+    std::uint64_t queued = 0;
+    world().on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (from != node || to != exchange || frame.type != OrderBatch::type) return true;
+        const OrderBatch batch = wire::decode<OrderBatch>(frame.body).value();
+        queued = std::max(queued, batch.first + batch.requests.size());
+        return true;
+    };
+    world().cut(node, exchange);
+    ASSERT_TRUE(checker().cancel(token));
+    run_for(600ms);
+    for (int turn = 0; turn < 200; ++turn, run_for(1ms)) ASSERT_TRUE(checker().cancel(token));
+    world().heal_all();
+    run_for(300ms);
+    EXPECT_EQ(queued, 3U);
+    EXPECT_EQ(fate_of(token), ReportKind::cancelled);
+}
+
+struct Killed : Stale, testing::WithParamInterface<Command> {};
+
+TEST_P(Killed, AYoungOrderIsNotSentAgain) {
+    start();
+    world().cut(node, exchange);
+    const Token token = approve();
+    run_for(5ms);
+    command(GetParam());
+    world().heal_all();
+    run_for(200ms);
+    EXPECT_EQ(fate_of(token), ReportKind::rejected);
+    EXPECT_EQ(fills(), 0U);
+}
+
+TEST_P(Killed, NorIsOneThatWasStillInTheRing) {
+    start();
+    world().pause(node);
+    const Token token = approve();
+    cluster->tool().command(GetParam());
+    run_for(50ms);
+    // Whether the agent reads the ring or the kill first, the order gets no further for now.
+    world().cut(node, exchange);
+    world().resume(node);
+    run_for(5ms);
+    world().heal_all();
+    run_for(200ms);
+    EXPECT_EQ(fate_of(token), ReportKind::rejected);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , Killed,
+    testing::Values(Command{.kind = CommandKind::kill, .scope = Scope::firm},
+                    Command{.kind = CommandKind::kill, .scope = Scope::account, .target = 1}));
+
+// Whether the ledgers can reach the exchange to close the login, and how long the agent takes to
+// run again after the check thread has woken.
+struct Frozen : Stale, testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(Frozen, AGatewayThatSleptThroughItsLeaseAndAKillCannotTradeOnWaking) {
+    const auto [logins_stay_open, agent_late_ms] = GetParam();
+    start();
+    world().freeze(node);
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index) {
+        world().cut({Role::ledger, index}, node);
+        if (logins_stay_open) world().cut({Role::ledger, index}, exchange);
+    }
+    command({.kind = CommandKind::kill, .scope = Scope::firm});
+    run_for(2s);
+    world().resume(node);
+    if (agent_late_ms != 0) world().pause(node);
+    // By its own clock the lease has most of a second to run.
+    std::size_t approved = 0;
+    for (int turn = 0; turn < 1500; ++turn, run_for(1ms)) {
+        if (turn == agent_late_ms) world().resume(node);
+        const bool passed = send().reason == Reason::none;
+        approved += passed ? 1 : 0;
+        ASSERT_FALSE(passed && turn > agent_late_ms + 60);
+    }
+    EXPECT_GT(approved, 0U);
+    EXPECT_EQ(fills(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Frozen, testing::Combine(testing::Bool(), testing::Values(0, 30)));
+
+TEST_F(Stale, AGatewayThatWasFrozenWithinItsLeaseTradesOn) {
+    start();
+    world().freeze(node);
+    run_for(600ms);
+    world().resume(node);
+    run_for(200ms);
+    const Token token = approve();
+    run_for(20ms);
+    EXPECT_EQ(fate_of(token), ReportKind::fill);
+}
+
+}  // namespace
+}  // namespace headroom::sim
