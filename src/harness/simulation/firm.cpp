@@ -60,8 +60,17 @@ AccountId add_account(Reference& firm, double limit, std::vector<Position> posit
         .value();
 }
 
-Reference make_firm(Random& random, std::uint32_t roomy) {
+Reference draw_varied_instruments(Random& random) {
     Reference firm = make_instruments();
+    add_instrument(firm, "NOTE", "bonds",
+                   linear(InstrumentKind::future, 110, 50, random.between(0.002, 0.005)));
+    add_instrument(
+        firm, "WILD", "biotech",
+        linear(InstrumentKind::stock, random.between(0.5, 30.0), 1, random.between(0.3, 0.5)));
+    return firm;
+}
+
+Reference make_firm(Random& random, Reference firm, std::uint32_t roomy) {
     for (std::uint32_t i = 0; i < roomy; ++i) add_account(firm, roomy_limit);
 
     // A mean order is charged about 100, so these range from a deficit to a thousand orders.

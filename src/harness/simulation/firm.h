@@ -13,7 +13,12 @@ Reference make_instruments();
 AccountId add_account(Reference& firm, double limit, std::vector<Position> positions = {},
                       bool cancel_on_deficit = true);
 
-// The first `roomy` accounts hold nothing and never run out. The others are drawn at random.
-Reference make_firm(Random& random, std::uint32_t roomy);
+// The same, and a future with a tiny scan range and a stock with a huge one, each in its own
+// sector.
+Reference draw_varied_instruments(Random& random);
+
+// Adds accounts to the instruments. The first `roomy` hold nothing and never run out. The others
+// are drawn at random.
+Reference make_firm(Random& random, Reference firm, std::uint32_t roomy);
 
 }  // namespace headroom::sim

@@ -60,22 +60,31 @@ void Market::wander(Duration length) {
     });
 }
 
+Market::Underlyings Market::sector_of(InstrumentId name) const {
+    Underlyings sector = underlyings_;
+    std::erase_if(sector, [&](InstrumentId id) {
+        return firm_.contract(id).sector != firm_.contract(name).sector;
+    });
+    return sector;
+}
+
+void Market::halt_and_gap(InstrumentId name, double factor, Duration length) {
+    halted_until_[raw(name)] = world_.now() + length;
+    move({name}, factor, {}, length);
+}
+
 void Market::shock(Shape shape, double threshold) {
     const InstrumentId name = random_.pick(underlyings_);
     const double size = random_.between(threshold, random_.chance(0.8) ? 0.07 : 0.3);
     const double factor = random_.chance(0.7) ? 1 - size : 1 + size;
     const Duration length = random_.between(0ms, 100ms);
     const Duration later = random_.between(150ms, 1s);
-    Underlyings sector = underlyings_;
-    std::erase_if(sector, [&](InstrumentId id) {
-        return firm_.contract(id).sector != firm_.contract(name).sector;
-    });
 
     switch (shape) {
         case Shape::whole_market:
             return move(underlyings_, factor, length);
         case Shape::one_sector:
-            return move(sector, factor, length);
+            return move(sector_of(name), factor, length);
         case Shape::one_name:
             return move({name}, factor, length);
         case Shape::slow_drift:
@@ -99,8 +108,57 @@ void Market::shock(Shape shape, double threshold) {
             return move({name}, 1 / error, {}, length + 1ms);
         }
         case Shape::halt_and_gap:
-            halted_until_[raw(name)] = world_.now() + later;
-            return move({name}, factor, {}, later);
+            return halt_and_gap(name, factor, later);
+    }
+}
+
+void Market::stage(Event event) {
+    const auto factor_for = [&](InstrumentId id, double scan_ranges) {
+        return std::exp(firm_.contract(id).scan_range * scan_ranges);
+    };
+    switch (event) {
+        case Event::opening_gap: {
+            const double common = random_.between(-0.6, 0.3);
+            for (const InstrumentId id : underlyings_) {
+                move({id}, factor_for(id, common + random_.between(-0.5, 0.5)));
+            }
+            return;
+        }
+        case Event::rotation: {
+            const Underlyings falling = sector_of(random_.pick(underlyings_));
+            const double size = random_.between(0.1, 0.8);
+            const Duration length = random_.spread(10ms, shock_length_max);
+            for (const InstrumentId id : underlyings_) {
+                const bool falls = std::ranges::find(falling, id) != falling.end();
+                move({id}, factor_for(id, falls ? -size : size), length);
+            }
+            return;
+        }
+        case Event::takeover: {
+            Underlyings stocks = underlyings_;
+            std::erase_if(stocks, [&](InstrumentId id) {
+                return firm_.contract(id).kind != InstrumentKind::stock;
+            });
+            const InstrumentId name = random_.pick(stocks);
+            const double factor = random_.between(1.2, 2.0);
+            return halt_and_gap(name, factor, random_.spread(10ms, 1s));
+        }
+    }
+}
+
+void Market::roam(Duration length) {
+    // The widest step, in scan ranges. Over four seconds it adds up to between a fiftieth of a scan
+    // range and most of one.
+    const double reach = 0.003 * std::pow(30, random_.fraction());
+    std::vector<double> betas;
+    while (betas.size() < prices_.size()) betas.push_back(random_.between(-0.3, 1.3));
+    for (Duration delay = step_time; delay < length; delay += step_time) {
+        const double common = random_.between(-reach, reach);
+        for (const InstrumentId id : underlyings_) {
+            const double step = betas[raw(id)] * common + random_.between(-reach, reach);
+            move({id}, std::exp(firm_.contract(id).scan_range * step), {},
+                 delay - random_.between(0ms, step_time));
+        }
     }
 }
 

@@ -21,6 +21,14 @@ inline constexpr std::array shape_names{"whole market", "one sector", "one name"
                                         "slow drift",   "second leg", "rebound",
                                         "hover",        "bad print",  "halt and gap"};
 
+// What a real day has besides.
+enum class Event : std::uint8_t {
+    opening_gap,  // Every name jumps at once, each by its own amount.
+    rotation,     // One sector falls while the others rise.
+    takeover,     // A stock is halted, and reopens 20 to 100% higher.
+};
+inline constexpr std::array event_names{"opening gap", "rotation", "takeover"};
+
 class Market {
 public:
     static constexpr NodeId feed{Role::feed, 0};
@@ -39,10 +47,16 @@ public:
     void wander(Duration length);
     // A move of that shape, with a seeded size and direction. It is over within shock_length_max.
     void shock(Shape shape, double threshold);
+    void stage(Event event);  // The same.
     static constexpr Duration shock_length_max = 2s;
+    // For so long, each name follows the market by its own beta, and also moves by itself.
+    void roam(Duration length);
 
 private:
     class Source;
+
+    [[nodiscard]] Underlyings sector_of(InstrumentId name) const;
+    void halt_and_gap(InstrumentId name, double factor, Duration length);
 
     World& world_;
     const Reference& firm_;

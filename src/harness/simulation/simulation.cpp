@@ -12,7 +12,10 @@ namespace {
 
 constexpr Duration recovery_time_max = 10s;
 
-Blueprint draw_blueprint(Random& random) {
+// Half of the seeds have the markets and the traders of a real day too.
+bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
+
+Blueprint draw_blueprint(Random& random, bool varied) {
     Blueprint blueprint;
     Settings& settings = blueprint.settings;
     Topology& topology = settings.topology;
@@ -26,7 +29,8 @@ Blueprint draw_blueprint(Random& random) {
     settings.tick = random.chance(0.25) ? Settings{}.tick : random.between(4ms, 10ms);
     settings.ring_records = random.chance(0.2) ? 64 : 1024;
 
-    blueprint.firm = make_firm(random, topology.shards);
+    Reference instruments = varied ? draw_varied_instruments(random) : make_instruments();
+    blueprint.firm = make_firm(random, std::move(instruments), topology.shards);
     blueprint.network.delay_max = random.spread(100us, 5ms);
     if (random.chance(0.3)) blueprint.network.loss_chance = random.between(0.0, 0.005);
     if (random.chance(0.5)) blueprint.keeper_sizes = {64 << 10, 4 << 10};
@@ -42,6 +46,17 @@ void schedule_shocks(Cluster& cluster, Random& random, Duration stormy_time) {
         cluster.world().after(random.between(0s, stormy_time - 1s), [&cluster, shape] {
             cluster.world().narrate("SHOCK {}", shape_names.at(raw(shape)));
             cluster.market().shock(shape, cluster.settings().price_threshold);
+        });
+    }
+}
+
+void schedule_events(Cluster& cluster, Random& random, Duration stormy_time) {
+    cluster.market().roam(stormy_time);
+    for (std::uint32_t left = random.below(3); left > 0; --left) {
+        const auto event = static_cast<Event>(random.below(event_names.size()));
+        cluster.world().after(random.between(0s, stormy_time - 1s), [&cluster, event] {
+            cluster.world().narrate("SHOCK {}", event_names.at(raw(event)));
+            cluster.market().stage(event);
         });
     }
 }
@@ -80,7 +95,7 @@ Result<> judge(const audit::Findings& findings) {
     return failure("{}\n  {}", fmt::join(counts, ", "), fmt::join(findings.examples, "\n  "));
 }
 
-Result<> play(Cluster& cluster, Random& random, Outcome& outcome) {
+Result<> play(Cluster& cluster, Random& random, bool varied, Outcome& outcome) {
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     Traders traders(cluster, cluster.settings().topology.shards);
     Faults faults(cluster);
@@ -93,6 +108,10 @@ Result<> play(Cluster& cluster, Random& random, Outcome& outcome) {
                               [&traders, lasting] { traders.command(lasting); });
     }
     schedule_shocks(cluster, random, stormy_time);
+    if (varied) {
+        schedule_events(cluster, random, stormy_time);
+        traders.follow_strategies(stormy_time, random.spread(20ms, 100ms));
+    }
     faults.inject(stormy_time, 1 + random.below(12));
     cluster.world().run_for(stormy_time);
     outcome.faults = faults.injected();
@@ -128,7 +147,7 @@ void count_events(Cluster& cluster, Outcome& outcome) {
 
 Outcome simulate(std::uint64_t seed, std::FILE* log) {
     Random random(seed);
-    Blueprint blueprint = draw_blueprint(random);
+    Blueprint blueprint = draw_blueprint(random, is_varied(seed));
     blueprint.log = log;
     Cluster cluster(random.next(), std::move(blueprint));
     const Settings& settings = cluster.settings();
@@ -138,7 +157,7 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
         cluster.firm().accounts().size(), answer_when_names.at(raw(settings.answer_when)));
 
     Outcome outcome;
-    if (const auto played = play(cluster, random, outcome); !played)
+    if (const auto played = play(cluster, random, is_varied(seed), outcome); !played)
         outcome.problem = played.error();
     count_events(cluster, outcome);
     return outcome;

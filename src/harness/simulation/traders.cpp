@@ -22,7 +22,7 @@ void Traders::trade(Duration length, Duration mean_gap) {
 }
 
 void Traders::act() {
-    Terminal& terminal = cluster_.gateway(random_.below(cluster_.settings().topology.gateways));
+    Terminal& terminal = random_terminal();
     const double choice = random_.fraction();
     if (choice < 0.6 || terminal.tickets().empty()) return send_new(terminal);
     if (choice < 0.68) return send_closing(terminal);
@@ -39,6 +39,16 @@ void Traders::act() {
         terminal.cancel(earlier.answer->token);
     }
 }
+
+Terminal& Traders::random_terminal() {
+    return cluster_.gateway(random_.below(cluster_.settings().topology.gateways));
+}
+
+InstrumentId Traders::random_instrument() {
+    return InstrumentId{random_.below(cluster_.firm().instruments().size())};
+}
+
+Side Traders::random_side() { return random_.chance(0.5) ? Side::buy : Side::sell; }
 
 AccountId Traders::unspared_account() {
     const std::size_t count = cluster_.firm().accounts().size() - spared_accounts_;
@@ -82,9 +92,8 @@ Order Traders::random_order(AccountId account, InstrumentId instrument, Side sid
 
 void Traders::send_new(Terminal& terminal) {
     const AccountId account = random_account();
-    const InstrumentId instrument{random_.below(cluster_.firm().instruments().size())};
-    const Order order =
-        random_order(account, instrument, random_.chance(0.5) ? Side::buy : Side::sell);
+    const InstrumentId instrument = random_instrument();
+    const Order order = random_order(account, instrument, random_side());
     terminal.send(order, random_.chance(0.1) ? 30ms : 0ms);
 }
 

@@ -12,6 +12,8 @@ public:
 
     // Acts at random moments, about `mean_gap` apart, for so long.
     void trade(Duration length, Duration mean_gap);
+    // Each account also takes up a strategy, and follows it meanwhile.
+    void follow_strategies(Duration length, Duration mean_gap);
     // Gives one command now. A kill, a restriction or a closed day is lifted `lasting` later.
     void command(Duration lasting);
     [[nodiscard]] bool commands_lifted() const { return undos_due_ == 0 && cluster_.tool().idle(); }
@@ -21,7 +23,17 @@ public:
                                     Quantity quantity) const;
 
 private:
+    enum class Strategy : std::uint8_t { quotes, hedges, round_trips, flips, baskets };
+
     void act();
+    void follow(Strategy strategy, AccountId account);
+    void send_quote(AccountId account);
+    void send_hedge(AccountId account);
+    void send_and_reverse(AccountId account, Quantity times);
+    void send_basket(AccountId account);
+    [[nodiscard]] Terminal& random_terminal();
+    [[nodiscard]] InstrumentId random_instrument();
+    [[nodiscard]] Side random_side();
     void undo_later(std::uint64_t command, const Command& undo, Duration delay);
     void send_new(Terminal& terminal);
     void send_closing(Terminal& terminal);
@@ -36,6 +48,7 @@ private:
     std::uint32_t spared_accounts_;
     AccountId hot_account_;
     std::uint32_t undos_due_ = 0;
+    Duration ends_at_{};  // Of the strategies.
 };
 
 }  // namespace headroom::sim
