@@ -14,7 +14,7 @@ thread, while the check must be called from one thread that also serves the bina
 
 A shared 32-core AMD EPYC virtual machine, with a load average of 28 to 82 from other work.
 
-`build/fix_store FOLDER` times the session alone: one NewOrderSingle in, one Pending New out. Three runs
+At `4b40c14`, `build/fix_store FOLDER` timed the session alone: one NewOrderSingle in, one Pending New out. Three runs
 of 100,000:
 
 | store | p50, us | p99, us | after a killed process |
@@ -31,19 +31,50 @@ of 100,000:
 | binary protocol | 13.5 to 16.2 | 36 to 284 | 0.5 to 3.0% |
 | FIX | 21.0 to 36.5 | 65 to 142 | 2.8 to 14.1% |
 
-## The choice
+## The first choice
 
-QuickFIX stays. Its median is inside 50 us in every run. Its p99 is not, but on this machine a bare
+QuickFIX stayed. Its median is inside 50 us in every run. Its p99 is not, but on this machine a bare
 echo's was over too in two runs of four, and the engine itself accounts for about 6 us. A hand-written
 layer could save at most that, and would have to get resends, gap fills and resets right again. We did not
-build one.
+build one then.
 
 The store is ours, for two reasons. FileStore adds about 10 us at the median and 20 to 30 at p99. More
 important, the gateway must also store which cluster id each ClOrdID got, *before* the check. With that in a
 second file, a crash between the two writes could leave a fill counted but never reported, or reported
 twice. One log with one commit point has no such gap.
 
-Framing is ours too, in 25 lines: QuickFIX's parser buffers whatever length a stranger announces.
+Framing is ours too: QuickFIX's parser buffers whatever length a stranger announces.
+
+## The second choice
+
+Speed was the wrong test. Release `4b40c14` had faults that all lay inside `FIX::Session` (Debian's 1.15.1):
+
+| fault | cause | what working around it would take |
+| --- | --- | --- |
+| 6 of 12 midnights reset a busy session | it compares two readings of the wall clock by date | a session time that never ends, which it can't express |
+| one client's resends took another's median answer from 0.38 to 56 ms | a resend is one call | answering ResendRequests ourselves |
+| a data field with a separator, or a Logon with a group, left the session stuck | its parser needs a dictionary, and Debian ships none | our own parser |
+| malformed messages got no Reject | the same | a copied dictionary, which would also refuse requests that the manual allows |
+| heartbeats and timeouts follow the wall clock (read in its headers) | it reads the clock itself | our own timers |
+
+With all of those ours, the library would have kept only the counting of sequence numbers, at the price of
+parsing each message twice. So the session layer is now our own: about 1,000 lines with framing and
+validation, on elapsed time, in steps of one message.
+
+| | QuickFIX | ours |
+| --- | --- | --- |
+| another client's median answer during endless resends, ms | 56 | 0.37 (0.55 without them) |
+| midnights that reset a busy session | 6 of 12 | 0 of 12 |
+| an order in and its Pending New out, with our store: p50, us | 3.4 to 5.6 | 1.8 to 2.8 |
+
+The last row is three runs each of 100,000, taking turns, at a load average of 94. The cost is that the session
+rules are ours to get right. `tests/frontend/fix_session_test.cpp` follows the standard's test cases. QuickFIX
+and jspurefix remain in the tests as clients, and QuickFIX validates what we send. QuickFIX's own acceptance
+scripts have not been run against this layer.
+
+A ClOrdID's day was measured by the wall clock too, so a step of 25 hours forgot every closed order. The store
+now counts only elapsed time. It can't count across a reboot, and errs towards remembering: the worst case is a
+reused ClOrdID that is rejected, not an order that trades twice.
 
 ## The tail
 

@@ -5,6 +5,7 @@
 #include "clients/initiator.h"
 #include "clients/live_cluster.h"
 #include "fix/tags.h"
+#include "frontend/fix_rig.h"
 #include "venue/script.h"
 
 namespace headroom::frontend {
@@ -139,6 +140,50 @@ TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
     for (FixFields& message : peer.received()) {
         EXPECT_TRUE(exec_ids.insert(message[tag::exec_id]).second);
     }
+}
+
+TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
+    FixRig rig;
+    const std::string terms = "1=A0|55=XYZ|54=5|40=2|44=9|38=10|";
+    const std::vector<std::pair<char, std::string>> requests{
+        {'D', "11=a|" + terms},
+        {'D', "11=a|" + terms},
+        {'G', "11=b|41=a|" + terms},
+        {'D', "11=c|" + terms},
+        {'F', "11=d|41=c|"},
+        {'F', "11=e|41=nothing|"},
+        {'H', "11=nothing|"},
+        {'H', "11=a|790=x|"},
+        {'D', "11=f|1=A0|55=XYZ|54=Z|40=1|38=1|"},
+        {'D', "11=g|1=A0|55=XYZ|54=8|40=1|38=1|"},
+        {'D', "11=h|55=XYZ|54=1|40=1|"},
+        {'D', "115=x|116=y|11=|"},
+        {'D', "11=" + std::string(65, 'x') + "|" + terms},
+        {'D', "11=i|167=OPT|" + terms},
+        {'*', ""},
+        {'R', "131=x|"},
+        {'0', "-1=x|"},
+        {'1', "112=x|"}};
+    rig.log_on("141=Y|");
+    for (const auto& [type, fields] : requests) rig.send(type, fields);
+    rig.backend->report(2, ReportKind::amended);
+    rig.backend->report(2, ReportKind::fill, 3);
+    rig.backend->report(3, ReportKind::cancelled);
+    rig.backend->acknowledge();
+    rig.run();
+    rig.send('2', "7=1|16=0|");
+    rig.pass(30s);
+    rig.pass(6s);
+    ++rig.sequence;
+    rig.send('0', "");
+    rig.send('5', "");
+    std::set<std::string> types;
+    const auto messages = rig.received();
+    for (const FixRig::Message& message : messages) types.insert(message.at(tag::msg_type));
+    EXPECT_THAT(types, testing::ElementsAre("0", "1", "2", "3", "4", "5", "8", "9", "A", "j"));
+    EXPECT_EQ(validate_fix(rig.transcript, SOURCE_FOLDER
+                           "/tests/clients/jspurefix/node_modules/jspurefix/data/FIX44.xml"),
+              std::vector<std::string>(messages.size(), "valid"));
 }
 
 TEST(FixInterop, JspurefixTradesAndCarriesOnAfterAKill) {

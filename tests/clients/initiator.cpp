@@ -1,7 +1,9 @@
 #include "clients/initiator.h"
 
 #include <quickfix/Application.h>
+#include <quickfix/DataDictionary.h>
 #include <quickfix/MessageStore.h>
+#include <quickfix/Parser.h>
 #include <quickfix/Session.h>
 #include <quickfix/SocketInitiator.h>
 
@@ -71,6 +73,23 @@ void Initiator::send(const std::string& type, const FixFields& fields) {
 std::vector<FixFields> Initiator::received() const {
     const std::lock_guard<std::mutex> lock(application_->mutex);
     return application_->received;
+}
+
+std::vector<std::string> validate_fix(const std::string& stream,
+                                      const std::string& dictionary_file) {
+    const FIX::DataDictionary dictionary(dictionary_file);
+    FIX::Parser parser;
+    parser.addToStream(stream);
+    std::vector<std::string> verdicts;
+    for (std::string text; parser.readFixMessage(text);) {
+        try {
+            dictionary.validate(FIX::Message(text, dictionary));
+            verdicts.emplace_back("valid");
+        } catch (const FIX::Exception& error) {
+            verdicts.push_back(error.what() + (": " + text));
+        }
+    }
+    return verdicts;
 }
 
 }  // namespace headroom

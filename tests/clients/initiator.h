@@ -27,4 +27,8 @@ private:
     std::unique_ptr<Application> application_;
 };
 
+// For each message of the stream, "valid" or what QuickFIX finds wrong with it.
+std::vector<std::string> validate_fix(const std::string& stream,
+                                      const std::string& dictionary_file);
+
 }  // namespace headroom

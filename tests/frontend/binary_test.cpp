@@ -30,7 +30,7 @@ struct Site {
     }
 
     ScriptedBackend backend;
-    Router router{backend};
+    Router router{backend, test_clients.size()};
     std::vector<Permit> permits;
     std::unique_ptr<Service> service;
     std::optional<Server> server;
@@ -245,6 +245,56 @@ TEST_F(Binary, ANewIncarnationTakesNoOrderOfTheOldOne) {
     first.backend.records[old] = {Fate::absent, true};
     EXPECT_THAT(next_events(1), ElementsAre("1 gateway_down"));
     EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, Incarnation{103});
+}
+
+TEST_F(Binary, ACutOffGatewayKeepsItsClientsAndRefusesTheirOrders) {
+    second.server.reset();
+    log_in();
+    const OrderId unsaved = submit({.quantity = 5});
+    next_events(1);
+    first.backend.is_ready = false;
+    first.backend.restart(103);
+    first.backend.records[unsaved] = {Fate::absent, true};
+    EXPECT_THAT(next_events(1), ElementsAre("1 lost"));
+    EXPECT_EQ(submit({.quantity = 5}).connection, unsaved.connection);
+    ASSERT_TRUE(client->cancel(first.backend.token(1)));
+    EXPECT_THAT(next_events(2), ElementsAre("2 lease_expired", "cancel gateway_down"));
+
+    log_in();
+    const OrderId newcomer = submit({.quantity = 5});
+    EXPECT_THAT(next_events(1), ElementsAre("1 lease_expired"));
+    EXPECT_EQ(newcomer.connection.incarnation, Incarnation{101});
+    EXPECT_NE(newcomer.connection, unsaved.connection);
+    EXPECT_EQ(first.backend.checked.size(), 1);
+
+    first.backend.is_ready = true;
+    until([&] { return !client->connected(); });
+    until([&] { return client->connected(); });
+    EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, Incarnation{103});
+    EXPECT_THAT(next_events(1), ElementsAre("2 none"));
+}
+
+TEST_F(Binary, AClientPrefersAnyOtherGatewayToOneThatWasGivenUp) {
+    log_in();
+    first.backend.is_ready = false;
+    first.backend.restart(103);
+    until([&] { return client->last_error().ends_with("cut off from the cluster"); });
+    EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, second.backend.life);
+}
+
+TEST_F(Binary, AGatewayThatWasCutOffBeforeItsFirstClientStillTakesTheLogin) {
+    second.server.reset();
+    turn();
+    first.backend.is_ready = false;
+    log_in();
+    EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, first.backend.life);
+}
+
+TEST_F(Binary, AShortSaleReachesTheCheckWithItsMark) {
+    log_in();
+    submit({.side = Side::sell, .quantity = 5, .short_sale = ShortSale::exempt});
+    next_events(1);
+    EXPECT_EQ(first.backend.checked.at(0).short_sale, ShortSale::exempt);
 }
 
 TEST_F(Binary, OversizedAndSilentInputIsCutOffWhileOthersTrade) {

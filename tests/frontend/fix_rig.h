@@ -12,15 +12,22 @@
 
 namespace headroom::frontend {
 
-// Writes | for the separator. `fields` ends with one.
-inline std::string fix_text(char type, int sequence, const std::string& sender,
-                            const std::string& fields) {
-    std::string body = fmt::format("35={}|34={}|49={}|52={:%Y%m%d-%H:%M:%S}|56=HEADROOM0|{}", type,
-                                   sequence, sender, fmt::gmtime(std::time(nullptr)), fields);
-    std::string text = fmt::format("8=FIX.4.4|9={:07}|{}", body.size(), body);
+inline constexpr std::int64_t noon_us = 1'800'014'400'000'000;  // 20270115-12:00:00
+
+// Adds the length and the checksum. Write | for the separator.
+inline std::string fix_frame(const std::string& body, const std::string& version = "FIX.4.4") {
+    std::string text = fmt::format("8={}|9={:07}|{}", version, body.size(), body);
     std::replace(text.begin(), text.end(), '|', '\001');
     const unsigned sum = std::accumulate(text.begin(), text.end(), 0U);
     return text + fmt::format("10={:03}\001", sum % 256);
+}
+
+// `fields` ends with a separator.
+inline std::string fix_text(char type, int sequence, const std::string& sender,
+                            const std::string& fields, std::int64_t wall_us = noon_us) {
+    return fix_frame(fmt::format("35={}|34={}|49={}|52={:%Y%m%d-%H:%M:%S}|56=HEADROOM0|{}", type,
+                                 sequence, sender, fmt::gmtime(std::time_t{wall_us / 1'000'000}),
+                                 fields));
 }
 
 class FixRig {
@@ -33,11 +40,14 @@ public:
     void start(std::uint64_t incarnation) {
         stop();
         backend.emplace(incarnation);
-        router_.emplace(*backend);
+        router_.emplace(*backend, test_clients.size());
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
         service = fix::make_service(
             *router_, permits_,
-            fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_}).value(), 0);
+            fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_},
+                             {now, wall_us * 1000})
+                .value(),
+            0, [this] { return wall_us; });
     }
     void stop() {
         session.reset();
@@ -48,28 +58,43 @@ public:
         stop();
         std::filesystem::remove_all(memory.path());
         rebooted_ = true;
+        now = {};
     }
     void log_on(const std::string& extra = "") {
         session.reset();
+        input.clear();
         session = service->accept({});
         send('A', "98=0|108=30|554=" + client.secret + "|" + extra);
     }
     void send(char type, const std::string& fields) {
-        feed(fix_text(type, ++sequence, client.name, fields));
+        feed(fix_text(type, ++sequence, client.name, fields, wall_us));
     }
     void feed(const std::string& text) {
-        Bytes in(reinterpret_cast<const std::uint8_t*>(text.data()), text.size());
-        while (session->on_input({}, in)) continue;
+        input += text;
+        while (turn()) continue;
+    }
+    // As one turn of the server.
+    bool turn() {
+        Bytes in(reinterpret_cast<const std::uint8_t*>(input.data()), input.size());
+        const bool more = session->on_input(now, in);
+        input.erase(0, input.size() - in.size());
+        return more;
+    }
+    void pass(Duration time) {
+        now += time;
+        wall_us += time / 1us;
+        run();
     }
     void run() {
         router_->poll();
         while (service->on_turn()) continue;
-        service->on_tick({});
+        service->on_tick(now);
     }
     std::vector<Message> received() {
         run();
         std::vector<Message> messages;
         const Buffer output = std::exchange(session->output, {});
+        transcript.append(output.begin(), output.end());
         for (auto at = output.begin(); at != output.end();) {
             const auto end = std::find(at, output.end(), '\001');
             const std::string field(at, end);
@@ -79,11 +104,27 @@ public:
         }
         return messages;
     }
+    // Each message as its type and the values of those of the tags that it has.
+    std::vector<std::string> replies(std::initializer_list<int> tags = {11, 150, 39}) {
+        std::vector<std::string> lines;
+        for (Message& message : received()) {
+            std::string line = message[35];
+            for (const int tag : tags) line += message.contains(tag) ? " " + message[tag] : "";
+            lines.push_back(line);
+            last = message;
+        }
+        return lines;
+    }
 
     support::TemporaryFolder folder;
     support::TemporaryFolder memory;
     Credentials client = test_clients[0];
     int sequence = 0;
+    Instant now;
+    std::int64_t wall_us = noon_us;
+    std::string input;       // What the session has not taken yet.
+    std::string transcript;  // All that has been received.
+    Message last;
     std::optional<ScriptedBackend> backend;
 
 private:

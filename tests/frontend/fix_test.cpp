@@ -32,18 +32,6 @@ protected:
         order(name, 10, "43=Y|122=20200101-00:00:00|");
         sequence = last_sent;
     }
-    // Each as its type and, where it has them, its ClOrdID, ExecType and OrdStatus.
-    std::vector<std::string> replies() {
-        std::vector<std::string> lines;
-        for (Message& message : received()) {
-            std::string line = message[35];
-            for (const int tag : {11, 150, 39})
-                line += message.contains(tag) ? " " + message[tag] : "";
-            lines.push_back(line);
-            last = message;
-        }
-        return lines;
-    }
 
     // After a loss, and again after an ordinary restart.
     void expect_repeats_declined(const std::string& name) {
@@ -64,8 +52,6 @@ protected:
         stop();
         std::filesystem::rename(folder / "backup", folder / "firm.fix");
     }
-
-    Message last;
 };
 
 TEST_F(Fix, PendingNewIsTheAnswerAndNewWaitsUntilItIsSaved) {
@@ -361,7 +347,7 @@ TEST(FixFraming, RefusesAsSoonAsItCanTell) {
         EXPECT_EQ(fix::message_size(whole.substr(0, size)), 0);
     }
     EXPECT_EQ(fix::message_size(whole + "8="), whole.size());
-    for (const char* bad : {"G", "8=FIX.4.2", "8=FIX.4.4\0019=5000", "8=FIX.4.4\0019=-"}) {
+    for (const char* bad : {"G", "8=FIXT", "8=FIX.4.4\0019=5000", "8=FIX.4.4\0019=-"}) {
         EXPECT_EQ(fix::message_size(bad), std::nullopt) << bad;
     }
 }

@@ -88,7 +88,7 @@ Buffer binary_requests(const ScriptedBackend& backend) {
 TEST_F(Fuzz, TheBinaryProtocolNeverLetsAClientPastItsAccounts) {
     using namespace client;
     ScriptedBackend backend(101);
-    Router router(backend);
+    Router router(backend, 1);
     std::vector<Permit> permits{{test_clients[1], backend}};
     const auto service = make_binary_service(router, permits);
     for (int round = 0; round < rounds; ++round) {
@@ -129,6 +129,31 @@ TEST_F(Fuzz, FixFramingGivesTheSameVerdictHoweverTheBytesArrive) {
         const auto part = fix::message_size(text.substr(0, below(text.size() + 1)));
         ASSERT_LE(whole.value_or(0), text.size());
         ASSERT_TRUE(part == 0 || part == whole);
+    }
+}
+
+// Whatever came before, a client that logs on again is served.
+TEST_F(Fuzz, FixSessionMessagesNeverStopTheGateway) {
+    FixRig rig;
+    const std::array<std::pair<char, std::string>, 6> seeds{
+        {{'1', "112=x|"},
+         {'2', "7=1|16=0|"},
+         {'4', "43=Y|122=20270115-11:00:00|123=Y|36=5|"},
+         {'4', "36=2147483647|"},
+         {'D', "11=a|1=A0|55=XYZ|54=1|40=1|38=1|354=3|355=a|b|453=1|448=x|"},
+         {'A', "98=0|108=30|141=Y|"}}};
+    for (int round = 0; round < rounds / 10; ++round) {
+        rig.sequence = 0;
+        rig.log_on("141=Y|");
+        ASSERT_EQ(rig.replies(), std::vector<std::string>{"A"});
+        for (int count = 0; count < 8 && !rig.session->ended; ++count) {
+            const auto& [type, fields] = seeds[below(seeds.size())];
+            const std::string text = fix_text(type, static_cast<int>(2 + below(count + 2)), "firm",
+                                              below(2) == 0 ? mutated(fields) : fields);
+            rig.feed(below(4) == 0 ? mutated(text) : text);
+        }
+        rig.backend->acknowledge();
+        rig.run();
     }
 }
 

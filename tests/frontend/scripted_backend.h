@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/units.h"
 #include "frontend/backend.h"
@@ -35,8 +36,11 @@ public:
     std::string_view desk_of(AccountId account) override {
         return raw(account) < desks_.size() ? desks_[raw(account)] : "";
     }
-    std::optional<Connection> open_connection() override { return Connection{life, ++opened_}; }
-    void close_connection(Connection /*connection*/) override {}
+    [[nodiscard]] std::size_t connections_max() const override { return 8; }
+    std::optional<Connection> open_connection() override {
+        return *open.insert({life, ++opened_}).first;
+    }
+    void close_connection(Connection connection) override { open.erase(connection); }
     std::optional<Answer> submit(const Order& order, Duration patience) override {
         checked.push_back(order);
         if (patience == Duration{}) return decide(order);
@@ -82,6 +86,7 @@ public:
     Incarnation life;
     bool is_ready = true;
     bool is_strict = false;
+    std::set<Connection> open;
     std::vector<Order> checked;
     std::vector<Token> cancelled;
     std::vector<AccountId> cancelled_for;

@@ -31,7 +31,7 @@ protected:
     [[nodiscard]] bool logged_in() const override { return true; }
 
     ScriptedBackend backend{101};
-    Router router{backend};
+    Router router{backend, 1};
     Permit permit{test_clients[0], backend};
     Seat seat{router, permit};
 };

@@ -39,21 +39,22 @@ public:
     }
 
     Link* preferred_link() {
-        const auto link = std::find_if(links_.begin(), links_.end(), std::mem_fn(&Link::up));
+        auto link = std::ranges::find_if(links_, &Link::trades);
+        if (link == links_.end()) link = std::ranges::find_if(links_, &Link::up);
         return link == links_.end() ? nullptr : &*link;
     }
 
     // A gateway is up, and each that is preferred to it has had its chance.
     [[nodiscard]] bool has_chosen() const {
         const auto link = std::find_if(links_.begin(), links_.end(), [](const Link& each) {
-            return each.up() || !each.has_failed();
+            return each.trades() || (!each.has_failed() && !each.given_up());
         });
-        return link != links_.end() && link->up();
+        return link != links_.end() ? link->up() : std::ranges::any_of(links_, &Link::up);
     }
 
     Link* link_to(Incarnation incarnation) {
         for (Link& link : links_) {
-            if (link.up() && link.connection().incarnation == incarnation) return &link;
+            if (link.trades() && link.connection().incarnation == incarnation) return &link;
         }
         return nullptr;
     }
@@ -142,7 +143,8 @@ private:
     }
     void on(Connection connection, const Finding& message) override {
         orders.on_outcome(message.inquiry.id(), from_wire(message),
-                          message.inquiry.incarnation == connection.incarnation);
+                          message.inquiry.incarnation == connection.incarnation &&
+                              link_to(connection.incarnation) != nullptr);
     }
     void on(Connection /*connection*/, const Found& message) override {
         if (message.request == find_request_) found_ = message.id;

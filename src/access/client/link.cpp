@@ -67,9 +67,15 @@ void Link::on(const Welcome& welcome) {
     runtime::widen_window(descriptor());
 }
 
+void Link::on(const Heartbeat& heartbeat) {
+    if (heartbeat.given_up == 0 || std::exchange(given_up_, true)) return;
+    owner_.on_break(connection_, name_ + ": it is cut off from the cluster");
+}
+
 void Link::close(Instant now, const std::string& cause) {
     socket_.reset();
     output_.clear();
+    given_up_ = false;
     connect_at_ = now + reconnect_after;
     owner_.on_break(std::exchange(up_, false) ? connection_ : Connection{}, name_ + ": " + cause);
 }

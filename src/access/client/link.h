@@ -22,7 +22,7 @@ public:
         virtual void on(Connection connection, const CancelRefused& message) = 0;
         virtual void on(Connection connection, const Finding& message) = 0;
         virtual void on(Connection connection, const Found& message) = 0;
-        // `connection` is empty if the link was not logged in.
+        // The link closed, or was given up. `connection` is empty if it was not logged in.
         virtual void on_break(Connection connection, const std::string& cause) = 0;
     };
 
@@ -30,6 +30,9 @@ public:
         : options_(options), name_(std::move(name)), address_(address), owner_(owner) {}
 
     [[nodiscard]] bool up() const { return up_; }
+    // It is up, but only refuses: the gateway is between incarnations.
+    [[nodiscard]] bool given_up() const { return given_up_; }
+    [[nodiscard]] bool trades() const { return up_ && !given_up_; }
     [[nodiscard]] bool has_failed() const { return connect_at_ != Instant{}; }  // Ever.
     [[nodiscard]] Connection connection() const { return connection_; }
     [[nodiscard]] int descriptor() const { return socket_ ? socket_->descriptor() : -1; }
@@ -50,7 +53,7 @@ private:
     void on(const Greeting& greeting);
     void on(const Welcome& welcome);
     void on(const Goodbye& goodbye) { trouble_ = goodbye.cause; }
-    void on(const Heartbeat& /*heartbeat*/) {}
+    void on(const Heartbeat& heartbeat);
     template <class Message>
     void on(const Message& message) {
         if constexpr (std::is_same_v<Message, Reported>) ++reports_;
@@ -65,6 +68,7 @@ private:
     std::optional<Socket> socket_;
     Buffer output_;
     bool up_ = false;
+    bool given_up_ = false;
     std::string trouble_;
     Connection connection_;
     std::uint64_t reports_ = 0;

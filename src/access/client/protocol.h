@@ -54,7 +54,10 @@ struct Goodbye {
 };
 struct Heartbeat {
     static constexpr std::uint16_t type = 5;
-    std::uint32_t padding = 0;
+    // From a gateway: the connection's incarnation has ended. Its orders are in doubt as after a
+    // break, and new ones are refused.
+    std::uint8_t given_up = 0;
+    std::uint8_t padding[3]{};
 };
 
 enum class NameKind : std::uint32_t { account, instrument };

@@ -1,5 +1,8 @@
 #include "fix/blotter.h"
 
+#include "base/parse.h"
+#include "fix/order_fields.h"
+
 namespace headroom::fix {
 namespace {
 
@@ -15,8 +18,8 @@ const char* const maybe_forgotten =
 // These are kept with the ticket, even if the order is rejected.
 bool is_too_long(const Incoming& message) {
     constexpr std::size_t bytes_max = 256;
-    return std::max({message.field(tag::account).size(), message.field(tag::symbol).size(),
-                     message.field(tag::side).size()}) > bytes_max;
+    return std::max(message.field(tag::account).size(), message.field(tag::symbol).size()) >
+           bytes_max;
 }
 
 }  // namespace
@@ -39,11 +42,11 @@ bool Blotter::on_request(const Incoming& message) {
     if (type == "j") return true;  // Rejecting a reject could go on for ever.
     if (type != "D" && type != "F" && type != "G" && type != "H") return false;
     const std::string& name = message.field(tag::cl_ord_id);
-    if (name.empty() || name.size() > name_bytes_max) {
+    if (name.size() > name_bytes_max) {
         lifecycle_.send(business_reject(
             message, fmt::format("ClOrdID(11) must have 1 to {} bytes", name_bytes_max)));
     } else if (is_too_long(message)) {
-        lifecycle_.send(business_reject(message, "Account, Symbol or Side is too long"));
+        lifecycle_.send(business_reject(message, "Account or Symbol is too long"));
     } else if (type == "D") {
         on_new_order(message);
     } else if (type == "H") {
@@ -89,7 +92,7 @@ void Blotter::on_new_order(const Incoming& message) {
     Leg& leg = ticket.legs.emplace_back(Leg{.name = message.field(tag::cl_ord_id)});
     store_.add_name(ticket, leg.name);
 
-    const auto terms = read_terms(message);
+    const auto terms = check_fields(message).and_then([&](auto...) { return read_terms(message); });
     if (!terms) {
         return lifecycle_.reject(ticket, Reason::invalid_order,
                                  text_of(Reason::invalid_order) + "; " + terms.error());
@@ -105,8 +108,7 @@ void Blotter::on_change(const Incoming& message, Change change) {
     const std::string& original = message.field(tag::orig_cl_ord_id);
     Ticket* ticket = store_.find(original);
     const auto refuse = [&](Objection objection, std::string text) {
-        lifecycle_.send(cancel_reject(ticket, change, name, original.empty() ? "NONE" : original,
-                                      objection, std::move(text)));
+        lifecycle_.send(cancel_reject(ticket, change, name, original, objection, std::move(text)));
     };
     if (ticket == nullptr && store_.may_have_forgotten_any()) {
         return lifecycle_.send(business_reject(message, maybe_forgotten));
@@ -119,9 +121,30 @@ void Blotter::on_change(const Incoming& message, Change change) {
     if (!ticket->cancel_name.empty() || (ticket->replacing && change == Change::replace)) {
         return refuse(Objection::pending, "an earlier change is pending");
     }
-    const Result<> requested = change == Change::cancel ? request_cancel(*ticket, message)
-                                                        : request_replace(*ticket, message);
+    const Result<> requested = check_change(*ticket, message).and_then([&](auto...) {
+        return change == Change::cancel ? request_cancel(*ticket, message)
+                                        : request_replace(*ticket, message);
+    });
     if (!requested) refuse(Objection::other, requested.error());
+}
+
+// A request that describes another order than the one it names may be meant for that other.
+Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
+    const auto differs = [&](int tag, const std::string& value) {
+        return !message.field(tag).empty() && message.field(tag) != value;
+    };
+    if (differs(tag::account, ticket.account)) return failure("Account(1) is not the order's");
+    if (differs(tag::symbol, ticket.symbol)) return failure("Symbol(55) is not the order's");
+    // Many engines cancel a short sale as a plain sale.
+    const bool loosely = message.field(tag::msg_type) == "F" && message.field(tag::side) == "2";
+    if (loosely ? ticket.side == "1" : differs(tag::side, ticket.side)) {
+        return failure("Side(54) is not the order's");
+    }
+    const Ticket* numbered =
+        store_.find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0));
+    if (numbered != nullptr && numbered != &ticket)
+        return failure("OrderID(37) is another order's");
+    return check_fields(message);
 }
 
 Reason Blotter::send_cancel(const Ticket& ticket) {
@@ -148,11 +171,6 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
     }
     if (message.field(tag::orig_cl_ord_id) != ticket.in_force().name) {
         return failure("OrigClOrdID(41) is not the one in force");
-    }
-    const std::string& account = message.field(tag::account);
-    if (message.field(tag::symbol) != ticket.symbol || message.field(tag::side) != ticket.side ||
-        (!account.empty() && account != ticket.account)) {
-        return failure("only the quantity and the price can change");
     }
     if (ticket.names.size() >= names_per_ticket_max) return failure("too many replacements");
     auto terms = read_terms(message);
@@ -189,7 +207,7 @@ void Blotter::check(Ticket& ticket, Terms terms) {
     if (!account) return deny(Reason::unknown_account);
     const auto instrument = router_.backend().find_instrument(ticket.symbol);
     if (!instrument) return deny(Reason::unknown_instrument);
-    if (!connection_) connection_ = router_.join(*this);
+    if (!connection_) connection_ = router_.join(*this, permit_);
     if (!connection_) return deny(Reason::gateway_down);
 
     Order& order = terms.order;
@@ -211,6 +229,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
         live_[answer.token.serial] = ticket.number;
         if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
     }
+    retire_if_closed(ticket);
     publish_();
 }
 
@@ -252,6 +271,10 @@ void Blotter::apply(const Event& event) {
     if (!event.report) return lifecycle_.accept(ticket);
     lifecycle_.apply(ticket, *event.report);
     if (event.report->kind == ReportKind::amend_rejected) live_.erase(event.serial);
+    retire_if_closed(ticket);
+}
+
+void Blotter::retire_if_closed(const Ticket& ticket) {
     if (!ticket.closed()) return;
     for (const Leg& leg : ticket.legs) live_.erase(leg.token.serial);
 }
@@ -266,9 +289,11 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     orphans_.adopt_all();
 }
 
-void Blotter::on_tick() {
-    store_.forget_a_few();
+void Blotter::on_tick(bool logged_on) {
     orphans_.on_tick();
+    // An order is live until its last event has been passed on, and so until its approval is saved.
+    const bool needed = logged_on || !unanswered_.empty() || !live_.empty() || !held_.empty();
+    if (connection_ && !needed) router_.leave(*std::exchange(connection_, std::nullopt));
 }
 
 }  // namespace headroom::fix

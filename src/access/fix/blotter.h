@@ -21,7 +21,7 @@ public:
     bool on_request(const Incoming& message);
     // Reports a little of what is due. False if nothing was.
     bool on_turn();
-    void on_tick();
+    void on_tick(bool logged_on);
 
 private:
     struct Event {
@@ -34,12 +34,14 @@ private:
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
     [[nodiscard]] bool answer_if_seen(const Incoming& message, std::optional<Change> change);
+    Result<> check_change(const Ticket& ticket, const Incoming& message);
     Reason send_cancel(const Ticket& ticket);
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
     void check(Ticket& ticket, Terms terms);
     void pass_on(const Event& event);
     void apply(const Event& event);
+    void retire_if_closed(const Ticket& ticket);
 
     void on_answer(const Order& order, const Answer& answer) override;
     void on_acknowledged(std::uint64_t serial) override;

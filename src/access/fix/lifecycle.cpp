@@ -1,7 +1,6 @@
 #include "fix/lifecycle.h"
 
 #include "client/names.h"
-#include "runtime/clock.h"
 
 namespace headroom::fix {
 namespace {
@@ -17,12 +16,12 @@ bool was_approved(const Leg& leg, const Outcome& outcome) {
 
 }  // namespace
 
-// ExecIDs count on from the wall clock's nanoseconds, so a restart repeats none.
-Lifecycle::Lifecycle(Store& store, Send send)
-    : store_(store), send_(std::move(send)), exec_id_(runtime::wall_ns()) {}
+Lifecycle::Lifecycle(Store& store, Send send) : store_(store), send_(std::move(send)) {}
 
 void Lifecycle::send(Outgoing message) {
-    if (message.type == '8') message.fields.push_back({tag::exec_id, std::to_string(++exec_id_)});
+    if (message.type == '8') {
+        message.fields.push_back({tag::exec_id, std::to_string(store_.next_exec_id())});
+    }
     send_(message);
 }
 

@@ -42,7 +42,6 @@ private:
 
     Store& store_;
     Send send_;
-    std::uint64_t exec_id_;
 };
 
 }  // namespace headroom::fix

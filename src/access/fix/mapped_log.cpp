@@ -22,7 +22,7 @@ constexpr std::size_t populate_bytes = 64 << 10;
 
 struct Header {
     std::array<char, 8> magic{'H', 'R', 'F', 'I', 'X', 'L', 'O', 'G'};
-    std::uint32_t version = 1;
+    std::uint32_t version = 2;  // It has one kind of record more than 1, and is otherwise the same.
     std::uint32_t padding = 0;
     std::uint64_t id = 0;  // New each time that the log is rewritten.
     std::uint64_t committed = 0;
@@ -61,7 +61,7 @@ Result<bool> MappedLog::read(const LogPaths& paths, const std::function<void(Byt
     };
     Header header;
     if (!take(&header, sizeof header) || header.magic != Header{}.magic) return false;
-    if (header.version != Header{}.version) {
+    if (header.version == 0 || header.version > Header{}.version) {
         return failure("{}: has format {}, which this release can't read", path.string(),
                        header.version);
     }

@@ -38,13 +38,48 @@ std::pair<std::string, std::string> names_in(const Ticket& ticket, ExecType type
     return {in_force, {}};
 }
 
+Result<Price> read_price(const Incoming& message) {
+    const std::string& type = message.field(tag::ord_type);
+    const std::string& text = message.field(tag::price);
+    const auto price = client::parse_decimal(text);
+    if (type == "1") {
+        if (text.empty() || price == 0) return market_price;
+        return failure("a market order can't have a Price(44)");
+    }
+    if (type != "2") return failure("OrdType(40) must be 1 or 2");
+    if (price && Price{*price} != market_price) return Price{*price};
+    if (text.empty()) return failure("a limit order needs a Price(44)");
+    constexpr std::size_t decimals_max = 6;
+    const std::size_t point = std::min(text.find('.'), text.size());
+    if (text.find_first_not_of('0', point + 1 + decimals_max) != std::string::npos) {
+        return failure("Price(44) has more than {} decimals, and is never rounded", decimals_max);
+    }
+    return failure("Price(44) is too large");
+}
+
+// A rejection goes back the way that its message came.
+Outgoing addressed_back(Outgoing reply, const Incoming& message) {
+    for (const auto& [origin, destination] :
+         {std::pair{tag::on_behalf_of_comp_id, tag::deliver_to_comp_id},
+          {tag::on_behalf_of_sub_id, tag::deliver_to_sub_id},
+          {tag::on_behalf_of_location_id, tag::deliver_to_location_id}}) {
+        reply.fields.push_back({destination, message.field(origin)});
+        reply.fields.push_back({origin, message.field(destination)});
+    }
+    return reply;
+}
+
 }  // namespace
 
 Result<Terms> read_terms(const Incoming& message) {
     Terms terms;
     Order& order = terms.order;
     const std::string& side = message.field(tag::side);
-    if (side != "1" && side != "2" && side != "5") return failure("Side(54) must be 1, 2 or 5");
+    if (side != "1" && side != "2" && side != "5" && side != "6") {
+        return failure("Side(54) must be 1, 2, 5 or 6");
+    }
+    if (side == "5") order.short_sale = ShortSale::short_sale;
+    if (side == "6") order.short_sale = ShortSale::exempt;
     order.side = side == "1" ? Side::buy : Side::sell;
 
     const auto quantity = client::parse_decimal(message.field(tag::order_qty));
@@ -53,16 +88,16 @@ Result<Terms> read_terms(const Incoming& message) {
     }
     order.quantity = *quantity / micros_per_unit;
 
-    const std::string& type = message.field(tag::ord_type);
-    if (type != "1" && type != "2") return failure("OrdType(40) must be 1 or 2");
-    if (type == "2") {
-        const auto price = client::parse_decimal(message.field(tag::price));
-        if (!price || Price{*price} == market_price) return failure("Price(44) must be a number");
-        order.price = {*price};
-    }
+    const auto price = read_price(message);
+    if (!price) return tl::unexpected(price.error());
+    order.price = *price;
     const std::string& life = message.field(tag::time_in_force);
     if (!life.empty() && life != "0") return failure("TimeInForce(59) must be 0");
-    order.closes = message.field(tag::position_effect) == "C";
+    const std::string& effect = message.field(tag::position_effect);
+    if (!effect.empty() && effect != "O" && effect != "C") {
+        return failure("PositionEffect(77) must be O or C");
+    }
+    order.closes = effect == "C";
 
     const auto venue_data = optional_number(message.field(tag::venue_data));
     const auto patience_us = optional_number(message.field(tag::patience_us));
@@ -119,8 +154,9 @@ Outgoing execution_report(const Ticket& ticket, ExecType type) {
     add(tag::ord_status, letter(status_of(ticket)));
     add(tag::orig_cl_ord_id, std::move(original_name));
     if (leg.price != market_price) add(tag::price, client::decimal_of(leg.price.micros));
-    add(tag::side, ticket.side);
-    add(tag::symbol, ticket.symbol);
+    // A report must have both, although an unknown order has neither. These say "undisclosed".
+    add(tag::side, is_side(ticket.side) ? ticket.side : "7");
+    add(tag::symbol, ticket.symbol.empty() ? "[N/A]" : ticket.symbol);
     add(tag::text, ticket.text);
     add(tag::exec_type, letter(type));
     add(tag::leaves_qty, std::to_string(ticket.ended() ? 0 : leg.quantity - ticket.filled));
@@ -161,12 +197,30 @@ Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& n
 }
 
 Outgoing business_reject(const Incoming& message, std::string text) {
-    return {'j',
-            {{tag::ref_seq_num, message.field(tag::msg_seq_num)},
-             {tag::text, std::move(text)},
-             {tag::ref_msg_type, message.field(tag::msg_type)},
-             {tag::business_reject_ref_id, message.field(tag::cl_ord_id)},
-             {tag::business_reject_reason, "0"}}};
+    return addressed_back({'j',
+                           {{tag::ref_seq_num, message.field(tag::msg_seq_num)},
+                            {tag::text, std::move(text)},
+                            {tag::ref_msg_type, message.field(tag::msg_type)},
+                            {tag::business_reject_ref_id, message.field(tag::cl_ord_id)},
+                            {tag::business_reject_reason, "0"}}},
+                          message);
+}
+
+Outgoing unsupported_type(const Incoming& message) {
+    Outgoing reject = business_reject(message, "Unsupported Message Type");
+    reject.fields.push_back({tag::business_reject_reason, "3"});
+    return reject;
+}
+
+Outgoing session_reject(const Incoming& message, const Flaw& flaw) {
+    return addressed_back(
+        {'3',
+         {{tag::ref_seq_num, std::to_string(number_in(message, tag::msg_seq_num))},
+          {tag::text, flaw.text()},
+          {tag::ref_tag_id, flaw.tag ? std::to_string(*flaw.tag) : ""},
+          {tag::ref_msg_type, message.field(tag::msg_type)},
+          {tag::session_reject_reason, std::to_string(raw(flaw.defect))}}},
+        message);
 }
 
 }  // namespace headroom::fix

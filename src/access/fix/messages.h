@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "fix/engine/engine.h"
+#include "fix/dictionary.h"
 #include "fix/ticket.h"
 
 namespace headroom::fix {
@@ -30,6 +30,8 @@ Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& n
                        const std::string& original_name, Objection objection, std::string text);
 // Says nothing about any order's state.
 Outgoing business_reject(const Incoming& message, std::string text);
+Outgoing unsupported_type(const Incoming& message);
+Outgoing session_reject(const Incoming& message, const Flaw& flaw);
 int ord_rej_reason(Reason reason);
 
 }  // namespace headroom::fix

@@ -24,13 +24,12 @@ Reason Orphans::cancel(const Ticket& ticket) {
 }
 
 void Orphans::follow(Orphan& orphan, Ticket& ticket) {
-    frontend::Backend& backend = router_.backend();
-    const lookup::Reply first = backend.look_up(
-        {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
+    const lookup::Reply first = router_.look_up(
+        permit_, {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
     lifecycle_.recall_replacements(ticket, first);
     std::vector<Outcome> outcomes{first.outcome};
     for (const Leg& leg : std::span(ticket.legs).subspan(1)) {
-        outcomes.push_back(backend.look_up({leg.id, ticket.account_id}).outcome);
+        outcomes.push_back(router_.look_up(permit_, {leg.id, ticket.account_id}).outcome);
     }
     if (!std::ranges::all_of(outcomes, is_settled)) return;
     lifecycle_.reconcile(ticket, outcomes);

@@ -12,62 +12,61 @@ using frontend::Permit;
 using frontend::Router;
 using frontend::Session;
 
-constexpr int messages_per_turn_max = 4;
-constexpr int heartbeat_s_max = 300;
-// The engine queues what arrives after a gap, and has no limit of its own.
-constexpr int messages_out_of_sequence_max = 10'000;
+constexpr int steps_per_turn_max = 4;
 
 // One client's session. It goes on, and collects reports, while the client is away.
 class Counterparty final : private Engine::Owner {
 public:
     Counterparty(Router& router, Permit& permit, const std::string& own_name,
-                 std::unique_ptr<Store> store)
-        : store_(std::move(store)),
-          engine_(own_name, permit.credentials().name, *store_, *this),
+                 std::unique_ptr<Store> store, WallClock wall_us)
+        : name_(permit.credentials().name),
+          store_(std::move(store)),
+          engine_(own_name, name_, *store_, *this, std::move(wall_us)),
           blotter_(
               router, permit, *store_, [this](const Outgoing& message) { engine_.send(message); },
               [this] { publish(); }) {}
 
-    [[nodiscard]] bool attach(Session& connection, int logon_sequence) {
-        if (connection_ != nullptr) return false;
+    Result<> attach(Instant now, Session& connection, const Incoming& logon) {
+        if (connection_ != nullptr) return failure("it is logged on already");
+        if (auto checked = engine_.check_logon(logon); !checked) return checked;
         connection_ = &connection;
-        stuck_for_ = 0;
-        store_->on_logon(logon_sequence);
-        engine_.connect();
-        return true;
+        engine_.log_on(now, logon);
+        publish();
+        return {};
     }
 
     void detach(const Session& connection) {
         if (connection_ != &connection) return;
-        engine_.disconnect();
+        engine_.disconnect({});
         publish();
     }
 
-    void receive(const std::string& text) {
-        const int wanted = store_->next_incoming;
-        engine_.receive(text);
-        stuck_for_ = store_->next_incoming == wanted ? stuck_for_ + 1 : 0;
-        if (stuck_for_ > messages_out_of_sequence_max) engine_.disconnect();
+    bool catch_up() {
+        if (!engine_.catch_up()) return false;
+        publish();
+        return true;
+    }
+
+    void receive(Instant now, Incoming message) {
+        engine_.receive(now, std::move(message));
         publish();
     }
 
     bool on_turn() { return blotter_.on_turn(); }
 
-    void on_tick() {
-        if (connection_ != nullptr) engine_.tick();
-        blotter_.on_tick();
+    void on_tick(Instant now) {
+        store_->on_tick(now);
+        engine_.tick(now);
+        blotter_.on_tick(connection_ != nullptr);
         publish();
     }
 
 private:
     // Nothing leaves before it is stored, so a restart never takes back what the client has seen.
     void publish() {
-        const bool stored = store_->commit();
-        if (!stored && connection_ != nullptr) {
-            connection_->refuse("FIX: the disk is full; make room and restart the gateway");
-            engine_.disconnect();
-        }
-        if (stored && connection_ != nullptr) {
+        if (!store_->commit()) {
+            engine_.disconnect("the disk is full; make room and restart the gateway");
+        } else if (connection_ != nullptr) {
             wire::put_bytes(connection_->output, unsent_.data(), unsent_.size());
         }
         unsent_.clear();
@@ -75,26 +74,30 @@ private:
     }
 
     void write(const std::string& text) override { unsent_ += text; }
-    void on_disconnect() override { closing_ = connection_ != nullptr; }
+    void on_disconnect(std::string cause) override {
+        closing_ = true;
+        if (!cause.empty()) connection_->complaint = fmt::format("FIX: {}: {}", name_, cause);
+    }
     bool on_application(const Incoming& message) override { return blotter_.on_request(message); }
 
+    const std::string name_;
     std::unique_ptr<Store> store_;
     Engine engine_;
     Blotter blotter_;
     Session* connection_ = nullptr;
     std::string unsent_;
     bool closing_ = false;
-    int stuck_for_ = 0;
 };
 
 class FixService final : public frontend::Service {
 public:
-    explicit FixService(std::string own_name) : own_name_(std::move(own_name)) {}
+    FixService(std::string own_name, WallClock wall_us)
+        : own_name_(std::move(own_name)), wall_us_(std::move(wall_us)) {}
 
     void add(Router& router, Permit& permit, std::unique_ptr<Store> store) {
         clients_[permit.credentials().name] = {
             permit.credentials().secret,
-            std::make_unique<Counterparty>(router, permit, own_name_, std::move(store))};
+            std::make_unique<Counterparty>(router, permit, own_name_, std::move(store), wall_us_)};
     }
 
     std::unique_ptr<Session> accept(Instant now) override;
@@ -105,13 +108,13 @@ public:
         return worked;
     }
 
-    void on_tick(Instant /*now*/) override {
-        for (const auto& [name, client] : clients_) client.counterparty->on_tick();
+    void on_tick(Instant now) override {
+        for (const auto& [name, client] : clients_) client.counterparty->on_tick(now);
     }
 
     // The engine never sees a stranger's message, so a stranger can't move its sequence numbers.
-    Result<Counterparty*> log_on(Session& connection, const std::string& text) {
-        const auto logon = parse(text);
+    Result<Counterparty*> log_on(Instant now, Session& connection,
+                                 const std::optional<Incoming>& logon) {
         if (!logon || logon->field(tag::msg_type) != "A") return failure("expected a valid Logon");
         if (logon->field(tag::target_comp_id) != own_name_) {
             return failure("TargetCompID must be {}", own_name_);
@@ -121,13 +124,9 @@ public:
         if (!config::is_same_secret(logon->field(tag::password), client->second.secret)) {
             return failure("wrong Password for {}", client->first);
         }
-        const int heartbeat_s = number_in(*logon, tag::heart_bt_int);
-        if (heartbeat_s < 1 || heartbeat_s > heartbeat_s_max) {
-            return failure("HeartBtInt must be 1 to {}", heartbeat_s_max);
-        }
         Counterparty* counterparty = client->second.counterparty.get();
-        if (!counterparty->attach(connection, number_in(*logon, tag::msg_seq_num))) {
-            return failure("{} is logged on already", client->first);
+        if (const auto attached = counterparty->attach(now, connection, *logon); !attached) {
+            return failure("refused a Logon of {}: {}", client->first, attached.error());
         }
         return counterparty;
     }
@@ -139,6 +138,7 @@ private:
     };
 
     std::string own_name_;
+    WallClock wall_us_;
     std::map<std::string, Known> clients_;
 };
 
@@ -149,31 +149,39 @@ public:
         if (counterparty_ != nullptr) counterparty_->detach(*this);
     }
 
-    bool on_input(Instant /*now*/, Bytes& in) override {
-        for (int count = 0; count < messages_per_turn_max && !ended; ++count) {
-            const std::string_view stream(reinterpret_cast<const char*>(in.data()), in.size());
-            const auto size = message_size(stream);
-            if (!size) refuse("FIX: not FIX 4.4, or an oversized message");
-            if (size.value_or(0) == 0) return false;
-            in = in.subspan(*size);
-            receive(std::string(stream.substr(0, *size)));
+    bool on_input(Instant now, Bytes& in) override {
+        for (int count = 0; count < steps_per_turn_max && !ended; ++count) {
+            if (counterparty_ != nullptr && counterparty_->catch_up()) continue;
+            std::string_view stream(reinterpret_cast<const char*>(in.data()), in.size());
+            // A stranger's announcement of a large message is not waited for.
+            if (!logged_in() && !message_size(stream)) {
+                refuse("FIX: not FIX 4.4, or an oversized Logon");
+                break;
+            }
+            Framer::Cut cut = framer_.take(stream);
+            in = in.last(stream.size());
+            if (!cut.complete) return false;
+            receive(now, std::move(cut.message));
         }
-        return !ended && !in.empty();
+        return !ended;
     }
 
     void on_tick(Instant /*now*/) override {}
     [[nodiscard]] bool logged_in() const override { return counterparty_ != nullptr; }
 
 private:
-    void receive(const std::string& text) {
+    // FIX says to ignore a garbled message. The gap that it leaves brings a resend.
+    void receive(Instant now, std::optional<Incoming> message) {
         if (counterparty_ == nullptr) {
-            const auto known = service_.log_on(*this, text);
+            const auto known = service_.log_on(now, *this, message);
             if (!known) return refuse("FIX: " + known.error());
             counterparty_ = *known;
+        } else if (message) {
+            counterparty_->receive(now, std::move(*message));
         }
-        counterparty_->receive(text);
     }
 
+    Framer framer_;
     FixService& service_;
     Counterparty* counterparty_ = nullptr;
 };
@@ -187,7 +195,7 @@ std::unique_ptr<Session> FixService::accept(Instant /*now*/) {
 std::string comp_id_of(std::uint32_t gateway) { return fmt::format("HEADROOM{}", gateway); }
 
 Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
-                           const StorePlaces& places) {
+                           const StorePlaces& places, Moment moment) {
     for (const std::filesystem::path& folder : {places.folder, places.witness_folder}) {
         if (auto made = config::create_folder(folder); !made) return tl::unexpected(made.error());
     }
@@ -195,7 +203,7 @@ Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
     for (const frontend::Credentials& client : clients) {
         auto store = Store::open({places.folder / (client.name + ".fix"),
                                   places.witness_folder / (client.name + ".witness")},
-                                 places.witnesses_whole);
+                                 places.witnesses_whole, moment);
         if (!store) return tl::unexpected(store.error());
         stores.push_back(std::move(*store));
     }
@@ -203,8 +211,9 @@ Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
 }
 
 std::unique_ptr<frontend::Service> make_service(Router& router, std::span<Permit> permits,
-                                                Stores stores, std::uint32_t gateway) {
-    auto service = std::make_unique<FixService>(comp_id_of(gateway));
+                                                Stores stores, std::uint32_t gateway,
+                                                WallClock wall_us) {
+    auto service = std::make_unique<FixService>(comp_id_of(gateway), std::move(wall_us));
     for (std::size_t index = 0; index < permits.size(); ++index) {
         service->add(router, permits[index], std::move(stores.at(index)));
     }

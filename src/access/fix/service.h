@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/result.h"
-#include "fix/store.h"
+#include "fix/engine.h"
 #include "frontend/router.h"
 #include "frontend/service.h"
 
@@ -24,11 +24,11 @@ struct StorePlaces {
 
 // One for each client, in order. After a busy day it takes seconds, and any thread may call it.
 Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
-                           const StorePlaces& places);
+                           const StorePlaces& places, Moment moment);
 
 // The router and the permits must outlive it, and it must outlive its connections.
 std::unique_ptr<frontend::Service> make_service(frontend::Router& router,
                                                 std::span<frontend::Permit> permits, Stores stores,
-                                                std::uint32_t gateway);
+                                                std::uint32_t gateway, WallClock wall_us);
 
 }  // namespace headroom::fix

@@ -1,11 +1,10 @@
 #include "fix/store.h"
 
-#include "runtime/clock.h"
-
 namespace headroom::fix {
 namespace {
 
-bool expired(std::int64_t wall_ns) { return runtime::wall_ns() - wall_ns > Store::memory.count(); }
+// An idle session's clock is saved this often, so a reboot sets it back by no more.
+constexpr Duration clock_saved_every = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -17,7 +16,8 @@ std::size_t Store::append(Kind kind, const Record& record) {
     return log_->append(scratch_);
 }
 
-Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses_whole) {
+Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses_whole,
+                                           Moment moment) {
     auto store = std::make_unique<Store>();
     std::deque<Message> messages;
     std::error_code error;
@@ -26,15 +26,22 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
             ? MappedLog::read(paths, [&](Bytes record) { store->replay(record, messages); })
             : witnesses_whole && !std::filesystem::exists(paths.witness, error);
     if (!whole) return tl::unexpected(whole.error());
-    if (!*whole) store->numbers_.unsure = 1, store->numbers_.loss_wall_ns = runtime::wall_ns();
+    store->start_clock(moment, *whole);
+    Counters& counters = store->counters_;
+    if (!*whole) store->numbers_.unsure = 1, store->numbers_.loss_ns = counters.clock_ns;
+    // Only if the file has lost the last ids does it take the wall clock to stay clear of them.
+    const std::uint64_t last = store->tickets_.empty() ? 0 : store->tickets_.rbegin()->first;
+    const std::uint64_t wall_ns = moment.wall_ns;
+    counters.order_id = std::max({counters.order_id, last, wall_ns / 1000});
+    counters.exec_id = std::max(counters.exec_id, wall_ns);
     auto log = MappedLog::create(paths);
     if (!log) return tl::unexpected(log.error());
     store->log_ = std::move(*log);
     store->next_outgoing = store->numbers_.next_outgoing;
     store->next_incoming = store->numbers_.next_incoming;
     for (const Message& message : messages) store->keep(message.sequence, message.text);
-    std::erase_if(store->tickets_, [](const auto& entry) {
-        return entry.second.closed() && expired(entry.second.changed_wall_ns);
+    std::erase_if(store->tickets_, [&](const auto& entry) {
+        return entry.second.closed() && store->expired(entry.second.changed_ns);
     });
     for (const auto& [number, ticket] : store->tickets_) {
         for (const std::string& name : ticket.names) store->names_[name] = number;
@@ -45,11 +52,32 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
     return store->log_->install().map([&] { return std::move(store); });
 }
 
+void Store::start_clock(Moment moment, bool same_boot) {
+    const std::int64_t elapsed_ns = nanos(moment.now);
+    if (counters_.clock_ns == 0) {
+        // Either the last stamp or the wall clock may be ahead, so it starts from the earlier. A
+        // stamp of zero stands for never, and must be long past.
+        std::int64_t last_ns = numbers_.loss_ns;
+        for (const auto& [number, ticket] : tickets_)
+            last_ns = std::max(last_ns, ticket.changed_ns);
+        counters_.clock_ns = std::max(std::min(last_ns, moment.wall_ns), 2 * memory.count());
+        numbers_.loss_ns = std::min(numbers_.loss_ns, counters_.clock_ns);
+        for (auto& [number, ticket] : tickets_) {
+            ticket.changed_ns = std::min(ticket.changed_ns, counters_.clock_ns);
+        }
+    } else if (same_boot) {
+        counters_.clock_ns = std::max(counters_.clock_ns, elapsed_ns + counters_.clock_offset_ns);
+    }
+    counters_.clock_offset_ns = counters_.clock_ns - elapsed_ns;
+}
+
 void Store::replay(Bytes record, std::deque<Message>& messages) {
     Kind kind{};
     if (!wire::take(record, kind)) return;
     if (kind == Kind::numbers) {
         numbers_ = wire::decode<Numbers>(record).value_or(numbers_);
+    } else if (kind == Kind::counters) {
+        counters_ = wire::decode<Counters>(record).value_or(counters_);
     } else if (kind == Kind::reset) {
         messages.clear();
     } else if (kind == Kind::message) {
@@ -66,18 +94,12 @@ void Store::keep(int sequence, const std::string& text) {
     if (messages_.size() > messages_max) messages_.pop_front();
 }
 
-std::vector<std::string> Store::kept(int first, int last) const {
-    std::vector<std::string> texts;
-    auto at = std::lower_bound(messages_.begin(), messages_.end(), std::pair(first, std::size_t{}));
-    for (; at != messages_.end() && at->first <= last; ++at) {
-        Bytes record = log_->at(at->second);
-        Kind kind{};
-        Message message;
-        if (wire::take(record, kind) && wire::take(record, message)) {
-            texts.push_back(std::move(message.text));
-        }
-    }
-    return texts;
+std::optional<Store::Message> Store::first_kept_from(int sequence) const {
+    const auto at = std::ranges::lower_bound(messages_, std::pair(sequence, std::size_t{}));
+    if (at == messages_.end()) return std::nullopt;
+    Bytes record = log_->at(at->second);
+    Kind kind{};
+    return wire::take(record, kind) ? wire::decode<Message>(record) : std::nullopt;
 }
 
 void Store::reset() {
@@ -87,10 +109,8 @@ void Store::reset() {
     append(Kind::reset, std::uint8_t{});
 }
 
-// Numbers come from the wall clock, so they don't repeat even after a lost disk.
 Ticket& Store::add_ticket() {
-    const std::uint64_t last = tickets_.empty() ? 0 : tickets_.rbegin()->first;
-    const auto number = std::max<std::uint64_t>(last + 1, runtime::wall_ns() / 1000);
+    const std::uint64_t number = ++counters_.order_id;
     return tickets_.emplace_hint(tickets_.end(), number, Ticket{.number = number})->second;
 }
 
@@ -110,18 +130,21 @@ Ticket* Store::find(const std::string& name) {
 }
 
 void Store::save(Ticket& ticket) {
-    ticket.changed_wall_ns = runtime::wall_ns();
+    ticket.changed_ns = counters_.clock_ns;
     if (ticket.closed()) closed_.push_back(ticket.number);
     append(Kind::ticket, ticket);
 }
 
-void Store::forget_a_few() {
+void Store::on_tick(Instant now) {
+    counters_.clock_ns = std::max(counters_.clock_ns, nanos(now) + counters_.clock_offset_ns);
     constexpr int tickets_max = 512;
     for (int count = 0; count < tickets_max && !closed_.empty(); ++count, closed_.pop_front()) {
         const Ticket* ticket = find(closed_.front());
         if (ticket == nullptr) continue;
-        if (!expired(ticket->changed_wall_ns)) return;
-        for (const std::string& name : ticket->names) names_.erase(name);
+        if (!expired(ticket->changed_ns)) return;
+        for (const std::string& name : ticket->names) {
+            if (find(name) == ticket) names_.erase(name);  // A later order may have it by now.
+        }
         tickets_.erase(closed_.front());
     }
 }
@@ -130,15 +153,20 @@ bool Store::commit() {
     numbers_.next_outgoing = next_outgoing;
     numbers_.next_incoming = next_incoming;
     if (std::exchange(numbers_logged_, numbers_) != numbers_) append(Kind::numbers, numbers_);
+    if (counters_.order_id != counters_logged_.order_id ||
+        counters_.exec_id != counters_logged_.exec_id ||
+        counters_.clock_ns - counters_logged_.clock_ns > clock_saved_every.count()) {
+        append(Kind::counters, counters_logged_ = counters_);
+    }
     return log_->commit();
 }
 
 void Store::on_logon(int sequence) {
     if (std::exchange(numbers_.unsure, 0) == 0) return;
     numbers_.trusted_from = sequence;
-    numbers_.loss_wall_ns = runtime::wall_ns();
+    numbers_.loss_ns = counters_.clock_ns;
 }
 
-bool Store::may_have_forgotten_any() const { return !expired(numbers_.loss_wall_ns); }
+bool Store::may_have_forgotten_any() const { return !expired(numbers_.loss_ns); }
 
 }  // namespace headroom::fix

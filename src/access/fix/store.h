@@ -1,29 +1,45 @@
 // What one FIX session must remember across a restart: its sequence numbers, the messages that it
 // may have to resend, and its orders. They share one log, so they are always of the same moment.
+//
+// To forget an order early is to let it trade twice, and the wall clock can step by any amount. So
+// the store keeps a clock of its own, of time that is known to have passed. It stands still from
+// the last write before a reboot until the next start.
 #pragma once
 
 #include <deque>
 #include <map>
 
-#include "fix/engine/engine.h"
+#include "base/units.h"
 #include "fix/mapped_log.h"
 #include "fix/ticket.h"
 
 namespace headroom::fix {
 
-class Store final : public SequenceStore {
+struct Moment {
+    Instant now;
+    std::int64_t wall_ns = 0;
+};
+
+class Store {
 public:
     static constexpr std::size_t messages_max = 20'000;
     // How long a closed order, and so its ClOrdID, is remembered.
     static constexpr Duration memory = std::chrono::hours(24);
 
+    struct Message {
+        std::int32_t sequence = 0;
+        std::string text;
+    };
+
     // Reads the file, if there is one, and rewrites it without what has been forgotten. With
     // neither file, the session is new only if no witness has been lost since the cluster began.
-    static Result<std::unique_ptr<Store>> open(const LogPaths& paths, bool witnesses_whole);
+    static Result<std::unique_ptr<Store>> open(const LogPaths& paths, bool witnesses_whole,
+                                               Moment moment);
 
-    void keep(int sequence, const std::string& text) override;
-    [[nodiscard]] std::vector<std::string> kept(int first, int last) const override;
-    void reset() override;
+    void keep(int sequence, const std::string& text);
+    [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const;
+    void reset();
+    [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
 
     Ticket& add_ticket();
     void add_name(Ticket& ticket, const std::string& name);
@@ -31,7 +47,8 @@ public:
     [[nodiscard]] Ticket* find(const std::string& name);
     [[nodiscard]] const std::map<std::uint64_t, Ticket>& tickets() const { return tickets_; }
     void save(Ticket& ticket);
-    void forget_a_few();
+    // Moves the clock on, and forgets a few of the orders that are due.
+    void on_tick(Instant now);
     // Makes all changes so far survive the process, as one. False if the disk is full.
     [[nodiscard]] bool commit();
 
@@ -42,30 +59,42 @@ public:
     }
     [[nodiscard]] bool may_have_forgotten_any() const;
 
+    int next_outgoing = 1;
+    int next_incoming = 1;
+
 private:
-    enum class Kind : std::uint8_t { numbers, message, reset, ticket };
+    enum class Kind : std::uint8_t { numbers, message, reset, ticket, counters };
     struct Numbers {
         std::int32_t next_outgoing = 1;
         std::int32_t next_incoming = 1;
         std::int32_t trusted_from = 0;
         std::int32_t unsure = 0;  // Until the next logon shows how far the client had got.
-        std::int64_t loss_wall_ns = 0;
+        std::int64_t loss_ns = 0;
 
         friend bool operator==(const Numbers&, const Numbers&) = default;
     };
-    struct Message {
-        std::int32_t sequence = 0;
-        std::string text;
+    // Version 1 of the file has none, and its times are the wall clock's.
+    struct Counters {
+        std::uint64_t order_id = 0;
+        std::uint64_t exec_id = 0;
+        std::int64_t clock_ns = 0;
+        std::int64_t clock_offset_ns = 0;  // What to add to this boot's elapsed time.
     };
 
     template <class Record>
     std::size_t append(Kind kind, const Record& record);
     void replay(Bytes record, std::deque<Message>& messages);
+    void start_clock(Moment moment, bool same_boot);
+    [[nodiscard]] bool expired(std::int64_t since_ns) const {
+        return counters_.clock_ns - since_ns > memory.count();
+    }
 
     std::unique_ptr<MappedLog> log_;
     Buffer scratch_;
     Numbers numbers_;
     Numbers numbers_logged_{.next_outgoing = 0};
+    Counters counters_;
+    Counters counters_logged_;
     std::deque<std::pair<int, std::size_t>> messages_;  // Sequence, and place in the log.
     // Trees, because a hash table would stall every client each time that it grew.
     std::map<std::uint64_t, Ticket> tickets_;

@@ -31,8 +31,8 @@ struct Ticket {
     std::vector<std::string> names;  // Every ClOrdID that it has used up.
     std::string text;                // Why it was rejected.
     Quantity filled = 0;
-    double value = 0;  // The sum of quantity x price over its fills.
-    std::int64_t changed_wall_ns = 0;
+    double value = 0;             // The sum of quantity x price over its fills.
+    std::int64_t changed_ns = 0;  // On the store's own clock.
 
     [[nodiscard]] const Leg& in_force() const { return legs[legs.size() - (replacing ? 2 : 1)]; }
     [[nodiscard]] bool ended() const {

@@ -15,19 +15,22 @@ using namespace client;
 
 constexpr int frames_per_turn_max = 64;
 constexpr Duration silence_max = 10s;
-// Idle seats hold connections of the gateway, which FIX sessions need too.
 constexpr std::size_t idle_seats_max = 32;
 
 class BinaryService final : public Service {
 public:
     BinaryService(Router& router, std::span<Permit> permits) : router(router), permits_(permits) {
         INVARIANT(sodium_init() >= 0);
+        router.make_room = [this] { return drop_idle_seat(0); };
     }
+    ~BinaryService() override { router.make_room = nullptr; }
 
     std::unique_ptr<Session> accept(Instant now) override;
 
     void on_tick(Instant /*now*/) override {
-        std::erase_if(seats_, [](const auto& at) { return at.second->void_now(); });
+        std::erase_if(seats_, [](const auto& at) {
+            return at.second->void_now() && at.second->idle_since();
+        });
         while (drop_idle_seat(idle_seats_max)) continue;
     }
 
@@ -47,7 +50,8 @@ public:
 
     std::shared_ptr<Seat> new_seat(Permit& permit) {
         auto seat = std::make_shared<Seat>(router, permit);
-        if (!seat->join() && !(drop_idle_seat(0) && seat->join())) return nullptr;
+        if (!seat->join()) return nullptr;
+        if (seat->void_now() && seats_.size() >= router.backend().connections_max()) return nullptr;
         return seats_[seat->connection()] = seat;
     }
 
@@ -59,23 +63,31 @@ public:
         }
         // A seat of this incarnation is dropped only when all its approvals are saved.
         const bool vouched = router.has_left(id.connection);
-        return router.backend().look_up({id, inquiry.account, vouched}).outcome;
+        return router.look_up(permit, {id, inquiry.account, vouched}).outcome;
     }
 
     Router& router;
 
 private:
-    // Drops the seat that has been idle longest, if more than `spared` are idle.
+    // If more than `spared` seats are idle, the client that has the most loses its oldest.
     bool drop_idle_seat(std::size_t spared) {
-        std::size_t idle = 0;
-        std::pair<Instant, Connection> oldest{Instant::max(), {}};
+        struct Idle {
+            std::size_t count = 0;
+            std::pair<Instant, Connection> oldest{Instant::max(), {}};
+        };
+        std::map<const Permit*, Idle> by_client;
+        std::size_t count = 0;
         for (const auto& [connection, seat] : seats_) {
             const auto since = seat->idle_since();
             if (!since) continue;
-            ++idle;
-            oldest = std::min(oldest, {*since, connection});
+            Idle& idle = by_client[&seat->permit()];
+            ++count, ++idle.count;
+            idle.oldest = std::min(idle.oldest, {*since, connection});
         }
-        return idle > spared && seats_.erase(oldest.second) != 0;
+        if (count <= spared) return false;
+        const auto most = std::ranges::max_element(
+            by_client, {}, [](const auto& client) { return client.second.count; });
+        return seats_.erase(most->second.oldest.second) != 0;
     }
 
     std::span<Permit> permits_;
@@ -109,9 +121,10 @@ public:
     void on_tick(Instant now) override {
         if (!seat_) return;
         if (now - heard_at_ > silence_max) return end("no heartbeat");
-        if (now < heartbeat_at_) return;
+        seat_->dismiss_if_superseded();
+        if (ended || now < heartbeat_at_) return;
         heartbeat_at_ = now + heartbeat_every;
-        put_frame(output, Heartbeat{});
+        seat_->send_heartbeat();
     }
 
     [[nodiscard]] bool logged_in() const override { return seat_ != nullptr; }
@@ -130,7 +143,8 @@ private:
         if (permit_ == nullptr) return end("wrong name or secret");
         seat_ = service_.find_seat({login.incarnation, login.connection});
         if (!seat_ || &seat_->permit() != permit_) seat_ = service_.new_seat(*permit_);
-        if (!seat_) return end("the gateway is not ready, or all its connections are in use");
+        if (!seat_)
+            return end("the gateway is not ready, or this client has its share of connections");
         seat_->attach(*this, login.reports);
     }
 
@@ -144,6 +158,9 @@ private:
     }
 
     void on(const Cancel& message) {
+        if (seat_->void_now()) {
+            return put_frame(output, CancelRefused{message.token, Reason::gateway_down});
+        }
         Router& router = service_.router;
         const Reason reason = router.is_foreign(message.token)
                                   ? router.cancel_foreign(*permit_, message.token, message.account,

@@ -9,21 +9,46 @@ constexpr std::size_t foreign_cancels_max = 1'000'000;
 
 }  // namespace
 
-Router::Router(Backend& backend) : backend_(backend), incarnation_(backend.incarnation()) {
+Router::Router(Backend& backend, std::size_t clients)
+    : backend_(backend),
+      incarnation_(backend.incarnation()),
+      places_(backend.connections_max(), clients > 1),
+      foreign_shares_(foreign_cancels_max, clients > 1) {
     orders_.reserve(open_orders_expected);
 }
 
-std::optional<Connection> Router::join(Listener& trader) {
-    known_to_shards_ = known_to_shards_ || backend_.ready();
+bool Router::takes_orders() {
     // Until on_restart is delivered, the gateway may be an incarnation ahead of the router.
-    if (!known_to_shards_ || backend_.incarnation() != incarnation_) return std::nullopt;
+    const bool ready = known_to_shards_ || backend_.ready();
+    if (backend_.incarnation() != incarnation_) return false;
+    return known_to_shards_ = ready;
+}
+
+std::optional<Connection> Router::join(Listener& trader, const Permit& permit) {
+    if (!takes_orders()) return std::nullopt;
+    while (!places_.take(&permit)) {
+        if (!make_room || !make_room()) return std::nullopt;
+    }
     const auto connection = backend_.open_connection();
-    if (connection) traders_[connection->number] = &trader;
+    if (connection) {
+        traders_[connection->number] = {&trader, &permit};
+    } else {
+        places_.give_back(&permit);
+    }
     return connection;
 }
 
+std::optional<Connection> Router::dead_connection() {
+    if (given_up_ == Incarnation{} || takes_orders()) return std::nullopt;
+    return Connection{given_up_, dead_number_--};
+}
+
 void Router::leave(Connection connection) {
-    if (connection.incarnation == incarnation_) traders_.erase(connection.number);
+    const auto trader = traders_.find(connection.number);
+    if (connection.incarnation == incarnation_ && trader != traders_.end()) {
+        places_.give_back(trader->second.permit);
+        traders_.erase(trader);
+    }
     backend_.close_connection(connection);
 }
 
@@ -77,15 +102,23 @@ Reason Router::cancel(Permit& permit, const Token& token) {
 Reason Router::cancel_foreign(Permit& permit, const Token& token, AccountId account,
                               std::optional<Connection> asker) {
     if (!permit.allows(account)) return Reason::not_permitted;
-    if (foreign_cancels_.size() >= foreign_cancels_max) return Reason::too_many_orders;
-    if (!foreign_cancels_.contains(token)) cancels_.push_back({token, account});
-    foreign_cancels_.insert({token, {account, asker}});
+    if (!foreign_shares_.take(&permit)) return Reason::too_many_orders;
+    if (!foreign_cancels_.contains(token)) unsent_foreign_cancels_.push_back({token, account});
+    foreign_cancels_.insert({token, {account, asker, &permit}});
     return Reason::none;
 }
 
+lookup::Reply Router::look_up(const Permit& permit, lookup::Question question) {
+    question.asker = &permit;
+    return backend_.look_up(question);
+}
+
 std::size_t Router::poll() {
-    while (!cancels_.empty() && backend_.cancel(cancels_.front().token, cancels_.front().account)) {
-        cancels_.pop_front();
+    if (!known_to_shards_) static_cast<void>(takes_orders());  // It may not be ready when asked.
+    for (std::deque<Cancel>* queue : {&cancels_, &unsent_foreign_cancels_}) {
+        while (!queue->empty() && backend_.cancel(queue->front().token, queue->front().account)) {
+            queue->pop_front();
+        }
     }
     return backend_.poll(*this);
 }
@@ -103,7 +136,7 @@ Router::OpenOrder* Router::find(const Token& token) {
 void Router::answer(const Order& order, const Answer& answer) {
     if (order.id.connection.incarnation != incarnation_) return;
     const auto trader = traders_.find(order.id.connection.number);
-    if (trader != traders_.end()) trader->second->on_answer(order, answer);
+    if (trader != traders_.end()) trader->second.listener->on_answer(order, answer);
 }
 
 void Router::on_answer(const Order& order, const Answer& given) {
@@ -131,7 +164,7 @@ void Router::on_answer(const Order& order, const Answer& given) {
 void Router::on_acknowledged(std::uint64_t serial) {
     // What the next incarnation saves of this one's ring may have been called absent already.
     if (backend_.incarnation() != incarnation_) return;
-    for (const auto& [number, trader] : traders_) trader->on_acknowledged(serial);
+    for (const auto& [number, trader] : traders_) trader.listener->on_acknowledged(serial);
 }
 
 void Router::on_foreign_report(const Report& report) {
@@ -139,12 +172,13 @@ void Router::on_foreign_report(const Report& report) {
     const auto first = foreign_cancels_.lower_bound(report.token);
     if (first == foreign_cancels_.end() || first->first != report.token) return;
     const std::optional<Connection> asker = first->second.asker;
+    foreign_shares_.give_back(first->second.permit);
     const auto next = foreign_cancels_.erase(first);
     if (next != foreign_cancels_.end() && next->first == report.token) {
-        cancels_.push_back({report.token, next->second.account});
+        unsent_foreign_cancels_.push_back({report.token, next->second.account});
     }
     const auto trader = asker ? traders_.find(asker->number) : traders_.end();
-    if (trader != traders_.end()) trader->second->on_report(report);
+    if (trader != traders_.end()) trader->second.listener->on_report(report);
 }
 
 void Router::on_report(const Report& report) {
@@ -161,7 +195,7 @@ void Router::on_report(const Report& report) {
         orders_.erase(report.token.serial);
     }
     const auto trader = traders_.find(connection);
-    if (trader != traders_.end()) trader->second->on_report(report);
+    if (trader != traders_.end()) trader->second.listener->on_report(report);
 }
 
 void Router::settle_amend(const Report& report, OpenOrder amend) {
@@ -177,13 +211,17 @@ void Router::settle_amend(const Report& report, OpenOrder amend) {
 }
 
 void Router::on_restart(Incarnation incarnation) {
+    if (known_to_shards_) given_up_ = incarnation_;
     incarnation_ = incarnation;
     known_to_shards_ = false;
     orders_.clear();
     cancels_.clear();
+    unsent_foreign_cancels_.clear();
     foreign_cancels_.clear();
+    foreign_shares_.clear();
+    places_.clear();
     for (const auto& [number, trader] : std::exchange(traders_, {})) {
-        trader->on_restart(incarnation);
+        trader.listener->on_restart(incarnation);
     }
 }
 

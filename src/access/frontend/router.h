@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "frontend/permit.h"
@@ -12,14 +13,20 @@ namespace headroom::frontend {
 
 class Router final : private Listener {
 public:
-    explicit Router(Backend& backend);
+    // `clients` is how many names may log in.
+    Router(Backend& backend, std::size_t clients);
 
     [[nodiscard]] Backend& backend() { return backend_; }
 
-    // `trader` hears about the connection's orders until leave() or a restart. Empty if there is
-    // no free connection, or if some shard doesn't know this incarnation yet: such a shard would
-    // never reclaim it, and an order in doubt would stay so for ever.
-    std::optional<Connection> join(Listener& trader);
+    // False until every shard knows this incarnation: any other would never reclaim it, and an
+    // order in doubt would stay so for ever.
+    [[nodiscard]] bool takes_orders();
+    // `trader` hears about the connection's orders until leave() or a restart. Empty unless it
+    // takes orders, and the client's share of the connections has room.
+    std::optional<Connection> join(Listener& trader, const Permit& permit);
+    // While an incarnation has been given up and the next takes no orders: a connection of the old
+    // one that was never opened. The records call any order on it absent.
+    std::optional<Connection> dead_connection();
     void leave(Connection connection);
     // True if the connection is of the present incarnation and takes no more orders.
     [[nodiscard]] bool has_left(Connection connection) const {
@@ -37,7 +44,12 @@ public:
     [[nodiscard]] bool is_foreign(const Token& token) const {
         return token.incarnation != incarnation_;
     }
+    lookup::Reply look_up(const Permit& permit, lookup::Question question);
     std::size_t poll();
+
+    // Makes some trader leave that needs its connection less than a new one does. False if none
+    // did.
+    std::function<bool()> make_room;
 
 private:
     struct OpenOrder {
@@ -61,6 +73,11 @@ private:
     struct ForeignCancel {
         AccountId account{};
         std::optional<Connection> asker;
+        const Permit* permit = nullptr;
+    };
+    struct Trader {
+        Listener* listener = nullptr;
+        const Permit* permit = nullptr;
     };
 
     OpenOrder* find(std::uint64_t serial);
@@ -78,9 +95,16 @@ private:
     Backend& backend_;
     Incarnation incarnation_;
     bool known_to_shards_ = false;
-    boost::unordered_flat_map<std::uint32_t, Listener*> traders_;
+    Incarnation given_up_{};  // The last that the shards knew, once it has ended.
+    std::uint32_t dead_number_ =
+        UINT32_MAX;  // A gateway's own numbers count up from the other end.
+    lookup::Shares places_;
+    boost::unordered_flat_map<std::uint32_t, Trader> traders_;
     boost::unordered_flat_map<std::uint64_t, OpenOrder> orders_;  // By serial.
-    std::deque<Cancel> cancels_;  // Waiting for room in the gateway's queue.
+    // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
+    std::deque<Cancel> cancels_;
+    std::deque<Cancel> unsent_foreign_cancels_;
+    lookup::Shares foreign_shares_;
     // A report names only the token. So that nobody gets the outcome of a request made for another
     // account, only the first of a token's requests is under way.
     std::multimap<Token, ForeignCancel> foreign_cancels_;

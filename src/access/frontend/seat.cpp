@@ -7,7 +7,9 @@ Seat::~Seat() {
 }
 
 bool Seat::join() {
-    connection_ = router_.join(*this).value_or(Connection{});
+    const auto dead = router_.dead_connection();
+    void_ = dead.has_value();
+    connection_ = dead ? *dead : router_.join(*this, permit_).value_or(Connection{});
     return connection_ != Connection{};
 }
 
@@ -22,6 +24,13 @@ void Seat::attach(Session& session, std::uint64_t reports_seen) {
     for (std::size_t at = first - oldest; at < reports_.size(); ++at) {
         send(client::Reported{reports_[at]});
     }
+    if (void_) send_heartbeat();
+}
+
+void Seat::dismiss_if_superseded() {
+    if (!void_ || session_ == nullptr || !router_.takes_orders()) return;
+    send(client::Goodbye{"the gateway began a new incarnation"});
+    session_->ended = true;
 }
 
 void Seat::detach(const Session& session, Instant now) {
@@ -63,6 +72,7 @@ void Seat::submit(const Order& order, Duration patience) {
     }
     answers_.push_back({.answer = {.sequence = sequence}});
     ++waiting_;
+    if (void_) return on_answer(order, {.reason = Reason::lease_expired});
     router_.submit(permit_, order, patience);
 }
 
@@ -70,7 +80,7 @@ Outcome Seat::inquire(const client::Inquiry& inquiry) {
     sequence_spent_ = std::max(sequence_spent_, inquiry.sequence);
     if (inquiry.sequence <= sequence_forgotten_) {
         const bool vouched = waiting_ == 0 && serial_saved_ >= serial_forgotten_;
-        return router_.backend().look_up({inquiry.id(), inquiry.account, vouched}).outcome;
+        return router_.look_up(permit_, {inquiry.id(), inquiry.account, vouched}).outcome;
     }
     const Memory* memory = recall(inquiry.sequence);
     if (memory == nullptr) return {.fate = Fate::absent};
@@ -79,7 +89,7 @@ Outcome Seat::inquire(const client::Inquiry& inquiry) {
     const bool spent = answer.reason == Reason::none || answer.reason == Reason::deadline_passed;
     // Which way a held approval went is saved after it is answered, and could still be lost.
     if (spent && router_.backend().holds_answers()) {
-        return router_.backend().look_up({inquiry.id(), inquiry.account}).outcome;
+        return router_.look_up(permit_, {inquiry.id(), inquiry.account}).outcome;
     }
     if (answer.verdict != Verdict::approve) return {.fate = Fate::denied, .answer = answer};
     if (answer.token.serial > serial_saved_) return {};
@@ -114,8 +124,8 @@ void Seat::on_report(const Report& report) {
 
 void Seat::on_restart(Incarnation /*incarnation*/) {
     void_ = true;
-    send(client::Goodbye{"the gateway began a new incarnation"});
-    if (session_ != nullptr) session_->ended = true;
+    dismiss_if_superseded();
+    if (session_ != nullptr && !session_->ended) send_heartbeat();
 }
 
 }  // namespace headroom::frontend

@@ -1,5 +1,8 @@
 // One connection's numbering of orders, and what the gateway remembers about it. It outlives the
 // socket, so a client that comes back can carry on and learn what it missed.
+//
+// When its incarnation is given up, the seat is void. A cut-off gateway's next incarnation may be
+// long in coming, so until then a void seat keeps its client and refuses each order.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -20,10 +23,14 @@ public:
     Seat(const Seat&) = delete;
     Seat& operator=(const Seat&) = delete;
 
+    // It is void from the start if the gateway is between incarnations.
     [[nodiscard]] bool join();
     // Welcomes the session, repeats the reports after the first `reports_seen`, and ends any other.
     void attach(Session& session, std::uint64_t reports_seen);
     void detach(const Session& session, Instant now);
+    void send_heartbeat() { send(client::Heartbeat{.given_up = void_}); }
+    // Ends a void seat's session once its client can log in to a new incarnation.
+    void dismiss_if_superseded();
 
     [[nodiscard]] Connection connection() const { return connection_; }
     [[nodiscard]] const Permit& permit() const { return permit_; }

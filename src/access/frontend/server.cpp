@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration tick_every = 10ms;
 constexpr Duration log_every = 500ms;
+constexpr int log_burst_lines = 20;
 constexpr Duration send_again_after = 200us;
 
 }  // namespace
@@ -94,7 +95,7 @@ void Server::send(Instant now, Peer& peer) {
 // The log is written from the check thread, so a flood of bad connections gets only a few lines.
 void Server::note_end(Instant now, const Session& session) {
     if (session.complaint.empty() || now < log_at_) return;
-    log_at_ = now + log_every;
+    log_at_ = std::max(log_at_, now - log_burst_lines * log_every) + log_every;
     log_.write(Severity::warning, "closed a connection: " + session.complaint);
 }
 

@@ -4,7 +4,6 @@ namespace headroom::lookup {
 namespace {
 
 constexpr Duration scan_every = 50ms;
-constexpr std::size_t entries_per_tick_max = 256;
 
 Answer answer_of(const records::Record& record) {
     return {.verdict = verdict_of(record.reason),
@@ -19,7 +18,7 @@ Answer answer_of(const records::Record& record) {
 
 Reply Inquest::ask(const Question& question) {
     const std::uint32_t number = settings_.topology.shard_of(question.account);
-    if (!searches_.contains(question.id) && searches_.size() >= ids_max) return {};
+    if (!searches_.contains(question.id) && !ids_.take(question.asker)) return {};
     Search& search = searches_[question.id];
     search.shards.set(number);
     search.vouched = search.vouched || question.vouched;
@@ -97,10 +96,10 @@ bool Inquest::on_message(Instant now, NodeId from, Frame frame) {
     return scan_ && scan_->on_message(now, from, frame);
 }
 
-Result<std::size_t> Inquest::on_tick(Instant now) {
+Result<std::size_t> Inquest::on_tick(Instant now, std::size_t entries_max) {
     std::size_t read = 0;
     for (auto& [number, shard] : shards_) {
-        for (std::size_t count = 0; count < entries_per_tick_max; ++count, ++read) {
+        for (std::size_t count = 0; count < entries_max; ++count, ++read) {
             const auto entry = shard.reader->next();
             if (!entry) break;
             if (auto applied = shard.aftermath.apply(entry->bytes); !applied) {
@@ -113,7 +112,7 @@ Result<std::size_t> Inquest::on_tick(Instant now) {
     if (!scan_ && now >= scan_due_) start_scan(now);
     if (!scan_) return read;
     scan_->on_tick(now);
-    return continue_scan().map([&](std::size_t more) { return read + more; });
+    return continue_scan(entries_max).map([&](std::size_t more) { return read + more; });
 }
 
 void Inquest::start_scan(Instant now) {
@@ -131,9 +130,9 @@ void Inquest::start_scan(Instant now) {
     scan_next_ = *first;
 }
 
-Result<std::size_t> Inquest::continue_scan() {
+Result<std::size_t> Inquest::continue_scan(std::size_t entries_max) {
     std::size_t read = 0;
-    for (; read < entries_per_tick_max; ++read) {
+    for (; read < entries_max; ++read) {
         const auto entry = scan_->next();
         if (!entry) break;
         const auto found = records::read_entry(entry->bytes);

@@ -27,6 +27,7 @@ using OpenReader =
 class Inquest {
 public:
     static constexpr std::size_t ids_max = 1 << 20;
+    static constexpr std::size_t entries_per_tick_max = 256;
 
     Inquest(const Settings& settings, Incarnation incarnation, OpenReader open)
         : settings_(settings), incarnation_(incarnation), open_(std::move(open)) {}
@@ -34,8 +35,9 @@ public:
     // What is known so far. The first call for an id starts the search for it.
     Reply ask(const Question& question);
     bool on_message(Instant now, NodeId from, Frame frame);
-    // How many entries it read. After an error it must be dropped.
-    Result<std::size_t> on_tick(Instant now);
+    // How many entries it read, of at most `entries_max` from each journal. After an error it must
+    // be dropped.
+    Result<std::size_t> on_tick(Instant now, std::size_t entries_max = entries_per_tick_max);
 
 private:
     // Only an account's own shard hears of its orders, so another's reclaim proves nothing.
@@ -70,7 +72,7 @@ private:
     [[nodiscard]] std::vector<Amendment> amends_of(std::uint64_t serial,
                                                    const Aftermath& aftermath) const;
     void start_scan(Instant now);
-    Result<std::size_t> continue_scan();
+    Result<std::size_t> continue_scan(std::size_t entries_max);
     void end_scan();
     void note(const records::Record& record);
 
@@ -78,6 +80,7 @@ private:
     Incarnation incarnation_;
     OpenReader open_;
     std::map<OrderId, Search> searches_;
+    Shares ids_{ids_max};
     std::map<std::uint64_t, OrderId> approvals_;  // Those found, by serial.
     // For each of those, and for each amend in here: its own amends, by serial.
     std::map<std::uint64_t, std::map<std::uint64_t, records::Record>> amends_;

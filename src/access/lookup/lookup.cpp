@@ -3,14 +3,15 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <thread>
 
-#include "lookup/inquest.h"
+#include "lookup/inquests.h"
 
 namespace headroom::lookup {
 namespace {
 
-constexpr std::size_t queue_items_max = 1 << 15;
-constexpr std::size_t inquests_max = 128;
-constexpr Duration inquest_kept_for = 10s;
+constexpr std::size_t questions_max = 1 << 15;
+// For one client. Twice the orders that a headroom::Client can have in doubt.
+constexpr std::size_t replies_max = 1 << 14;
+constexpr int replies_per_asking_max = 256;
 constexpr Duration tick_every = 10ms;
 
 class ThreadedLookup final : public Lookup, private Node {
@@ -23,11 +24,19 @@ public:
     }
 
     Reply ask(const Question& question) override {
-        // Replies that nobody came back for are dropped; whoever still cares asks again.
-        if (known_.size() > 4 * queue_items_max) known_.clear();
-        replies_.consume_all([this](const Found& found) { known_[found.question] = found.reply; });
-        questions_.push(question);
-        auto known = known_.extract(question);
+        Mailbox& mailbox = mailboxes_[question.asker];
+        const auto keep = [&](Found& found) {
+            // Replies that nobody came back for are dropped; whoever still cares asks again.
+            if (mailbox.known.size() >= 2 * replies_max) mailbox.known.erase(mailbox.known.begin());
+            mailbox.known[found.question] = std::move(found.reply);
+        };
+        for (int count = 0; count < replies_per_asking_max; ++count) {
+            if (!mailbox.replies.consume_one(keep)) break;
+        }
+        const std::uint64_t rounds = rounds_.load(std::memory_order_relaxed);
+        if (std::exchange(rounds_seen_, rounds) != rounds) queued_.clear();
+        if (queued_.take(question.asker)) questions_.push({question, &mailbox});
+        auto known = mailbox.known.extract(question);
         return known ? std::move(known.mapped()) : Reply{};
     }
 
@@ -36,52 +45,41 @@ private:
         Question question;
         Reply reply;
     };
-    struct Open {
-        Inquest inquest;
-        Instant asked_at;
+    // Each client has its own, so that one's flood pushes out no other's replies.
+    struct Mailbox {
+        boost::lockfree::spsc_queue<Found> replies{replies_max};
+        std::map<Question, Reply> known;  // The asking thread's.
+    };
+    struct Asked {
+        Question question;
+        Mailbox* mailbox = nullptr;
     };
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        for (auto& [incarnation, open] : inquests_) {
-            if (open.inquest.on_message(now, from, frame)) return;
-        }
+        inquests_.on_message(now, from, frame);
     }
 
     Instant on_tick(Instant now) override {
-        questions_.consume_all([&](const Question& question) { on_question(now, question); });
-        bool busy = false;
-        for (auto open = inquests_.begin(); open != inquests_.end();) {
-            const auto read = open->second.inquest.on_tick(now);
-            if (!read) loop_->log(Severity::alert, "can't look up an order: " + read.error());
-            busy = busy || read.value_or(0) > 0;
-            const bool keep = read && now - open->second.asked_at < inquest_kept_for;
-            open = keep ? std::next(open) : inquests_.erase(open);
-        }
-        return busy ? now : now + tick_every;
-    }
-
-    void on_question(Instant now, const Question& question) {
-        const Incarnation incarnation = question.id.connection.incarnation;
-        if (!inquests_.contains(incarnation)) {
-            const bool possible = keepers_of(incarnation) >= journal::copy_count;
-            if (!possible || inquests_.size() >= inquests_max) return;
-            const auto open_reader = [this](journal::JournalId journal, journal::Index first) {
-                return journal::make_reader(*loop_, settings_, journal, first);
-            };
-            inquests_.emplace(incarnation, Open{Inquest(settings_, incarnation, open_reader)});
-        }
-        Open& open = inquests_.at(incarnation);
-        open.asked_at = now;
-        const Reply reply = open.inquest.ask(question);
-        if (reply.outcome.fate != Fate::unknown) replies_.push({question, reply});
+        questions_.consume_all([&](const Asked& asked) {
+            const Reply reply = inquests_.ask(now, asked.question);
+            if (reply.outcome.fate == Fate::unknown) return;
+            asked.mailbox->replies.push({asked.question, reply});
+        });
+        rounds_.fetch_add(1, std::memory_order_relaxed);
+        return inquests_.on_tick(now) ? now : now + tick_every;
     }
 
     const Settings settings_;
     std::unique_ptr<runtime::Loop> loop_;
-    boost::lockfree::spsc_queue<Question> questions_{queue_items_max};
-    boost::lockfree::spsc_queue<Found> replies_{queue_items_max};
-    std::map<Question, Reply> known_;       // The asker's.
-    std::map<Incarnation, Open> inquests_;  // The thread's.
+    // It may hold the questions of two rounds: those being answered, and those asked meanwhile.
+    boost::lockfree::spsc_queue<Asked> questions_{2 * questions_max};
+    std::atomic<std::uint64_t> rounds_{0};
+    // The asking thread's.
+    std::uint64_t rounds_seen_ = 0;
+    Shares queued_{questions_max};
+    std::map<Asker, Mailbox> mailboxes_;
+    // The other thread's.
+    Inquests inquests_{*loop_, settings_};
     std::thread thread_;
 };
 

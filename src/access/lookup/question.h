@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "headroom/outcome.h"
+#include "lookup/shares.h"
 
 namespace headroom::lookup {
 
@@ -15,6 +16,7 @@ struct Question {
     bool vouched = false;
     // Also find its amends. An approved order is then unknown until its incarnation is reclaimed.
     bool with_amends = false;
+    Asker asker = nullptr;
 
     friend auto operator<=>(const Question&, const Question&) = default;
 };

@@ -1,5 +1,7 @@
 #include "standalone/standalone.h"
 
+#include <sys/time.h>
+
 #include <future>
 
 #include "fix/service.h"
@@ -23,11 +25,13 @@ public:
                    std::unique_ptr<lookup::Lookup> lookup)
         : gateway_({.cluster_file = file.path, .index = index}),
           lookup_(std::move(lookup)),
-          holds_answers_(file.settings.answer_when != AnswerWhen::recorded) {}
+          holds_answers_(file.settings.answer_when != AnswerWhen::recorded),
+          connections_max_(file.settings.connections_max) {}
 
     [[nodiscard]] bool ready() const override { return gateway_.ready(); }
     [[nodiscard]] Incarnation incarnation() const override { return gateway_.incarnation(); }
     [[nodiscard]] bool holds_answers() const override { return holds_answers_; }
+    [[nodiscard]] std::size_t connections_max() const override { return connections_max_; }
     std::optional<AccountId> find_account(std::string_view name) override {
         return gateway_.find_account(name);
     }
@@ -52,7 +56,14 @@ private:
     Gateway gateway_;
     std::unique_ptr<lookup::Lookup> lookup_;
     bool holds_answers_;
+    std::size_t connections_max_;
 };
+
+std::int64_t wall_us() {
+    timeval time{};
+    gettimeofday(&time, nullptr);
+    return time.tv_sec * 1'000'000 + time.tv_usec;
+}
 
 // Orders come in bursts, and acknowledgements follow them, so the naps start short.
 Duration nap_after(Duration idle) { return idle < 100us ? 0us : idle < 20ms ? 100us : 2ms; }
@@ -92,10 +103,11 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
         return fix::open_stores(*clients,
                                 {file.disk_folder(NodeId{Role::gateway, index}) / "fix",
                                  file.gateway_ring_folder(index),
-                                 std::filesystem::exists(file.founding_mark(index), ignored)});
+                                 std::filesystem::exists(file.founding_mark(index), ignored)},
+                                {runtime::now(), runtime::wall_ns()});
     });
     if (file.gateway_spin) runtime::warm_heap(warm_heap_bytes);
-    frontend::Router router(backend);
+    frontend::Router router(backend, clients->size());
     std::vector<frontend::Permit> permits;
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
     const auto binary = frontend::make_binary_service(router, permits);
@@ -109,7 +121,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     if (!serve(server, file.gateway_spin, stop, opened)) return {};
     return opening.get()
         .and_then([&](fix::Stores stores) {
-            fix = fix::make_service(router, permits, std::move(stores), index);
+            fix = fix::make_service(router, permits, std::move(stores), index, wall_us);
             return server.listen(file.fix_address(index), *fix);
         })
         .map([&](auto) { serve(server, file.gateway_spin, stop, [] { return false; }); });

@@ -1,6 +1,0 @@
-add_library(fix_stock_stores STATIC stock_stores.cpp)
-set_target_properties(fix_stock_stores PROPERTIES CXX_STANDARD 14)
-target_compile_options(fix_stock_stores PRIVATE -Wno-deprecated)
-target_link_libraries(fix_stock_stores PRIVATE hr_fix_engine)
-add_executable(fix_store main.cpp)
-target_link_libraries(fix_store PRIVATE fix_stock_stores hr_fix)

@@ -1,0 +1,261 @@
+#include "fix/engine.h"
+
+#include "base/parse.h"
+#include "fix/messages.h"
+
+namespace headroom::fix {
+namespace {
+
+void advance(int& next) { next += next < std::numeric_limits<int>::max() ? 1 : 0; }
+
+bool is_set(const Incoming& message, int tag) { return message.field(tag) == "Y"; }
+
+}  // namespace
+
+Engine::Engine(std::string own_name, std::string peer_name, Store& store, Owner& owner,
+               WallClock wall_us)
+    : own_name_(std::move(own_name)),
+      peer_name_(std::move(peer_name)),
+      store_(store),
+      owner_(owner),
+      wall_us_(std::move(wall_us)) {}
+
+Result<> Engine::check_logon(const Incoming& logon) const {
+    if (const auto flaw = find_flaw(logon)) {
+        return failure("{}: tag {}", flaw->text(), flaw->tag.value_or(tag::msg_type));
+    }
+    if (logon.field(tag::begin_string) != begin_string) {
+        return failure("BeginString must be {}", begin_string);
+    }
+    if (number_in(logon, tag::msg_seq_num) < 1) return failure("MsgSeqNum must be 1 or more");
+    if (number_in(logon, tag::encrypt_method) != 0) return failure("EncryptMethod must be 0");
+    if (is_set(logon, tag::test_message_indicator)) {
+        return failure("TestMessageIndicator is Y, but orders here are real");
+    }
+    const int heartbeat_s = number_in(logon, tag::heart_bt_int);
+    if (heartbeat_s < 1 || heartbeat_s > heartbeat_s_max) {
+        return failure("HeartBtInt must be 1 to {}", heartbeat_s_max);
+    }
+    if (const auto flaw = find_fatal_flaw(logon)) return failure("{}", flaw->text());
+    return {};
+}
+
+void Engine::log_on(Instant now, const Incoming& logon) {
+    const int sequence = number_in(logon, tag::msg_seq_num);
+    const bool resets = is_set(logon, tag::reset_seq_num_flag);
+    state_ = State::active;
+    heard_at_ = now_ = now;
+    tested_ = false;
+    heartbeat_ = std::chrono::seconds(number_in(logon, tag::heart_bt_int));
+    early_.clear();
+    asked_through_ = 0;
+    if (!resets && sequence < store_.next_incoming) return refuse_low_number(sequence);
+    store_.on_logon(sequence);
+    if (resets) store_.reset();
+    send({'A',
+          {{tag::encrypt_method, "0"},
+           {tag::heart_bt_int, std::to_string(heartbeat_ / 1s)},
+           {tag::reset_seq_num_flag, resets ? "Y" : ""}}});
+    count_in(sequence);
+}
+
+void Engine::disconnect(std::string cause) {
+    if (std::exchange(state_, State::away) == State::away) return;
+    early_.clear();
+    resend_.reset();
+    held_.clear();
+    owner_.on_disconnect(std::move(cause));
+}
+
+bool Engine::catch_up() {
+    if (resend_) {
+        const std::string time = timestamp_of(wall_us_());
+        if (const auto next = resend_->step(store_, time)) {
+            owner_.write(encode({own_name_, peer_name_, next->sequence, time}, next->message));
+        }
+        heard_at_ = sent_at_ = now_;  // The client's input waits meanwhile.
+        if (!resend_->done()) return true;
+        resend_.reset();
+        owner_.write(std::exchange(held_, {}));
+        return true;
+    }
+    if (state_ != State::active || early_.empty()) return false;
+    if (early_.begin()->first > store_.next_incoming) return false;
+    const auto first = early_.extract(early_.begin());
+    if (first.key() < store_.next_incoming) return true;
+    if (first.mapped()) {
+        on_next(*first.mapped());
+    } else {
+        count_in(first.key());
+    }
+    return true;
+}
+
+// After these, the client can't be taken for who it was, or its orders for fresh ones.
+std::optional<Flaw> Engine::find_fatal_flaw(const Incoming& message) const {
+    const std::string& sender = message.field(tag::sender_comp_id);
+    const std::string& target = message.field(tag::target_comp_id);
+    if ((!sender.empty() && sender != peer_name_) || (!target.empty() && target != own_name_)) {
+        return Flaw{Defect::comp_id};
+    }
+    const auto sent_us = parse_timestamp(message.field(tag::sending_time));
+    if (!sent_us) return std::nullopt;
+    const std::chrono::microseconds skew(*sent_us - wall_us_());
+    if (abs(skew) > skew_max) {
+        return Flaw{
+            Defect::sending_time, std::nullopt,
+            fmt::format("SendingTime is {} s {} the gateway's clock; at most {} are allowed",
+                        abs(skew) / 1s, skew > 0s ? "ahead of" : "behind", skew_max / 1s)};
+    }
+    if (is_set(message, tag::poss_dup_flag) &&
+        parse_timestamp(message.field(tag::orig_sending_time)).value_or(0) / 1'000'000 >
+            *sent_us / 1'000'000) {
+        return Flaw{Defect::sending_time};
+    }
+    return std::nullopt;
+}
+
+void Engine::receive(Instant now, Incoming message) {
+    heard_at_ = now_ = now;
+    tested_ = false;
+    const std::string& type = message.field(tag::msg_type);
+    const int sequence = parse_number<int>(message.field(tag::msg_seq_num)).value_or(-1);
+    const bool is_next = sequence == store_.next_incoming;
+    if (type == "5") {
+        if (is_next) count_in(sequence);
+        if (state_ == State::active) log_out({});
+        return disconnect(leaving_cause_);
+    }
+    if (state_ != State::active) return;
+    if (message.field(tag::begin_string) != begin_string) {
+        if (is_next) count_in(sequence);
+        return log_out("Incorrect BeginString");
+    }
+    if (sequence < 0) return log_out("MsgSeqNum(34) is missing or not a number");
+    if (const auto flaw = find_fatal_flaw(message)) {
+        if (is_next) count_in(sequence);
+        reject(message, *flaw);
+        return log_out(flaw->text());
+    }
+    // These three are acted on whatever their numbers, or two gaps could wait for each other.
+    if (type == "A" && is_set(message, tag::reset_seq_num_flag) && check_logon(message)) {
+        return log_on(now, message);
+    }
+    if (type == "4" && !is_set(message, tag::gap_fill_flag) && !find_flaw(message)) {
+        return on_sequence_reset(message, store_.next_incoming);
+    }
+    if (type == "2" && !find_flaw(message)) {
+        if (sequence < store_.next_incoming && is_set(message, tag::poss_dup_flag)) return;
+        on_resend_request(message);
+        return count_in(sequence);
+    }
+    if (is_next) return on_next(message);
+    if (sequence < store_.next_incoming) return on_late(message, sequence);
+    on_early(sequence, std::move(message));
+}
+
+void Engine::on_late(const Incoming& message, int sequence) {
+    if (!is_set(message, tag::poss_dup_flag)) return refuse_low_number(sequence);
+    if (message.field(tag::msg_type) != "4" && message.field(tag::orig_sending_time).empty()) {
+        reject(message, {Defect::missing_tag, tag::orig_sending_time});
+    }
+}
+
+void Engine::on_early(int sequence, std::optional<Incoming> message) {
+    if (early_.size() < early_max) early_.emplace(sequence, std::move(message));
+    if (asked_through_ > store_.next_incoming) return;
+    asked_through_ = sequence;
+    ask_for_resend();
+}
+
+void Engine::on_next(const Incoming& message) {
+    const std::string& type = message.field(tag::msg_type);
+    count_in(store_.next_incoming);
+    if (const auto flaw = find_flaw(message)) {
+        reject(message, *flaw);
+    } else if (type == "1") {
+        send({'0', {{tag::test_req_id, message.field(tag::test_req_id)}}});
+    } else if (type == "4") {
+        on_sequence_reset(message, store_.next_incoming - 1);
+    } else if (type == "A") {
+        log_out("a Logon while logged on must be valid and have ResetSeqNumFlag");
+    } else if (!is_session_type(type) && !owner_.on_application(message)) {
+        send(unsupported_type(message));
+    }
+}
+
+void Engine::on_resend_request(const Incoming& message) {
+    const int first = number_in(message, tag::begin_seq_no);
+    const int last = number_in(message, tag::end_seq_no);
+    if (first < 1) return reject(message, {Defect::wrong_value, tag::begin_seq_no});
+    if (last != 0 && last < first) return reject(message, {Defect::wrong_value, tag::end_seq_no});
+    const int end = last == 0 || last >= store_.next_outgoing ? store_.next_outgoing : last + 1;
+    if (first < end) resend_.emplace(first, end);
+}
+
+void Engine::on_sequence_reset(const Incoming& message, int sequence_min) {
+    const int next = number_in(message, tag::new_seq_no);
+    if (next < sequence_min) return reject(message, {Defect::wrong_value});
+    store_.next_incoming = std::max(store_.next_incoming, next);
+    gap_moved_at_ = now_;
+}
+
+// For a message that has been dealt with.
+void Engine::count_in(int sequence) {
+    if (sequence > store_.next_incoming) return on_early(sequence, std::nullopt);
+    if (sequence < store_.next_incoming) return;
+    advance(store_.next_incoming);
+    gap_moved_at_ = now_;
+}
+
+void Engine::ask_for_resend() {
+    gap_moved_at_ = now_;
+    send(
+        {'2', {{tag::begin_seq_no, std::to_string(store_.next_incoming)}, {tag::end_seq_no, "0"}}});
+}
+
+void Engine::tick(Instant now) {
+    now_ = now;
+    if (state_ == State::leaving && now - sent_at_ > logout_wait) disconnect(leaving_cause_);
+    if (state_ != State::active) return;
+    const Duration patience = heartbeat_ + heartbeat_ / 5;
+    if (now - heard_at_ >= 2 * patience) return disconnect("it did not answer a TestRequest");
+    if (now - heard_at_ >= patience && !std::exchange(tested_, true)) {
+        send({'1', {{tag::test_req_id, "TEST"}}});
+    }
+    // The request or its answer may have been garbled, and a cancel may be waiting behind the gap.
+    if (!early_.empty() && now - gap_moved_at_ >= patience) ask_for_resend();
+    if (now - sent_at_ >= heartbeat_ && !tested_) send({'0'});
+}
+
+void Engine::reject(const Incoming& message, const Flaw& flaw) {
+    send(session_reject(message, flaw));
+}
+
+void Engine::log_out(const std::string& cause) {
+    send({'5', {{tag::text, cause}}});
+    state_ = State::leaving;
+    leaving_cause_ = cause;
+}
+
+void Engine::refuse_low_number(int sequence) {
+    log_out(fmt::format("MsgSeqNum too low, expecting {} but received {}", store_.next_incoming,
+                        sequence));
+    disconnect(leaving_cause_);
+}
+
+void Engine::send(const Outgoing& message) {
+    const std::string text =
+        encode({own_name_, peer_name_, store_.next_outgoing, timestamp_of(wall_us_())}, message);
+    if (!is_session_type({&message.type, 1})) store_.keep(store_.next_outgoing, text);
+    advance(store_.next_outgoing);
+    if (state_ != State::active) return;
+    sent_at_ = now_;
+    if (resend_) {
+        held_ += text;
+    } else {
+        owner_.write(text);
+    }
+}
+
+}  // namespace headroom::fix

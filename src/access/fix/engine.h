@@ -1,0 +1,94 @@
+// FIX 4.4's session layer, on the acceptor's side: logon, heartbeats, sequence numbers and
+// resending.
+//
+// It has no socket or thread. Its timers run on elapsed time: the wall clock only stamps messages
+// and judges the client's stamps. Whatever is long, such as a resend, is done in steps that its
+// owner asks for, so that other clients get their turns. journal/fix-engine.md says why it isn't
+// QuickFIX.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "fix/dictionary.h"
+#include "fix/resend.h"
+#include "fix/store.h"
+
+namespace headroom::fix {
+
+// Microseconds since 1970.
+using WallClock = std::function<std::int64_t()>;
+
+class Engine {
+public:
+    static constexpr int heartbeat_s_max = 300;
+    static constexpr std::chrono::seconds skew_max{120};
+    static constexpr Duration logout_wait = 2s;
+    // Messages that wait behind a gap. Any more are dropped, and asked for again.
+    static constexpr std::size_t early_max = 1000;
+
+    class Owner {
+    public:
+        virtual ~Owner() = default;
+        virtual void write(const std::string& text) = 0;
+        // `cause` is for the log, and empty after an orderly Logout.
+        virtual void on_disconnect(std::string cause) = 0;
+        // Well formed, in sequence, once each. False if the type is not supported.
+        virtual bool on_application(const Incoming& message) = 0;
+    };
+
+    Engine(std::string own_name, std::string peer_name, Store& store, Owner& owner,
+           WallClock wall_us);
+
+    // Why a Logon can't be taken, other than for its names or its sequence number.
+    [[nodiscard]] Result<> check_logon(const Incoming& logon) const;
+    // Call it, with one that has passed, when a connection begins.
+    void log_on(Instant now, const Incoming& logon);
+    void disconnect(std::string cause);
+    // Does one step of what must precede the next input. False if there is none.
+    bool catch_up();
+    void receive(Instant now, Incoming message);
+    void tick(Instant now);
+    // While nobody is logged on, the message is only numbered and kept, for a later resend.
+    void send(const Outgoing& message);
+
+private:
+    enum class State : std::uint8_t {
+        away,
+        active,
+        leaving,  // It has sent a Logout, and takes nothing but the client's.
+    };
+
+    [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
+    void on_late(const Incoming& message, int sequence);
+    void on_early(int sequence, std::optional<Incoming> message);
+    void on_next(const Incoming& message);
+    void on_resend_request(const Incoming& message);
+    void on_sequence_reset(const Incoming& message, int sequence_min);
+    void count_in(int sequence);
+    void ask_for_resend();
+    void reject(const Incoming& message, const Flaw& flaw);
+    void log_out(const std::string& cause);
+    void refuse_low_number(int sequence);
+
+    const std::string own_name_;
+    const std::string peer_name_;
+    Store& store_;
+    Owner& owner_;
+    WallClock wall_us_;
+    State state_ = State::away;
+    std::string leaving_cause_;
+    Duration heartbeat_{};
+    Instant now_;
+    Instant heard_at_;
+    Instant sent_at_;
+    bool tested_ = false;  // A TestRequest is out.
+    // By sequence. An empty one was acted on when it came, and has only to be counted.
+    std::map<int, std::optional<Incoming>> early_;
+    int asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
+    Instant gap_moved_at_;
+    std::optional<Resend> resend_;
+    std::string held_;  // New messages, which follow the resend.
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,75 @@
+#include "fix/order_fields.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "client/names.h"
+#include "fix/dictionary.h"
+#include "fix/tags.h"
+
+namespace headroom::fix {
+namespace {
+
+constexpr std::array honoured{
+    tag::account,         tag::cl_ord_id,  tag::order_id,   tag::order_qty, tag::ord_type,
+    tag::orig_cl_ord_id,  tag::price,      tag::side,       tag::symbol,    tag::time_in_force,
+    tag::position_effect, tag::venue_data, tag::patience_us};
+
+// They say who sent the order, when and why, and nothing of what is to be traded or how.
+constexpr std::array harmless{
+    58,  354, 355,                 // Text and EncodedText.
+    60,  229, 586,                 // TransactTime, TradeOriginationDate, OrigOrdModTime.
+    453, 448, 447, 452, 802, 523,  // Parties,
+    803, 109,                      // and FIX 4.2's ClientID.
+    526, 583, 376,                 // SecondaryClOrdID, ClOrdLinkID, ComplianceID.
+    581, 660,                      // AccountType, AcctIDSource.
+    47,  528, 529, 582,            // Rule80A, OrderCapacity, OrderRestrictions, CustOrderCapacity.
+    377, 1028};                    // SolicitedFlag, ManualOrderIndicator.
+
+// A header can ask for delivery to a third party, or carry more of the order in another form.
+constexpr std::array unsupported_in_header{90, 91, 128, 129, 145, 212, 213};
+
+// Some fields have a value that asks for what happens anyway.
+bool is_default(const Field& field) {
+    switch (field.tag) {
+        case tag::handl_inst:
+            return field.value != "3";  // That one is for a person to work.
+        case tag::settl_type:
+            return field.value == "0";
+        case tag::min_qty:
+            return client::parse_decimal(field.value) == 0;
+        case tag::locate_reqd:
+            return field.value == "N";
+        case tag::price_type:
+            return field.value == "2";
+        default:
+            return false;
+    }
+}
+
+bool is_accepted(const Field& field) {
+    const auto is_in = [&](const auto& tags) {
+        return std::ranges::find(tags, field.tag) != tags.end();
+    };
+    if (is_header_tag(field.tag)) return !is_in(unsupported_in_header);
+    return is_in(honoured) || is_trailer_tag(field.tag) || is_in(harmless) || is_default(field);
+}
+
+}  // namespace
+
+Result<> check_fields(const Incoming& request) {
+    constexpr std::size_t named_max = 16;
+    std::vector<int> refused;
+    for (const Field& field : request.fields) {
+        if (is_accepted(field) || std::ranges::count(refused, field.tag) != 0) continue;
+        refused.push_back(field.tag);
+        if (refused.size() == named_max) break;
+    }
+    if (refused.empty()) return {};
+    return failure("unsupported tag{} {}", refused.size() == 1 ? "" : "s",
+                   fmt::join(refused, ", "));
+}
+
+}  // namespace headroom::fix

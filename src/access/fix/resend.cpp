@@ -1,0 +1,44 @@
+#include "fix/resend.h"
+
+#include "fix/dictionary.h"
+
+namespace headroom::fix {
+namespace {
+
+Outgoing repeat_of(Incoming first) {
+    Outgoing again{
+        first.field(tag::msg_type).front(),
+        {{tag::poss_dup_flag, "Y"}, {tag::orig_sending_time, first.field(tag::sending_time)}}};
+    constexpr std::array envelope{tag::begin_string,   tag::body_length,    tag::msg_type,
+                                  tag::msg_seq_num,    tag::sender_comp_id, tag::sending_time,
+                                  tag::target_comp_id, tag::check_sum};
+    for (Field& field : first.fields) {
+        if (std::ranges::count(envelope, field.tag) == 0) again.fields.push_back(std::move(field));
+    }
+    return again;
+}
+
+}  // namespace
+
+std::optional<Resend::Repeat> Resend::step(const Store& store, const std::string& sending_time) {
+    const auto kept = store.first_kept_from(unread_);
+    const int next = kept ? std::min(kept->sequence, end_) : end_;
+    auto message = next < end_ ? parse(kept->text) : std::nullopt;
+    if (next < end_ && (!message || is_session_type(message->field(tag::msg_type)))) {
+        unread_ = next + 1;
+        return std::nullopt;
+    }
+    if (unsent_ < next) {
+        unread_ = next;
+        return Repeat{std::exchange(unsent_, next),
+                      {'4',
+                       {{tag::poss_dup_flag, "Y"},
+                        {tag::orig_sending_time, sending_time},
+                        {tag::new_seq_no, std::to_string(next)},
+                        {tag::gap_fill_flag, "Y"}}}};
+    }
+    unsent_ = unread_ = next + 1;
+    return Repeat{next, repeat_of(std::move(*message))};
+}
+
+}  // namespace headroom::fix

@@ -1,0 +1,31 @@
+// The answer to one ResendRequest, a message at a time. What the store doesn't have, and the
+// session layer's own messages, are gap-filled.
+#pragma once
+
+#include "fix/codec.h"
+#include "fix/store.h"
+
+namespace headroom::fix {
+
+class Resend {
+public:
+    struct Repeat {
+        int sequence = 0;
+        Outgoing message;
+    };
+
+    // From `first` to just before `end`.
+    Resend(int first, int end) : unsent_(first), unread_(first), end_(end) {}
+
+    // Reads at most one stored message, and may have nothing to send for it yet. A gap fill was
+    // never sent before, so its OrigSendingTime is `sending_time`.
+    std::optional<Repeat> step(const Store& store, const std::string& sending_time);
+    [[nodiscard]] bool done() const { return unsent_ >= end_; }
+
+private:
+    int unsent_;
+    int unread_;
+    int end_;
+};
+
+}  // namespace headroom::fix

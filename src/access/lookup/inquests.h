@@ -1,0 +1,37 @@
+// The inquests that are under way, one for each incarnation that somebody is asking about.
+//
+// Anyone may ask about incarnations that never were, and each costs a reading of a shard's journal.
+// So an inquest counts against the client that opened it, in number and in its share of the
+// reading.
+#pragma once
+
+#include "lookup/inquest.h"
+
+namespace headroom::lookup {
+
+class Inquests {
+public:
+    static constexpr std::size_t open_max = 256;
+    static constexpr Duration kept_for = 10s;  // After the last question.
+
+    Inquests(Host& host, const Settings& settings) : host_(host), settings_(settings) {}
+
+    Reply ask(Instant now, const Question& question);
+    void on_message(Instant now, NodeId from, Frame frame);
+    // True if it read anything.
+    bool on_tick(Instant now);
+
+private:
+    struct Open {
+        Inquest inquest;
+        Asker opener = nullptr;
+        Instant asked_at;
+    };
+
+    Host& host_;
+    const Settings& settings_;
+    Shares shares_{open_max};
+    std::map<Incarnation, Open> open_;
+};
+
+}  // namespace headroom::lookup

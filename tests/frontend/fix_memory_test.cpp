@@ -1,0 +1,127 @@
+// What a FIX session remembers, and for how long, whatever the wall clock does.
+#include <gmock/gmock.h>
+
+#include "frontend/fix_rig.h"
+
+namespace headroom::frontend {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
+constexpr std::int64_t step_us = 25h / 1us;
+
+class FixMemory : public testing::Test, public FixRig {
+protected:
+    void trade(const std::string& name) {
+        log_on();
+        send('D', "11=" + name + "|" + terms);
+        backend->report(backend->checked.size(), ReportKind::fill, 10);
+        backend->acknowledge();
+        EXPECT_THAT(replies({150}), ElementsAre("A", "8 A", "8 0", "8 F"));
+        session.reset();
+    }
+    bool remembers(const std::string& name) {
+        run();
+        log_on();
+        send('H', "11=" + name + "|");
+        replies();
+        session.reset();
+        return last[39] == "2";
+    }
+    void expect_no_second_trade(const std::string& name) {
+        const std::size_t checks = backend->checked.size();
+        log_on();
+        send('D', "97=Y|11=" + name + "|" + terms);
+        send('D', "11=" + name + "|" + terms);
+        EXPECT_THAT(replies({150, 39}), ElementsAre("A", "8 I 2", "8 8 2"));
+        EXPECT_EQ(backend->checked.size(), checks);
+    }
+};
+
+TEST_F(FixMemory, AStepOfTheWallClockForgetsNothing) {
+    trade("a");
+    wall_us += step_us;
+    pass(1s);
+    wall_us -= step_us;
+    expect_no_second_trade("a");
+}
+
+TEST_F(FixMemory, NorDoesARestartOrARebootWhileItIsAhead) {
+    trade("a");
+    wall_us += step_us;
+    start(102);
+    pass(1s);
+    reboot();
+    start(103);
+    pass(1s);
+    wall_us -= step_us;
+    expect_no_second_trade("a");
+}
+
+TEST_F(FixMemory, NorIsALossOfRecordsForgotten) {
+    trade("a");
+    reboot();
+    std::filesystem::remove(folder / "firm.fix");
+    start(102);
+    sequence = 0;
+    log_on("141=Y|");
+    wall_us += step_us;
+    send('D', "97=Y|11=a|" + terms);
+    EXPECT_THAT(replies(), ElementsAre("A", "j"));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(FixMemory, AnOrderIsForgottenOnceADayIsKnownToHavePassed) {
+    trade("a");
+    pass(10h);
+    stop();
+    now += 10h;
+    start(102);
+    EXPECT_TRUE(remembers("a"));
+    reboot();
+    now += 100h;  // Another machine's time since its boot says nothing.
+    start(103);
+    pass(3h);
+    EXPECT_TRUE(remembers("a"));
+    pass(2h);
+    EXPECT_FALSE(remembers("a"));
+}
+
+TEST_F(FixMemory, IdsDoNotRepeatWhenTheWallClockDoes) {
+    trade("a");
+    const Message first = last;
+    pass(25h);
+    wall_us = noon_us;
+    start(102);
+    trade("b");
+    EXPECT_GT(std::stoull(last[37]), std::stoull(first.at(37)));
+    EXPECT_GT(std::stoull(last[17]), std::stoull(first.at(17)));
+}
+
+// Release 4b40c14 wrote version1.fix. In it, "filled" has filled, "rests" is a short sale that was
+// replaced by "replaced", and "badside" was rejected. It has taken 5 messages and sent 9.
+TEST_F(FixMemory, AVersion1FileOpensWholeHoweverLateItIs) {
+    stop();
+    std::filesystem::copy(SOURCE_FOLDER "/version1.fix", folder / "firm.fix",
+                          std::filesystem::copy_options::overwrite_existing);
+    wall_us += 100 * step_us;
+    start(102);
+    start(103);
+    sequence = 5;
+    log_on();
+    send('2', "7=1|16=0|");
+    EXPECT_THAT(
+        replies({34, 11, 150}),
+        ElementsAre("A 10", "4 1", "8 2 filled A", "8 3 filled 0", "8 4 filled F", "8 5 rests A",
+                    "8 6 rests 0", "8 7 replaced E", "8 8 replaced 5", "8 9 badside 8", "4 10"));
+    for (const std::string name : {"filled", "rests", "badside"}) send('H', "11=" + name + "|");
+    EXPECT_THAT(replies({11, 39, 54, 44, 14}),
+                ElementsAre("8 filled 2 1 100 10", "8 replaced 0 5 102 0", "8 badside 8 7 0"));
+    expect_no_second_trade("filled");
+}
+
+}  // namespace
+}  // namespace headroom::frontend
