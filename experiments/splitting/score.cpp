@@ -1,6 +1,6 @@
 #include "score.h"
 
-#include "audit/ideal_checker.h"
+#include "central_books.h"
 #include "traffic.h"
 #include "venue/script.h"
 
@@ -10,14 +10,14 @@ namespace {
 // `passes(order, free)` is asked only about an order that has room.
 template <class Rule>
 Tally play(const AccountStory& story, Rule&& passes) {
-    audit::IdealChecker books;
+    CentralBooks books;
     Tally tally;
     Money limit;
     auto run = story.runs.begin();
     for (const Priced& each : story.orders) {
         const std::int64_t time_ns = each.order.time_us * 1000;
         for (; run != story.runs.end() && run->completed_us <= each.order.time_us; ++run) {
-            books.complete({.started_ns = run->started_us * 1000}, run->absorbed);
+            books.complete(run->started_us * 1000, run->absorbed);
             limit = run->limit;
         }
         const Money free = limit - books.exposure_at(time_ns);

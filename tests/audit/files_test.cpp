@@ -82,6 +82,28 @@ TEST(Shares, AChargeAtAPriceThatTheCutDroppedIsNoViolation) {
     EXPECT_EQ(violations_in(audit(history::load(folder.path() / "cut").value()).value()), Counts{});
 }
 
+// Release 4b40c14 wrote it. An account with a limit of 10,000 has two buys open that take 8,000,
+// and is denied a sale of 600 lots, which had room, and a buy of 600, which had none.
+TEST(FirstRelease, ItsHistoryIsJudgedByScenario) {
+    const support::TemporaryFolder folder;
+    const history::History old = history::load(V1_FOLDER).value();
+    EXPECT_FALSE(old.setup.counts_by_scenario);
+    EXPECT_EQ(old.setup.settings.topology.ledgers, 6U);
+    EXPECT_EQ(old.setup.settings.price_threshold, 0.02);
+    EXPECT_EQ(old.setup.settings.run_age_max, 600s);
+    ASSERT_TRUE(old.books);
+    EXPECT_EQ(old.books->accounts.at(0).row.limit, dollars(10'000));
+    const Findings findings = audit(old).value();
+    EXPECT_EQ(violations_in(findings), Counts{});
+    EXPECT_EQ(findings.orders, 4U);
+    EXPECT_EQ(findings.total().had_room, 3U);
+    EXPECT_EQ(findings.causes[raw(Cause::counted_apart)], 1U);
+
+    ASSERT_TRUE(history::cut(V1_FOLDER, folder.path() / "cut", {}));
+    const history::History again = history::load(folder.path() / "cut").value();
+    EXPECT_EQ(report_json(again, audit(again).value()), report_json(old, findings));
+}
+
 TEST(Export, AnswersAreInTimeOrderAndNamesStayText) {
     const support::TemporaryFolder folder;
     Scene scene;

@@ -77,14 +77,14 @@ TEST_P(Overspend, ACapInTheSameEntryAsARunComesAfterIt) {
 }
 
 TEST_P(Overspend, ACheckThatBeganBeforeALowerLimitMayUseTheOldOne) {
-    scene.tick(20, 99);
-    scene.saved(100, scene.start_run(50));
+    scene.saved(100, scene.start_capped_run(50, dollars(10'999)));
     scene.order(110, 1000, {.call_ms = pick(11.0, 9.0)});
 }
 
-TEST_P(Overspend, APendingAmendHoldsTheLargerQuantityAtTheLargerCharge) {
+TEST_P(Overspend, APendingAmendHoldsTheLargerQuantityAtTheWorsePrice) {
     const Placed first = scene.order(10, 400);
-    const Placed amend = scene.order(20, 100, {.unit_charge = dollars(20), .replaces = &first});
+    const Placed amend =
+        scene.order(20, 100, {.through = 10, .unit_charge = dollars(20), .replaces = &first});
     scene.order(25, 200);
     scene.exchange(30, amended, amend);
     scene.order(pick(31, 29), 600);
@@ -120,19 +120,171 @@ TEST_P(Overspend, AReclaimDoesNotFreeRestingOrders) {
 }
 
 TEST_P(Overspend, AFillWithNoTokenBindsWithinALease) {
-    scene.fill(10, {.order = {.instrument = Scene::stock}}, 500);
+    scene.fill(10, {.order = {.price = price_near(100)}}, 500);
     scene.order(pick(1000, 1100), 1000);
 }
 
-TEST_P(Overspend, APositionClosesOnlyOnce) {
-    const Placed first = scene.order(10, 60, {.side = Side::sell, .unit_charge = {}});
-    scene.fill(20, first, 50);
-    scene.cancel(30, first);
-    scene.order(40, pick(50, 51), {.gateway = 1, .side = Side::sell, .unit_charge = {}});
+constexpr Twist sale{.side = Side::sell};
+
+// The holding gains 1,000 where a sale loses most, and loses 1,000 in its own worst scenario.
+TEST_P(Overspend, ASaleGetsTheSlackOfItsScenarioOnce) {
+    scene.order(10, 700, sale);
+    scene.order(20, pick(500, 501), {.gateway = 1, .side = Side::sell});
 }
 
-TEST_P(Overspend, AClosingOrderMustBeOnTheOtherSide) {
-    scene.order(10, 1, {.side = pick(Side::sell, Side::buy), .unit_charge = {}});
+TEST_P(Overspend, WorkingBuysAndSellsNeitherAddUpNorOffset) {
+    scene.order(10, 1200, sale);
+    scene.order(20, pick(1000, 1001));
+}
+
+TEST_P(Overspend, OrdersInDifferentNamesAddUpWhereBothLose) {
+    scene.order(10, 600);
+    scene.order(20, pick(400, 401), {.instrument = Scene::other_stock});
+}
+
+// Some scenario has one sector down and the other up.
+TEST_P(Overspend, AFillInAnotherSectorIsNoHedge) {
+    scene.fill(20, scene.order(10, 300, {.instrument = Scene::other_stock, .side = Side::sell}),
+               300);
+    scene.order(30, pick(700, 701));
+}
+
+TEST_P(Overspend, APriceThroughTheMarketLosesWhatItLocksIn) {
+    scene.order(10, pick(800, 801), {.through = 2.5, .unit_charge = dollars(13)});
+}
+
+TEST_P(Overspend, APassivePriceEarnsNoCredit) {
+    scene.order(10, pick(1000, 1001), {.through = -5});
+}
+
+TEST_P(Overspend, AFillCountsAtItsTradedPrice) {
+    scene.fill(20, scene.order(10, 1000, {.through = -5}), 1000);
+    scene.order(30, pick(500, 501));
+}
+
+TEST_P(Overspend, ARoundTripLeavesOnlyWhatItCost) {
+    scene.fill(20, scene.order(10, 500, {.through = 1, .unit_charge = dollars(11)}), 500);
+    scene.fill(40, scene.order(30, 500, sale), 500);
+    scene.order(50, pick(950, 951));
+}
+
+TEST_P(Overspend, AFilledSaleGivesCreditButAWorkingOneDoesNot) {
+    const Placed placed = scene.order(10, 100, sale);
+    scene.fill(pick(20, 40), placed, 100);
+    scene.order(30, 1100);
+}
+
+TEST_P(Overspend, ARunThatAbsorbsACreditDoesNotLeaveItBehind) {
+    scene.fill(20, scene.order(10, 100, sale), 100);
+    scene.saved(100, scene.start_run(50));
+    scene.order(110, pick(1100, 1101));
+}
+
+TEST_P(Overspend, ANewRunTakesAwayTheOldOnesSlack) {
+    scene.fill(20, scene.order(10, 100, sale), 100);
+    scene.saved(100, scene.start_run(50));
+    scene.order(110, pick(1100, 1101), sale);
+}
+
+// A put at the money is worth 2.29, and next to nothing once the stock has risen by 10%. The
+// stock's own gain there gives 2,000 of slack.
+TEST_P(Overspend, AnOptionLosesByTheModel) {
+    scene.order(10, pick(5200, 5400), {.instrument = Scene::put, .unit_charge = dollars(3)});
+}
+
+TEST_P(Overspend, TheSystemsOwnChargesCountForNothing) {
+    scene.order(10, 999, {.unit_charge = dollars(50)});
+    scene.order(20, pick(1, 2), {.unit_charge = {}});
+}
+
+// The limit is -500, and the slack where a sale loses most is 2,000.
+TEST_P(Overspend, InADeficitASaleMayUseTheSlackAndNoMore) {
+    scene.saved(100, scene.start_capped_run(50, dollars(500)));
+    scene.order(110, 150, sale);
+    scene.order(120, pick(50, 51), sale);
+}
+
+TEST_P(Overspend, InADeficitASaleMayLockInNoLossWhereTheDeficitIs) {
+    scene.saved(100, scene.start_capped_run(50, dollars(500)));
+    scene.order(110, 10,
+                {.side = Side::sell, .through = pick(10.0, 10.1), .unit_charge = dollars(21)});
+}
+
+TEST_P(Overspend, AFillThatEasesADeficitIsKnownWithinALease) {
+    scene.saved(100, scene.start_capped_run(50, dollars(500)));
+    scene.fill(120, scene.order(110, 100, sale), 100);
+    scene.order(pick(1100, 1200), 100, sale);
+}
+
+TEST_P(Overspend, ABustTakesBackACreditWithinALease) {
+    scene.fill(20, scene.order(10, 100, sale), 100);
+    scene.fill(30, {.order = {.price = price_near(100)}}, 100);
+    scene.order(pick(1000, 1100), 1100);
+}
+
+TEST_P(Overspend, AFillWithNoTokenGivesItsCreditAtOnce) {
+    scene.fill(30, {.order = {.side = Side::sell, .price = price_near(100)}}, 100);
+    scene.order(40, pick(1100, 1101));
+}
+
+TEST_P(Overspend, AFillAfterACancelBindsWithinALeaseOfItsBooking) {
+    const Placed first = scene.order(10, 500);
+    scene.cancel(20, first);
+    scene.fill(30, first, 500, 1, 500);
+    scene.order(pick(1500, 1600), 1000);
+}
+
+TEST_P(Overspend, AFillAtTheInstantOfItsCancelIsLateIfTheCancelLeftItNoPlace) {
+    const Placed first = scene.order(10, 500);
+    scene.fill(15, first, 300);
+    if (!GetParam()) scene.cancel(20, first);
+    scene.fill(20, first, 100);
+    if (GetParam()) scene.cancel(20, first);
+    scene.order(30, 700);
+}
+
+TEST_P(Overspend, OnlyTheExcessOfAnOverfillWaitsForALease) {
+    scene.fill(20, scene.order(10, 200), 500);
+    scene.order(30, pick(800, 801));
+}
+
+TEST_P(Overspend, AnOverfillBindsWithinALease) {
+    scene.fill(20, scene.order(10, 200), 500);
+    scene.order(pick(1000, 1100), 800);
+}
+
+// Only the other stock moves, and the account holds none of it, so the true test never applies.
+constexpr Twist other{.instrument = Scene::other_stock, .unit_charge = dollars(12)};
+
+TEST_P(Overspend, AnOrderMayBeValuedAtAPriceUpToALeaseOld) {
+    scene.tick(10, 80, Scene::other_stock);
+    scene.tick(1000, 100, Scene::other_stock);
+    Twist passive = other;
+    passive.through = -20;
+    scene.order(pick(1990, 2010), 1250, passive);
+}
+
+TEST_P(Overspend, AnOrderMayBeValuedAtThePricesOfItsApproval) {
+    scene.tick(10, 80, Scene::other_stock);
+    scene.order(20, 1000, other);
+    scene.tick(30, 100, Scene::other_stock);
+    scene.order(3000, pick(200, 201));
+}
+
+TEST_P(Overspend, AnOrderMayBeValuedAtTheRunsPrice) {
+    scene.tick(10, 110, Scene::other_stock);
+    Twist passive = other;
+    passive.through = -10;
+    scene.order(3000, pick(1000, 1001), passive);
+}
+
+TEST_P(Overspend, AFillIsMarkedToTheMarketWithinALease) {
+    scene.tick(10, 80, Scene::other_stock);
+    scene.saved(100, scene.start_run(50));
+    scene.tick(110, 100, Scene::other_stock);
+    scene.fill(210, scene.order(200, 100, other), 100);
+    scene.tick(1000, 99.8, Scene::other_stock);  // Inside the threshold. The fill now loses 1,018.
+    scene.order(pick(1990, 2010), 900);
 }
 
 TEST_P(Overspend, AnUnknownAccountHasNoLimit) {

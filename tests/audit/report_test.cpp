@@ -39,6 +39,9 @@ TEST_F(Report, HasEveryKeyAndNullWhereOneDoesNotApply) {
                             "answer_ns",
                             "late_ppm",
                             "denied_valid_ppm",
+                            "denied_valid_by_cause",
+                            "blocked_valid_ppm",
+                            "floor_denied_ppm",
                             "missed_ppm",
                             "missed_value_ppm",
                             "worst_100ms_missed_ppm",
@@ -61,7 +64,7 @@ TEST_F(Report, HasEveryKeyAndNullWhereOneDoesNotApply) {
         EXPECT_FALSE(json.at(key).is_null()) << key;
     }
     for (const char* key :
-         {"floor_late_ppm", "shock_yield_1s", "shock_reaction_ms", "reclaim_ms_max",
+         {"floor_late_ppm", "asked_ppm", "shock_yield_1s", "shock_reaction_ms", "reclaim_ms_max",
           "failover_ms_max", "refill_messages_per_s", "journal_bytes_per_order", "hardware"}) {
         EXPECT_TRUE(json.at(key).is_null()) << key;
     }
@@ -84,7 +87,7 @@ TEST_F(Report, MissedCountsOnlyOrdersThatHadRoom) {
     EXPECT_EQ(json["missed_ppm"], 750'000);
     EXPECT_EQ(json["worst_100ms_missed_ppm"], 1'000'000);
     EXPECT_NEAR(json["late_ppm"].get<double>(), 333'333, 1);
-    EXPECT_NEAR(json["missed_value_ppm"].get<double>(), 4100.0 / 5200 * 1e6, 5000);
+    EXPECT_NEAR(json["missed_value_ppm"].get<double>(), 800'000, 1e-3);
     EXPECT_NEAR(json["charge_ratio"].get<double>(), 1.1, 1e-9);
     EXPECT_EQ(json["denied_valid_by_reason"].size(), 2U);
 }
@@ -104,14 +107,112 @@ TEST_F(Report, TheIdealCheckerSpendsOnItsOwnApprovals) {
     EXPECT_EQ(json["risk_runs"], 1);
 }
 
+TEST_F(Report, ABlockedSaleOrHedgeHadRoom) {
+    const Twist blocked{.side = Side::sell, .reason = Reason::no_headroom, .script = {1000, 0}};
+    scene.order(10, 1000);
+    scene.order(20, 1200, blocked);
+    scene.order(30, 1201, blocked);
+    scene.order(40, 1, {.reason = Reason::no_headroom});
+    const auto json = report();
+    EXPECT_EQ(json["had_room"], 2);
+    EXPECT_EQ(json["blocked_valid_ppm"], 500'000);
+    EXPECT_NEAR(json["yield"].get<double>(), 1000.0 / 2200, 1e-9);
+}
+
+TEST_F(Report, AnOrderThatCannotDeepenADeficitHadRoom) {
+    scene.saved(100, scene.start_capped_run(50, {}));
+    scene.order(110, 100, {.side = Side::sell, .reason = Reason::deficit});
+    scene.order(120, 201, {.side = Side::sell, .reason = Reason::deficit});
+    scene.order(130, 1, {.reason = Reason::deficit});
+    EXPECT_EQ(report()["had_room"], 1);
+}
+
+TEST_F(Report, TheIdealCheckerNetsItsFills) {
+    scene.order(10, 1000, {.reason = Reason::gateway_down, .script = {1000, 1000}});
+    scene.order(20, 1000,
+                {.side = Side::sell, .reason = Reason::gateway_down, .script = {1000, 1000}});
+    scene.order(30, 1000);
+    EXPECT_NEAR(report()["yield"].get<double>(), 1.0 / 3, 1e-9);
+}
+
+TEST_F(Report, TheFloorIsWhatAReleaseOneTripLateCosts) {
+    const Twist denied{.reason = Reason::budget_elsewhere, .script = {1000, 0}};
+    scene.order(10, 1000, denied);
+    scene.order(10.999, 1000, denied);  // No room yet.
+    scene.order(11.009, 1000, denied);  // Room, but the checker has not heard.
+    scene.order(11.011, 1000, denied);
+    EXPECT_NEAR(report()["floor_denied_ppm"].get<double>(), 1e6 / 3, 1e-3);
+}
+
+TEST_F(Report, CountsOrdersThatAskedAnotherNode) {
+    scene.gateways_ask = true;
+    for (const bool asked : {false, true, false, false}) scene.order(10, 1, {.asked = asked});
+    EXPECT_EQ(report()["asked_ppm"], 250'000);
+}
+
+class Causes : public Report, public testing::WithParamInterface<bool> {
+protected:
+    Causes() { scene.counts_by_scenario = GetParam(); }
+
+    void expect_only(const char* cause) {
+        const auto causes = report()["denied_valid_by_cause"];
+        EXPECT_EQ(causes.at(cause), 1);
+        for (const auto& [name, count] : causes.items()) EXPECT_EQ(count, name == cause ? 1 : 0);
+    }
+};
+INSTANTIATE_TEST_SUITE_P(ByScenario, Causes, testing::Bool());
+
+TEST_P(Causes, OnAnotherGateway) {
+    scene.cancel(20, scene.order(10, 1000));
+    scene.order(22, 1000, {.gateway = 1, .reason = Reason::budget_elsewhere});
+    expect_only("on_another_gateway");
+}
+
+TEST_P(Causes, InARelease) {
+    scene.cancel(20, scene.order(10, 1000));
+    scene.order(20.5, 1, {.gateway = 1, .reason = Reason::no_headroom});
+    expect_only("in_a_release");
+}
+
+TEST_P(Causes, ARecentReleaseThatTheOrderDidNotNeedIsNoCause) {
+    scene.cancel(20, scene.order(10, 500));
+    scene.order(20.5, 500, {.gateway = 1, .reason = Reason::budget_elsewhere});
+    expect_only("on_another_gateway");
+}
+
+TEST_P(Causes, HeldForPrices) {
+    scene.order(10, 1, {.reason = Reason::price_move});
+    expect_only("held_for_prices");
+}
+
+TEST_P(Causes, CountedApart) {
+    scene.order(10, 600);
+    scene.order(20, 600, {.gateway = 1, .side = Side::sell});
+    scene.order(30, 100, {.reason = Reason::no_headroom});
+    expect_only("counted_apart");
+}
+
+TEST_P(Causes, BehindAFault) {
+    scene.fault(100, FaultAction::kill, FaultTarget::gateway, 0);
+    scene.renewed_until_ms[0] = 0;
+    scene.order(200, 1000, {.gateway = 1, .reason = Reason::budget_elsewhere});
+    scene.reclaim(1300, 0);
+    expect_only("behind_a_fault");
+}
+
+TEST_P(Causes, NotMargin) {
+    scene.order(10, 1, {.reason = Reason::kill_switch});
+    expect_only("not_margin");
+}
+
 TEST_F(Report, PastTheThresholdRoomMeansTheTrueLimit) {
     const Twist denied{.reason = Reason::price_move, .script = {1000, 0}};
     scene.tick(500, 98.5);
-    scene.order(600, 1000, denied);
+    scene.order(600, 1015, denied);  // At 9.85 a lot, over the true limit but within the run's.
     scene.tick(1000, 95);
-    scene.order(1100, 956, denied);
-    scene.order(1200, 954, denied);
-    scene.order(1300, 954);
+    scene.order(1100, 1006, denied);
+    scene.order(1200, 1005, denied);
+    scene.order(1300, 1005);
     const auto json = report();
     EXPECT_EQ(json["had_room"], 3);
     EXPECT_EQ(json["shock_at_s"], 1);
@@ -121,11 +222,11 @@ TEST_F(Report, PastTheThresholdRoomMeansTheTrueLimit) {
 }
 
 TEST_F(Report, ReactionRunsFromTheTickThatMadeAnApprovalUnsound) {
-    scene.tick(1000, 97);  // The true limit is 9,730,
-    scene.tick(1050, 95);  // and then 9,550.
-    scene.cancel(1058, scene.order(1057, 960));
+    scene.tick(1000, 97);  // The true limit is 9,730, and a bid at 96 loses 9.70 a lot.
+    scene.tick(1050, 95);  // Then it is 9,550, and the bid loses 10.50.
+    scene.cancel(1058, scene.order(1057, 950, {.through = 1, .unit_charge = dollars(11)}));
     scene.fault(1060, FaultAction::cut, FaultTarget::gateway, 1);
-    scene.order(1200, 960, {.gateway = 1});
+    scene.order(1200, 1010, {.gateway = 1});
     scene.saved(1500, scene.start_run(1300));
     scene.saved(2500, scene.start_run(1300, {}, AccountId{1}));
     const auto json = report();
@@ -140,8 +241,8 @@ TEST_F(Report, CountsApprovalsOverALimitThatIsNotYetComplete) {
     scene.tick(10, 99);
     const auto run = scene.start_run(20);
     scene.leader(100, {TraceKind::run_computed, 0, run.back().values});
-    scene.order(110, 990);
-    scene.order(120, 10);
+    scene.order(110, 1001);  // The new limit is 9,910, and a lot loses 9.90.
+    scene.order(120, 1);
     scene.saved(200, run);
     EXPECT_EQ(report()["approved_over_pending_limit"], 1);
 }

@@ -39,14 +39,52 @@ TEST_P(Rule, ALeaseCannotBeUsedBeforeItIsGranted) {
 
 TEST_P(Rule, ABudgetIsCutWithinALeaseOfAShock) {
     scene.tick(1000, 95);
-    scene.order(pick(1990, 2010), 1000);
+    scene.order(pick(1990, 2010), 1000, {.through = 0.5, .unit_charge = dollars(11)});
     EXPECT_EQ(expect_if_planted("stale_approval").count(Count::over_true_limit), 1U);
 }
 
 TEST_P(Rule, ABudgetThatWasCutIsNotStale) {
     scene.tick(1000, 95);
-    scene.order(3000, pick(954, 956));  // The true limit is 9,550.
+    scene.order(3000, pick(1005, 1006));  // The true limit is 9,550, and a lot loses 9.50.
     expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, ARestingOrderIsMarkedAgainAfterAShock) {
+    scene.order(10, 500);
+    scene.tick(1000, 95);  // It now loses 14.50 a lot, which leaves 2,300.
+    scene.order(3000, pick(242, 243));
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, AFillAloneCanPassTheThreshold) {
+    scene.fill(20, scene.order(10, 500, {.instrument = Scene::other_stock}), 500);
+    scene.tick(1000, pick(98.1, 97.9), Scene::other_stock);
+    scene.order(3000, 500);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, APriceThatCameBackWithinTheLeaseExcusesAnApproval) {
+    scene.order(10, 500);
+    scene.tick(1000, 95);
+    scene.tick(pick(2500, 1500), 100);
+    scene.tick(pick(2501, 1501), 95);
+    scene.order(3000, 500);
+    expect_if_planted("stale_approval");
+}
+
+// At 110 the margin is 1,100, and the gain is above the cap.
+TEST_P(Rule, ACapOnEquityHoldsInTheTrueTest) {
+    scene.saved(100, scene.start_capped_run(50, dollars(6600)));
+    scene.tick(1000, 110);
+    scene.order(3000, pick(500, 501), {.through = -10, .unit_charge = dollars(11)});
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, OnlyASystemThatAddedUpChargesHasItsFreeClosingsReportedApart) {
+    scene.counts_by_scenario = pick(false, true);
+    scene.order(10, 1000);
+    scene.order(20, 10, {.side = Side::sell, .through = 11, .unit_charge = {}});
+    EXPECT_EQ(expect_if_planted("overspend").count(Count::unsound_closings), pick(1U, 0U));
 }
 
 TEST_P(Rule, AnAcknowledgedApprovalIsRecorded) {
@@ -93,18 +131,61 @@ TEST_P(Rule, AnOrderReachesAnExchangeOnce) {
     expect_if_planted("double_charge");
 }
 
-TEST_P(Rule, TheBooksHoldNoMoreThanLiveBudgetsAndExposure) {
+TEST_P(Rule, BooksOfChargesHoldNoMoreThanLiveBudgetsAndCharges) {
+    scene.counts_by_scenario = false;
     const Placed placed = scene.order(10, 100);
     scene.fill(20, placed, 30);
     scene.cancel(30, placed);
-    scene.held = dollars(500 + 300) + Money{pick(0, 1)};
+    scene.held = dollars(300) + Money{pick(0, 1)};
     expect_if_planted("leaked_budget");
 }
 
-TEST_P(Rule, TheBooksHoldAtLeastTheExposure) {
+TEST_P(Rule, BooksOfChargesHoldAtLeastTheCharges) {
+    scene.counts_by_scenario = false;
     scene.fill(20, scene.order(10, 30), 30);
+    scene.budget = {};
     scene.held = dollars(pick(300, 299));
     expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, TheLedgerNetsItsFills) {
+    scene.fill(20, scene.order(10, 30), 30);
+    scene.fill(40, scene.order(30, 30, {.side = Side::sell}), 30);
+    scene.held = Money{pick(0, 10'000)};
+    expect_if_planted("leaked_budget");
+}
+
+TEST_P(Rule, TheLedgerGivesCreditForASale) {
+    scene.fill(20, scene.order(10, 30, {.side = Side::sell}), 30);
+    scene.held = dollars(pick(-300, -250));
+    expect_if_planted("leaked_budget");
+}
+
+TEST_P(Rule, TheLedgerHoldsAtLeastItsFillsWhateverGatewaysHaveFree) {
+    scene.fill(20, scene.order(10, 30), 30);
+    scene.held = dollars(pick(300, 295));
+    expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, TheLedgerMarksItsFillsToTheMarket) {
+    scene.fill(20, scene.order(10, 30), 30);
+    scene.tick(1000, 99);
+    scene.held = dollars(pick(327, 300));
+    expect_if_planted("lost_approval");
+}
+
+TEST_P(Rule, TheLedgerMayAlsoHoldWhatPricesHaveCostThePortfolio) {
+    scene.fill(20, scene.order(10, 30), 30);
+    scene.tick(1000, 95);
+    scene.held = dollars(435 + pick(450, 500));
+    expect_if_planted("leaked_budget");
+}
+
+TEST_P(Rule, NoBudgetIsHeldForAnOrderThatHasEnded) {
+    scene.cancel(30, scene.order(10, 100));
+    scene.held = Money{};
+    scene.budget += Money{pick(0, 1)};
+    expect_if_planted("leaked_budget");
 }
 
 TEST_P(Rule, AFillIsBookedAtLeastOnce) {

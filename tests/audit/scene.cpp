@@ -27,7 +27,19 @@ Scene::Scene(Recorder recorder, double skew_ms)
     setup_.settings.topology.shards = 1;
     setup_.start_ns = ns(0, driver);
     setup_.end_ns = ns(length_ms, driver);
-    setup_.instruments = {{"ACME", "tools", {.scan_range = 0.1, .opening_price = price_}}};
+    const Contract share{.scan_range = 0.1, .opening_price = prices_[0]};
+    Reference reference;
+    for (const Instrument& each : {Instrument{"ACME", "tools", share},
+                                   {"BOLT", "power", share},
+                                   {"ACME-P",
+                                    "tools",
+                                    {.kind = InstrumentKind::put,
+                                    .scan_range = 0.1,
+                                    .strike = 100,
+                                    .expiry_days = 30,
+                                    .volatility = 0.2}}}) {
+        setup_.instruments.push_back(reference.instruments()[raw(reference.add(each).value())]);
+    }
     for (const char* name : {"=first", "second"}) {
         setup_.accounts.push_back({.name = name,
                                    .desk = "desk",
@@ -54,23 +66,31 @@ Recorder& Scene::on(std::uint32_t machine) {
     return recorder_;
 }
 
+model::Holding Scene::holding(InstrumentId instrument, Quantity quantity) const {
+    const Contract& contract = setup_.instruments[raw(instrument)].contract;
+    return {instrument, 0, quantity, prices_.at(raw(contract.underlying)), contract};
+}
+
 Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
     const std::uint32_t machine = first_gateway + twist.gateway;
     const Incarnation incarnation = incarnation_of(twist.gateway);
     const bool is_approved = twist.reason == Reason::none;
+    const model::Holding one = holding(twist.instrument, 1);
+    const Price price = price_near(model::value_of(one.contract, one.underlying_price) +
+                                   sign_of(twist.side) * twist.through);
     ++serial_;
     Placed placed{twist.gateway,
                   {{{incarnation, 1}, twist.sequence != 0 ? twist.sequence : serial_},
                    twist.account,
-                   stock,
+                   twist.instrument,
                    twist.side,
                    quantity,
-                   price_},
+                   price},
                   {.verdict = verdict_of(twist.reason),
                    .reason = twist.reason,
                    .charge = {twist.unit_charge.micros * quantity},
                    .token = {incarnation, serial_, twist.unit_charge},
-                   .worst_price = price_,
+                   .worst_price = price,
                    .decided_ns = ns(ms, machine)}};
     if (twist.replaces != nullptr) {
         placed.order.replaces = {twist.replaces->answer.token, twist.replaces->order.quantity};
@@ -79,7 +99,8 @@ Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
     }
     const Timing timing{ns(ms - twist.call_ms - twist.late_ms, machine),
                         ns(ms - twist.call_ms, machine), ns(ms, machine) + 100};
-    clients_[twist.gateway].answered(placed.order, placed.answer, timing, twist.script);
+    clients_[twist.gateway].answered(placed.order, placed.answer, timing, twist.script,
+                                     twist.asked);
     ++setup_.orders_scheduled;
     if (!is_approved) return placed;
 
@@ -108,17 +129,20 @@ void Scene::exchange(double ms, OrderEventKind kind, const Placed& placed) {
 }
 
 void Scene::cancel(double ms, const Placed& placed) {
-    exchange(ms, OrderEventKind::cancelled, placed);
+    Placed unfilled = placed;
+    unfilled.order.quantity -= filled_[placed.answer.token.serial];
+    exchange(ms, OrderEventKind::cancelled, unfilled);
 }
 
 void Scene::fill(double ms, const Placed& placed, Quantity quantity, int bookings, double lag_ms) {
     const Order& order = placed.order;
     const Token& token = placed.answer.token;
     Book& book = books_[raw(order.account)];
-    fills_.append({ns(ms, venue), token, price_, ++fill_id_, order.account, stock,
+    filled_[token.serial] += quantity;
+    fills_.append({ns(ms, venue), token, order.price, ++fill_id_, order.account, order.instrument,
                    static_cast<std::int32_t>(quantity), 0, order.side});
-    book.position += signed_quantity(order.side, quantity);
-    book.cash.micros -= signed_quantity(order.side, quantity) * price_.micros;
+    book.positions[order.instrument] += signed_quantity(order.side, quantity);
+    book.cash.micros -= signed_quantity(order.side, quantity) * order.price.micros;
     const Money charged = token.incarnation == Incarnation{} ? dollars(10 * quantity) : Money{};
     const Trace booked{TraceKind::fill_saved,
                        raw(order.account),
@@ -126,9 +150,9 @@ void Scene::fill(double ms, const Placed& placed, Quantity quantity, int booking
     saved(ms + lag_ms, std::vector(bookings, booked));
 }
 
-void Scene::tick(double ms, double price) {
-    price_ = price_near(price);
-    ticks_.append({ns(ms, venue), price_, stock});
+void Scene::tick(double ms, double price, InstrumentId underlying) {
+    prices_.at(raw(underlying)) = price_near(price);
+    ticks_.append({ns(ms, venue), price_near(price), underlying});
 }
 
 void Scene::fault(double ms, FaultAction action, FaultTarget target, std::uint32_t index) {
@@ -158,11 +182,31 @@ std::vector<Trace> Scene::start_run(double ms, Money error, AccountId account) {
     Book& book = books_[raw(account)];
     const std::int64_t run = ++book.run;
     saved(ms, {{TraceKind::run_started, raw(account), {run}}});
-    const std::int64_t value = book.position * price_.micros;
-    const std::int64_t limit = book.cash.micros + value - std::abs(value) / 10 + error.micros;
-    return {{TraceKind::run_price, raw(account), {run, raw(stock), price_.micros}},
-            {TraceKind::run_closable, raw(account), {run, raw(stock), book.position}},
-            {TraceKind::run_completed, raw(account), {run, limit, 300'000'000, book.cash.micros}}};
+    model::Portfolio portfolio{book.cash};
+    for (const auto& [instrument, quantity] : book.positions) {
+        if (quantity != 0) portfolio.holdings.push_back(holding(instrument, quantity));
+    }
+    std::vector<Trace> events;
+    for (const InstrumentId underlying : {stock, other_stock}) {
+        events.push_back(make_trace(TraceKind::run_price, account, run, underlying,
+                                    prices_.at(raw(underlying)).micros));
+    }
+    // The model rounds against the account, and the tests' round numbers must stay round.
+    const Money limit{
+        price_near(std::round(to_double(model::limit_from_tables(portfolio)) * 1e4) / 1e4).micros};
+    events.push_back(make_trace(TraceKind::run_completed, account, run, (limit + error).micros,
+                                300'000'000, book.cash.micros));
+    return events;
+}
+
+std::vector<Trace> Scene::start_capped_run(double ms, Money cap) {
+    Money equity = books_[0].cash;
+    for (const auto& [instrument, quantity] : books_[0].positions) {
+        const model::Holding one = holding(instrument, 1);
+        equity += money_below(static_cast<double>(quantity) *
+                              model::value_of(one.contract, one.underlying_price));
+    }
+    return start_run(ms, std::min(equity, cap) - equity);
 }
 
 void Scene::renew_leases() {
@@ -178,15 +222,21 @@ void Scene::renew_leases() {
 History Scene::finish() {
     renew_leases();
     setup_.orders_scheduled += orders_dropped;
+    setup_.counts_by_scenario = counts_by_scenario;
+    setup_.gateways_ask = gateways_ask;
     on(driver).write(setup_);
     if (held) {
         Books books{.asked_ns = ns(length_ms + 1000, driver)};
         for (std::uint32_t i = 0; i < accounts; ++i) {
-            books.accounts.push_back(
-                {{.account = AccountId{i}, .held = i == 0 ? *held : Money{}},
-                 {{.incarnation = incarnation_of(0)}},
-                 {{stock, 0, books_[i].position + (i == 0 ? position_error : 0)}}});
+            AccountDetail& detail = books.accounts.emplace_back(AccountDetail{{AccountId{i}}});
+            for (const auto& [instrument, quantity] : books_[i].positions) {
+                detail.positions.push_back({instrument, 0, quantity});
+            }
         }
+        AccountDetail& first = books.accounts.front();
+        first.row.held = *held + budget;
+        first.holders = {{.incarnation = incarnation_of(0), .held = budget}, {.held = *held}};
+        first.positions.front().quantity += position_error;
         books.gateways = {{.incarnation = incarnation_of(0), .accounts = {{.free = dollars(500)}}}};
         recorder_.write(books);
     }

@@ -2,12 +2,14 @@
 //
 // Each account opens with 100 shares at 100, a scan range of 10% and equity of 11,000, so its limit
 // is 10,000. An order at the market is charged 10 a lot. Times are milliseconds from the start.
+// There is also a second stock like the first, in another sector, and a put on the first.
 #pragma once
 
 #include <map>
 
 #include "audit/audit.h"
 #include "history/client_log.h"
+#include "model/run.h"
 
 namespace headroom::audit {
 
@@ -23,12 +25,15 @@ struct Placed {
 struct Twist {
     std::uint32_t gateway = 0;
     AccountId account{};
+    InstrumentId instrument{};
     Side side = Side::buy;
+    double through = 0;  // How much worse than the market its price is.
     Money unit_charge = dollars(10);
     Reason reason = Reason::none;
     bool sent = true;
     bool recorded = true;
     bool acknowledged = true;
+    bool asked = false;
     double late_ms = 0;
     double call_ms = 0;  // How long the check took to read its clock.
     std::uint64_t sequence = 0;
@@ -42,6 +47,8 @@ public:
     static constexpr std::uint32_t accounts = 2;
     static constexpr double length_ms = 6000;
     static constexpr InstrumentId stock{0};
+    static constexpr InstrumentId other_stock{1};
+    static constexpr InstrumentId put{2};
 
     // With a skew, each role has a machine and a clock of its own.
     explicit Scene(history::Recorder recorder = {}, double skew_ms = 0);
@@ -53,7 +60,7 @@ public:
     // The exchange fills it, and the ledger books it so many times, `lag_ms` later.
     void fill(double ms, const Placed& placed, Quantity quantity, int bookings = 1,
               double lag_ms = 2);
-    void tick(double ms, double price);
+    void tick(double ms, double price, InstrumentId underlying = stock);
     void fault(double ms, history::FaultAction action, history::FaultTarget target,
                std::uint32_t index);
     // Every replica traces it, in an entry of its own.
@@ -64,12 +71,18 @@ public:
     // For the first account. Returns the run's events, to pass to saved() when it completes.
     std::vector<Trace> start_run(double ms, Money error = {}, AccountId account = {});
 
+    // What a run of the first account would give, with this cap on its equity.
+    std::vector<Trace> start_capped_run(double ms, Money cap);
+
     Findings audit(const Options& options = {});
     history::History finish();
 
     // Tests may change these before the audit.
     std::array<double, gateways> renewed_until_ms{length_ms, length_ms};
-    std::optional<Money> held;  // By the first account in the final books, which need it.
+    std::optional<Money> held;    // By the ledger for the first account. The final books need it.
+    Money budget = dollars(500);  // What those give the first gateway, which has 500 free.
+    bool counts_by_scenario = true;
+    bool gateways_ask = false;
     Quantity position_error = 0;
     std::uint64_t orders_dropped = 0;
 
@@ -78,6 +91,7 @@ private:
     [[nodiscard]] std::int64_t ns(double ms, std::uint32_t machine) const;
     history::Recorder& on(std::uint32_t machine);
     void renew_leases();
+    [[nodiscard]] model::Holding holding(InstrumentId instrument, Quantity quantity) const;
 
     history::Recorder recorder_;
     double skew_ms_;
@@ -91,12 +105,13 @@ private:
     history::Log<history::FaultRecord> faults_;
     history::Log<history::ApprovalRecord> approvals_;
     struct Book {
-        Quantity position = 100;
+        std::map<InstrumentId, Quantity> positions{{stock, 100}};
         Money cash = dollars(1000);
         std::int64_t run = 0;
     };
     std::array<Book, accounts> books_;
-    Price price_ = price_near(100);
+    std::array<Price, 2> prices_{price_near(100), price_near(100)};
+    std::map<std::uint64_t, Quantity> filled_;  // By serial.
     std::uint64_t serial_ = 0;
     std::uint64_t fill_id_ = 0;
     std::int64_t entry_ = 0;

@@ -15,7 +15,11 @@ public:
 
 private:
     void check_positions(const AccountDetail& detail, const Story& story, Findings& findings) const;
-    [[nodiscard]] Money live_budget(const AccountDetail& detail) const;
+    void check_charges(const AccountDetail& detail, const Replayed& replayed,
+                       Findings& findings) const;
+    void check_exposure(const AccountDetail& detail, const Replayed& replayed,
+                        Findings& findings) const;
+    [[nodiscard]] Money free_of(const HolderRow& holder, AccountId account) const;
 
     const Evidence& evidence_;
     const history::Books& books_;

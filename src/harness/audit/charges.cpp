@@ -1,6 +1,5 @@
 #include "audit/charges.h"
 
-#include "model/charge.h"
 #include "model/run.h"
 
 namespace headroom::audit {
@@ -27,17 +26,21 @@ Price Charges::price_at(std::int64_t time_ns, const Contract& contract) {
     return evidence_.tape[raw(contract.underlying)].at(time_ns, hints_[raw(contract.underlying)]);
 }
 
-Money Charges::quote(std::int64_t time_ns, const OrderRecord& order) {
+Lot Charges::lot_of(std::int64_t time_ns, const OrderRecord& order) {
+    Lot lot{order.instrument, signed_quantity(order.side(), order.quantity), order.price};
+    if (lot.price != market_price) return lot;
     const Contract& contract = evidence_.reference.contract(order.instrument);
-    const model::Quote quote = model::quote_for(contract, price_at(time_ns, contract));
-    const model::SideQuote side = order.side() == Side::buy ? quote.buy : quote.sell;
-    Price price = order.price;
-    if (price == market_price) {
-        const double collar = std::abs(side.mark) * evidence_.settings.market_collar;
-        price = price_near(side.mark + (order.side() == Side::buy ? collar : -collar));
-    }
-    const Money unit = model::unit_charge(side, contract.multiplier, order.side(), price);
-    return times(unit, order.quantity).value_or(money_max);
+    const double value = model::value_of(contract, price_at(time_ns, contract));
+    lot.price =
+        price_near(value + sign_of(lot) * std::abs(value) * evidence_.settings.market_collar);
+    return lot;
+}
+
+double Charges::worth_of(std::int64_t time_ns, const Swap& swap) {
+    const Contract& contract = evidence_.reference.contract(swap.after.instrument);
+    const Price price = price_at(time_ns, contract);
+    return std::max(
+        0.0, worst_loss(swap.after, contract, price) - worst_loss(swap.before, contract, price));
 }
 
 void Charges::check(std::int64_t time_ns, const OrderRecord& order, std::uint32_t ordinal,
@@ -53,21 +56,21 @@ void Charges::check(std::int64_t time_ns, const OrderRecord& order, std::uint32_
             findings.linear_charge += charged * order.quantity;
             findings.linear_product += product * order.quantity;
         }
-        // Margin is at most the product, so nearly every order passes without the model.
-        const double through = static_cast<double>(signed_quantity(order.side(), 1)) *
-                               (to_double(order.price) - to_double(price));
-        if (charged >= product + through * contract.multiplier) return;
     }
+    // This is at least what it needs, and far quicker to work out.
+    const Lot one{order.instrument, signed_quantity(order.side(), 1), order.price};
+    if (charged >= worst_loss(one, contract, price)) return;
     const auto covers = [&](Price underlying_price) {
         return charged + rounding >= need_of(order, contract, underlying_price) * (1 - rounding);
     };
     if (!evidence_.tape_is_whole || covers(price)) return;
 
-    // A gateway may act on old prices, since its budget's cover allows for that.
+    // A gateway may act on old prices.
     const Duration age = evidence_.settings.price_age_max + evidence_.settings.lease_term;
     const std::int64_t doubt_ns = evidence_.clocks.tape_doubt_ns;
+    std::size_t hint = hints_[raw(contract.underlying)];
     const auto [lowest, highest] = evidence_.tape[raw(contract.underlying)].range(
-        time_ns - age.count() - doubt_ns, time_ns + doubt_ns);
+        time_ns - age.count() - doubt_ns, time_ns + doubt_ns, hint);
     if (covers(lowest) || covers(highest)) return;
     findings.add(
         Violation::undercharge, time_ns, "{}: {} was charged {:.6f} a lot, but needs {:.6f}",

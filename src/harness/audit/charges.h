@@ -1,4 +1,4 @@
-// Compares charges with what the model needs, and prices the orders that no gateway priced.
+// Compares charges with what the model needs, and values each order as if it stood alone.
 #pragma once
 
 #include "audit/evidence.h"
@@ -11,8 +11,10 @@ public:
     explicit Charges(const Evidence& evidence)
         : evidence_(evidence), hints_(evidence.tape.size()) {}
 
-    // What a gateway would have charged.
-    Money quote(std::int64_t time_ns, const history::OrderRecord& order);
+    // A market order that no gateway priced gets the collar that one would have given it.
+    Lot lot_of(std::int64_t time_ns, const history::OrderRecord& order);
+    // How much the swap adds to its order's worst loss.
+    double worth_of(std::int64_t time_ns, const Swap& swap);
 
     // Finds undercharge, and adds to charge_ratio. `ordinal` counts the account's approvals.
     void check(std::int64_t time_ns, const history::OrderRecord& order, std::uint32_t ordinal,

@@ -3,6 +3,7 @@
 
 #include "audit/audit.h"
 #include "audit/lives.h"
+#include "audit/lots.h"
 #include "audit/partition.h"
 #include "audit/tape.h"
 
@@ -28,6 +29,7 @@ struct Evidence {
     const history::Setup& setup;
     const Settings& settings;
     Reference reference;
+    std::vector<model::Cells> cells;  // By instrument.
     Clocks clocks;
     std::vector<Outage> outages;
     std::vector<Client> clients;  // In the order of orders.sources().

@@ -9,37 +9,33 @@ Money charge_for(Money unit_charge, Quantity quantity) {
     return times(unit_charge, std::max<Quantity>(quantity, 0)).value_or(money_max);
 }
 
+int is_free(const Lot& lot, Money charge) { return lot.quantity != 0 && charge == Money{} ? 1 : 0; }
+
+// While an amend is pending, the order holds the larger quantity at the worse price.
+void widen(Approval& widest, const Approval& approval) {
+    const bool is_worse =
+        widest.side == Side::buy ? approval.price > widest.price : approval.price < widest.price;
+    if (widest.quantity == 0 || is_worse) widest.price = approval.price;
+    widest.quantity = std::max(widest.quantity, approval.quantity);
+    widest.unit_charge = std::max(widest.unit_charge, approval.unit_charge);
+}
+
 }  // namespace
 
-Exposure::Exposure(const Evidence& evidence, const Story& story, const Orders& orders)
-    : evidence_(evidence),
-      story_(story),
-      orders_(orders),
-      links_(orders.approvals.size()),
-      unabsorbed_(story.runs.size() + 1),
-      money_(evidence.clocks.doubt_ns) {
+Exposure::Exposure(const Story& story, const Orders& orders)
+    : story_(story), orders_(orders), links_(orders.approvals.size()), parts_(story.fills.size()) {
     for (std::uint32_t index = 0; index < links_.size(); ++index) {
         const std::uint32_t replaces = orders.approvals[index].replaces;
         links_[index].first = replaces == no_approval ? index : links_[replaces].first;
     }
 }
 
-Money Exposure::seen_by(std::uint32_t run) const {
-    Money sum;
-    for (std::uint32_t i = absorbed_runs_; i <= run; ++i) sum += unabsorbed_[i].real;
-    return sum;
-}
-
-// While an amend is pending, the order holds the larger quantity at the larger unit charge.
-Exposure::Held Exposure::held_by(std::uint32_t first) {
-    if (links_[first].ended) return {};
-    Approval real;
-    Approval reserved;
-    const auto widen = [](Approval& widest, const Approval& approval) {
-        widest.quantity = std::max(widest.quantity, approval.quantity);
-        widest.unit_charge = std::max(widest.unit_charge, approval.unit_charge);
-    };
-    for (std::uint32_t index = first; index != no_approval; index = links_[index].next) {
+Exposure::Held Exposure::held_by(std::uint32_t first, const Approval* amend) {
+    const Approval& order = orders_.approvals[first];
+    Approval real{.side = order.side};
+    Approval reserved = real;
+    for (std::uint32_t index = first; index != no_approval && !links_[first].ended;
+         index = links_[index].next) {
         Link& link = links_[index];
         if (link.state == State::live) widen(real, orders_.approvals[index]);
         if (link.state == State::live || link.state == State::abandoned) {
@@ -49,68 +45,71 @@ Exposure::Held Exposure::held_by(std::uint32_t first) {
             link.next = links_[link.next].next;
         }
     }
+    if (amend != nullptr) widen(real, *amend);
     const Quantity filled = links_[first].filled;
-    const Quantity open = std::max<Quantity>(reserved.quantity - filled, 0);
-    const bool is_closing =
-        reserved.unit_charge == Money{} && orders_.approvals[first].position != no_position;
-    return {charge_for(real.unit_charge, real.quantity - filled),
-            charge_for(reserved.unit_charge, open), is_closing ? open : 0};
+    const auto lot_of = [&](const Approval& widest) -> Lot {
+        if (!order.is_described || widest.quantity <= filled) return {order.instrument};
+        return {order.instrument, signed_quantity(order.side, widest.quantity - filled),
+                widest.price};
+    };
+    return {lot_of(real), lot_of(reserved), charge_for(real.unit_charge, real.quantity - filled)};
 }
 
-Balance& Exposure::closable(std::uint32_t position) {
-    return closing_.try_emplace(position, evidence_.clocks.doubt_ns).first->second;
+Swap Exposure::proposed(const Check& check, const Lot& lot) {
+    const Swap alone{{lot.instrument}, lot};
+    if (check.replaces == no_approval) return alone;
+    const std::uint32_t first = links_[check.replaces].first;
+    if (orders_.approvals[first].instrument != lot.instrument) return alone;
+    const Approval amend{.price = lot.price, .quantity = check.order->quantity};
+    return {held_by(first).real, held_by(first, &amend).real};
 }
 
-void Exposure::approve(std::int64_t called_ns, std::int64_t time_ns, std::uint32_t approval) {
+Change Exposure::changed(std::uint32_t first, const Held& before) {
+    const Held after = held_by(first);
+    charges_ += after.charge - before.charge;
+    free_ += is_free(after.real, after.charge) - is_free(before.real, before.charge);
+    differing_ += int{after.real != after.reserved} - int{before.real != before.reserved};
+    return {first, {before.real, after.real}, {before.reserved, after.reserved}};
+}
+
+// A gateway itself turns down an amend of a token that is no longer in force.
+bool Exposure::holds(const Check& check) const {
+    return check.approval != no_approval && (!check.order->has(history::OrderRecord::amend) ||
+                                             orders_.approvals[check.approval].sent);
+}
+
+Change Exposure::take(const Step& step) {
+    switch (step.kind) {
+        case StepKind::check: {
+            const Check& check = orders_.checks[step.index];
+            return holds(check) ? approve(check.approval) : Change{};
+        }
+        case StepKind::unseen:
+            return approve(step.index);
+        case StepKind::fill:
+            return take_fill(step.index);
+        case StepKind::fill_saved:
+            return take_saving(step.index);
+        case StepKind::completed:
+            absorb(story_.completed[step.index].run);
+            return {};
+        case StepKind::computed:
+        case StepKind::books:
+            return {};
+        default:
+            return take_event(step);
+    }
+}
+
+Change Exposure::approve(std::uint32_t approval) {
     Link& link = links_[approval];
     const Held before = held_by(link.first);
     link.state = State::live;
     if (link.first != approval) link.next = std::exchange(links_[link.first].next, approval);
-    const Held after = held_by(link.first);
-
-    real_ += after.real - before.real;
-    if (after.reserved > before.reserved) {
-        money_.spend(called_ns, time_ns, (after.reserved - before.reserved).micros, approval);
-    }
-    if (after.closing == before.closing) return;
-    Balance& balance = closable(orders_.approvals[link.first].position);
-    if (after.closing > before.closing) {
-        balance.spend(called_ns, time_ns, after.closing - before.closing, approval);
-    } else {
-        balance.change(time_ns, before.closing - after.closing);
-    }
+    return changed(link.first, before);
 }
 
-void Exposure::complete(const Limit& limit) {
-    Money gain = limit.limit - std::exchange(limit_, limit.limit);
-    std::map<std::uint32_t, Quantity> closing_gains;
-    for (const auto& [position, quantity] : granted_) closing_gains[position] -= quantity;
-    granted_.clear();
-    for (const Position& part : story_.runs[limit.run].closable) {
-        const Side side = part.quantity > 0 ? Side::sell : Side::buy;
-        granted_[position_key(part.instrument, side)] = std::abs(part.quantity);
-    }
-    for (const auto& [position, quantity] : granted_) closing_gains[position] += quantity;
-
-    for (; absorbed_runs_ <= limit.run; ++absorbed_runs_) {
-        const Unabsorbed& fills = unabsorbed_[absorbed_runs_];
-        real_ -= fills.real;
-        absorbed_ += fills.real - fills.ledger_charges;
-        ledger_charges_ -= fills.ledger_charges;
-        gain += fills.reserved;
-        for (const auto& [position, quantity] : fills.closing) closing_gains[position] += quantity;
-    }
-    money_.change(limit.time_ns, gain.micros);
-    for (const auto& [position, quantity] : closing_gains) {
-        if (quantity != 0) closable(position).change(limit.time_ns, quantity);
-    }
-}
-
-void Exposure::take(const Step& step) {
-    if (step.kind == StepKind::fill) return take_fill(step.time_ns, step.index);
-    if (step.kind == StepKind::ledger_charge || step.kind == StepKind::charge_recalled) {
-        return take_ledger_charge(step);
-    }
+Change Exposure::take_event(const Step& step) {
     Link& link = links_[step.index];
     const Held before = held_by(link.first);
     const std::uint32_t replaces = orders_.approvals[step.index].replaces;
@@ -123,83 +122,60 @@ void Exposure::take(const Step& step) {
     } else if (step.kind == StepKind::turned_down || step.kind == StepKind::cancelled) {
         links_[link.first].ended = true;
     }
-    release(step.time_ns, link.first, before, held_by(link.first));
+    return changed(link.first, before);
 }
 
-// Null if a completed run has already seen the fill.
-Exposure::Unabsorbed* Exposure::waiting_room(const Fill& fill) {
-    if (fill.first_run < absorbed_runs_) return nullptr;
-    return &unabsorbed_[std::min<std::size_t>(fill.first_run, story_.runs.size())];
-}
-
-void Exposure::take_ledger_charge(const Step& step) {
-    const Fill& fill = story_.fills[step.index];
-    Unabsorbed* waiting = waiting_room(fill);
-    if (waiting == nullptr) return;
-    if (step.kind == StepKind::ledger_charge) {
-        waiting->real += fill.ledger_charge;
-        waiting->ledger_charges += fill.ledger_charge;
-        real_ += fill.ledger_charge;
-        ledger_charges_ += fill.ledger_charge;
-    } else {
-        waiting->reserved += fill.ledger_charge;
-        money_.change(step.time_ns, -fill.ledger_charge.micros);
-    }
-}
-
-void Exposure::take_fill(std::int64_t time_ns, std::uint32_t index) {
+Change Exposure::take_fill(std::uint32_t index) {
     const history::FillRecord& fill = *story_.fills[index].record;
     const std::uint32_t approval = orders_.filled[index];
-    const bool is_known = approval != no_approval;
-    const std::uint32_t first = is_known ? links_[approval].first : no_approval;
-    Held before;
-    Held kept;
+    Change change;
+    Quantity expected = fill.token.incarnation == Incarnation{} ? 0 : fill.quantity;
     Money unit_charge = fill.token.unit_charge;
-    if (is_known) {
-        before = held_by(first);
-        links_[first].filled += fill.quantity;
-        links_[first].ended |= links_[first].filled >= orders_.approvals[approval].quantity;
-        kept = held_by(first);
-        unit_charge = std::max(unit_charge, orders_.approvals[approval].unit_charge);
+    if (approval != no_approval) {
+        const Approval& order = orders_.approvals[approval];
+        Link& first = links_[links_[approval].first];
+        const Held before = held_by(first.first);
+        // A cancel may come at the same instant, so its own count of the unfilled part decides.
+        const Quantity fillable = first.ended ? 0 : order.quantity - order.unfilled - first.filled;
+        expected = std::clamp<Quantity>(fillable, 0, expected);
+        first.filled += fill.quantity;
+        first.ended |= first.filled >= order.quantity;
+        change = changed(first.first, before);
+        unit_charge = std::max(unit_charge, order.unit_charge);
     }
-    if (Unabsorbed* waiting = waiting_room(story_.fills[index])) {
-        const Money charge = charge_for(unit_charge, fill.quantity);
-        waiting->real += charge;
-        waiting->reserved += charge;
-        kept.real += charge;
-        kept.reserved += charge;
-        if (before.closing > 0) {
-            waiting->closing.emplace_back(orders_.approvals[first].position, fill.quantity);
-            kept.closing += fill.quantity;
-        }
-    }
-    release(time_ns, first, before, kept);
-}
-
-void Exposure::release(std::int64_t time_ns, std::uint32_t first, const Held& before,
-                       const Held& kept) {
-    real_ += kept.real - before.real;
-    money_.change(time_ns, (before.reserved - kept.reserved).micros);
-    if (before.closing != kept.closing) {
-        closable(orders_.approvals[first].position).change(time_ns, before.closing - kept.closing);
-    }
-}
-
-void Exposure::report_overspend(AccountId account, Findings& findings) {
-    const auto report = [&](Balance& balance, double scale, std::string_view what) {
-        for (const Balance::Excess& excess : balance.finish()) {
-            if (!excess.is_certain) {
-                findings.add(Count::overspend_in_doubt);
-                continue;
-            }
-            const Life& life = evidence_.lives[orders_.approvals[excess.approval].life];
-            findings.add(Violation::overspend, excess.time_ns, "{}: gateway {} went {:.2f} over {}",
-                         evidence_.name_of(account), gateway_of(life.incarnation),
-                         static_cast<double>(excess.amount) * scale, what);
-        }
+    if (index < absorbed_) return change;
+    const auto lot_of = [&](Quantity quantity) {
+        return Lot{fill.instrument, signed_quantity(fill.side, quantity), fill.price};
     };
-    report(money_, 1e-6, "the limit");
-    for (auto& [position, balance] : closing_) report(balance, 1, "a closable quantity");
+    Parts& parts = parts_[index];
+    parts.fill = change.fill = lot_of(expected);
+    parts.surprise = change.surprise = lot_of(fill.quantity - expected);
+    parts.charge = charge_for(unit_charge, expected);
+    charges_ += parts.charge;
+    free_ += is_free(parts.fill, parts.charge);
+    return change;
+}
+
+Change Exposure::take_saving(std::uint32_t index) {
+    if (index < absorbed_) return {};
+    const Fill& fill = story_.fills[index];
+    Parts& parts = parts_[index];
+    parts.is_saved = true;
+    const Money charge =
+        fill.ledger_charge != Money{}
+            ? fill.ledger_charge
+            : charge_for(fill.record->token.unit_charge, std::abs(parts.surprise.quantity));
+    parts.surprise_charge = charge;
+    charges_ += charge;
+    return {.saved = parts.surprise};
+}
+
+void Exposure::absorb(std::uint32_t run) {
+    for (; absorbed_ < parts_.size() && story_.fills[absorbed_].first_run <= run; ++absorbed_) {
+        const Parts& parts = parts_[absorbed_];
+        charges_ -= parts.charge + parts.surprise_charge;
+        free_ -= is_free(parts.fill, parts.charge);
+    }
 }
 
 }  // namespace headroom::audit

@@ -1,39 +1,68 @@
-// One account's exposure, recomputed order by order.
+// Follows what one account's orders and fills hold, step by step, whatever that is worth.
 //
 // Where the truth has two readings it keeps both, each the less flattering for its use:
 //
-//                                        real(), for "had room"   the balance, for overspend
+//                                        `real`, for "had room"   `reserved`, for violations
 //   an approval that never got out       ends when its gateway    ends when the shard reclaims
 //                                        dies                     the budget
-//   a fill with no token                 counts once it is saved  counts one lease later, when
-//                                                                 every recall must have landed
+//   a surprise: a fill with no token,    counts once it is saved  binds one lease later, when
+//   after a cancel, or beyond the order                           every recall must have landed
 #pragma once
 
-#include "audit/balance.h"
 #include "audit/orders.h"
 
 namespace headroom::audit {
 
+// What one step did.
+struct Change {
+    std::uint32_t order = no_approval;  // Its first approval.
+    Swap real;
+    Swap reserved;
+    Lot fill;      // The part of a fill that its order still held.
+    Lot surprise;  // The rest of it.
+    Lot saved;     // A surprise, once it is saved.
+};
+
 class Exposure {
 public:
-    Exposure(const Evidence& evidence, const Story& story, const Orders& orders);
+    Exposure(const Story& story, const Orders& orders);
 
-    [[nodiscard]] Money real() const { return real_; }
-    [[nodiscard]] Money absorbed() const { return absorbed_; }  // In all, so far.
-    [[nodiscard]] Money ledger_charges() const { return ledger_charges_; }
-    // The part of real() that would go if this run completed.
-    [[nodiscard]] Money seen_by(std::uint32_t run) const;
+    // For any step. One that concerns no order or fill changes nothing.
+    Change take(const Step& step);
+    [[nodiscard]] bool holds(const Check& check) const;
+    // What the answer would change if it were an approval of `lot`.
+    [[nodiscard]] Swap proposed(const Check& check, const Lot& lot);
+
+    // The fills that have counted so far, and that runs up to this one are the first to see.
+    template <class Visitor>
+    void each_fill_seen_by(std::uint32_t run, Visitor&& visit) const {
+        for (std::size_t i = absorbed_; i < parts_.size() && story_.fills[i].first_run <= run;
+             ++i) {
+            visit(static_cast<std::uint32_t>(i), parts_[i]);
+        }
+    }
+    struct Parts {
+        Lot fill;
+        Lot surprise;
+        bool is_saved = false;
+        Money charge;
+        Money surprise_charge;
+    };
+
+    // The same orders and fills by the system's own charges, each as if it stood alone.
+    [[nodiscard]] Money charges() const { return charges_; }
+    [[nodiscard]] std::uint32_t order_of(std::uint32_t approval) const {
+        return links_[approval].first;
+    }
+    [[nodiscard]] Lot open_lot(std::uint32_t order) { return held_by(order).real; }
+    // Some open order or unabsorbed fill was charged nothing.
+    [[nodiscard]] bool holds_any_free() const { return free_ != 0; }
+    [[nodiscard]] bool readings_differ() const { return differing_ != 0; }
 
     [[gnu::always_inline]] void fetch(std::uint32_t approval) const {
         prefetch(links_[approval]);
         prefetch(orders_.approvals[approval]);
     }
-    void approve(std::int64_t called_ns, std::int64_t time_ns, std::uint32_t approval);
-    void complete(const Limit& limit);
-    // Any step that an exchange, a death or a reclaim caused.
-    void take(const Step& step);
-
-    void report_overspend(AccountId account, Findings& findings);
 
 private:
     enum class State : std::uint8_t { waiting, live, abandoned, over };
@@ -42,43 +71,32 @@ private:
     struct Link {
         std::uint32_t first = 0;
         std::uint32_t next = no_approval;
-        std::int32_t filled = 0;
+        Quantity filled = 0;
         State state = State::waiting;
         bool ended = false;
     };
     struct Held {
-        Money real;
-        Money reserved;
-        Quantity closing = 0;
-    };
-    // The fills that one run is the first to see.
-    struct Unabsorbed {
-        Money real;
-        Money reserved;
-        Money ledger_charges;
-        std::vector<std::pair<std::uint32_t, Quantity>> closing;
+        Lot real;
+        Lot reserved;
+        Money charge;
     };
 
-    [[nodiscard]] Held held_by(std::uint32_t first);
-    [[nodiscard]] Unabsorbed* waiting_room(const Fill& fill);
-    Balance& closable(std::uint32_t position);
-    void take_ledger_charge(const Step& step);
-    void take_fill(std::int64_t time_ns, std::uint32_t index);
-    void release(std::int64_t time_ns, std::uint32_t first, const Held& before, const Held& kept);
+    [[nodiscard]] Held held_by(std::uint32_t first, const Approval* amend = nullptr);
+    Change changed(std::uint32_t first, const Held& before);
+    Change approve(std::uint32_t approval);
+    Change take_event(const Step& step);
+    Change take_fill(std::uint32_t index);
+    Change take_saving(std::uint32_t index);
+    void absorb(std::uint32_t run);
 
-    const Evidence& evidence_;
     const Story& story_;
     const Orders& orders_;
-    std::vector<Link> links_;             // By approval.
-    std::vector<Unabsorbed> unabsorbed_;  // By run, and one more for fills that no run sees.
-    std::uint32_t absorbed_runs_ = 0;
-    Money limit_;
-    Money real_;
-    Money absorbed_;
-    Money ledger_charges_;
-    Balance money_;
-    std::map<std::uint32_t, Balance> closing_;   // By position_key().
-    std::map<std::uint32_t, Quantity> granted_;  // What the latest run lets each of those close.
+    std::vector<Link> links_;   // By approval.
+    std::vector<Parts> parts_;  // By fill.
+    std::size_t absorbed_ = 0;  // The fills that completed runs have seen come first.
+    Money charges_;
+    std::int64_t differing_ = 0;
+    std::int64_t free_ = 0;
 };
 
 }  // namespace headroom::audit

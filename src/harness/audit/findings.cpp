@@ -26,6 +26,8 @@ Flow& Flow::operator+=(const Flow& other) {
     late_valid += other.late_valid;
     approved += other.approved;
     ideal += other.ideal;
+    floor_had_room += other.floor_had_room;
+    floor_denied += other.floor_denied;
     had_room_charge += other.had_room_charge;
     missed_charge += other.missed_charge;
     approved_charge += other.approved_charge;
@@ -55,6 +57,7 @@ void Findings::merge(const Findings& other) {
     add_each(counts, other.counts);
     add_each(answers, other.answers);
     add_each(denied_valid, other.denied_valid);
+    add_each(causes, other.causes);
     add_each(timeline, other.timeline);
     add_each(by_scarcity, other.by_scarcity);
     if (other.reaction_ns.max() > reaction_ns.max()) slowest_reaction = other.slowest_reaction;

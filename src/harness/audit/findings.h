@@ -29,10 +29,17 @@ enum class Violation : std::uint8_t {
 inline constexpr std::size_t violation_kinds = 11;
 std::string_view name_of(Violation violation);
 
+// Where the room was, for an order that had room and was denied.
+enum class Cause : std::uint8_t { elsewhere, release, prices, counted_apart, fault, not_margin };
+inline constexpr std::array cause_names{"on_another_gateway", "in_a_release",   "held_for_prices",
+                                        "counted_apart",      "behind_a_fault", "not_margin"};
+
 inline constexpr std::int64_t never = INT64_MAX / 2;
 inline constexpr std::int64_t window_ns = 100'000'000;
 inline constexpr std::int64_t answer_ns_max = 50'000;
 inline constexpr std::int64_t reaction_allowed_ns = 5'000'000;
+// The least that a round trip between two machines takes.
+inline constexpr std::int64_t network_trip_ns = 10'000;
 
 // What became of some set of orders. Repeats of an order id count only as `orders` and `late`.
 struct Flow {
@@ -43,6 +50,8 @@ struct Flow {
     std::uint64_t late_valid = 0;  // Had room and was approved, but late.
     std::uint64_t approved = 0;
     std::uint64_t ideal = 0;
+    std::uint64_t floor_had_room = 0;  // For a central checker that learns of releases late.
+    std::uint64_t floor_denied = 0;
     double had_room_charge = 0;
     double missed_charge = 0;
     double approved_charge = 0;
@@ -58,7 +67,9 @@ inline constexpr std::size_t scarcity_classes = 6;
 // Counts that threads add up.
 enum class Count : std::uint8_t {
     fills,
+    asked,
     closing_approvals,
+    unsound_closings,
     over_true_limit,
     over_true_limit_after_reaction,
     over_pending_limit,
@@ -69,7 +80,7 @@ enum class Count : std::uint8_t {
     accounts_shocked,
     accounts_recomputed,
 };
-inline constexpr std::size_t count_kinds = 11;
+inline constexpr std::size_t count_kinds = 13;
 
 struct Findings {
     static constexpr std::uint64_t examples_max = 5;
@@ -82,7 +93,8 @@ struct Findings {
     std::array<std::uint64_t, count_kinds> counts{};
     std::array<std::uint64_t, 256> answers{};       // By Reason.
     std::array<std::uint64_t, 256> denied_valid{};  // By Reason.
-    std::vector<Flow> timeline;                     // By the window of the intended arrival.
+    std::array<std::uint64_t, cause_names.size()> causes{};
+    std::vector<Flow> timeline;  // By the window of the intended arrival.
     std::array<Flow, scarcity_classes> by_scarcity;
     Flow hot;  // The busiest 1% of accounts.
     Flow cold;

@@ -61,14 +61,17 @@ private:
         const std::int64_t time_ns = order.decided_ns + client.orders.offset_ns;
         add_step(time_ns, StepKind::check, orders_.checks.size());
         Check& check = orders_.checks.emplace_back(Check{&order, std::uint32_t(client_index)});
+        const bool is_amend = order.has(OrderRecord::amend);
+        if (order.reason != Reason::none && !is_amend) return;
+        const std::uint32_t life = evidence_.lives.number_of(client.incarnation_of(order));
+        if (is_amend) check.replaces = find(life, client.amend_of(order).first);
         if (order.reason != Reason::none) return;
 
-        const std::uint32_t life = evidence_.lives.number_of(client.incarnation_of(order));
-        const bool is_amend = order.has(OrderRecord::amend);
+        const bool is_described = evidence_.knows(order.instrument);
         const auto [index, is_new] =
-            add(order.serial, {time_ns, order.unit_charge, order.quantity, life,
-                               is_amend ? find(life, client.amend_of(order).first) : no_approval,
-                               position_key(order.instrument, order.side())});
+            add(order.serial,
+                {time_ns, order.unit_charge, order.price, order.quantity, 0, life, check.replaces,
+                 is_described ? order.instrument : InstrumentId{}, order.side(), is_described});
         if (is_new) {
             check.approval = index;
             note_id(life, order.connection, order.sequence);
@@ -80,8 +83,8 @@ private:
 
     void read_record(const ApprovalRecord& record) {
         const std::uint32_t life = evidence_.lives.number_of(record.token.incarnation);
-        const auto [index, is_new] =
-            add(record.token.serial, {never, record.token.unit_charge, record.quantity, life});
+        const auto [index, is_new] = add(
+            record.token.serial, {never, record.token.unit_charge, {}, record.quantity, 0, life});
         if (is_new) note_id(life, static_cast<std::uint16_t>(record.connection), record.sequence);
         Approval& approval = orders_.approvals[index];
         // A record of something else is no record of this approval.
@@ -92,7 +95,7 @@ private:
     void read_event(const OrderEvent& event, std::int64_t time_ns) {
         const std::uint32_t life = evidence_.lives.number_of(event.incarnation);
         const std::uint64_t serial = event.serial;
-        const auto [index, is_new] = add(serial, {never, Money{}, event.quantity, life});
+        const auto [index, is_new] = add(serial, {never, {}, {}, event.quantity, 0, life});
         Approval& approval = orders_.approvals[index];
         // An order that came to a closed login is no more at the exchange than one never sent.
         approval.sent |= time_ns <= lease_of(approval).reclaimed_ns;
@@ -118,6 +121,7 @@ private:
                 add_step(time_ns, StepKind::amended, index);
                 break;
             case OrderEventKind::cancelled:
+                approval.unfilled = event.quantity;
                 add_step(time_ns, StepKind::cancelled, index);
                 break;
             default:
@@ -133,15 +137,11 @@ private:
         const bool is_known = token.incarnation != Incarnation{} && approval != no_approval &&
                               orders_.approvals[approval].time_ns != never;
         orders_.filled.push_back(is_known ? approval : no_approval);
-        if (token.incarnation != Incarnation{}) {
-            const std::int64_t approved_ns =
-                is_known ? orders_.approvals[approval].time_ns : -never;
-            add_step(std::max(fill.time_ns, approved_ns), StepKind::fill, index);
-        } else if (fill.saved_ns != never) {
-            const Duration lease = evidence_.settings.lease_term + evidence_.settings.lease_margin;
-            add_step(fill.saved_ns, StepKind::ledger_charge, index);
-            add_step(fill.saved_ns + lease.count(), StepKind::charge_recalled, index);
-        }
+        const std::int64_t time_ns =
+            std::max(fill.time_ns, is_known ? orders_.approvals[approval].time_ns : -never);
+        add_step(time_ns, StepKind::fill, index);
+        if (fill.saved_ns == never) return;
+        add_step(std::max(time_ns, fill.saved_ns), StepKind::fill_saved, index);
     }
 
     void check_kept(const Check& check) {

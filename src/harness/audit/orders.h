@@ -6,31 +6,31 @@
 namespace headroom::audit {
 
 inline constexpr std::uint32_t no_approval = UINT32_MAX;
-inline constexpr std::uint32_t no_position = UINT32_MAX;
 
 // One answer to one client.
 struct Check {
     const history::OrderRecord* order = nullptr;
     std::uint32_t client = 0;
     std::uint32_t approval = no_approval;  // None for a denial or a repeat.
+    std::uint32_t replaces = no_approval;  // The approval that it amends.
 };
 
 // One token: a new order or an amend.
 struct Approval {
     std::int64_t time_ns = 0;
     Money unit_charge;
+    Price price;
     std::int32_t quantity = 0;
+    std::int32_t unfilled = 0;  // What its cancel says.
     std::uint32_t life = 0;
     std::uint32_t replaces = no_approval;
-    std::uint32_t position = no_position;  // A position_key(), if a client saw the approval.
-    bool sent = false;                     // An exchange got it.
+    InstrumentId instrument{};
+    Side side = Side::buy;
+    bool is_described = false;  // A client saw it, so its instrument, side and price are known.
+    bool sent = false;          // An exchange got it.
     bool accepted = false;
     bool recorded = false;
 };
-
-constexpr std::uint32_t position_key(InstrumentId instrument, Side side) {
-    return raw(instrument) * 2 + raw(side);
-}
 
 // Steps at the same instant are taken in this order.
 enum class StepKind : std::uint8_t {
@@ -42,9 +42,8 @@ enum class StepKind : std::uint8_t {
     turned_down,  // The exchange rejected it, or it was reclaimed without reaching one.
     fill,         // index: into Story::fills.
     cancelled,
-    abandoned,        // Its gateway died before it reached an exchange.
-    ledger_charge,    // index: into Story::fills. A fill with no token was booked.
-    charge_recalled,  // The same, once every gateway must have made room for it.
+    abandoned,   // Its gateway died before it reached an exchange.
+    fill_saved,  // index: into Story::fills.
     books,
 };
 

@@ -2,9 +2,9 @@
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
-#include "audit/exposure.h"
-#include "audit/ideal_checker.h"
-#include "audit/true_limit.h"
+#include "audit/causes.h"
+#include "audit/central_checker.h"
+#include "audit/suspicions.h"
 
 namespace headroom::audit {
 namespace {
@@ -12,11 +12,16 @@ namespace {
 using history::OrderRecord;
 
 constexpr std::int64_t shock_span_ns = 1'000'000'000;
+// Relays drop smaller moves than this, so the ledger's prices may differ by it, either way.
+constexpr double price_error = 0.001;
+// How old the room may be by which orders are classed.
+constexpr std::int64_t scarcity_age_ns = 10'000'000;
 
 // Counts what needs no books, and starts the order's Flow.
 Flow count_answer(const OrderRecord& order, Findings& findings) {
     const std::int64_t answer_ns = std::int64_t{order.intended_before_ns} + order.answered_after_ns;
     ++findings.answers[raw(order.reason)];
+    if (order.has(OrderRecord::asked)) findings.add(Count::asked);
     // An answer given in a dead gateway's place took no check, and would flatter the timings.
     if (order.reason != Reason::gateway_down &&
         (order.reason != Reason::stale_connection || answer_ns > 0)) {
@@ -43,17 +48,22 @@ public:
           charges_(charges),
           findings_(findings),
           orders_(read_orders(evidence, account, story, findings)),
-          exposure_(evidence, story, orders_) {}
+          exposure_(story, orders_),
+          use_(evidence),
+          room_(evidence),
+          causes_(evidence, account, orders_, exposure_, use_),
+          ideal_(evidence, 0),
+          floor_(evidence, network_trip_ns) {}
 
     Replayed play() {
         sort_steps();
         measure_mean_charge();
-        for (std::size_t i = 0; i < orders_.steps.size(); ++i) {
-            if (i + 2 * lookahead < orders_.steps.size()) fetch_ahead(i);
-            take(orders_.steps[i]);
+        for (; step_ < orders_.steps.size(); ++step_) {
+            if (step_ + 2 * lookahead < orders_.steps.size()) fetch_ahead(step_);
+            take(orders_.steps[step_]);
         }
-        exposure_.report_overspend(account_, findings_);
-        result_.exposure_at_end = exposure_.real();
+        judge_suspicions(evidence_, account_, story_, orders_, suspicions_, findings_);
+        result_.charges_at_end = exposure_.charges();
         return result_;
     }
 
@@ -79,7 +89,7 @@ private:
         for (std::uint32_t i = 0; i < story_.completed.size(); ++i) {
             steps.push_back({story_.completed[i].time_ns, i, StepKind::completed});
         }
-        steps.push_back({moments_.books_ns, 0, StepKind::books});
+        if (moments_.books_ns != never) steps.push_back({moments_.books_ns, 0, StepKind::books});
         boost::sort::pdqsort_branchless(
             steps.begin(), steps.end(), [](const Step& a, const Step& b) {
                 if (a.time_ns != b.time_ns) [[likely]]
@@ -103,45 +113,83 @@ private:
     }
 
     void take(const Step& step) {
-        switch (step.kind) {
-            case StepKind::check:
-                return judge(step.time_ns, orders_.checks[step.index]);
-            case StepKind::unseen:
-                // All that is known of its time is that it had a lease.
-                return exposure_.approve(step.time_ns - evidence_.settings.lease_term.count(),
-                                         step.time_ns, step.index);
-            case StepKind::computed:
-                pending_ = &story_.computed[step.index];
-                return;
-            case StepKind::completed:
-                return complete(story_.completed[step.index]);
-            case StepKind::books:
-                result_.exposure_at_books = exposure_.real();
-                return;
-            default:
-                return exposure_.take(step);
+        if (step.kind == StepKind::check) return judge(step, orders_.checks[step.index]);
+        if (step.kind == StepKind::computed) return compute(story_.computed[step.index]);
+        if (step.kind == StepKind::completed) complete(story_.completed[step.index]);
+        apply(step);
+        if (step.kind == StepKind::books) result_.charges_at_books = exposure_.charges();
+        if (step.time_ns >= moments_.books_ns) note_exposure(step.time_ns);
+    }
+
+    void apply(const Step& step) {
+        const Change change = exposure_.take(step);
+        use_.swap(step.time_ns, change.real);
+        if (change.fill.quantity != 0) use_.add_fill(step.time_ns, change.fill);
+        add_to_all(step.time_ns, change.saved);
+        causes_.note(step, change);
+    }
+
+    void add_to_all(std::int64_t time_ns, const Lot& fill) {
+        if (fill.quantity == 0) return;
+        for (Use* use : {&use_, &ideal_.use(), &floor_.use()}) use->add_fill(time_ns, fill);
+    }
+
+    // The traces give a run's prices only once it completes, so one that never does is left out.
+    void compute(const Limit& limit) {
+        pending_.reset();
+        const auto completed = std::ranges::find(story_.completed, limit.run, &Limit::run);
+        if (completed == story_.completed.end() || completed->time_ns < limit.time_ns) return;
+        Use seen(evidence_);
+        exposure_.each_fill_seen_by(limit.run, [&](std::uint32_t, const Exposure::Parts& parts) {
+            seen.add_fill(limit.time_ns, parts.fill);
+            if (parts.is_saved) seen.add_fill(limit.time_ns, parts.surprise);
+        });
+        pending_ = {limit.run, run_room(evidence_, story_.runs[limit.run], limit.limit)};
+        for (std::size_t scenario = 0; scenario < model::scenario_count; ++scenario) {
+            pending_->room[scenario] += seen.losses()[scenario];
         }
     }
 
     void complete(const Limit& limit) {
         const Run& run = story_.runs[limit.run];
         in_force_ = &limit;
-        exposure_.complete(limit);
-        ideal_.complete(run, exposure_.absorbed());
-        true_limit_.emplace(evidence_, run, limit);
-        if (pending_ != nullptr && pending_->run <= limit.run) pending_ = nullptr;
+        room_ = Room(evidence_, run, limit);
+        exposure_.each_fill_seen_by(limit.run, [&](std::uint32_t, const Exposure::Parts& parts) {
+            add_to_all(limit.time_ns, parts.fill.reversed());
+            if (parts.is_saved) add_to_all(limit.time_ns, parts.surprise.reversed());
+        });
+        for (Use* use : {&use_, &ideal_.use(), &floor_.use()}) use->rebase(run.started_ns);
+        if (pending_ && pending_->run <= limit.run) pending_.reset();
+        classed_ns_ = over_.judged_ns = -never;
     }
 
-    [[nodiscard]] Money limit() const { return in_force_ != nullptr ? in_force_->limit : Money{}; }
+    // The ledger's prices may be up to a lease term old, and it may be read a lease term later.
+    void note_exposure(std::int64_t time_ns) {
+        const std::int64_t span_ns =
+            evidence_.settings.lease_term.count() + evidence_.clocks.tape_doubt_ns;
+        const std::int64_t from_ns = time_ns - span_ns;
+        const std::int64_t to_ns = time_ns + span_ns;
+        const double error = price_error + evidence_.setup.tick_step;
+        use_.mark(time_ns, 0);
+        const double drift =
+            use_.drift_over(from_ns, to_ns, error) + 100 * rounding_of(room_.by_run());
+        const double limit = to_double(room_.limit());
+        const double by_run = limit + excess_of(use_.losses(), room_.by_run());
+        result_.exposure.include(by_run - drift, by_run + drift);
+        if (in_force_ == nullptr) return;
 
-    // An order that adds nothing always has room.
-    bool has_room(std::int64_t time_ns, Money exposure, Money charge) {
-        if (charge == Money{}) return true;
-        if (!true_limit_ || exposure + charge > limit()) return false;
-        return true_limit_->fits(time_ns, exposure + charge);
+        const double truly = limit + excess_of(use_.losses(), room_.truly(time_ns, 0));
+        const Use& portfolio = room_.portfolio();
+        const std::int64_t run_ns = story_.runs[in_force_->run].started_ns;
+        if (portfolio.may_pass_threshold(run_ns, to_ns, error) ||
+            use_.may_pass_threshold(run_ns, to_ns, error)) {
+            const double true_drift = room_.drift_for(portfolio.drift_over(from_ns, to_ns, error));
+            result_.exposure.include(by_run, truly + drift + true_drift);
+        }
     }
 
-    void judge(std::int64_t time_ns, const Check& check) {
+    void judge(const Step& step, const Check& check) {
+        const std::int64_t time_ns = step.time_ns;
         const OrderRecord& order = *check.order;
         Flow flow = count_answer(order, findings_);
         const bool is_valid = evidence_.knows(order.instrument) && order.quantity > 0 &&
@@ -150,12 +198,13 @@ private:
         const bool is_first =
             is_approved || (order.reason != Reason::none && !order.has(OrderRecord::repeated));
         if (is_valid && is_first) {
-            Money charge = evidence_.clients[check.client].charge_of(order);
-            if (!is_approved && order.unit_charge == Money{} && !order.has(OrderRecord::amend)) {
-                charge = charges_.quote(time_ns, order);
+            const Swap swap = exposure_.proposed(check, charges_.lot_of(time_ns, order));
+            const Fit fit = room_.fit(use_, time_ns, swap);
+            weigh(time_ns, order, swap, fit, flow);
+            if (flow.denied_valid != 0) {
+                ++findings_.causes[raw(causes_.find(time_ns, check, swap, room_))];
             }
-            weigh(time_ns, order, charge, flow);
-            if (is_approved) judge_approval(time_ns, check);
+            if (is_approved) judge_approval(step, check, swap, fit);
         } else if (is_approved) {
             findings_.add(Violation::undercharge, time_ns, "{}: an invalid order was approved",
                           evidence_.name_of(account_));
@@ -168,15 +217,16 @@ private:
         }
     }
 
-    // Sets the order against both references: the real books and the ideal checker.
-    void weigh(std::int64_t time_ns, const OrderRecord& order, Money charge, Flow& flow) {
+    // Sets the order against the real books and the two central checkers.
+    void weigh(std::int64_t time_ns, const OrderRecord& order, const Swap& swap, Fit fit,
+               Flow& flow) {
         const bool is_approved = order.reason == Reason::none;
-        const double amount = to_double(charge);
+        const double amount = charges_.worth_of(time_ns, swap);
         if (is_approved) {
             flow.approved = 1;
             flow.approved_charge = amount;
         }
-        if (has_room(time_ns, exposure_.real(), charge)) {
+        if (fit) {
             flow.had_room = 1;
             flow.had_room_charge = amount;
             flow.denied_valid = is_approved ? 0 : 1;
@@ -184,43 +234,54 @@ private:
             flow.missed_charge = !is_approved || flow.late != 0 ? amount : 0;
             findings_.denied_valid[raw(order.reason)] += flow.denied_valid;
         }
-        if (has_room(time_ns, ideal_.exposure_at(time_ns) + exposure_.ledger_charges(), charge)) {
-            ideal_.approve(time_ns, order, charge);
+        Lot extra = swap.after;
+        extra.quantity -= swap.before.quantity;
+        if (ideal_.check(room_, time_ns, order, extra).is_approved) {
             flow.ideal = 1;
             flow.ideal_charge = amount;
         }
-        const double room = to_double(limit() - exposure_.real());
-        std::size_t scarcity = 0;
-        for (double top = mean_charge_; room >= top && scarcity + 1 < scarcity_classes; top *= 10) {
-            ++scarcity;
-        }
-        findings_.by_scarcity[scarcity] += flow;
+        const CentralChecker::Answer late = floor_.check(room_, time_ns, order, extra);
+        flow.floor_had_room = late.had_room ? 1 : 0;
+        flow.floor_denied = late.had_room && !late.is_approved ? 1 : 0;
+        findings_.by_scarcity[scarcity_at(time_ns)] += flow;
     }
 
-    void judge_approval(std::int64_t time_ns, const Check& check) {
-        const OrderRecord& order = *check.order;
-        const Money before = exposure_.real();
-        // A gateway itself turns down an amend of a token that is no longer in force.
-        if (!order.has(OrderRecord::amend) || orders_.approvals[check.approval].sent) {
-            exposure_.approve(time_ns - order.called_before_ns, time_ns, check.approval);
+    // It takes many orders to leave the roomy classes, so those are looked at less often.
+    std::size_t scarcity_at(std::int64_t time_ns) {
+        if (scarcity_ > 3 && time_ns - classed_ns_ < scarcity_age_ns) return scarcity_;
+        classed_ns_ = time_ns;
+        const double room = -excess_of(use_.losses(), room_.by_run());
+        scarcity_ = 0;
+        for (double top = mean_charge_; room >= top && scarcity_ + 1 < scarcity_classes;
+             top *= 10) {
+            ++scarcity_;
         }
+        return scarcity_;
+    }
+
+    void judge_approval(const Step& step, const Check& check, const Swap& swap, Fit fit) {
+        const std::int64_t time_ns = step.time_ns;
+        const OrderRecord& order = *check.order;
         check_lease(time_ns, check);
         if (order.unit_charge == Money{}) {
             findings_.add(Count::closing_approvals);
         } else {
             charges_.check(time_ns, order, approvals_++, findings_);
         }
-        if (in_force_ == nullptr) return;
-        findings_.run_age_ns.add(time_ns - story_.runs[in_force_->run].started_ns);
-        if (exposure_.real() <= before) return;
-        check_true_limit(time_ns, evidence_.clients[check.client].gateway());
+        if (in_force_ != nullptr) {
+            findings_.run_age_ns.add(time_ns - story_.runs[in_force_->run].started_ns);
+        }
+        if (!exposure_.holds(check)) return;
 
-        const bool over_computed =
-            pending_ != nullptr && pending_->limit < limit() &&
-            exposure_.real() - exposure_.seen_by(pending_->run) > pending_->limit;
-        const bool over_unrecalled =
-            exposure_.real() > limit() && exposure_.real() - exposure_.ledger_charges() <= limit();
-        if (over_computed || over_unrecalled) findings_.add(Count::over_pending_limit);
+        if (!fit.truly) fit.truly = room_.fit(use_, time_ns, swap, 0).truly;
+        if (fit.by_run && pending_ && !room_.fits_in(pending_->room, use_, time_ns, swap)) {
+            findings_.add(Count::over_pending_limit);
+        }
+        apply(step);
+        if (const bool by_run = !fit.by_run || exposure_.readings_differ(); by_run || !fit.truly) {
+            suspicions_.push_back({step_, by_run, !fit.truly, exposure_.holds_any_free()});
+        }
+        if (!fit.truly) time_reaction(time_ns, evidence_.clients[check.client].gateway());
     }
 
     // Both times are the gateway's own, so no alignment of clocks enters the lease's length.
@@ -238,31 +299,39 @@ private:
                           : fmt::format("was {} us past its lease", over_ns / 1000));
     }
 
-    void check_true_limit(std::int64_t time_ns, std::uint32_t gateway) {
-        if (!true_limit_ || true_limit_->fits(time_ns, exposure_.real())) return;
-        const auto unsound_ns = true_limit_->unsound_for_ns(time_ns, exposure_.real());
-        if (!unsound_ns) return;
+    // Looking back takes many valuations, so approvals in quick succession share one.
+    void time_reaction(std::int64_t time_ns, std::uint32_t gateway) {
         findings_.add(Count::over_true_limit);
-        const std::int64_t certain_ns = *unsound_ns - evidence_.clocks.tape_doubt_ns;
-        if (certain_ns > evidence_.settings.lease_term.count()) {
-            findings_.add(Violation::stale_approval, time_ns,
-                          "{}: gateway {} approved what prices had ruled out {} ms before",
-                          evidence_.name_of(account_), gateway, *unsound_ns / 1'000'000);
+        if (time_ns - over_.judged_ns >= price_resolution_ns) {
+            over_ = {time_ns, time_ns - room_.over_for_ns(use_, time_ns)};
         }
+        const std::int64_t over_ns = time_ns - over_.since_ns;
         for (const Outage& outage : evidence_.outages) {
             if (outage.hits(history::FaultTarget::gateway, gateway) &&
-                outage.overlaps(time_ns - *unsound_ns, time_ns)) {
+                outage.overlaps(over_.since_ns, time_ns)) {
                 return;
             }
         }
-        if (*unsound_ns > findings_.reaction_ns.max()) {
+        if (over_ns > findings_.reaction_ns.max()) {
             findings_.slowest_reaction =
                 fmt::format("{} on gateway {} at {:.6f} s", evidence_.name_of(account_), gateway,
                             seconds_in(Duration{time_ns - findings_.start_ns}));
         }
-        findings_.reaction_ns.add(*unsound_ns);
-        if (certain_ns > reaction_allowed_ns) findings_.add(Count::over_true_limit_after_reaction);
+        findings_.reaction_ns.add(over_ns);
+        if (over_ns - evidence_.clocks.tape_doubt_ns > reaction_allowed_ns) {
+            findings_.add(Count::over_true_limit_after_reaction);
+        }
     }
+
+    // What a run that is computed, but not complete, would allow.
+    struct Pending {
+        std::uint32_t run = 0;
+        ByScenario room{};
+    };
+    struct Over {
+        std::int64_t judged_ns = -never;
+        std::int64_t since_ns = 0;
+    };
 
     const Evidence& evidence_;
     AccountId account_;
@@ -272,10 +341,18 @@ private:
     Findings& findings_;
     Orders orders_;
     Exposure exposure_;
-    IdealChecker ideal_;
-    std::optional<TrueLimit> true_limit_;
+    Use use_;
+    Room room_;
+    Causes causes_;
+    CentralChecker ideal_;
+    CentralChecker floor_;
+    std::size_t step_ = 0;
     const Limit* in_force_ = nullptr;
-    const Limit* pending_ = nullptr;
+    std::optional<Pending> pending_;
+    std::vector<Suspicion> suspicions_;
+    Over over_;
+    std::size_t scarcity_ = 0;
+    std::int64_t classed_ns_ = -never;
     double mean_charge_ = 0;
     std::uint32_t approvals_ = 0;
     Replayed result_;

@@ -11,10 +11,22 @@ struct Moments {
     std::int64_t books_ns = never;
 };
 
+// The least and the most that something may have been while the books were being read.
+struct Span {
+    double least = INFINITY;
+    double most = -INFINITY;
+
+    void include(double low, double high) {
+        least = std::min(least, low);
+        most = std::max(most, high);
+    }
+};
+
 struct Replayed {
     Flow flow;
-    Money exposure_at_books;
-    Money exposure_at_end;
+    Span exposure;  // Its top allows for the true test.
+    Money charges_at_books;
+    Money charges_at_end;
 };
 
 Replayed replay(const Evidence& evidence, AccountId account, const Story& story, Moments moments,

@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "audit/audit.h"
-#include "audit/true_limit.h"
+#include "audit/room.h"
 
 namespace headroom::audit {
 namespace {
@@ -61,11 +61,16 @@ Json by_reason(const std::array<std::uint64_t, 256>& counts) {
     return result;
 }
 
-void add_volume(Json& report, const history::Setup& setup, const Findings& findings) {
+std::array<std::uint64_t, 3> by_verdict(const std::array<std::uint64_t, 256>& counts) {
     std::array<std::uint64_t, 3> verdicts{};
-    for (std::size_t reason = 0; reason < findings.answers.size(); ++reason) {
-        verdicts[raw(verdict_of(static_cast<Reason>(reason)))] += findings.answers[reason];
+    for (std::size_t reason = 0; reason < counts.size(); ++reason) {
+        verdicts[raw(verdict_of(static_cast<Reason>(reason)))] += counts[reason];
     }
+    return verdicts;
+}
+
+void add_volume(Json& report, const history::Setup& setup, const Findings& findings) {
+    const auto verdicts = by_verdict(findings.answers);
     const std::int64_t span_ns = setup.end_ns - setup.start_ns;
     report["accounts"] = findings.accounts;
     report["gateways"] = setup.settings.topology.gateways;
@@ -80,7 +85,7 @@ void add_volume(Json& report, const history::Setup& setup, const Findings& findi
     report["approved_closing"] = findings.count(Count::closing_approvals);
 }
 
-void add_service(Json& report, const Findings& findings) {
+void add_service(Json& report, const history::Setup& setup, const Findings& findings) {
     const Flow total = findings.total();
     Json worst_missed;
     Json worst_yield;
@@ -98,12 +103,20 @@ void add_service(Json& report, const Findings& findings) {
     report["floor_late_ppm"] = nullptr;
     report["had_room"] = total.had_room;
     report["denied_valid_ppm"] = ratio(total.denied_valid, total.had_room, 1e6);
+    report["blocked_valid_ppm"] =
+        ratio(by_verdict(findings.denied_valid)[raw(Verdict::block)], total.had_room, 1e6);
+    report["floor_denied_ppm"] = ratio(total.floor_denied, total.floor_had_room, 1e6);
+    report["asked_ppm"] =
+        setup.gateways_ask ? ratio(findings.count(Count::asked), total.orders, 1e6) : Json();
     report["missed_late_ppm"] = ratio(total.late_valid, total.had_room, 1e6);
     report["missed_ppm"] = missed_ppm(total);
     report["missed_value_ppm"] = ratio(total.missed_charge, total.had_room_charge, 1e6);
     report["worst_100ms_missed_ppm"] = worst_missed;
     report["reasons"] = by_reason(findings.answers);
     report["denied_valid_by_reason"] = by_reason(findings.denied_valid);
+    for (std::size_t cause = 0; cause < cause_names.size(); ++cause) {
+        report["denied_valid_by_cause"][cause_names[cause]] = findings.causes[cause];
+    }
     report["charge_ratio"] = ratio(findings.linear_charge, findings.linear_product);
     report["run_age_s"] = spread(findings.run_age_ns, per_s, {"p50", "max"});
     report["yield"] = optional(total.yield());
@@ -119,6 +132,7 @@ void add_safety(Json& report, const Findings& findings) {
     report["approved_over_true_limit_after_reaction"] =
         findings.count(Count::over_true_limit_after_reaction);
     report["approved_over_pending_limit"] = findings.count(Count::over_pending_limit);
+    report["unsound_free_closings"] = findings.count(Count::unsound_closings);
     report["unacknowledged_lost"] = findings.count(Count::unacknowledged_lost);
     report["shock_at_s"] =
         if_shocked(ratio(findings.shock_ns.value_or(0) - findings.start_ns, per_s));
@@ -179,7 +193,7 @@ void add_verdict(Json& report, const history::History& history, const Findings& 
                        {"clocks", findings.clocks},
                        {"clock_doubt_ms", ratio(findings.clock_doubt_ns, per_ms)},
                        {"tape_doubt_ms", ratio(findings.tape_doubt_ns, per_ms)},
-                       {"true_limit_resolution_ms", ratio(true_limit_resolution_ns, per_ms)},
+                       {"true_limit_resolution_ms", ratio(price_resolution_ns, per_ms)},
                        {"reaction_allowed_ms", ratio(reaction_allowed_ns, per_ms)},
                        {"overspend_in_doubt", findings.count(Count::overspend_in_doubt)},
                        {"approvals_unseen_by_client", findings.count(Count::unseen_by_client)},
@@ -212,7 +226,7 @@ std::string text_of(const Json& value, int indent = -1) {
 std::string report_json(const history::History& history, const Findings& findings) {
     Json report;
     add_volume(report, history.setup, findings);
-    add_service(report, findings);
+    add_service(report, history.setup, findings);
     add_safety(report, findings);
     add_costs(report, history, findings);
     const Json facts = Json::parse(history.facts, nullptr, false);

@@ -96,7 +96,18 @@ private:
                           run.id, to_double(limit.limit), modelled);
         } else if (excess < -tolerance) {
             findings_.add(Count::runs_below_model);
+            // A cap on the limit itself, which older systems had, is all in the run test.
+            if (evidence_.setup.counts_by_scenario) limit.equity_cap = equity_of(limit) + excess;
         }
+    }
+
+    [[nodiscard]] double equity_of(const Limit& limit) const {
+        double equity = to_double(limit.cash);
+        for (const model::Holding& holding : story_.runs[limit.run].holdings) {
+            equity += static_cast<double>(holding.quantity) * holding.contract.multiplier *
+                      model::value_of(holding.contract, holding.underlying_price);
+        }
+        return equity;
     }
 
     void find_crossings() {

@@ -57,7 +57,7 @@ std::uint32_t first_run_from(const Story& story, std::int64_t id) {
            story.runs.begin();
 }
 
-bool is_about_run(const Trace& trace) { return trace.kind <= TraceKind::run_closable; }
+bool is_about_run(const Trace& trace) { return trace.kind <= TraceKind::run_completed; }
 
 void read_runs(const std::vector<Sighting>& events, Story& story) {
     std::vector<std::int64_t> ids;
@@ -78,8 +78,6 @@ void read_runs(const std::vector<Sighting>& events, Story& story) {
         run.started_ns = std::min(run.started_ns, time_ns);
         if (trace->kind == TraceKind::run_price) {
             run.prices.emplace_back(values[1], Price{values[2]});
-        } else if (trace->kind == TraceKind::run_closable) {
-            run.closable.push_back({static_cast<InstrumentId>(values[1]), 0, values[2]});
         } else if (trace->kind == TraceKind::run_computed) {
             story.computed.push_back({time_ns, index, Money{values[1]}});
         } else if (trace->kind == TraceKind::run_completed) {

@@ -10,7 +10,6 @@ struct Run {
     std::int64_t id = 0;
     std::int64_t started_ns = never;
     std::vector<std::pair<std::int64_t, Price>> prices;  // By underlying.
-    std::vector<Position> closable;
     // What the exchanges' own fills imply, at the run's prices. Only for a completed run.
     std::vector<model::Holding> holdings;
 };
@@ -24,6 +23,7 @@ struct Limit {
     std::int64_t cpu_ns = 0;
     Money transferred;                // Deposits less withdrawals, so far.
     std::int64_t crossed_ns = never;  // When prices first passed the threshold while in force.
+    double equity_cap = INFINITY;     // An operator's, if it lowers this limit.
 };
 
 struct Fill {

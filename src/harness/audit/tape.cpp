@@ -3,9 +3,18 @@
 #include "audit/findings.h"
 #include "audit/partition.h"
 #include "audit/search.h"
-#include "model/run.h"
 
 namespace headroom::audit {
+
+namespace {
+
+constexpr std::size_t block_points = 32;
+
+void widen(std::pair<Price, Price>& range, std::pair<Price, Price> more) {
+    range = {std::min(range.first, more.first), std::max(range.second, more.second)};
+}
+
+}  // namespace
 
 Track::Track(std::vector<Point> points)
     : points_(std::move(points)), lowest_(points_.front().price), highest_(lowest_) {
@@ -13,7 +22,10 @@ Track::Track(std::vector<Point> points)
     if (!std::is_sorted(points_.begin(), points_.end(), earlier)) {
         std::stable_sort(points_.begin(), points_.end(), earlier);
     }
-    for (const Point& point : points_) {
+    for (std::size_t i = 0; i < points_.size(); ++i) {
+        const Point& point = points_[i];
+        if (i % block_points == 0) blocks_.emplace_back(point.price, point.price);
+        widen(blocks_.back(), {point.price, point.price});
         lowest_ = std::min(lowest_, point.price);
         highest_ = std::max(highest_, point.price);
     }
@@ -25,23 +37,28 @@ std::size_t Track::find(std::int64_t time_ns, std::size_t hint) const {
            1;
 }
 
-std::int64_t Track::next_tick_ns(std::int64_t after_ns) const {
-    const std::size_t next = find(after_ns, 0) + 1;
+std::int64_t Track::next_tick_ns(std::int64_t after_ns, std::size_t hint) const {
+    const std::size_t next = find(after_ns, hint) + 1;
     return next < points_.size() ? points_[next].time_ns : never;
 }
 
-std::pair<Price, Price> Track::range(std::int64_t from_ns, std::int64_t to_ns) const {
-    std::size_t i = find(from_ns, 0);
+std::pair<Price, Price> Track::range(std::int64_t from_ns, std::int64_t to_ns,
+                                     std::size_t& hint) const {
+    std::size_t i = hint = find(from_ns, hint);
+    const std::size_t end = find(to_ns, i) + 1;
     std::pair range{points_[i].price, points_[i].price};
-    for (; i < points_.size() && points_[i].time_ns <= to_ns; ++i) {
-        range = {std::min(range.first, points_[i].price), std::max(range.second, points_[i].price)};
+    while (i < end) {
+        const bool is_whole = i % block_points == 0 && i + block_points <= end;
+        widen(range,
+              is_whole ? blocks_[i / block_points] : std::pair{points_[i].price, points_[i].price});
+        i += is_whole ? block_points : 1;
     }
     return range;
 }
 
 std::int64_t Track::first_past(Price base, double threshold, std::int64_t from_ns,
                                std::int64_t to_ns) const {
-    const auto is_past = [&](Price price) { return model::move_between(base, price) > threshold; };
+    const auto is_past = [&](Price price) { return has_moved(base, price, threshold); };
     if (!is_past(lowest_) && !is_past(highest_)) return never;
     for (std::size_t i = find(from_ns, 0); i < points_.size() && points_[i].time_ns < to_ns; ++i) {
         if (is_past(points_[i].price)) return std::max(from_ns, points_[i].time_ns);

@@ -5,6 +5,11 @@
 
 namespace headroom::audit {
 
+// True if the price is over `threshold`, a fraction, from `base`.
+inline bool has_moved(Price base, Price price, double threshold) {
+    return std::abs(to_double(price) - to_double(base)) > threshold * std::abs(to_double(base));
+}
+
 class Track {
 public:
     struct Point {
@@ -20,9 +25,10 @@ public:
     [[nodiscard]] Price at(std::int64_t time_ns, std::size_t& hint) const {
         return points_[hint = find(time_ns, hint)].price;
     }
-    [[nodiscard]] std::int64_t next_tick_ns(std::int64_t after_ns) const;
+    [[nodiscard]] std::int64_t next_tick_ns(std::int64_t after_ns, std::size_t hint) const;
     // The lowest and the highest price in force during the interval.
-    [[nodiscard]] std::pair<Price, Price> range(std::int64_t from_ns, std::int64_t to_ns) const;
+    [[nodiscard]] std::pair<Price, Price> range(std::int64_t from_ns, std::int64_t to_ns,
+                                                std::size_t& hint) const;
     // The first instant of the interval with the price over `threshold` from `base`, or `never`.
     [[nodiscard]] std::int64_t first_past(Price base, double threshold, std::int64_t from_ns,
                                           std::int64_t to_ns) const;
@@ -31,6 +37,7 @@ private:
     [[nodiscard]] std::size_t find(std::int64_t time_ns, std::size_t hint) const;
 
     std::vector<Point> points_;
+    std::vector<std::pair<Price, Price>> blocks_;  // The range of each so many points.
     Price lowest_;
     Price highest_;
 };

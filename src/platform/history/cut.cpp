@@ -7,6 +7,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "history/documents.h"
+
 namespace headroom::history {
 namespace {
 
@@ -145,25 +147,27 @@ private:
 
     Result<> cut_document(const Segment& from, Segment& to) const {
         const Bytes bytes = from.records<std::uint8_t>();
-        if (from.header().node.index == raw(Document::setup)) {
-            auto setup = wire::decode<Setup>(bytes);
-            if (!setup) return failure("the setup is damaged, or from another version");
+        const Document document{from.header().node.index};
+        if (is_setup(document)) {
+            auto setup = decode_setup(document, bytes);
+            if (!setup) return tl::unexpected(setup.error());
             if (setup->share_count != 1) return failure("this history has already been cut down");
             setup->share_index = what_.share_index;
             setup->share_count = what_.share_count;
+            setup->tick_step += what_.tick_step;
             for (std::uint32_t id = 0; id < setup->accounts.size(); ++id) {
                 if (!keeps(AccountId{id})) setup->accounts[id].positions.clear();
             }
-            to.append_bytes(wire::encode(*setup));
-        } else if (from.header().node.index == raw(Document::books)) {
-            auto books = wire::decode<Books>(bytes);
-            if (!books) return failure("the books are damaged, or from another version");
+            to.append_bytes(encode(*setup));
+        } else if (document == Document::books) {
+            auto books = decode_books(bytes);
+            if (!books) return tl::unexpected(books.error());
             std::erase_if(books->accounts,
                           [&](const auto& one) { return !keeps(one.row.account); });
             for (GatewayView& view : books->gateways) {
                 std::erase_if(view.accounts, [&](const auto& row) { return !keeps(row.account); });
             }
-            to.append_bytes(wire::encode(*books));
+            to.append_bytes(encode(*books));
         } else {
             to.append_bytes(bytes);
         }
@@ -206,6 +210,9 @@ Result<std::uint64_t> cut(const std::filesystem::path& from, const std::filesyst
     for (const auto& segment : *segments) {
         Header header = segment->header();
         const std::uint64_t count = std::exchange(header.count, 0);
+        if (header.type == RecordType::document && is_setup(Document{header.node.index})) {
+            header.node.index = raw(Document::setup);
+        }
         Segment smaller(header, 0);
         if (auto done = cutter.cut(*segment, smaller); !done) {
             return failure("{}: {}", from.string(), done.error());

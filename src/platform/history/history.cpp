@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "history/documents.h"
+
 namespace headroom::history {
 namespace {
 
@@ -18,16 +20,18 @@ Result<History> assemble(const Segments& segments) {
             continue;
         }
         const Bytes bytes = segment->records<std::uint8_t>();
-        if (header.node.index == raw(Document::setup)) {
-            auto setup = wire::decode<Setup>(bytes);
-            if (!setup) return failure("the setup is damaged, or from another version");
+        const Document document{header.node.index};
+        if (is_setup(document)) {
+            auto setup = decode_setup(document, bytes);
+            if (!setup) return tl::unexpected(setup.error());
             if (has_setup) return failure("there is more than one setup, so more than one run");
             history.setup = std::move(*setup);
             history.clock = header.clock;
             has_setup = true;
-        } else if (header.node.index == raw(Document::books)) {
-            history.books = wire::decode<Books>(bytes);
-            if (!history.books) return failure("the books are damaged, or from another version");
+        } else if (document == Document::books) {
+            auto books = decode_books(bytes);
+            if (!books) return tl::unexpected(books.error());
+            history.books = std::move(*books);
         } else {
             history.facts.assign(bytes.begin(), bytes.end());
         }
@@ -78,9 +82,9 @@ Recorder::Recorder(std::filesystem::path folder)
     std::filesystem::create_directories(folder_);
 }
 
-void Recorder::write(const Setup& setup) { write_document(Document::setup, wire::encode(setup)); }
+void Recorder::write(const Setup& setup) { write_document(Document::setup, encode(setup)); }
 
-void Recorder::write(const Books& books) { write_document(Document::books, wire::encode(books)); }
+void Recorder::write(const Books& books) { write_document(Document::books, encode(books)); }
 
 void Recorder::write_facts(std::string_view json) {
     write_document(Document::facts, Buffer(json.begin(), json.end()));

@@ -26,6 +26,11 @@ struct Setup {
     // A history that was cut down holds only accounts whose id % share_count is share_index.
     std::uint32_t share_index = 0;
     std::uint32_t share_count = 1;
+    double tick_step = 0;  // Its tape may be off by this fraction.
+    // What the system that wrote it could do. If it did not count by scenario, its books hold the
+    // sum of its charges, and a cap is on the limit and not on equity.
+    bool counts_by_scenario = false;
+    bool gateways_ask = false;
 };
 
 struct Books {
@@ -36,8 +41,9 @@ struct Books {
     std::vector<GatewayView> gateways;
 };
 
-// A Setup or the Books is a log of single bytes, and the node's index says which.
-enum class Document : std::uint32_t { setup, books, facts };
+// A Setup or the Books is a log of single bytes, and the node's index says which. Release 4b40c14
+// wrote a `first_setup`.
+enum class Document : std::uint32_t { first_setup, books, facts, setup };
 
 // Appends records of one type. For one thread at a time.
 template <class Record>

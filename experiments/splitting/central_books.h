@@ -1,13 +1,13 @@
-// One central checker with no delay, which sees every order and keeps books of its own.
+// One central checker with no delay, which sees every order and adds up its charges.
 #pragma once
 
 #include <queue>
 
-#include "audit/story.h"
+#include "history/records.h"
 
-namespace headroom::audit {
+namespace headroom::splitting {
 
-class IdealChecker {
+class CentralBooks {
 public:
     // Its exposure, with every order whose scripted life has ended by now released.
     Money exposure_at(std::int64_t time_ns) {
@@ -31,8 +31,8 @@ public:
 
     // The run absorbs the fills from before its snapshot. Its limit pays only for the cluster's
     // fills, so whatever this checker filled beyond those stays spent.
-    void complete(const Run& run, Money absorbed_by_cluster) {
-        for (; !fills_.empty() && fills_.top().time_ns <= run.started_ns; fills_.pop()) {
+    void complete(std::int64_t started_ns, Money absorbed_by_cluster) {
+        for (; !fills_.empty() && fills_.top().time_ns <= started_ns; fills_.pop()) {
             exposure_ -= fills_.top().charge;
             absorbed_ += fills_.top().charge;
         }
@@ -55,4 +55,4 @@ private:
     Money still_spent_;
 };
 
-}  // namespace headroom::audit
+}  // namespace headroom::splitting

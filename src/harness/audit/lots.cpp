@@ -1,0 +1,60 @@
+#include "audit/lots.h"
+
+namespace headroom::audit {
+
+using model::Pricer;
+
+Values::Values(const Contract& contract, Price underlying_price) {
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        const bool repeats = cell >= model::price_levels && !contract.is_option();
+        shocked[cell] = repeats
+                            ? shocked[cell - model::price_levels]
+                            : Pricer(contract, underlying_price, model::shock_of(cell)).at().value;
+    }
+    now = shocked[model::cell_of({})];
+}
+
+void add_open_loss(ByCell& losses, const Lot& order, double times, const Contract& contract,
+                   const Values& values) {
+    if (order.quantity == 0) return;
+    const double units = times * units_of(order, contract);
+    const double sign = sign_of(order);
+    const double price = to_double(order.price);
+    const Values copy = values;  // It can't overlap `losses`, so the loop takes vector steps.
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        losses[cell] += units * open_loss(sign, price, copy.now, copy.shocked[cell]);
+    }
+}
+
+double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price) {
+    if (order.quantity == 0) return 0;
+    return units_of(order, contract) *
+           open_loss(sign_of(order), to_double(order.price), Pricer(contract, price).at().value,
+                     Pricer(contract, price, model::shock_of(cell)).at().value);
+}
+
+// A value is monotonic in each level of the shock, so the worst cell is a corner.
+double worst_loss(const Lot& order, const Contract& contract, Price price) {
+    const int dearer = order.quantity < 0 ? 1 : -1;
+    const int level = contract.kind == InstrumentKind::put ? -dearer : dearer;
+    return open_loss_in(model::cell_of({level * model::price_level_max, dearer}), order, contract,
+                        price);
+}
+
+std::vector<model::Cells> cells_by_instrument(const Reference& reference) {
+    static const model::Scenarios scenarios(model::tabulated_series);
+    std::vector<model::Cells> cells;
+    cells.reserve(reference.instruments().size());
+    for (const Instrument& each : reference.instruments()) {
+        cells.push_back(scenarios.cells_of(each.contract.underlying, each.contract.sector));
+    }
+    return cells;
+}
+
+void spread(ByScenario& totals, const ByCell& losses, const model::Cells& cells) {
+    for (std::size_t scenario = 0; scenario < totals.size(); ++scenario) {
+        totals[scenario] += losses[cells[scenario]];
+    }
+}
+
+}  // namespace headroom::audit

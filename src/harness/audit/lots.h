@@ -1,0 +1,80 @@
+// What orders and fills are worth in each of the model's cells.
+#pragma once
+
+#include "model/scenarios.h"
+
+namespace headroom::audit {
+
+using model::ByCell;
+using model::ByScenario;
+
+// An open order or a fill.
+struct Lot {
+    InstrumentId instrument{};
+    Quantity quantity = 0;  // Negative to sell.
+    Price price;
+
+    [[nodiscard]] Lot reversed() const { return {instrument, -quantity, price}; }
+    friend bool operator==(const Lot&, const Lot&) = default;
+};
+
+// What one order holds, before and after some event. Both are in the same instrument.
+struct Swap {
+    Lot before;
+    Lot after;
+};
+
+// One unit of an instrument, before the multiplier, at one price of its underlying.
+struct Values {
+    Values() = default;
+    Values(const Contract& contract, Price underlying_price);
+
+    double now = 0;
+    ByCell shocked{};
+};
+
+// A passive price earns no credit: such an order is valued as if it traded at the market.
+inline double open_loss(double sign, double price, double now, double shocked) {
+    return std::max(0.0, std::max(sign * price, sign * now) - sign * shocked);
+}
+inline double sign_of(const Lot& lot) { return lot.quantity < 0 ? -1 : 1; }
+inline double units_of(const Lot& lot, const Contract& contract) {
+    return static_cast<double>(std::abs(lot.quantity)) * contract.multiplier;
+}
+
+// Adds `times` (1 or -1) what the open order loses.
+void add_open_loss(ByCell& losses, const Lot& order, double times, const Contract& contract,
+                   const Values& values);
+
+// The loss of an open order in one cell, with its underlying at `price`.
+double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price);
+// The most that an open order loses in any cell: its charge, if it stood alone.
+double worst_loss(const Lot& order, const Contract& contract, Price price);
+
+// No loss of one unit moves faster than this with its underlying's price. An option's delta is at
+// most one, and no scenario moves an underlying by more than twice its scan range.
+inline double steepness(const Contract& contract) { return 1 + 2 * contract.scan_range; }
+
+// The cell of each instrument in each scenario.
+std::vector<model::Cells> cells_by_instrument(const Reference& reference);
+
+void spread(ByScenario& totals, const ByCell& losses, const model::Cells& cells);
+
+template <std::size_t size>
+double largest(const std::array<double, size>& values) {
+    // Four at a time, since each comparison would wait for the one before it.
+    std::array<double, 4> most{values[0], values[0], values[0], values[0]};
+    std::size_t i = 0;
+    for (; i + most.size() <= size; i += most.size()) {
+        for (std::size_t lane = 0; lane < most.size(); ++lane) {
+            most[lane] = std::max(most[lane], values[i + lane]);
+        }
+    }
+    for (; i < size; ++i) most[0] = std::max(most[0], values[i]);
+    return std::max(std::max(most[0], most[1]), std::max(most[2], most[3]));
+}
+
+// The scenario that moves nothing.
+inline constexpr std::size_t calm_scenario = model::cell_of({});
+
+}  // namespace headroom::audit

@@ -1,0 +1,160 @@
+#include "audit/room.h"
+
+namespace headroom::audit {
+namespace {
+
+constexpr std::int64_t probe_step_ns = 1 << 16;
+
+ByScenario with_trial(ByScenario losses, const Use::Trial& trial) {
+    spread(losses, trial.losses, *trial.cells);
+    return losses;
+}
+
+std::size_t tightest_scenario(const ByScenario& losses, const ByScenario& room) {
+    std::size_t tightest = 0;
+    for (std::size_t scenario = 1; scenario < losses.size(); ++scenario) {
+        if (losses[scenario] - room[scenario] > losses[tightest] - room[tightest]) {
+            tightest = scenario;
+        }
+    }
+    return tightest;
+}
+
+}  // namespace
+
+ByScenario run_room(const Evidence& evidence, const Run& run, Money limit) {
+    ByScenario losses{};
+    for (const model::Holding& holding : run.holdings) {
+        const Values values(holding.contract, holding.underlying_price);
+        const double units = static_cast<double>(holding.quantity) * holding.contract.multiplier;
+        ByCell by_cell;
+        for (int cell = 0; cell < model::cell_count; ++cell) {
+            by_cell[cell] = units * (values.now - values.shocked[cell]);
+        }
+        spread(losses, by_cell, evidence.cells[raw(holding.instrument)]);
+    }
+    const double margin = largest(losses);
+    for (double& each : losses) each = to_double(limit) + (margin - each);
+    return losses;
+}
+
+double excess_of(const ByScenario& losses, const ByScenario& room) {
+    ByScenario excesses;
+    for (std::size_t scenario = 0; scenario < losses.size(); ++scenario) {
+        excesses[scenario] = losses[scenario] - room[scenario];
+    }
+    return largest(excesses);
+}
+
+double rounding_of(const ByScenario& room) {
+    return 1e-5 + 1e-10 * std::max(std::abs(largest(room)), std::abs(excess_of({}, room)));
+}
+
+Room::Room(const Evidence& evidence, const Run& run, const Limit& limit)
+    : limit_(&limit), portfolio_(evidence), by_run_(run_room(evidence, run, limit.limit)) {
+    for (const model::Holding& holding : run.holdings) {
+        portfolio_.add_fill(limit.time_ns, {holding.instrument, holding.quantity, {}});
+        portfolio_.rebase(holding.instrument, holding.underlying_price);
+    }
+    static_cast<void>(truly(limit.time_ns, 0));
+}
+
+double Room::true_room(double loss, double calm_loss) const {
+    const double cash = to_double(limit_->cash);
+    return cash - loss - std::max(0.0, cash - calm_loss - limit_->equity_cap);
+}
+
+const ByScenario& Room::truly(std::int64_t time_ns, std::int64_t age_ns) {
+    if (limit_ == nullptr || time_ns - marked_ns_ < age_ns) return truly_;
+    marked_ns_ = time_ns;
+    portfolio_.mark(time_ns, 0);
+    const ByScenario& losses = portfolio_.losses();
+    for (std::size_t scenario = 0; scenario < losses.size(); ++scenario) {
+        truly_[scenario] = true_room(losses[scenario], losses[calm_scenario]);
+    }
+    true_limit_ = -excess_of({}, truly_);
+    return truly_;
+}
+
+bool Room::surely_fits(Use& use, std::int64_t time_ns, const Swap& swap) {
+    if (limit_ == nullptr) return false;
+    const Use::Trial trial = use.try_swap(time_ns, swap);
+    portfolio_.survey(time_ns);
+    const double drift = use.drift() + trial.drift;
+    const double true_drift = drift_for(portfolio_.drift());
+    const double limit = std::min(to_double(limit_->limit), true_limit_ - true_drift);
+    if (use.worst_sum() + trial.worst + drift < limit) return true;
+
+    const ByScenario losses = with_trial(use.losses(), trial);
+    return excess_of(losses, by_run_) + drift < 0 &&
+           excess_of(losses, truly_) + drift + true_drift < 0;
+}
+
+bool Room::passes(const ByScenario& room, Use& use, const Use::Trial& trial) const {
+    const double after = excess_of(with_trial(use.losses(), trial), room) - rounding_;
+    return after <= 0 || after <= excess_of(use.losses(), room);
+}
+
+Fit Room::fit(Use& use, std::int64_t time_ns, const Swap& swap, std::int64_t age_ns) {
+    if (surely_fits(use, time_ns, swap)) return {};
+    use.mark(time_ns, age_ns);
+    const ByScenario& true_room = truly(time_ns, age_ns);
+    const Use::Trial trial = use.try_swap(time_ns, swap);
+    const bool is_past =
+        limit_ != nullptr && (portfolio_.was_past_threshold() || use.was_past_threshold());
+    return {passes(by_run_, use, trial), !is_past || passes(true_room, use, trial)};
+}
+
+bool Room::fits_in(const ByScenario& room, Use& use, std::int64_t time_ns, const Swap& swap) const {
+    const Use::Trial trial = use.try_swap(time_ns, swap);
+    if (use.worst_sum() + trial.worst + use.drift() + trial.drift < -excess_of({}, room)) {
+        return true;
+    }
+    use.mark(time_ns, price_resolution_ns);
+    return passes(room, use, use.try_swap(time_ns, swap));
+}
+
+Room::Tightest Room::tightest(Use& use, std::int64_t time_ns, const Swap& swap) {
+    use.mark(time_ns, price_resolution_ns);
+    const ByScenario& true_room = truly(time_ns, price_resolution_ns);
+    const ByScenario losses = with_trial(use.losses(), use.try_swap(time_ns, swap));
+    const auto within = [&](const ByScenario& room) {
+        const std::size_t scenario = tightest_scenario(losses, room);
+        const double deficit = std::max(0.0, excess_of(use.losses(), room));
+        return Tightest{scenario, room[scenario] + deficit - losses[scenario]};
+    };
+    const Tightest by_run = within(by_run_);
+    if (!portfolio_.was_past_threshold() && !use.was_past_threshold()) return by_run;
+    const Tightest truly = within(true_room);
+    return truly.left < by_run.left ? truly : by_run;
+}
+
+bool Room::fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario) const {
+    if (time_ns < limit_->time_ns) return true;
+    if (!portfolio_.is_past_threshold_at(time_ns) && !use.is_past_threshold_at(time_ns))
+        return true;
+    const double room = true_room(portfolio_.loss_at(time_ns, scenario),
+                                  portfolio_.loss_at(time_ns, calm_scenario));
+    return use.loss_at(time_ns, scenario) <= room + rounding_;
+}
+
+// Steps back ever further until it fitted, and then halves the last step.
+std::int64_t Room::over_for_ns(Use& use, std::int64_t time_ns) {
+    const std::size_t scenario = tightest_scenario(use.losses(), truly_);
+    std::int64_t over_ns = time_ns;
+    std::int64_t sound_ns = time_ns;
+    for (std::int64_t step_ns = probe_step_ns;; step_ns *= 4) {
+        sound_ns = over_ns - step_ns;
+        if (fitted_at(use, sound_ns, scenario)) break;
+        over_ns = sound_ns;
+    }
+    while (over_ns - sound_ns > probe_step_ns) {
+        const std::int64_t middle_ns = std::midpoint(sound_ns, over_ns);
+        (fitted_at(use, middle_ns, scenario) ? sound_ns : over_ns) = middle_ns;
+    }
+    const std::int64_t tick_ns =
+        std::min({over_ns, use.next_tick_ns(sound_ns), portfolio_.next_tick_ns(sound_ns)});
+    return time_ns - std::max(tick_ns, limit_->time_ns);
+}
+
+}  // namespace headroom::audit

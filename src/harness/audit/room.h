@@ -1,0 +1,84 @@
+// How much an account may lose in each scenario under one completed run, and the two tests.
+//
+//   the run test    use[s] <= limit + slack[s], where the slack is at the run's prices
+//   the true test   the same with the run's portfolio at the tape's prices, once anything that the
+//                   account holds has moved past the threshold
+//
+// Orders and fills are at the tape's prices in both. In a deficit, an order passes a test if it
+// leaves the deficit no deeper.
+#pragma once
+
+#include "audit/story.h"
+#include "audit/use.h"
+
+namespace headroom::audit {
+
+// How old the prices behind a close verdict may be.
+inline constexpr std::int64_t price_resolution_ns = 1'000'000;
+
+// What the run test allows in each scenario.
+ByScenario run_room(const Evidence& evidence, const Run& run, Money limit);
+
+// The most by which any scenario is over its room. Negative if all have room to spare.
+double excess_of(const ByScenario& losses, const ByScenario& room);
+
+// More than sums in another order can differ by, for an account of this size.
+double rounding_of(const ByScenario& room);
+
+struct Fit {
+    bool by_run = true;
+    bool truly = true;
+
+    explicit operator bool() const { return by_run && truly; }
+};
+
+class Room {
+public:
+    // Before its first run, an account has none.
+    explicit Room(const Evidence& evidence) : portfolio_(evidence) {}
+    Room(const Evidence& evidence, const Run& run, const Limit& limit);
+
+    // Prices may be up to `age_ns` old.
+    [[nodiscard]] Fit fit(Use& use, std::int64_t time_ns, const Swap& swap,
+                          std::int64_t age_ns = price_resolution_ns);
+    // The run test alone, against any room.
+    [[nodiscard]] bool fits_in(const ByScenario& room, Use& use, std::int64_t time_ns,
+                               const Swap& swap) const;
+
+    // The tightest scenario of either test that applies, with the swap made.
+    struct Tightest {
+        std::size_t scenario = 0;
+        double left = 0;  // How much more may be lost there.
+    };
+    [[nodiscard]] Tightest tightest(Use& use, std::int64_t time_ns, const Swap& swap);
+
+    // For `use` that has just failed the true test with its last order in it: for how long the
+    // scenario has been over, counted from the tick (or the completion) that put it there.
+    [[nodiscard]] std::int64_t over_for_ns(Use& use, std::int64_t time_ns);
+
+    [[nodiscard]] Money limit() const { return limit_ != nullptr ? limit_->limit : Money{}; }
+    [[nodiscard]] const ByScenario& by_run() const { return by_run_; }
+    // At this instant's prices, whether or not they are past the threshold.
+    [[nodiscard]] const ByScenario& truly(std::int64_t time_ns, std::int64_t age_ns);
+    [[nodiscard]] const Use& portfolio() const { return portfolio_; }
+    // How far the true room can be off, if the portfolio's losses are off by so much.
+    [[nodiscard]] double drift_for(double drift) const {
+        return std::isinf(limit_->equity_cap) ? drift : 2 * drift;
+    }
+
+private:
+    [[nodiscard]] bool surely_fits(Use& use, std::int64_t time_ns, const Swap& swap);
+    [[nodiscard]] bool passes(const ByScenario& room, Use& use, const Use::Trial& trial) const;
+    [[nodiscard]] double true_room(double loss, double calm_loss) const;
+    [[nodiscard]] bool fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario) const;
+
+    const Limit* limit_ = nullptr;
+    Use portfolio_;  // The run's holdings, as fills that cost nothing.
+    ByScenario by_run_{};
+    ByScenario truly_{};
+    double true_limit_ = 0;  // The least of `truly_`.
+    std::int64_t marked_ns_ = -never;
+    double rounding_ = rounding_of(by_run_);
+};
+
+}  // namespace headroom::audit

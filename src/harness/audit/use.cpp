@@ -1,0 +1,245 @@
+#include "audit/use.h"
+
+namespace headroom::audit {
+namespace {
+
+// A longer span takes fewer surveys, but has more drift.
+constexpr std::int64_t survey_span_ns = 200'000'000;
+
+double distance(Price from, std::pair<Price, Price> range) {
+    return std::max(to_double(range.second) - to_double(from),
+                    to_double(from) - to_double(range.first));
+}
+
+}  // namespace
+
+double Use::Line::slope(Quantity quantity) const {
+    return static_cast<double>(quantity) * contract->multiplier * steepness(*contract);
+}
+
+double Use::Line::reach() const { return distance(mark, range); }
+
+double Use::Line::fills_loss(double shocked) const {
+    return contract->multiplier *
+           (static_cast<double>(cost) * 1e-6 - static_cast<double>(net) * shocked);
+}
+
+Use::Line& Use::line_of(std::int64_t time_ns, InstrumentId instrument) {
+    survey(time_ns);
+    const auto [entry, is_new] = by_instrument_.try_emplace(raw(instrument));
+    if (is_new) {
+        const Contract& contract = evidence_->reference.contract(instrument);
+        entry->second = &lines_.emplace_back(
+            Line{&contract, &evidence_->tape[raw(contract.underlying)], instrument});
+    }
+    Line& line = *entry->second;
+    if (line.is_active) return line;
+    line.is_active = true;
+    active_.push_back(&line);
+    const Price price = line.track->at(time_ns, line.hint);
+    line.range = line.track->range(time_ns, surveyed_until_ns_, line.hint);
+    if (is_new || price != line.mark) line.values = Values(*line.contract, price);
+    line.mark = price;
+    return line;
+}
+
+void Use::hold(Line& line, const Lot& order, Quantity times) {
+    if (order.quantity == 0) return;
+    const auto entry = line.orders.try_emplace({order.price.micros, order.quantity < 0}).first;
+    entry->second += times * order.quantity;
+    if (entry->second == 0) line.orders.erase(entry);
+    line.open += times * std::abs(order.quantity);
+    add_open_loss(line.losses, order, static_cast<double>(times), *line.contract, line.values);
+}
+
+void Use::swap(std::int64_t time_ns, const Swap& swap) {
+    if (swap.before == swap.after) return;
+    Line& line = line_of(time_ns, swap.after.instrument);
+    hold(line, swap.before, -1);
+    hold(line, swap.after, 1);
+    if (line.open == 0) return value(line);  // Leaves no rounding behind.
+    note_change(line);
+}
+
+void Use::add_fill(std::int64_t time_ns, const Lot& fill) {
+    Line& line = line_of(time_ns, fill.instrument);
+    if (line.net == 0) line.base = line.track->at(time_ns, line.hint);
+    line.net += fill.quantity;
+    line.cost += static_cast<__int128>(fill.quantity) * fill.price.micros;
+    if (line.open == 0) return value(line);
+    const double units = static_cast<double>(fill.quantity) * line.contract->multiplier;
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        line.losses[cell] += units * (to_double(fill.price) - line.values.shocked[cell]);
+    }
+    note_change(line);
+}
+
+void Use::rebase(std::int64_t time_ns) {
+    for (Line* line : active_) {
+        std::size_t hint = line->hint;
+        if (line->net != 0) line->base = line->track->at(time_ns, hint);
+    }
+    marked_ns_ = -never;
+}
+
+void Use::rebase(InstrumentId instrument, Price underlying_price) {
+    const auto found = by_instrument_.find(raw(instrument));
+    if (found != by_instrument_.end()) found->second->base = underlying_price;
+}
+
+// Passive orders all lose alike, so they are valued as one.
+void Use::value(Line& line) {
+    const Contract& contract = *line.contract;
+    const double paid = line.fills_loss(0);
+    const double units = static_cast<double>(line.net) * contract.multiplier;
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        line.losses[cell] = paid - units * line.values.shocked[cell];
+    }
+    std::array passive{Lot{line.instrument, 0, {INT64_MIN}}, Lot{line.instrument, 0, {INT64_MAX}}};
+    for (const auto& [key, quantity] : line.orders) {
+        const Lot order{line.instrument, quantity, {key.first}};
+        if (sign_of(order) * (to_double(order.price) - line.values.now) > 0) {
+            add_open_loss(line.losses, order, 1, contract, line.values);
+        } else {
+            passive[key.second ? 1 : 0].quantity += quantity;
+        }
+    }
+    for (const Lot& side : passive) add_open_loss(line.losses, side, 1, contract, line.values);
+    note_change(line);
+}
+
+void Use::note_change(Line& line) {
+    const double worst = largest(line.losses);
+    worst_sum_ += worst - std::exchange(line.worst, worst);
+    note_drift(line);
+    if (!std::exchange(line.is_dirty, true)) dirty_.push_back(&line);
+}
+
+void Use::note_drift(Line& line) {
+    const double drift = line.slope(line.open + std::abs(line.net)) * line.reach();
+    drift_ += drift - std::exchange(line.drift, drift);
+}
+
+void Use::retire_empty_lines() {
+    std::erase_if(active_, [](Line* line) {
+        line->is_active = !line->is_empty();
+        return !line->is_active;
+    });
+}
+
+void Use::survey(std::int64_t time_ns) {
+    if (time_ns <= surveyed_until_ns_) return;
+    surveyed_until_ns_ = time_ns + survey_span_ns;
+    retire_empty_lines();
+    worst_sum_ = drift_ = 0;
+    for (Line* line : active_) {
+        line->range = line->track->range(time_ns, surveyed_until_ns_, line->hint);
+        line->drift = 0;
+        note_drift(*line);
+        worst_sum_ += line->worst;
+    }
+}
+
+bool Use::is_past(const Line& line, Price price) const {
+    return line.net != 0 && has_moved(line.base, price, evidence_->settings.price_threshold);
+}
+
+void Use::mark(std::int64_t time_ns, std::int64_t age_ns) {
+    survey(time_ns);
+    if (time_ns - marked_ns_ < age_ns) return;
+    marked_ns_ = time_ns;
+    retire_empty_lines();
+    was_past_ = false;
+    for (Line* line : active_) {
+        const Price price = line->track->at(time_ns, line->hint);
+        was_past_ = was_past_ || is_past(*line, price);
+        if (price == line->mark) continue;
+        line->mark = price;
+        line->values = Values(*line->contract, price);
+        value(*line);
+    }
+}
+
+Use::Trial Use::try_swap(std::int64_t time_ns, const Swap& swap) {
+    const Line& line = line_of(time_ns, swap.after.instrument);
+    Trial trial{.cells = &evidence_->cells[raw(line.instrument)]};
+    add_open_loss(trial.losses, swap.before, -1, *line.contract, line.values);
+    add_open_loss(trial.losses, swap.after, 1, *line.contract, line.values);
+    trial.worst = largest(trial.losses);
+    trial.drift = line.slope(std::abs(swap.after.quantity)) * line.reach();
+    return trial;
+}
+
+const ByScenario& Use::losses() {
+    for (Line* line : dirty_) {
+        ByCell change;
+        for (int cell = 0; cell < model::cell_count; ++cell) {
+            change[cell] = line->losses[cell] - line->spread[cell];
+        }
+        spread(losses_, change, evidence_->cells[raw(line->instrument)]);
+        line->spread = line->losses;
+        line->is_dirty = false;
+    }
+    dirty_.clear();
+    return losses_;
+}
+
+double Use::drift_over(std::int64_t from_ns, std::int64_t to_ns, double error) const {
+    double drift = 0;
+    for (const Line* line : active_) {
+        std::size_t hint = line->hint;
+        const double reach = distance(line->mark, line->track->range(from_ns, to_ns, hint));
+        drift += line->slope(line->open + std::abs(line->net)) *
+                 (reach + error * (reach + std::abs(to_double(line->mark))));
+    }
+    return drift;
+}
+
+bool Use::may_pass_threshold(std::int64_t from_ns, std::int64_t to_ns, double error) const {
+    return std::ranges::any_of(active_, [&](const Line* line) {
+        std::size_t hint = line->hint;
+        const double reach = distance(line->base, line->track->range(from_ns, to_ns, hint));
+        const double threshold = evidence_->settings.price_threshold - error;
+        return line->net != 0 && reach > threshold * std::abs(to_double(line->base));
+    });
+}
+
+double Use::loss_at(std::int64_t time_ns, std::size_t scenario) const {
+    double loss = 0;
+    for (const Line* line : active_) {
+        const model::Cell cell = evidence_->cells[raw(line->instrument)][scenario];
+        std::size_t hint = line->hint;
+        const Price price = line->track->at(time_ns, hint);
+        if (price == line->mark) {
+            loss += line->losses[cell];
+            continue;
+        }
+        const Contract& contract = *line->contract;
+        const double now = model::Pricer(contract, price).at().value;
+        const double shocked = model::Pricer(contract, price, model::shock_of(cell)).at().value;
+        loss += line->fills_loss(shocked);
+        for (const auto& [key, quantity] : line->orders) {
+            const Lot order{line->instrument, quantity, {key.first}};
+            loss += units_of(order, contract) *
+                    open_loss(sign_of(order), to_double(order.price), now, shocked);
+        }
+    }
+    return loss;
+}
+
+bool Use::is_past_threshold_at(std::int64_t time_ns) const {
+    return std::ranges::any_of(active_, [&](const Line* line) {
+        std::size_t hint = line->hint;
+        return line->net != 0 && is_past(*line, line->track->at(time_ns, hint));
+    });
+}
+
+std::int64_t Use::next_tick_ns(std::int64_t after_ns) const {
+    std::int64_t tick_ns = never;
+    for (const Line* line : active_) {
+        tick_ns = std::min(tick_ns, line->track->next_tick_ns(after_ns, line->hint));
+    }
+    return tick_ns;
+}
+
+}  // namespace headroom::audit
