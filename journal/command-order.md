@@ -42,3 +42,26 @@ term that one cut-off gateway adds.
   They now share one journal entry on shard 0.
 - **Cancels stopped one lease term after a kill.** An exchange that was out of reach for that second
   would have kept the orders. They now repeat every 2 s for as long as the kill stands.
+
+## How much history a shard keeps
+
+Every command stayed whole in the books, and each tool began by fetching them all. After 18 imports of
+3.8 MB that view passed the 64 MiB limit of a message, and `kill firm` stopped one shard of three.
+
+| Option | Why not |
+| --- | --- |
+| Send the history in pages | Checkpoints still grow, and a kill still waits for every page. |
+| Keep a command until every shard has it | A shard that is down makes it grow, and someone must say when. |
+| Keep a fixed number of heads, and read the rest from the journal | Chosen. |
+
+A head is a command without what it imports. A shard keeps 1,024 of those that go to every shard and
+1,024 of the others, apart, so that a morning's deposits don't push out what is being copied. An import
+is copied from shard 0's journal. That can be slow, so a shard that lacks one gets a stopgap before a kill
+waits for it. After the same 18 imports, the kill was in force everywhere in 18 ms.
+
+It remembers 65,536 ids. A request says up to which command its id is known to be unused, and is refused
+if the shard has forgotten later ones. For an id that the user gave, the tool finds that out from the
+journal. Only a kill skips this, since taking an ancient one again errs on the safe side.
+
+Reclaimed incarnations are forgotten likewise. One that wakes up later still learns that it is dead,
+because its reports say that it has had a seat.

@@ -116,10 +116,16 @@ Result<int> run_import(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_account(Session& session, Arguments& arguments) {
-    return account_named(session, arguments.subject, arguments.timeout())
-        .map([&](const auto& detail) {
-            return print(operate::describe(detail, *session.reference()));
-        });
+    const auto detail = account_named(session, arguments.subject, arguments.timeout());
+    if (!detail) return tl::unexpected(detail.error());
+    const AccountId id = detail->row.account;
+    const std::uint32_t shard = session.file().settings.topology.shard_of(id);
+    return session.look({.shard = shard}, arguments.timeout()).map([&](const auto& reply) {
+        const std::vector<AccountNote>& notes = reply.message.notes;
+        const auto note = std::ranges::find(notes, id, &AccountNote::account);
+        return print(operate::describe(*detail, note == notes.end() ? AccountNote{} : *note,
+                                       *session.reference()));
+    });
 }
 
 Result<int> run_actions(Session& session, Arguments& arguments) {
@@ -137,6 +143,7 @@ Result<int> run_actions(Session& session, Arguments& arguments) {
 
 Result<int> run_rules(Session& session, Arguments& arguments) {
     std::set<HaltRow> halts;
+    std::map<AccountId, AccountNote> notes;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         const auto reply = session.look({.shard = shard}, arguments.timeout());
         if (!reply) return tl::unexpected(reply.error());
@@ -149,7 +156,9 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
                 fmt::print("restricted  {}\n", operate::symbol_of(reference, id));
         }
         halts.insert(view.halts.begin(), view.halts.end());
+        for (const AccountNote& note : view.notes) notes[note.account] = note;
     }
+    for (const auto& [id, note] : notes) print(operate::describe(note, *session.reference()));
     for (const HaltRow& halt : halts)
         fmt::print("killed      {}\n", operate::describe(halt, *session.reference()));
     return 0;
@@ -194,7 +203,8 @@ void add_actions(Builder& builder) {
                        {account, {"amount", "Such as 2500.50"}});
     builder.add_action("withdraw", "Take cash from an account",
                        {account, {"amount", "Such as 2500.50"}});
-    builder.add_action("cap", "Cap an account's limit", {account, {"amount", "The cap, or none"}});
+    builder.add_action("cap", "Cap an account's margin plus exposure",
+                       {account, {"amount", "The cap, or none"}});
     builder.add_action("restrict", "Block all orders in a symbol", {{"symbol", "The symbol"}});
     builder.add_action("unrestrict", "Allow a symbol again", {{"symbol", "The symbol"}});
     CLI::App& controls =
@@ -225,7 +235,7 @@ void add_operate_commands(Commands& commands) {
     builder.add("account", "Show an account's limit, exposure, budgets and positions", run_account)
         .add_option("name", subject)
         ->required();
-    builder.add("rules", "Show the day, controls, restrictions and kill switches", run_rules);
+    builder.add("rules", "Show the day, controls, restrictions, caps and kill switches", run_rules);
     builder.add("actions", "List every operator action, with who, when and why", run_actions);
     builder.add("explain", "Say why an order was approved or denied", run_explain)
         .add_option("order", subject, "INCARNATION-CONNECTION-SEQUENCE")

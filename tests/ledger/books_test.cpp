@@ -94,6 +94,78 @@ TEST_F(Shard, ACheckpointGivesTheSameBooks) {
     EXPECT_EQ(copy.halt_of(account), Halt::none);
 }
 
+Command import_of(const std::string& symbol) {
+    return {
+        .kind = CommandKind::add_instruments,
+        .instruments = {{symbol, "tools", {.scan_range = 0.1, .opening_price = price_near(5)}}}};
+}
+
+TEST_F(Shard, AFillThatComesBeforeItsImportIsHeldAndBookedOnce) {
+    const DropEvent early{
+        .price = price_near(5), .id = 1, .instrument = InstrumentId{1}, .quantity = 30};
+    DropEvent homeless = early;
+    homeless.id = 2;
+    homeless.account = AccountId{1};
+    books.apply(Dropped{0, {homeless, early, early}});
+    EXPECT_TRUE(book().positions.empty());
+    EXPECT_EQ(books.held_counts(), (std::map{std::pair{account, 1U}, {AccountId{1}, 1U}}));
+
+    Books copy = new_books();
+    ASSERT_TRUE(copy.restore(checkpoint_of(books)));
+    books = copy;
+    books.apply(import_of("NOVA"));
+    books.apply(HeldFillsBooked{{Money{2}}});
+    books.apply(Dropped{0, {early}});
+    EXPECT_EQ(book().positions.at(0).quantity, 30);
+    EXPECT_EQ(book().cash, money_below(-150));
+    EXPECT_EQ(book().held(), Money{660});
+    EXPECT_FALSE(books.held_counts().contains(account));
+
+    books.apply(
+        Command{.kind = CommandKind::add_accounts, .accounts = {{.name = "B", .desk = "D"}}});
+    books.apply(HeldFillsBooked{{Money{2}}});
+    EXPECT_EQ(books.account(AccountId{1}).positions.at(0).quantity, 30);
+    EXPECT_TRUE(books.held_fills().empty());
+}
+
+TEST_F(Shard, ImportedPositionsAreKeptOnlyUntilTheAccountOpens) {
+    constexpr AccountId added{1};
+    const std::size_t before = checkpoint_of(books).size();
+    books.apply(Command{
+        .kind = CommandKind::add_accounts,
+        .accounts = {{.name = "B", .desk = "D", .positions = std::vector<Position>(5000)}}});
+    Books copy = new_books();
+    ASSERT_TRUE(copy.restore(checkpoint_of(books)));
+    EXPECT_EQ(copy.opening_of(added).positions.size(), 5000U);
+    copy.apply(AccountOpened{added});
+    EXPECT_LT(checkpoint_of(copy).size(), before + 1000);
+}
+
+TEST_F(Shard, ACheckpointStopsGrowingWithCommandsAndDeadGateways) {
+    std::uint64_t next = 100;
+    const auto size_after = [&](std::size_t count) {
+        for (; count > 0; --count, ++next) {
+            books.apply(Command{.id = next,
+                                .kind = next % 2 == 0 ? CommandKind::kill : CommandKind::open_day});
+            books.apply(Joined{Incarnation{next}});
+            for (const std::uint32_t exchange : {0, 1}) {
+                books.apply(Dropped{
+                    exchange, {{.token = {Incarnation{next}}, .kind = DropKind::login_closed}}});
+            }
+        }
+        return checkpoint_of(books).size();
+    };
+    const std::size_t full = size_after(std::max(command_ids_max, reclaimed_max));
+    EXPECT_EQ(size_after(100), full);
+    const CommandLog& log = books.commands();
+    EXPECT_EQ(log.span.ids_from, 100U);
+    EXPECT_FALSE(log.find(199));
+    EXPECT_TRUE(log.find(200));
+    EXPECT_EQ(log.kept_from(0).size(), 2 * commands_kept_max);
+    EXPECT_EQ(log.kept_from(0).front().number, log.span.all_from);
+    EXPECT_TRUE(books.was_reclaimed(Incarnation{next - 1}));
+}
+
 TEST_F(Shard, AGrantBeyondTheLimitStopsTheProcess) {
     EXPECT_DEATH(books.apply(Granted{account, 0, Money{401}}), "broken invariant");
 }

@@ -51,7 +51,7 @@ public:
             model::value_of(reference_.contract(made.instrument),
                             market[raw(reference_.contract(made.instrument).underlying)]);
         made.price = price_near(value * (dice.chance(0.7) ? 1 : dice.between(0.97, 1.03)));
-        made.unit_charge = prices.quotes().unit_charge(made.instrument, made.side, made.price);
+        made.unit_charge = prices.unit_charge(made.instrument, made.side, made.price);
         made.quantity = budget.micros / made.unit_charge.micros;
         if (made.quantity <= 0) return;
         exposure += made.charge();
@@ -83,8 +83,7 @@ public:
         swept_at_ = prices.odometer();
         rises_ = 0;
         for (const Trade& order : orders_) {
-            const Money needed =
-                prices.quotes().unit_charge(order.instrument, order.side, order.price);
+            const Money needed = prices.unit_charge(order.instrument, order.side, order.price);
             rises_ += rise_of(order.unit_charge, needed) * static_cast<double>(order.quantity);
         }
     }

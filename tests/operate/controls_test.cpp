@@ -1,6 +1,7 @@
 // Once a command is reported in force, the very next order must obey it.
 #include <future>
 
+#include "ledger/command_log.h"
 #include "operate/floor.h"
 #include "operate/words.h"
 
@@ -128,7 +129,10 @@ TEST_F(Floor, ACutTakesTwoStepsAndWaitsForAGatewayThatIsCutOff) {
     ASSERT_TRUE(first);
     EXPECT_EQ(first->message.state, CommandState::saved);
     EXPECT_EQ(session_->submit({.command = cap}, 30s).state, CommandState::in_force);
-    EXPECT_EQ(account("A002").row.limit, cap.amount);
+    const ShardView view = must(cluster_->view({.shard = 1, .with_accounts = 1}, 30s));
+    EXPECT_EQ(view.accounts.at(0).limit + view.notes.at(0).margin, cap.amount);
+    EXPECT_THAT(run("account A002").output, testing::ContainsRegex("cap +500.00 "));
+    EXPECT_THAT(run("rules").output, HasSubstr("capped      A002 at 500.00"));
     EXPECT_NE(reason({.account = "A002", .quantity = 100}), "none");
     act("cap", {{"account", "A002"}, {"amount", "none"}});
     EXPECT_TRUE(eventually([&] { return reason({.account = "A002", .quantity = 100}) == "none"; }));
@@ -158,7 +162,7 @@ TEST_F(Floor, AnImportIsAllOrNothingAndEverythingSurvivesARestart) {
         EXPECT_EQ(reason({"A003"}), "kill_switch");
         EXPECT_EQ(reason({.symbol = "BOLT", .price = 40}), "restricted");
         EXPECT_EQ(reason({.quantity = 501}), "order_too_large");
-        EXPECT_EQ(reason({"A002"}), "no_headroom");
+        EXPECT_EQ(reason({"A002"}), "deficit");
         EXPECT_THAT(run("rules").output, HasSubstr("killed      desk options"));
         EXPECT_THAT(run("actions").output,
                     testing::ContainsRegex("tester +restrict BOLT +a drill"));
@@ -185,6 +189,29 @@ TEST_F(Floor, TheNextCommandFinishesOneThatReachedOnlyShardZero) {
     EXPECT_EQ(reason({"A002"}), "kill_switch");
     act("revive", {{"scope", "firm"}});
     EXPECT_EQ(reason({"A002", "NOVA"}), "none");
+}
+
+TEST_F(Floor, AShardThatLagsByMoreThanShardZeroKeepsIsStoppedAndCaughtUp) {
+    Command import = firm_command(1, CommandKind::add_instruments);
+    import.target = session_->reference()->instruments().size();
+    import.instruments = {session_->reference()->instruments().front()};
+    import.instruments.front().symbol = "NOVA";
+    ASSERT_NE(send_to_shard_0_only(*cluster_, {0, import}), CommandState::rejected);
+    const std::uint64_t count = ledger::commands_kept_max + 10;
+    for (std::uint64_t id = 2; id <= count; ++id) {
+        ASSERT_NE(send_to_shard_0_only(*cluster_, {0, firm_command(id, CommandKind::open_day)}),
+                  CommandState::rejected);
+    }
+    EXPECT_EQ(must(cluster_->view({0, 0, 1}, 30s)).commands.size(), ledger::commands_kept_max);
+
+    const CommandRequest kill{.command = firm_command(count + 1, CommandKind::kill)};
+    EXPECT_EQ(session_->submit(kill, 120s).state, CommandState::in_force);
+    for (const char* name : {"A001", "A002", "A003"}) EXPECT_EQ(reason({name}), "kill_switch");
+    act("revive", {{"scope", "firm"}});
+    EXPECT_EQ(reason({"A002", "NOVA"}), "none");
+    const std::string actions = run("actions").output;
+    EXPECT_THAT(actions, HasSubstr("import instruments: 1, from NOVA on"));
+    EXPECT_EQ(std::ranges::count(actions, '\n'), count + 3);
 }
 
 TEST_F(Floor, RacingOperatorsLeaveTheSameListOnEveryShardThroughAFailover) {

@@ -12,7 +12,7 @@ using testing::AllOf;
 using testing::UnorderedElementsAreArray;
 
 std::vector<std::string> column_of(const config::Path& file, std::string_view name) {
-    csv::Reader reader(file, {{name}});
+    csv::Reader reader(file, {{name}}, csv::Scrutiny::waived);
     std::vector<std::string> values;
     while (reader.next()) values.emplace_back(reader.text(0));
     must(reader.status());

@@ -1,5 +1,6 @@
 // Scarce budget, closing orders, retries and operators' commands, across gateways.
 #include "scenario.h"
+#include "venue/script.h"
 
 namespace headroom::sim {
 namespace {
@@ -99,6 +100,48 @@ TEST_F(Budget, ALowerLimitWaitsForAGatewayThatIsCutOff) {
     EXPECT_TRUE(cluster().tool().finished(cap));
     EXPECT_EQ(detail(tight).row.limit, money_below(100));
     cluster().apply(Fault::heal, gateway_node(0));
+}
+
+TEST_F(Budget, ACapBoundsMarginAndExposureTogetherThroughEveryRun) {
+    start();
+    command({.kind = CommandKind::cap_limit, .target = raw(roomy), .amount = money_below(10'000)});
+    for (int round = 0; round < 12; ++round) {
+        Order purchase = order(roomy, 100);
+        purchase.venue_data = venue::fill_after(1000, 100);
+        insist(0, purchase, 100ms);
+        world().run_for(2s);
+    }
+    // A hundred shares take a margin of 1,200.
+    EXPECT_EQ(detail(roomy).positions.at(0).quantity, 800);
+    EXPECT_NEAR(to_double(detail(roomy).row.limit), 400, 0.01);
+}
+
+TEST_F(Budget, AnImportThatTheLedgerCouldNotCarryIsRefused) {
+    start();
+    const auto accounts_after = [&](std::vector<Position> positions) {
+        command({.kind = CommandKind::add_accounts,
+                 .target = blueprint.firm.extent().accounts,
+                 .accounts = {{.name = "N", .desk = "D", .positions = std::move(positions)}}});
+        return cluster().tool().shard(0).value_or(ShardView{}).extent.accounts;
+    };
+    const std::size_t before = blueprint.firm.accounts().size();
+    EXPECT_EQ(accounts_after({{alfa, 0, INT64_MAX}}), before);
+    EXPECT_EQ(accounts_after({{alfa, 0, 1}, {alfa, 0, 1}}), before);
+}
+
+TEST_F(Budget, ALargeAccountIsOpenedByAWorkerAndTradesOnlyThen) {
+    std::vector<Position> positions;
+    for (int number = 0; number < 2001; ++number) {
+        Instrument option = blueprint.firm.instruments()[4];
+        option.symbol = std::to_string(number);
+        positions.push_back({blueprint.firm.add(option).value(), 0, 1});
+    }
+    const AccountId large = add_account(blueprint.firm, 1e6, positions);
+    blueprint.run_time_per_holding = 1ms;
+    start();
+    EXPECT_NE(reason(0, order(large, 1)), Reason::none);
+    EXPECT_EQ(reason(0, order(roomy_too, 1)), Reason::none);
+    EXPECT_TRUE(insist(0, order(large, 1), 4s));
 }
 
 TEST_F(Budget, AKillSwitchInForceStopsEveryGatewayAndOutlivesAFailover) {

@@ -6,13 +6,12 @@ namespace headroom::gateway {
 
 Market::Market(Host& host, const Settings& settings, Reference reference, Board& board)
     : board_(board),
-      founding_instruments_(reference.instruments().size()),
-      founding_accounts_(reference.accounts().size()),
+      restrictions_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
       guard_(board),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
     guard_.extend(*reference_, prices());
-    board_.account_count.store(static_cast<std::uint32_t>(founding_accounts_));
+    board_.account_count.store(reference_->extent().accounts);
 }
 
 void Market::on_tick(Instant now) {
@@ -23,7 +22,7 @@ void Market::on_tick(Instant now) {
 }
 
 void Market::apply(std::uint32_t shard, const Rules& rules) {
-    add_new(rules);
+    add_new(rules.additions);
     ShardLine& line = board_.shards[shard];
     line.quantity_max = rules.controls.quantity_max;
     line.value_max = to_double(rules.controls.value_max);
@@ -31,30 +30,34 @@ void Market::apply(std::uint32_t shard, const Rules& rules) {
     line.duplicates_max = rules.controls.duplicates_max;
     line.orders_per_s_max = rules.controls.orders_per_s_max;
     line.killed = rules.gateway_killed != 0;
-
-    // An instrument stays restricted on a shard that has not heard of it, and couldn't book it.
-    std::vector<bool> restricted(founding_instruments_ + rules.added_instruments.size());
-    for (const InstrumentId id : rules.restricted) restricted.at(raw(id)) = true;
-    for (std::size_t id = 0; id < restricted.size(); ++id) {
-        auto& cell = board_.instruments[id].restricted;
-        publish(cell, (cell.load() & ~(1U << shard)) | std::uint32_t{restricted[id]} << shard);
-    }
+    restrict(shard, {rules.additions.end().instruments, rules.restricted});
 }
 
-void Market::add_new(const Rules& rules) {
-    const std::size_t instruments = reference_->instruments().size() - founding_instruments_;
-    const std::size_t accounts = reference_->accounts().size() - founding_accounts_;
-    if (rules.added_instruments.size() <= instruments && rules.added_accounts.size() <= accounts) {
-        return;
-    }
+// It visits only what may have changed, so that a kill switch costs no pass over the instruments.
+void Market::restrict(std::uint32_t shard, Restrictions next) {
+    std::ranges::sort(next.restricted);
+    const auto refresh = [&](InstrumentId id) {
+        const std::uint32_t restricted = std::ranges::binary_search(next.restricted, id) ? 1 : 0;
+        auto& cell = board_.instruments[raw(id)].restricted;
+        publish(cell, (cell.load() & ~(1U << shard)) | restricted << shard);
+    };
+    Restrictions& last = restrictions_[shard];
+    INVARIANT(next.restricted.empty() || raw(next.restricted.back()) < next.instruments);
+    std::ranges::for_each(next.restricted, refresh);
+    std::ranges::for_each(last.restricted, refresh);
+    for (std::uint32_t id = last.instruments; id < next.instruments; ++id)
+        refresh(InstrumentId{id});
+    last = std::move(next);
+}
+
+void Market::add_new(const Additions& additions) {
+    const Extent known = reference_->extent();
+    const Extent end = additions.end();
+    if (end.instruments <= known.instruments && end.accounts <= known.accounts) return;
     auto next = std::make_shared<Reference>(*reference_);
-    for (std::size_t added = instruments; added < rules.added_instruments.size(); ++added) {
-        const auto id = next->add(rules.added_instruments[added]);
-        INVARIANT(id.has_value());
-        client_.set_opening(*id, next->contract(*id).opening_price);
-    }
-    for (std::size_t added = accounts; added < rules.added_accounts.size(); ++added) {
-        INVARIANT(next->add(rules.added_accounts[added]).has_value());
+    INVARIANT(next->add(additions).has_value());
+    for (std::uint32_t id = known.instruments; id < end.instruments; ++id) {
+        client_.set_opening(InstrumentId{id}, next->contract(InstrumentId{id}).opening_price);
     }
     guard_.extend(*next, prices());
     board_.account_count.store(static_cast<std::uint32_t>(next->accounts().size()));

@@ -26,11 +26,17 @@ public:
     [[nodiscard]] std::shared_ptr<const Reference> reference() const;
 
 private:
-    void add_new(const Rules& rules);
+    // What a shard last said. An instrument stays restricted there until the shard has heard of it.
+    struct Restrictions {
+        std::uint32_t instruments = 0;
+        std::vector<InstrumentId> restricted;  // Ascending.
+    };
+
+    void add_new(const Additions& additions);
+    void restrict(std::uint32_t shard, Restrictions next);
 
     Board& board_;
-    const std::size_t founding_instruments_;
-    const std::size_t founding_accounts_;
+    std::vector<Restrictions> restrictions_;  // By shard.
     prices::Client client_;
     PriceGuard guard_;
     std::vector<InstrumentId> changed_;

@@ -36,6 +36,7 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
         return false;
     }
     ++report_.applied;
+    report_.seated = 1;
     heard_at_ = now;
     odometer_ = update.odometer;
     owes_confirmation_ = owes_confirmation_ || update.needs_confirming();

@@ -108,6 +108,12 @@ void add_to_lots(std::vector<Lot>& lots, const Lot& added);
 // Takes the quantity out at the lot's average price and charge.
 void take_from_lots(std::vector<Lot>& lots, const Lot& taken);
 
+inline Money margin_of(const model::Outcome& outcome) { return outcome.equity - outcome.limit; }
+// A cap bounds margin and exposure together, so the limit is min(equity, cap) less margin.
+inline Money room_under(Money cap, const model::Outcome& outcome) {
+    return cap == money_max ? money_max : cap - margin_of(outcome);
+}
+
 // How much of a position the outcome certifies as closable by orders on this side.
 Quantity closable_of(const model::Outcome& outcome, const ClosingKey& key);
 

@@ -1,72 +1,27 @@
 #include "ledger/books.h"
 
 #include "base/invariant.h"
-#include "records/v1/layout.h"
 
 namespace headroom::ledger {
 namespace {
 
-// The state is followed by one pair for each account whose cash is beyond cash_max.
-constexpr std::uint8_t checkpoint_format = 2;
-constexpr std::size_t accounts_per_part = 32;
 // No fill costs more than a quarter of the type's range, so a sum that stops here can't overflow.
 constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
 
 }  // namespace
 
 Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
-    : shard_(shard), shards_(settings.topology.shards), reference_(std::move(founding)) {
+    : shard_(shard),
+      shards_(settings.topology.shards),
+      reference_(std::move(founding)),
+      founding_(reference_.extent()) {
     state_.cursors.resize(settings.topology.exchanges);
-    standing_.rules.controls = settings.controls;
+    standing_.controls = settings.controls;
     make_room_for_accounts();
 }
 
 void Books::make_room_for_accounts() {
     state_.accounts.resize((reference_.accounts().size() + shards_ - 1 - shard_) / shards_);
-}
-
-// Together the parts are the encoding of the state, whose first field is the list of accounts.
-bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
-    if (part == 0) wire::put(out, std::pair{checkpoint_format, static_cast<std::uint32_t>(size())});
-    const std::size_t end = std::min(size(), (part + 1) * accounts_per_part);
-    for (std::size_t place = part * accounts_per_part; place < end; ++place) {
-        wire::put(out, state_.accounts[place]);
-    }
-    if (end < size()) return false;
-    boost::pfr::for_each_field(state_, [&](const auto& field, std::size_t number) {
-        if (number != 0) wire::put(out, field);
-    });
-    for (const auto& beyond : cash_beyond_) wire::put(out, beyond);
-    return true;
-}
-
-bool Books::restore_current(Bytes bytes) {
-    State state;
-    bool whole = wire::take(bytes, state);
-    for (std::pair<AccountId, WideMicros> beyond; whole && !bytes.empty();) {
-        whole = wire::take(bytes, beyond) && cash_beyond_.insert(beyond).second;
-    }
-    if (!whole) return false;
-    for (const Command& command : state.commands) apply_standing(command);
-    state_ = std::move(state);
-    return true;
-}
-
-Result<> Books::restore(Bytes checkpoint) {
-    std::uint8_t format = 0;
-    if (!wire::take(checkpoint, format)) return {};
-    if (format != checkpoint_format && format != records::v1::format) {
-        return failure("a checkpoint has format {}, which this release can't read", format);
-    }
-    if (!(format == checkpoint_format ? restore_current(checkpoint) : restore_v1(checkpoint))) {
-        return failure("a checkpoint of shard {} is damaged", shard_);
-    }
-    for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
-        if (state_.holders[seat].stage != Stage::vacant) {
-            seats_[state_.holders[seat].incarnation] = seat;
-        }
-    }
-    return {};
 }
 
 AccountBook& Books::edit(AccountId id) {
@@ -92,13 +47,24 @@ std::optional<Seat> Books::seat_of(Incarnation incarnation) const {
 }
 
 bool Books::was_reclaimed(Incarnation incarnation) const {
-    return std::binary_search(state_.reclaimed.begin(), state_.reclaimed.end(), incarnation);
+    const std::vector<Incarnation>& all = state_.reclaimed;
+    return incarnation != Incarnation{} &&
+           std::find(all.rbegin(), all.rend(), incarnation) != all.rend();
+}
+
+Account Books::opening_of(AccountId id) const {
+    Account account = reference_.account(id);
+    if (const auto found = unopened_.find(id); found != unopened_.end()) {
+        account.positions = found->second;
+    }
+    return account;
 }
 
 void Books::apply(const records::AccountOpened& record) {
     AccountBook& book = edit(record.account);
     INVARIANT(!book.opened);
     book.opened = 1;
+    unopened_.erase(record.account);
     add_cash(record.account, record.cash.micros);
     for (const Position& position : record.positions) {
         book.add_position(position.instrument, position.quantity);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "ledger/account_book.h"
+#include "ledger/command_log.h"
 
 namespace headroom::ledger {
 
@@ -33,9 +34,20 @@ struct DropCursor {
     bool note_fill(std::uint64_t id);
 };
 
+// A fill whose account or instrument is not imported yet.
+struct HeldFill {
+    std::uint64_t exchange = 0;
+    DropEvent event;
+};
+
+// A fill of an incarnation that is forgotten is charged like one with no token, which is safe.
+inline constexpr std::size_t reclaimed_max = 1 << 16;
+
 // What operators have set, apart from what belongs to one account. It follows from the commands.
 struct Standing {
-    Rules rules;
+    Controls controls;
+    bool controls_set = false;  // Until then they are those of the settings.
+    std::vector<InstrumentId> restricted;
     Halt firm = Halt::none;
     bool day_closed = false;
     std::uint32_t day = 1;
@@ -64,6 +76,7 @@ public:
     void apply(const records::GivenUp& record);
     void apply(const records::Sealed& record);
     void apply(const Command& command);
+    void apply(const records::HeldFillsBooked& record);
 
     // What the records applied since the last call have to tell a history, once they are saved.
     std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
@@ -90,10 +103,20 @@ public:
         return state_.cursors[exchange];
     }
     [[nodiscard]] bool can_book(const DropEvent& event) const;
+    // An import may yet make it bookable.
+    [[nodiscard]] bool can_hold(const DropEvent& event) const;
+    [[nodiscard]] const std::vector<HeldFill>& held_fills() const { return state_.held_fills; }
+    [[nodiscard]] const std::map<AccountId, std::uint32_t>& held_counts() const {
+        return held_counts_;
+    }
 
+    // Imported accounts have no positions there.
     [[nodiscard]] const Reference& reference() const { return reference_; }
+    [[nodiscard]] Extent founding() const { return founding_; }
+    // With its opening positions, until it is opened.
+    [[nodiscard]] Account opening_of(AccountId id) const;
     [[nodiscard]] const Standing& standing() const { return standing_; }
-    [[nodiscard]] const std::vector<Command>& commands() const { return state_.commands; }
+    [[nodiscard]] const CommandLog& commands() const { return state_.commands; }
     [[nodiscard]] std::uint64_t fills() const { return state_.fills; }
     [[nodiscard]] std::uint64_t runs() const { return state_.runs; }
 
@@ -101,9 +124,10 @@ private:
     struct State {
         std::vector<AccountBook> accounts;
         std::vector<Holder> holders;         // By seat.
-        std::vector<Incarnation> reclaimed;  // Ascending.
+        std::vector<Incarnation> reclaimed;  // The latest, oldest first.
         std::vector<DropCursor> cursors;
-        std::vector<Command> commands;
+        std::vector<HeldFill> held_fills;
+        CommandLog commands;
         std::uint64_t fills = 0;
         std::uint64_t runs = 0;
     };
@@ -126,6 +150,9 @@ private:
     State state_;
     std::map<AccountId, WideMicros> cash_beyond_;  // What some accounts have or owe past cash_max.
     Reference reference_;
+    Extent founding_;
+    std::map<AccountId, std::vector<Position>> unopened_;  // Its own imported accounts.
+    std::map<AccountId, std::uint32_t> held_counts_;
     Standing standing_;
     boost::unordered_flat_map<Incarnation, Seat> seats_;
     std::vector<Trace> traces_;

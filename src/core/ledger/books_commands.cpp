@@ -13,7 +13,7 @@ Halt halt_in(const Command& command) {
 }  // namespace
 
 void Books::apply(const Command& command) {
-    state_.commands.push_back(command);
+    state_.commands.add(command);
     const AccountId id{command.target};
     if (command.kind == CommandKind::transfer) {
         AccountBook& book = edit(id);
@@ -31,7 +31,6 @@ void Books::apply(const Command& command) {
 }
 
 void Books::apply_standing(const Command& command) {
-    Rules& rules = standing_.rules;
     switch (command.kind) {
         case CommandKind::kill:
         case CommandKind::revive:
@@ -42,23 +41,24 @@ void Books::apply_standing(const Command& command) {
             if (command.scope == Scope::firm) standing_.firm = halt_in(command);
             break;
         case CommandKind::restrict:
-            std::erase(rules.restricted, InstrumentId{command.target});
-            if (command.flag != 0) rules.restricted.push_back(InstrumentId{command.target});
+            std::erase(standing_.restricted, InstrumentId{command.target});
+            if (command.flag != 0) standing_.restricted.push_back(InstrumentId{command.target});
             break;
         case CommandKind::set_controls:
-            rules.controls = command.controls;
+            standing_.controls = command.controls;
+            standing_.controls_set = true;
             break;
         case CommandKind::add_accounts:
             for (const Account& account : command.accounts) {
-                INVARIANT(reference_.add(account).has_value());
-                rules.added_accounts.push_back({.name = account.name, .desk = account.desk});
+                const auto id = reference_.add(without_positions(account));
+                INVARIANT(id.has_value());
+                if (raw(*id) % shards_ == shard_) unopened_[*id] = account.positions;
             }
             make_room_for_accounts();
             break;
         case CommandKind::add_instruments:
             for (const Instrument& instrument : command.instruments) {
                 INVARIANT(reference_.add(instrument).has_value());
-                rules.added_instruments.push_back(instrument);
             }
             break;
         case CommandKind::close_day:

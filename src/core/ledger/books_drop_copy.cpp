@@ -38,6 +38,11 @@ bool Books::can_book(const DropEvent& event) const {
            event.quantity > 0 && event.token.unit_charge >= Money{};
 }
 
+bool Books::can_hold(const DropEvent& event) const {
+    return event.kind == DropKind::fill && raw(event.account) % shards_ == shard_ &&
+           event.quantity > 0;
+}
+
 void Books::apply(const records::Dropped& record) {
     DropCursor& cursor = state_.cursors.at(record.exchange);
     cursor.position += record.events.size();
@@ -47,7 +52,26 @@ void Books::apply(const records::Dropped& record) {
             continue;
         }
         if (event.kind == DropKind::fill && !cursor.note_fill(event.id)) continue;
-        if (event.kind != DropKind::unsaved && can_book(event)) book(record.exchange, event);
+        if (event.kind != DropKind::unsaved && can_book(event)) {
+            book(record.exchange, event);
+        } else if (record.holds_fills != 0 && can_hold(event)) {
+            HeldFill& held = state_.held_fills.emplace_back(HeldFill{record.exchange, event});
+            held.event.token = {};
+            ++held_counts_[event.account];
+        }
+    }
+}
+
+void Books::apply(const records::HeldFillsBooked& record) {
+    auto charge = record.unit_charges.begin();
+    for (HeldFill& fill : std::exchange(state_.held_fills, {})) {
+        if (charge == record.unit_charges.end() || !can_book(fill.event)) {
+            state_.held_fills.push_back(fill);
+            continue;
+        }
+        fill.event.token.unit_charge = *charge++;
+        book(static_cast<std::uint32_t>(fill.exchange), fill.event);
+        if (--held_counts_.at(fill.event.account) == 0) held_counts_.erase(fill.event.account);
     }
 }
 
@@ -106,8 +130,8 @@ void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
     holder = {};
     seats_.erase(incarnation);
     auto& reclaimed = state_.reclaimed;
-    reclaimed.insert(std::lower_bound(reclaimed.begin(), reclaimed.end(), incarnation),
-                     incarnation);
+    reclaimed.push_back(incarnation);
+    if (reclaimed.size() > reclaimed_max) reclaimed.erase(reclaimed.begin());
     traces_.push_back(make_trace(TraceKind::reclaimed, shard_, incarnation));
 }
 

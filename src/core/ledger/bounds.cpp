@@ -67,7 +67,7 @@ void Bounds::count_lots() {
     for (const auto* lots : {&book_.resting_lots, &book_.fresh_lots, &book_.snapshot_lots}) {
         for (const Lot& lot : *lots) {
             const auto& [multiplier, staleness] = prices_.traits(lot.instrument);
-            const model::Quote& quotes = prices_.quotes().quote(lot.instrument);
+            const model::Quote quotes = prices_.quote(lot.instrument);
             const model::SideQuote quote = lot.side == Side::buy ? quotes.buy : quotes.sell;
             const auto quantity = static_cast<double>(lot.quantity);
             const double over_mark = lot.cost - quantity * quote.mark;
@@ -88,7 +88,7 @@ double Bounds::lots_rise(double doubt_max) {
     if (moved < model::staleness_move_max && book_.own.resting == counted.resting) {
         const double uncounted = std::abs(to_double(book_.unabsorbed - counted.unabsorbed));
         const double doubt = counted.growth * std::expm1(moved) +
-                             uncounted * prices_.quotes().staleness_max() * model::grid_reach;
+                             uncounted * prices_.staleness_max() * model::grid_reach;
         if (doubt <= doubt_max) return counted.rise.value + doubt;
     }
     count_lots();
@@ -97,9 +97,9 @@ double Bounds::lots_rise(double doubt_max) {
 
 double Bounds::charge_at_market(const ClosingKey& key, Quantity quantity) const {
     if (quantity <= 0) return 0;
-    const Price mark = price_near(prices_.quotes().quote(key.instrument).buy.mark);
+    const Price mark = price_near(prices_.quote(key.instrument).buy.mark);
     return static_cast<double>(quantity) *
-           to_double(prices_.quotes().unit_charge(key.instrument, key.side, mark));
+           to_double(prices_.unit_charge(key.instrument, key.side, mark));
 }
 
 // A run certifies closings only at its own prices, and its bound still counts on the gains of a
@@ -157,7 +157,7 @@ Footing Bounds::at_rung(std::size_t rung) {
     // What one unit of budget can come to need, if it is spent on the instrument whose charges go
     // stale fastest. A gateway's prices may be a step from ours, and its use a band from its
     // report.
-    const double staleness = prices_.quotes().staleness_max();
+    const double staleness = prices_.staleness_max();
     const double unswept = staleness * std::expm1(marks_.unswept);
     const double growth = rise_ignored + (1 + rise_ignored) * staleness * (move + step_move);
     const double open_cost = 1 + growth + unswept;
@@ -175,7 +175,9 @@ Money Bounds::prospect() {
     if (calm_reach() >= rungs.front()) return book_.limit;
     const Money limit = money_below(bound(0).value);
     const bool beyond_grid = limit <= money_below(-to_double(money_max) / 2);
-    return beyond_grid ? book_.limit : std::min(book_.cap, limit + book_.transfers_since_run);
+    return beyond_grid
+               ? book_.limit
+               : std::min(room_under(book_.cap, book_.outcome), limit + book_.transfers_since_run);
 }
 
 }  // namespace headroom::ledger

@@ -173,17 +173,20 @@ bool Budgets::review_in_turn(Instant now) {
     return reviews_ < hurry_until_review_;
 }
 
-Rules Budgets::rules_for(const Session& session) const {
+Rules Budgets::take_rules(Session& session) const {
     const Standing& standing = office_.books.standing();
-    Rules rules = standing.rules;
+    Rules rules{.controls = standing.controls,
+                .restricted = standing.restricted,
+                .additions = office_.books.reference().since(session.told)};
+    session.told = rules.additions.end();
     const auto halt = standing.gateways.find(gateway_of(session.incarnation));
     rules.gateway_killed = halt != standing.gateways.end() && halt->second != Halt::none;
     return rules;
 }
 
 void Budgets::fill_first_update(Seat seat, BudgetUpdate& update) {
-    const Session& session = sessions_.all()[seat];
-    update.rules = {rules_for(session)};
+    Session& session = sessions_.all()[seat];
+    update.rules = {take_rules(session)};
     prices_.list(update.prices);
     for (std::size_t place = 0; place < states_.size(); ++place) {
         const AccountId id = office_.books.account_at(place);
@@ -217,7 +220,7 @@ void Budgets::send_updates(Instant now) {
         } else if (for_all || session.owes_answer || !session.changed_budgets.empty() ||
                    !session.closings.empty()) {
             update_.rules.assign(rules_changed_ ? 1 : 0,
-                                 rules_changed_ ? rules_for(session) : Rules{});
+                                 rules_changed_ ? take_rules(session) : Rules{});
             update_.budgets.clear();
             for (const AccountId id : session.changed_budgets) {
                 update_.budgets.push_back(leveller_.take_budget(seat, id, state(id)));

@@ -44,7 +44,7 @@ private:
     void level(Instant now, AccountId id);
     bool review_in_turn(Instant now);
     void follow_prices(Instant now);
-    Rules rules_for(const Session& session) const;
+    Rules take_rules(Session& session) const;
     void fill_first_update(Seat seat, BudgetUpdate& update);
 
     Office& office_;

@@ -1,9 +1,16 @@
 #include "ledger/commands.h"
 
+#include <set>
+
 namespace headroom::ledger {
 namespace {
 
 constexpr std::size_t note_bytes_max = 1024;
+// The first update of a session carries them all, and must fit in a message.
+constexpr std::size_t added_bytes_max = 32 << 20;
+// The leader answers nobody while it makes a run's snapshot or checks its outcome.
+constexpr std::size_t imported_positions_max = 50'000;
+constexpr Quantity imported_quantity_max = 1'000'000'000'000;
 constexpr Duration cancel_interval_at_first = 200ms;
 constexpr Duration cancel_interval = 2s;
 
@@ -37,21 +44,36 @@ bool has_control_character(std::string_view text) {
                        [](unsigned char c) { return c < ' ' || c == 127; });
 }
 
-bool is_addition(const Command& command) {
-    return command.kind == CommandKind::add_accounts ||
-           command.kind == CommandKind::add_instruments;
+Result<> check_import(const Account& account) {
+    if (account.positions.size() > imported_positions_max) {
+        return failure("an imported account may hold at most {} positions, and '{}' has {}",
+                       imported_positions_max, account.name, account.positions.size());
+    }
+    std::set<InstrumentId> held;
+    for (const Position& position : account.positions) {
+        if (!held.insert(position.instrument).second || position.quantity > imported_quantity_max ||
+            position.quantity < -imported_quantity_max) {
+            return failure("a position of '{}' is repeated, or beyond {}", account.name,
+                           imported_quantity_max);
+        }
+    }
+    if (account.kind > AccountKind::house) return failure("the kind of account is unknown");
+    return {};
 }
 
-// A person who repeats a command does so at another time, and may word it differently.
-bool does_the_same(const Command& a, const Command& b) {
-    return std::tie(a.kind, a.scope, a.flag, a.target, a.desk, a.amount) ==
-           std::tie(b.kind, b.scope, b.flag, b.target, b.desk, b.amount);
+Result<> check_import(const Instrument& instrument) {
+    const Contract& contract = instrument.contract;
+    if (!contract.is_option() && contract.opening_price == market_price) {
+        return failure("'{}' has no price", instrument.symbol);
+    }
+    return {};
 }
 
 template <class Item>
 Result<> try_adding(Reference& trial, const std::vector<Item>& items) {
     for (const Item& item : items) {
         if (const auto id = trial.add(item); !id) return tl::unexpected(id.error());
+        if (auto valid = check_import(item); !valid) return valid;
     }
     return {};
 }
@@ -62,29 +84,30 @@ Commands::Commands(Office& office, const Sessions& sessions, Budgets& budgets)
     : office_(office),
       sessions_(sessions),
       budgets_(budgets),
-      cancel_version_(sessions.next_version()) {
-    const std::vector<Command>& commands = office.books.commands();
-    for (std::size_t place = 0; place < commands.size(); ++place) {
-        known_[commands[place].id] = {place, sessions.next_version()};
-    }
-}
+      first_version_(sessions.next_version()),
+      cancel_version_(sessions.next_version()) {}
 
 Result<> Commands::check_additions(const Command& command, Reference& trial) const {
-    const Rules& rules = office_.books.standing().rules;
+    const Extent founding = office_.books.founding();
     const bool accounts = command.kind == CommandKind::add_accounts;
     const std::size_t next = accounts ? trial.accounts().size() : trial.instruments().size();
     if (command.target != next) {
         return failure("another import came first: the next free id is {}, not {}", next,
                        command.target);
     }
-    const std::size_t added = accounts
-                                  ? rules.added_accounts.size() + command.accounts.size()
-                                  : rules.added_instruments.size() + command.instruments.size();
+    const std::size_t added = accounts ? next - founding.accounts + command.accounts.size()
+                                       : next - founding.instruments + command.instruments.size();
     if (added > office_.settings.additions_max) {
         return failure("at most {} may be added while trading (additions_max)",
                        office_.settings.additions_max);
     }
-    return accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
+    auto valid =
+        accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
+    if (valid && wire::encode(trial.since(founding)).size() > added_bytes_max) {
+        return failure("all imports together may hold at most {} bytes, apart from positions",
+                       added_bytes_max);
+    }
+    return valid;
 }
 
 Result<> Commands::check_one(const Command& command) const {
@@ -100,6 +123,11 @@ Result<> Commands::check_one(const Command& command) const {
     }
     if (has_control_character(command.who + command.why)) {
         return failure("who and why must each be one line of text");
+    }
+    if (command.desk.size() > note_bytes_max ||
+        (!command.accounts.empty() && command.kind != CommandKind::add_accounts) ||
+        (!command.instruments.empty() && command.kind != CommandKind::add_instruments)) {
+        return failure("the command carries more than its kind may");
     }
     if (names_one_account(command) && !books.owns(AccountId{command.target})) {
         return failure("shard {} has no account {}", office_.shard, command.target);
@@ -141,21 +169,26 @@ Result<> Commands::check_one(const Command& command) const {
 
 Result<> Commands::check(const CommandRequest& request) const {
     const Command& command = request.command;
-    if (const auto known = known_.find(command.id); known != known_.end()) {
-        if (does_the_same(command, office_.books.commands()[known->second.place])) return {};
+    const CommandLog& log = office_.books.commands();
+    if (const auto meaning = log.find(command.id)) {
+        if (meaning == meaning_of(command)) return {};
         return failure("the id {:016x} belongs to another command", command.id);
+    }
+    if (request.unused_until < log.span.ids_from) {
+        return failure("the id {:016x} is older than the last {} commands, and is not taken again",
+                       command.id, command_ids_max);
     }
     if (wire::encode(request).size() > journal::entry_bytes_max / 2) {
         return failure("one command may hold at most {} bytes", journal::entry_bytes_max / 2);
     }
     if (auto valid = check_one(command); !valid) return valid;
-    if (!is_addition(command) && request.before.empty()) return {};
+    if (!is_import(command) && request.before.empty()) return {};
 
     Reference trial = office_.books.reference();
     for (const Command& first : request.before) {
         if (request.before.size() > 1 || first.kind != CommandKind::add_instruments ||
             command.kind != CommandKind::add_accounts || first.id == command.id ||
-            known_.contains(first.id)) {
+            log.find(first.id)) {
             return failure("only new instruments may come with a command, and only with accounts");
         }
         auto valid = check_one(first).and_then([&] { return check_additions(first, trial); });
@@ -168,11 +201,16 @@ bool Commands::is_in_force(const Command& command) const {
     if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit) {
         return !budgets_.state(AccountId{command.target}).pending_ceiling;
     }
-    return known_.at(command.id).version <= sessions_.confirmed_version();
+    const auto found = versions_.find(command.id);
+    return (found == versions_.end() ? first_version_ : found->second) <=
+           sessions_.confirmed_version();
 }
 
-void Commands::carry_out(Instant now, const Command& command) {
-    known_[command.id] = {office_.books.commands().size(), sessions_.next_version()};
+void Commands::carry_out(Instant now, Command command) {
+    std::erase_if(versions_,
+                  [&](const auto& each) { return each.second <= sessions_.confirmed_version(); });
+    versions_[command.id] = sessions_.next_version();
+    command.saved_from = office_.appended() + 1;
     office_.commit(command);
     if ((command.kind == CommandKind::kill && command.flag != 0) ||
         command.kind == CommandKind::close_day) {
@@ -188,10 +226,11 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
         reply.error = valid.error();
         return office_.send(from, reply);
     }
-    if (!known_.contains(command.id)) {
+    if (!office_.books.commands().find(command.id)) {
         // Nothing is appended in between, so these share one journal entry.
         for (const Command& first : request.before) carry_out(now, first);
         carry_out(now, command);
+        office_.append_if_large(now);
         if (names_one_account(command)) {
             budgets_.on_account_changed(now, AccountId{command.target});
         } else {

@@ -14,22 +14,19 @@ public:
     void on_tick(Instant now);
 
 private:
-    struct Known {
-        std::size_t place = 0;      // In the books' list.
-        std::uint64_t version = 0;  // The version that carries it to the gateways.
-    };
-
     Result<> check(const CommandRequest& request) const;
     Result<> check_one(const Command& command) const;
     Result<> check_additions(const Command& command, Reference& trial) const;
-    void carry_out(Instant now, const Command& command);
+    void carry_out(Instant now, Command command);
     bool is_in_force(const Command& command) const;
 
     Office& office_;
     const Sessions& sessions_;
     Budgets& budgets_;
-    std::map<std::uint64_t, Known> known_;  // By command id.
-    std::uint64_t cancel_version_;          // Zero once it is confirmed.
+    // By command id, the version that carries it to the gateways, until that is confirmed.
+    std::map<std::uint64_t, std::uint64_t> versions_;
+    const std::uint64_t first_version_;  // It carries all that earlier leaders saved.
+    std::uint64_t cancel_version_;       // Zero once it is confirmed.
     Instant hurry_until_;
     Instant cancel_due_;
 };

@@ -1,5 +1,7 @@
 #include "ledger/drop_copies.h"
 
+#include <set>
+
 #include "ledger/detour.h"
 #include "protocol/stream.h"
 
@@ -11,6 +13,8 @@ constexpr Duration confirm_interval_max = 50ms;
 // All three routes are tried well within a fill's 2 s.
 constexpr Duration silence_max = 4 * drop_heartbeat;
 constexpr Duration detour_time_max = 10s;
+// An adapter's batch may be larger than a journal entry.
+constexpr std::size_t events_per_record_max = 4096;
 
 }  // namespace
 
@@ -28,8 +32,15 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
         stream.heard_at = now;
         stream.routes_failed = 0;
     }
-    if (fresh.empty()) return;
-    records::Dropped record{exchange, {fresh.begin(), fresh.end()}};
+    for (std::size_t first = 0; first < fresh.size(); first += events_per_record_max) {
+        take(now, exchange,
+             fresh.subspan(first, std::min(events_per_record_max, fresh.size() - first)));
+    }
+}
+
+void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events) {
+    const Books& books = office_.books;
+    records::Dropped record{exchange, {events.begin(), events.end()}};
     std::vector<std::pair<Incarnation, Seat>> closing;
     for (DropEvent& event : record.events) {
         if (event.kind == DropKind::fill) charge_if_tokenless(event);
@@ -44,6 +55,9 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     }
     // What the ledger holds itself changes with no gateway to report it.
     for (const DropEvent& event : record.events) {
+        if (!books.can_book(event) && books.can_hold(event) && books.owns(event.account)) {
+            budgets_.on_account_changed(now, event.account);
+        }
         if (event.kind == DropKind::login_closed || books.seat_of(event.token.incarnation)) {
             continue;
         }
@@ -57,18 +71,43 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
 
 void DropCopies::charge_if_tokenless(DropEvent& event) {
     const Books& books = office_.books;
+    if (event.token.unit_charge < Money{}) event.token = {};
     if (!books.can_book(event)) {
+        const std::string_view fate = books.can_hold(event)
+                                          ? "is held until its account and instrument are imported"
+                                          : "can't be booked, and is only kept in the journal";
         office_.host.log(
             Severity::alert,
-            fmt::format("fill {} can't be booked, and is only kept in the journal: account {}, "
-                        "instrument {}, quantity {}",
-                        event.id, raw(event.account), raw(event.instrument), event.quantity));
+            fmt::format("fill {} {}: account {}, instrument {}, quantity {}", event.id, fate,
+                        raw(event.account), raw(event.instrument), event.quantity));
         return;
     }
     const Incarnation incarnation = event.token.incarnation;
     if (books.seat_of(incarnation) || books.was_reclaimed(incarnation)) return;
-    event.token = {.unit_charge = budgets_.prices().quotes().unit_charge(event.instrument,
-                                                                         event.side, event.price)};
+    event.token = {.unit_charge = unit_charge_of(event)};
+}
+
+Money DropCopies::unit_charge_of(const DropEvent& event) const {
+    return budgets_.prices().unit_charge(event.instrument, event.side, event.price);
+}
+
+void DropCopies::book_held(Instant now) {
+    const Books& books = office_.books;
+    if (held_tried_at_ == books.reference().extent()) return;
+    records::HeldFillsBooked record;
+    std::set<AccountId> accounts;
+    for (const HeldFill& fill : books.held_fills()) {
+        if (!books.can_book(fill.event)) continue;
+        record.unit_charges.push_back(unit_charge_of(fill.event));
+        accounts.insert(fill.event.account);
+        if (record.unit_charges.size() == events_per_record_max) break;
+    }
+    if (accounts.empty()) {
+        held_tried_at_ = books.reference().extent();
+        return;
+    }
+    office_.commit(record);
+    for (const AccountId id : accounts) budgets_.on_account_changed(now, id);
 }
 
 void DropCopies::choose_route(Instant now, Stream& stream) const {

@@ -15,6 +15,8 @@ public:
 
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
     void on_detour_taken(Instant now) { standby_heard_at_ = now; }
+    // Books the held fills whose accounts and instruments have been imported.
+    void book_held(Instant now);
     void confirm(Instant now);
     [[nodiscard]] std::size_t exchanges_heard(Instant now) const;
     // Neither an exchange nor any standby answers, so the fault is most likely this node's.
@@ -38,12 +40,15 @@ private:
     };
 
     void choose_route(Instant now, Stream& stream) const;
+    void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events);
     void charge_if_tokenless(DropEvent& event);
+    [[nodiscard]] Money unit_charge_of(const DropEvent& event) const;
 
     Office& office_;
     Budgets& budgets_;
     std::uint32_t node_;
     Instant standby_heard_at_;
+    std::optional<Extent> held_tried_at_;
     std::vector<Stream> streams_;
 };
 

@@ -78,7 +78,10 @@ void Leader::on_probe(Instant /*now*/, NodeId from, const LeaderProbe& probe) {
 }
 
 void Leader::on_command(Instant now, NodeId from, const CommandRequest& request) {
-    if (runs_.opened()) commands_.on_request(now, from, request);
+    // The opening runs of a large import take a while, and a kill switch needs none of them.
+    if (runs_.opened() || request.command.kind == CommandKind::kill) {
+        commands_.on_request(now, from, request);
+    }
 }
 
 void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
@@ -96,6 +99,7 @@ void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& quer
 Instant Leader::on_tick(Instant now) {
     if (now >= work_due_) {
         sessions_.on_tick(now);
+        drop_copies_.book_held(now);
         const bool opening = runs_.on_tick(now);
         const bool behind = budgets_.work(now);
         office_.append(now);

@@ -21,9 +21,10 @@ double next_spread(double spread, double cover) {
 }
 
 // A run that gave the least limit may have meant any lower one, so no deposit can lift it.
-Money limit_after(const model::Outcome& outcome, Money transfers) {
+Money limit_after(const model::Outcome& outcome, Money transfers, Money cap) {
     const Money least = Money{} - money_max;
-    return outcome.limit <= least ? least : std::max(least, outcome.limit + transfers);
+    if (outcome.limit <= least) return least;
+    return std::max(least, std::min(outcome.limit + transfers, room_under(cap, outcome)));
 }
 
 bool closings_fit(const AccountBook& book, const model::Outcome& outcome) {
@@ -57,9 +58,8 @@ void Limits::review(Instant now, AccountId id, AccountState& state) {
 void Limits::settle_limit(Instant now, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     auto& run = state.pending_run;
-    const Money limit =
-        std::min(book.cap, run ? limit_after(run->outcome, book.transfers_since_snapshot)
-                               : limit_after(book.outcome, book.transfers_since_run));
+    const Money limit = run ? limit_after(run->outcome, book.transfers_since_snapshot, book.cap)
+                            : limit_after(book.outcome, book.transfers_since_run, book.cap);
     if (run || limit != book.limit) {
         const Money ceiling = limit + (run ? book.unabsorbed_in_snapshot : Money{});
         const bool closings_certified = !run || closings_fit(book, run->outcome);
@@ -150,6 +150,8 @@ Reason Limits::stop_of(AccountId id, const AccountState& state) const {
     const AccountBook& book = office_.books.account(id);
     if (office_.books.halt_of(id) != Halt::none) return Reason::kill_switch;
     if (state.frozen) return Reason::recalled;
+    // Nothing tells how much room a fill in an unknown instrument takes.
+    if (office_.books.held_counts().contains(id)) return Reason::no_headroom;
     if (book.held() <= state.choice.capacity) return Reason::none;
     const Money exposure = state.exposure(book);
     if (exposure > book.limit && state.known_exposure(book) > book.limit) return Reason::deficit;

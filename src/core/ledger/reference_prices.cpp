@@ -23,14 +23,16 @@ constexpr double spread_max = 0.075;
 
 void ReferencePrices::extend(const Reference& reference, std::span<const Price> market,
                              std::vector<ReferencePrice>& moved) {
-    std::vector<InstrumentId> added;
-    quotes_.extend(reference, market, added);
-    if (added.empty()) return;
-    for (const InstrumentId id : added) {
+    const std::size_t count = reference.instruments().size();
+    if (prices_.size() == count) return;
+    reference_ = reference;
+    while (prices_.size() < count) {
+        const auto id = static_cast<InstrumentId>(prices_.size());
         const Contract& contract = reference.contract(id);
         prices_.push_back(market[raw(id)]);
         seen_.push_back(market[raw(id)]);
         traits_.push_back({contract.multiplier, model::staleness(contract)});
+        staleness_max_ = std::max(staleness_max_, traits_.back().staleness);
         if (contract.is_option()) continue;
         underlyings_.push_back({id, price_group_of(id, contract.sector)});
         moved.push_back({.underlying = id, .price = prices_.back()});
@@ -39,6 +41,17 @@ void ReferencePrices::extend(const Reference& reference, std::span<const Price> 
     const auto middle = ranked.begin() + std::ssize(ranked) / 2;
     std::ranges::nth_element(ranked, middle, {}, &Traits::staleness);
     staleness_median_ = middle->staleness;
+}
+
+model::Quote ReferencePrices::quote(InstrumentId id) const {
+    Quoted& last = quoted_[id];
+    if (model::move_between(last.price, prices_[raw(last.underlying)]) > last.band) {
+        const Contract& contract = reference_.contract(id);
+        const Price price = prices_[raw(contract.underlying)];
+        last = {model::quote_for(contract, price), contract.underlying, price,
+                model::quote_band(contract)};
+    }
+    return last.quote;
 }
 
 void ReferencePrices::notice(std::span<const Price> market, std::span<const InstrumentId> changed) {
@@ -80,7 +93,6 @@ std::optional<ReferencePrices::Step> ReferencePrices::rebase(Instant now,
                                                              std::vector<ReferencePrice>& moved) {
     if (!due_ || now - looked_at_ < step_interval_min) return std::nullopt;
     if (hold(now, market)) return Step{};
-    std::vector<InstrumentId> requoted;
     std::size_t count = 0;
     Step step{.against = std::exchange(held_, {}).against};
     for (const auto [id, group] : underlyings_) {
@@ -91,7 +103,6 @@ std::optional<ReferencePrices::Step> ReferencePrices::rebase(Instant now,
         step.largest_move = std::max(step.largest_move, std::min(move, 1.0));
         step.groups |= std::uint64_t{1} << group;
         prices_[raw(id)] = market[raw(id)];
-        quotes_.move(id, prices_[raw(id)], requoted);
         moved.push_back({.underlying = id, .price = prices_[raw(id)]});
     }
     odometer_ += step.largest_move;

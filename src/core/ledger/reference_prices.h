@@ -6,7 +6,9 @@
 // The covers lean the way of the fall meanwhile, or accounts that gain by it would be stopped.
 #pragma once
 
-#include "model/quote_book.h"
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "model/charge.h"
 #include "protocol/budget.h"
 
 namespace headroom::ledger {
@@ -48,7 +50,13 @@ public:
     void list(std::vector<ReferencePrice>& prices) const;
 
     [[nodiscard]] std::span<const Price> all() const { return prices_; }
-    [[nodiscard]] const model::QuoteBook& quotes() const { return quotes_; }
+    // Made when first asked for. A shard needs quotes only for what its accounts have traded, and
+    // quoting every option of a real market takes longer than a new leader has.
+    [[nodiscard]] model::Quote quote(InstrumentId id) const;
+    [[nodiscard]] Money unit_charge(InstrumentId id, Side side, Price price) const {
+        return model::unit_charge(quote(id).of(side), traits(id).multiplier, side, price);
+    }
+    [[nodiscard]] double staleness_max() const { return staleness_max_; }
     [[nodiscard]] const Traits& traits(InstrumentId id) const { return traits_[raw(id)]; }
     [[nodiscard]] double staleness_median() const { return staleness_median_; }
     // The sum of each step's largest move. Between two readings that differ by d, no price has
@@ -69,6 +77,12 @@ private:
         InstrumentId id{};
         std::uint32_t group = 0;
     };
+    struct Quoted {
+        model::Quote quote;
+        InstrumentId underlying{};
+        Price price;
+        double band = -1;
+    };
 
     bool hold(Instant now, std::span<const Price> market);
 
@@ -76,7 +90,9 @@ private:
     std::vector<Price> seen_;  // The market at the last step.
     std::vector<Traits> traits_;
     std::vector<Underlying> underlyings_;
-    model::QuoteBook quotes_;
+    Reference reference_;
+    mutable boost::unordered_flat_map<InstrumentId, Quoted> quoted_;
+    double staleness_max_ = 0;
     double staleness_median_ = 0;
     double odometer_ = 0;
     bool due_ = false;

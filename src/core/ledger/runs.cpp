@@ -1,9 +1,14 @@
 #include "ledger/runs.h"
 
+#include "ledger/outcomes.h"
+
 namespace headroom::ledger {
 namespace {
 
 constexpr std::size_t openings_per_call = 32;
+constexpr std::size_t opened_holdings_per_call = 1000;
+// The leader answers nobody during an opening run, and this many take about half of its timeout.
+constexpr std::size_t opened_holdings_max = 2000;
 constexpr Duration worker_silence_max = 500ms;
 // Several times the longest run and its wait in the worker's queue.
 constexpr Duration run_time_max = 15s;
@@ -19,28 +24,42 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
     model::Portfolio portfolio{.cash = book.cash};
     for (const Position& position : book.positions) {
         const Contract& contract = office_.books.reference().contract(position.instrument);
+        const Price price =
+            prices.empty() ? contract.opening_price : prices[raw(contract.underlying)];
         portfolio.holdings.push_back({.instrument = position.instrument,
                                       .quantity = position.quantity,
-                                      .underlying_price = prices[raw(contract.underlying)],
+                                      .underlying_price = price,
                                       .contract = contract});
     }
     return portfolio;
 }
 
 // The opening run stands for the overnight batch, and is the only one that uses the shared tables.
-void Runs::open(Instant now, AccountId id, std::span<const Price> prices) {
+void Runs::open(Instant now, AccountId id) {
     const Reference& reference = office_.books.reference();
     const AccountBook& book = office_.books.account(id);
     if (!book.opened) {
-        const Account& account = reference.account(id);
-        office_.commit(
-            records::AccountOpened{id, model::opening_cash(reference, account), account.positions});
+        Account account = office_.books.opening_of(id);
+        const Money cash = model::opening_cash(reference, account);
+        std::ranges::sort(account.positions, {}, &Position::instrument);
+        office_.commit(records::AccountOpened{id, cash, account.positions});
+        office_.append_if_large(now);
     }
-    model::Outcome outcome = model::run_from_tables(take_snapshot(id, prices));
-    budgets_.on_run(now, {.account = id,
-                          .run = book.run_started,
-                          .snapshot_wall_ns = office_.host.wall_ns(),
-                          .outcome = std::move(outcome)});
+    if (book.positions.size() > opened_holdings_max) return;  // A worker does its first run.
+    model::Outcome outcome = model::run_from_tables(take_snapshot(id, {}));
+    complete(now, {.account = id,
+                   .run = book.run_started,
+                   .snapshot_wall_ns = office_.host.wall_ns(),
+                   .outcome = std::move(outcome)});
+}
+
+void Runs::complete(Instant now, records::RunCompleted run) {
+    if (!fit_to_record(run.outcome)) {
+        office_.host.log(Severity::alert,
+                         fmt::format("account {} holds too many underlyings, and is stopped",
+                                     office_.books.reference().account(run.account).name));
+    }
+    budgets_.on_run(now, std::move(run));
 }
 
 bool Runs::on_tick(Instant now) {
@@ -53,12 +72,13 @@ bool Runs::on_tick(Instant now) {
             give_up_on(id, job, Progress::slow);
         }
     }
-    std::vector<Price> prices;
-    for (std::size_t left = openings_per_call; left > 0 && !opened(); ++next_to_open_) {
+    std::size_t holdings = 0;
+    for (std::size_t left = openings_per_call;
+         left > 0 && holdings < opened_holdings_per_call && !opened(); ++next_to_open_) {
         const AccountId id = office_.books.account_at(next_to_open_);
         if (office_.books.account(id).run_completed != 0) continue;
-        if (prices.empty()) prices = office_.books.reference().opening_prices();
-        open(now, id, prices);
+        open(now, id);
+        holdings += office_.books.account(id).positions.size();
         --left;
     }
     return !opened();
@@ -99,9 +119,10 @@ std::vector<AccountId> Runs::choose(std::size_t count) {
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountId id = books.account_at(place);
         const AccountState& state = budgets_.state(id);
-        if (state.running || state.pending_run || books.account(id).run_completed == 0) continue;
+        if (state.running || state.pending_run || books.account(id).opened == 0) continue;
         const RunCandidate each = candidate(id, wall_ns);
-        ranked.push_back({policies_.run_priority(each), each.age_s, id});
+        const bool is_first = books.account(id).run_completed == 0;
+        ranked.push_back({is_first ? HUGE_VAL : policies_.run_priority(each), each.age_s, id});
     }
     std::vector<AccountId> chosen;
     while (chosen.size() < count && !ranked.empty()) {
@@ -168,17 +189,25 @@ void Runs::on_reply(Instant now, const RunReply& reply) {
                                          [](const auto& each) { return each.second.request.job; });
     if (found == jobs_.end()) return;
     auto outcome = wire::decode<model::Outcome>(reply.outcome);
-    if (!outcome) return office_.host.reject_frame();
     const AccountId id = found->first;
+    const auto portfolio = wire::decode<model::Portfolio>(found->second.request.portfolio);
+    const Result<> valid =
+        outcome && portfolio ? check_outcome(*portfolio, *outcome) : failure("it is malformed");
+    if (!valid) {
+        office_.host.log(Severity::alert,
+                         fmt::format("a risk worker's result for account {} is refused: {}",
+                                     office_.books.reference().account(id).name, valid.error()));
+        return give_up_on(id, found->second, Progress::lost);
+    }
     const Job job = std::move(found->second);
     jobs_.erase(found);
     budgets_.state(id).running = false;
     office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
-    budgets_.on_run(now, {.account = id,
-                          .run = job.run,
-                          .cpu = std::max(reply.cpu, Duration{1}),
-                          .snapshot_wall_ns = job.wall_ns,
-                          .outcome = std::move(*outcome)});
+    complete(now, {.account = id,
+                   .run = job.run,
+                   .cpu = std::clamp<Duration>(reply.cpu, 1ns, 1h),
+                   .snapshot_wall_ns = job.wall_ns,
+                   .outcome = std::move(*outcome)});
 }
 
 }  // namespace headroom::ledger

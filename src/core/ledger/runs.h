@@ -32,7 +32,9 @@ private:
         Progress progress = Progress::running;
     };
 
-    void open(Instant now, AccountId id, std::span<const Price> prices);
+    void open(Instant now, AccountId id);
+    void complete(Instant now, records::RunCompleted run);
+    // With no prices given, at the opening prices.
     model::Portfolio take_snapshot(AccountId id, std::span<const Price> prices);
     void give_up_on(AccountId id, Job& job, Progress progress);
     [[nodiscard]] std::size_t slots_offered(Instant now, NodeId worker, const WorkerStatus& status);

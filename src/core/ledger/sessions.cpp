@@ -46,6 +46,15 @@ Seat Sessions::seat_for(Instant now, Incarnation incarnation) {
 }
 
 std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetReport& report) {
+    // The books forget reclaimed incarnations in the end, but each knows that it had a seat.
+    if (report.seated != 0 && !office_.books.seat_of(report.incarnation)) {
+        office_.send(from, Invitation{.shard = office_.shard,
+                                      .incarnation = report.incarnation,
+                                      .epoch = office_.epoch,
+                                      .broken_session = report.session,
+                                      .dead = 1});
+        return std::nullopt;
+    }
     if (is_dead(report.incarnation) ||
         (report.sequence != 0 && !office_.books.seat_of(report.incarnation))) {
         invite(from, report.incarnation, report.session);
@@ -60,6 +69,7 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
         session.open = session.owes_everything = true;
         session.reports = session.updates = session.updates_left = 0;
         session.renewed_request = {};
+        session.told = office_.books.founding();
         session.unconfirmed.clear();
     }
     if (!session.open || report.session != session.number || report.sequence != session.reports) {

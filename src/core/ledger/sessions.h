@@ -33,6 +33,7 @@ struct Session {
     Instant lease_until;
     Instant renewed_request;
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
+    Extent told;                         // How much of the reference data its updates have carried.
     std::vector<AccountId> changed_budgets;
     std::vector<ClosingGrant> closings;
 };

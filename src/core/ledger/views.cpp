@@ -3,6 +3,8 @@
 namespace headroom::ledger {
 namespace {
 
+constexpr std::uint32_t additions_per_view = 4096;
+
 void drop_vacant(std::vector<HolderRow>& rows) {
     std::erase_if(rows, [](const HolderRow& row) {
         return row.incarnation == Incarnation{} && row.held == Money{};
@@ -20,6 +22,22 @@ std::vector<HaltRow> halts_of(const Standing& standing) {
     for (const auto& [desk, halt] : standing.desks) add(halt, Scope::desk, 0, desk);
     for (const auto& [gateway, halt] : standing.gateways) add(halt, Scope::gateway, gateway, {});
     return rows;
+}
+
+std::vector<AccountNote> notes_of(const Books& books) {
+    std::map<AccountId, AccountNote> by_account;
+    for (const auto& [id, count] : books.held_counts()) by_account[id].held_fills = count;
+    for (std::size_t place = 0; place < books.size(); ++place) {
+        const AccountId id = books.account_at(place);
+        const AccountBook& book = books.account(id);
+        if (book.cap == money_max) continue;
+        by_account[id].cap = book.cap;
+        by_account[id].margin = margin_of(book.outcome);
+    }
+    std::vector<AccountNote> notes;
+    notes.reserve(by_account.size());
+    for (const auto& [id, note] : by_account) notes.emplace_back(note).account = id;
+    return notes;
 }
 
 }  // namespace
@@ -74,16 +92,19 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .day = books.standing().day,
                    .fills = books.fills(),
                    .runs = books.runs(),
-                   .controls = books.standing().rules.controls,
+                   .controls = books.standing().controls,
+                   .span = books.commands().span,
+                   .extent = books.reference().extent(),
                    .halts = halts_of(books.standing()),
-                   .restricted = books.standing().rules.restricted,
+                   .restricted = books.standing().restricted,
                    .query = query};
-    if (query.with_commands != 0 && query.first_command < books.commands().size()) {
-        view.commands.assign(books.commands().begin() + query.first_command,
-                             books.commands().end());
+    if (query.with_commands != 0) view.commands = books.commands().kept_from(query.first_command);
+    if (query.with_additions != 0) {
+        view.additions = books.reference().since(query.known, additions_per_view);
     }
     if (query.brief != 0) return view;
     view.holders = empty_holders(now);
+    view.notes = notes_of(books);
     const std::int64_t wall_ns = office_.host.wall_ns();
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountRow row = row_of(books.account_at(place), wall_ns);

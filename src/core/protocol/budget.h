@@ -164,6 +164,7 @@ struct BudgetReport {
     std::uint64_t session = 0;  // Ascending.
     std::uint64_t sequence = 0;
     std::uint64_t applied = 0;  // How many of the session's updates.
+    std::uint8_t seated = 0;    // It has had an update from this shard, in any session.
     Instant lease_request;      // If set, the gateway's time of asking for a renewal.
     std::vector<Usage> usage;
     std::vector<ClosingUsage> closings;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/node.h"
@@ -42,6 +43,32 @@ struct Command {
     std::string who;
     std::string why;
     std::int64_t wall_ns = 0;
+    // Set by the shard: its journal has the command in this entry or a later one.
+    std::uint64_t saved_from = 0;
+    // Only in a head: its place in the shard's history, and how many items it imported.
+    std::uint64_t number = 0;
+    std::uint64_t imported = 0;
+};
+
+inline bool is_import(const Command& command) {
+    return command.kind == CommandKind::add_accounts ||
+           command.kind == CommandKind::add_instruments;
+}
+
+// The command without what it imports, which may be megabytes.
+inline Command head_of(Command command, std::uint64_t number) {
+    command.number = number;
+    command.imported =
+        std::exchange(command.accounts, {}).size() + std::exchange(command.instruments, {}).size();
+    return command;
+}
+
+// How much of its history a shard keeps outside its journal, by the commands' numbers.
+struct CommandSpan {
+    std::uint64_t count = 0;
+    std::uint64_t all_from = 0;     // It has the head of every command from here on,
+    std::uint64_t shared_from = 0;  // of each that goes to every shard from here,
+    std::uint64_t ids_from = 0;     // and the ids from here.
 };
 
 inline bool names_one_account(const Command& command) {
@@ -56,6 +83,9 @@ struct CommandRequest {
     Command command;
     // Only with add_accounts: an add_instruments, so that both are saved or neither is.
     std::vector<Command> before;
+    // The sender knows that none of the shard's first so many commands had this id. A shard that
+    // has forgotten later ids can't tell whether it is a repeat, and refuses it.
+    std::uint64_t unused_until = 0;
 };
 
 enum class CommandState : std::uint8_t {
@@ -112,14 +142,23 @@ struct HaltRow {
     friend auto operator<=>(const HaltRow&, const HaltRow&) = default;
 };
 
+// An account with a cap, or with fills that wait for an import. It may not be imported itself.
+struct AccountNote {
+    AccountId account{};
+    std::uint32_t held_fills = 0;
+    Money cap = money_max;
+    Money margin;  // In its latest run.
+};
+
 struct ShardQuery {
     static constexpr MessageType type = 602;
     std::uint32_t shard = 0;
     std::uint8_t with_accounts = 0;
     std::uint8_t with_commands = 0;
     std::uint8_t brief = 0;  // Leave out all that takes a pass over the accounts.
-    std::uint8_t padding = 0;
-    std::uint32_t first_command = 0;  // Leave out so many of the oldest.
+    std::uint8_t with_additions = 0;
+    std::uint64_t first_command = 0;  // Leave out so many of the oldest.
+    Extent known;                     // The additions start here.
 
     friend bool operator==(const ShardQuery&, const ShardQuery&) = default;
 };
@@ -139,7 +178,11 @@ struct ShardView {
     Controls controls;
     std::vector<HolderRow> holders;
     std::vector<AccountRow> accounts;
-    std::vector<Command> commands;  // Oldest first.
+    std::vector<Command> commands;  // The heads that it still keeps, oldest first.
+    CommandSpan span;
+    Additions additions;  // One page. Ask again until it ends at `extent`.
+    Extent extent;
+    std::vector<AccountNote> notes;
     std::vector<HaltRow> halts;
     std::vector<InstrumentId> restricted;
     ShardQuery query;  // What this answers.

@@ -89,6 +89,41 @@ Result<AccountId> Reference::add(Account account) {
     return id;
 }
 
+Account without_positions(const Account& account) {
+    return {.name = account.name,
+            .desk = account.desk,
+            .kind = account.kind,
+            .cancel_on_deficit = account.cancel_on_deficit,
+            .equity = account.equity};
+}
+
+Result<> Reference::add(const Additions& additions) {
+    const auto add_from = [&](const auto& items, std::size_t first, std::size_t next) -> Result<> {
+        if (first > next) return failure("id {} is missing", next);
+        for (std::size_t place = next - first; place < items.size(); ++place) {
+            if (const auto id = add(items[place]); !id) return tl::unexpected(id.error());
+        }
+        return {};
+    };
+    return add_from(additions.instruments, additions.first.instruments, instruments_.size())
+        .and_then([&] {
+            return add_from(additions.accounts, additions.first.accounts, accounts_.size());
+        });
+}
+
+Additions Reference::since(Extent first, std::uint32_t count_max) const {
+    Additions additions{.first = first};
+    for (std::size_t id = first.instruments;
+         id < instruments_.size() && additions.instruments.size() < count_max; ++id) {
+        additions.instruments.push_back(instruments_[id]);
+    }
+    for (std::size_t id = first.accounts;
+         id < accounts_.size() && additions.accounts.size() < count_max; ++id) {
+        additions.accounts.push_back(without_positions(accounts_[id]));
+    }
+    return additions;
+}
+
 std::optional<InstrumentId> Reference::find_instrument(std::string_view symbol) const {
     const auto found = instruments_.find(symbol);
     return found ? std::optional(InstrumentId{*found}) : std::nullopt;

@@ -54,6 +54,28 @@ struct Account {
     std::vector<Position> positions;  // At the opening, one for each instrument.
 };
 
+// How long the two lists are, and so their next free ids.
+struct Extent {
+    std::uint32_t instruments = 0;
+    std::uint32_t accounts = 0;
+
+    friend bool operator==(Extent, Extent) = default;
+};
+
+// A stretch of both lists. The accounts come without their positions.
+struct Additions {
+    Extent first;
+    std::vector<Instrument> instruments;
+    std::vector<Account> accounts;
+
+    [[nodiscard]] Extent end() const {
+        return {first.instruments + static_cast<std::uint32_t>(instruments.size()),
+                first.accounts + static_cast<std::uint32_t>(accounts.size())};
+    }
+};
+
+Account without_positions(const Account& account);
+
 // A ledger's prices, a gateway's board and the messages between them are sized for these.
 inline constexpr std::size_t instruments_max = 1'000'000;
 // An account's opening positions are saved in one journal record.
@@ -66,6 +88,15 @@ public:
     // gives it the opening price. Fails on a repeated name or an impossible contract.
     Result<InstrumentId> add(Instrument instrument);
     Result<AccountId> add(Account account);
+    // Takes those that it doesn't have yet. Fails if they would leave a gap.
+    Result<> add(const Additions& additions);
+
+    [[nodiscard]] Extent extent() const {
+        return {static_cast<std::uint32_t>(instruments_.size()),
+                static_cast<std::uint32_t>(accounts_.size())};
+    }
+    // At most `count_max` of each.
+    [[nodiscard]] Additions since(Extent first, std::uint32_t count_max = UINT32_MAX) const;
 
     [[nodiscard]] const NamedList<Instrument>& instruments() const { return instruments_; }
     [[nodiscard]] const NamedList<Account>& accounts() const { return accounts_; }

@@ -8,13 +8,12 @@
 
 namespace headroom {
 
-// What operators have set, in full.
 struct Rules {
     Controls controls;
     std::uint8_t gateway_killed = 0;
     std::vector<InstrumentId> restricted;
-    std::vector<Instrument> added_instruments;  // Those beyond the files, in order.
-    std::vector<Account> added_accounts;
+    // Those that the session has not carried yet. They end at the last that the shard knows.
+    Additions additions;
 };
 
 }  // namespace headroom

@@ -48,6 +48,13 @@ struct ClosingMoved {
 struct Dropped {
     std::uint32_t exchange = 0;
     std::vector<DropEvent> events;
+    // A fill in an account or instrument that is not imported yet is held. Version 1 left it out,
+    // and its entries must still give the books that its checkpoints have.
+    std::uint8_t holds_fills = 1;
+};
+// Books the first held fills that can now be booked, one for each charge, as fills with no token.
+struct HeldFillsBooked {
+    std::vector<Money> unit_charges;
 };
 // Takes the account's snapshot, and makes the results of its earlier ones stale.
 struct RunStarted {
@@ -77,8 +84,9 @@ struct Sealed {
     std::uint64_t saved_serial = 0;
 };
 
-using ShardRecord = std::variant<AccountOpened, Joined, Granted, Returned, ClosingMoved, Dropped,
-                                 RunStarted, RunCompleted, LimitChanged, GivenUp, Sealed, Command>;
+using ShardRecord =
+    std::variant<AccountOpened, Joined, Granted, Returned, ClosingMoved, Dropped, RunStarted,
+                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

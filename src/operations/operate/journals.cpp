@@ -41,7 +41,8 @@ Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session
 }
 
 Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
-                   const std::function<Result<>(const journal::Entry&)>& visit) {
+                   const std::function<Result<>(const journal::Entry&)>& visit,
+                   const std::function<bool()>& has_enough) {
     runtime::Loop& loop = session.client().loop();
     Alone reader(journal::make_reader(loop, session.file().settings, journal, first));
     Instant deadline = runtime::now() + silence_max;
@@ -52,6 +53,7 @@ Result<> read_from(Session& session, journal::JournalId journal, journal::Index 
         busy = false;
         while (const auto entry = reader.part->next()) {
             if (auto visited = visit(*entry); !visited) return visited;
+            if (has_enough && has_enough()) return {};
             busy = true;
         }
         if (busy) deadline = runtime::now() + silence_max;

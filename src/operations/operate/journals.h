@@ -11,9 +11,11 @@ namespace headroom::operate {
 // Those of incarnations only.
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session);
 
-// Visits at least every entry that was saved before the call. Fails if the keepers fall silent.
+// Visits at least every entry that was saved before the call, unless it has enough sooner. Fails if
+// the keepers fall silent.
 Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
-                   const std::function<Result<>(const journal::Entry&)>& visit);
+                   const std::function<Result<>(const journal::Entry&)>& visit,
+                   const std::function<bool()>& has_enough = {});
 Result<> read_entries(Session& session, journal::JournalId journal,
                       const std::function<Result<>(Bytes)>& visit);
 // Gives each record with its entry's header, and returns the last header.

@@ -161,7 +161,7 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
         command->target >= session.file().count(Role::gateway)) {
         return failure("{} has no gateway {}", session.file().path.string(), command->target);
     }
-    return session.submit({.command = std::move(*command)}, timeout);
+    return session.submit({.command = std::move(*command)}, timeout, request.fields.contains("id"));
 }
 
 Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,

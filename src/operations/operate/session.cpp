@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "csv/reference_files.h"
+#include "operate/journals.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -14,17 +15,6 @@ constexpr Duration ask_again_after = 2ms;
 constexpr Duration stopgap_after = 1s;
 
 ShardQuery brief_query(std::uint32_t shard) { return {.shard = shard, .brief = 1}; }
-
-template <class Item>
-Result<> extend(std::shared_ptr<const Reference>& reference, const std::vector<Item>& items) {
-    auto extended = std::make_shared<Reference>(*reference);
-    for (const Item& item : items) {
-        if (const auto id = extended->add(item); !id)
-            return failure("the reference files are not this cluster's: {}", id.error());
-    }
-    reference = std::move(extended);
-    return {};
-}
 
 }  // namespace
 
@@ -48,31 +38,63 @@ Result<Session> Session::open(const config::ClusterFile& file,
     return Session(file, std::move(*client), std::move(founding));
 }
 
-Result<> Session::learn(std::uint32_t shard, Command command) {
-    Result<> learnt;
-    if (shard == 0 && command.kind == CommandKind::add_accounts)
-        learnt = extend(reference_, command.accounts);
-    if (shard == 0 && command.kind == CommandKind::add_instruments)
-        learnt = extend(reference_, command.instruments);
-    return learnt.map([&] {
-        lists_[shard].ids.insert(command.id);
-        lists_[shard].commands.push_back(std::move(command));
-    });
+Result<> Session::learn(ShardView& view) {
+    lists_[view.shard].add(std::exchange(view.commands, {}), view.span);
+    if (view.shard != 0) return {};
+    controls_ = view.controls;
+    const Additions additions = std::exchange(view.additions, {});
+    if (additions.end() == additions.first) return {};
+    auto extended = std::make_shared<Reference>(*reference_);
+    if (const auto added = extended->add(additions); !added)
+        return failure("the reference files are not this cluster's: {}", added.error());
+    reference_ = std::move(extended);
+    return {};
 }
 
 Result<runtime::Reply<ShardView>> Session::look(ShardQuery query, Duration timeout) {
     query.with_commands = 1;
-    query.first_command = static_cast<std::uint32_t>(lists_[query.shard].commands.size());
-    auto reply = client_.ask<ShardView>(file_.replicas(query.shard), query, timeout,
-                                        [&](const ShardView& view) { return view.query == query; });
-    cut_off_ = !reply;
-    if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
-    for (Command& command : std::exchange(reply->message.commands, {})) {
-        if (auto learnt = learn(query.shard, std::move(command)); !learnt)
-            return tl::unexpected(learnt.error());
+    query.with_additions = query.shard == 0 ? 1 : 0;
+    while (true) {
+        query.first_command = lists_[query.shard].span.count;
+        query.known = reference_->extent();
+        auto reply =
+            client_.ask<ShardView>(file_.replicas(query.shard), query, timeout,
+                                   [&](const ShardView& view) { return view.query == query; });
+        cut_off_ = !reply;
+        if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
+        if (auto learnt = learn(reply->message); !learnt) return tl::unexpected(learnt.error());
+        const Extent known = reference_->extent();
+        if (known == query.known || known == reply->message.extent) return std::move(*reply);
     }
-    if (query.shard == 0) controls_ = reply->message.controls;
-    return std::move(*reply);
+}
+
+Result<> Session::fill_gaps(std::uint32_t shard) {
+    History& list = lists_[shard];
+    if (list.span.all_from == 0) return {};
+    std::uint64_t number = 0;
+    const auto learn_older = [&](const journal::Entry& entry) {
+        return for_each<Command>(
+            entry.bytes, [&](const Command& command) { list.add(head_of(command, number++)); });
+    };
+    return read_from(*this, journal::journal_of_shard(shard), 1, learn_older,
+                     [&] { return number >= list.span.all_from; })
+        .map([&] { list.span.all_from = list.span.shared_from = 0; });
+}
+
+Result<Command> Session::read_in_full(const Command& head) {
+    if (!is_import(head)) return head;
+    std::optional<Command> found;
+    const auto search = [&](const journal::Entry& entry) {
+        return for_each<Command>(entry.bytes, [&](const Command& command) {
+            if (command.id == head.id) found = command;
+        });
+    };
+    const auto read =
+        read_from(*this, journal::journal_of_shard(0), std::max<journal::Index>(head.saved_from, 1),
+                  search, [&] { return found.has_value(); });
+    if (!read) return tl::unexpected(read.error());
+    if (!found) return failure("the journal of shard 0 lacks command {:016x}", head.id);
+    return std::move(*found);
 }
 
 Result<> Session::refresh(Duration timeout) {
@@ -84,6 +106,7 @@ Result<> Session::refresh_every_shard(Duration timeout) {
     for (std::uint32_t shard = shards(); shard-- > 0;) {
         if (auto view = look(brief_query(shard), timeout); !view)
             return tl::unexpected(view.error());
+        if (auto filled = fill_gaps(shard); !filled) return filled;
     }
     return {};
 }
@@ -113,10 +136,18 @@ Result<std::size_t> Session::catch_up(std::uint32_t shard) {
     if (commands_lacking(shard) == 0) return 0;
     if (auto view = look(brief_query(shard), attempt_timeout); !view)
         return tl::unexpected(view.error());
+    if (!lists_[0].lacking_in(lists_[shard])) {
+        if (auto filled = fill_gaps(0); !filled) return tl::unexpected(filled.error());
+    }
     std::size_t copied = 0;
-    for (const Command& command : lists_[0].commands) {
-        if (names_one_account(command) || lists_[shard].ids.contains(command.id)) continue;
-        const auto reply = send({shard, command}, attempt_timeout);
+    for (const Command& command :
+         lists_[0].lacking_in(lists_[shard]).value_or(std::vector<Command>{})) {
+        auto whole = read_in_full(command);
+        if (!whole) return tl::unexpected(whole.error());
+        const auto reply = send({.shard = shard,
+                                 .command = std::move(*whole),
+                                 .unused_until = lists_[shard].span.count},
+                                attempt_timeout);
         if (!reply || reply->state == CommandState::rejected)
             return failure("shard {} did not take command {:016x}", shard, command.id);
         lists_[shard].ids.insert(command.id);
@@ -135,8 +166,43 @@ std::size_t Session::repair() {
 // Asking is repeating the command, which is in order only where the shard already has it.
 bool Session::is_in_force(std::uint32_t shard, const Command& command) {
     if (!names_one_account(command) && !lists_[shard].ids.contains(command.id)) return false;
-    const auto reply = send({shard, command}, attempt_timeout);
+    const auto reply = send({shard, head_of(command, 0)}, attempt_timeout);
     return reply && reply->state == CommandState::in_force;
+}
+
+// A kill waits for no question. If it is a repeat that nobody remembers, it errs on the safe side.
+Result<std::uint64_t> Session::unused_until(const CommandRequest& request, Duration timeout,
+                                            bool may_be_old) {
+    const History& list = lists_[request.shard];
+    const bool kills = request.command.kind == CommandKind::kill;
+    if (!kills) {
+        const auto learnt = look(brief_query(request.shard), timeout).and_then([&](const auto&) {
+            return may_be_old && list.span.ids_from != 0 ? fill_gaps(request.shard) : Result<>{};
+        });
+        if (!learnt) return tl::unexpected(learnt.error());
+    }
+    if (list.ids.contains(request.command.id)) return 0;
+    return kills ? UINT64_MAX : list.span.count;
+}
+
+bool Session::stop_meanwhile(std::uint32_t shard, const Command& kill) {
+    CommandRequest stopgap{.shard = shard, .command = kill, .unused_until = UINT64_MAX};
+    stopgap.command.id = ~kill.id;
+    const auto reply = send(stopgap, attempt_timeout);
+    return reply && reply->state == CommandState::in_force;
+}
+
+// Those that can't take the kill until shard 0's journal has been read and an import copied.
+void Session::stop_laggards(const Command& kill) {
+    if (!refresh(attempt_timeout)) return;
+    for (std::uint32_t shard = 1; shard < shards(); ++shard) {
+        const auto lags = [&] {
+            const auto lacking = lists_[0].lacking_in(lists_[shard]);
+            return !lacking || std::ranges::any_of(*lacking, is_import);
+        };
+        if (lags() && look(brief_query(shard), attempt_timeout) && lags())
+            stop_meanwhile(shard, kill);
+    }
 }
 
 Receipt Session::decide(const CommandRequest& request, Duration timeout) {
@@ -146,12 +212,8 @@ Receipt Session::decide(const CommandRequest& request, Duration timeout) {
     auto decision = send(request, urgent ? std::min(timeout / 2, stopgap_after) : timeout);
     Receipt receipt{.id = command.id};
     while (!decision && urgent && runtime::now() < deadline) {
-        Command stopgap = command;
-        stopgap.id = ~command.id;
         for (std::uint32_t shard = 1; shard < shards(); ++shard) {
-            const auto reply = send({shard, stopgap}, attempt_timeout);
-            if (reply && reply->state == CommandState::in_force)
-                receipt.shards_stopped.insert(shard);
+            if (stop_meanwhile(shard, command)) receipt.shards_stopped.insert(shard);
         }
         decision = send(request, attempt_timeout);
     }
@@ -162,19 +224,26 @@ Receipt Session::decide(const CommandRequest& request, Duration timeout) {
     return receipt;
 }
 
-Receipt Session::submit(CommandRequest request, Duration timeout) {
+Receipt Session::submit(CommandRequest request, Duration timeout, bool may_be_old) {
     const Instant start = runtime::now();
     const Command& command = request.command;
     const bool for_one = names_one_account(command);
     request.shard = for_one ? file_.settings.topology.shard_of(AccountId{command.target}) : 0;
-    Receipt receipt = decide(request, timeout);
+    const auto unused = unused_until(request, timeout, may_be_old);
+    if (!unused && cut_off_) return {.id = command.id};
+    if (!unused)
+        return {.id = command.id, .state = CommandState::rejected, .error = unused.error()};
+    request.unused_until = *unused;
+    Receipt receipt =
+        decide(request, std::max(timeout - (runtime::now() - start), attempt_timeout));
     if (!receipt.state || receipt.state == CommandState::rejected) return receipt;
+    if (command.kind == CommandKind::kill && !for_one) stop_laggards(command);
 
     auto& waiting = receipt.shards_waiting;
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
         if (!for_one || shard == request.shard) waiting.push_back(shard);
     }
-    const auto is_copied = [&](const List& list) { return list.ids.contains(command.id); };
+    const auto is_copied = [&](const History& list) { return list.ids.contains(command.id); };
     while (true) {
         if (!for_one && !std::all_of(lists_.begin(), lists_.end(), is_copied)) repair();
         std::erase_if(waiting, [&](std::uint32_t shard) { return is_in_force(shard, command); });
@@ -187,17 +256,18 @@ Receipt Session::submit(CommandRequest request, Duration timeout) {
 }
 
 std::size_t Session::commands_lacking(std::uint32_t shard) const {
-    return std::count_if(
-        lists_[0].commands.begin(), lists_[0].commands.end(), [&](const Command& command) {
-            return !names_one_account(command) && !lists_[shard].ids.contains(command.id);
-        });
+    // With a gap, it lacks at least as many as shard 0 still lists.
+    const auto lacking = lists_[0].lacking_in(lists_[shard]);
+    if (lacking) return lacking->size();
+    return std::ranges::count_if(lists_[0].heads,
+                                 [](const auto& each) { return !names_one_account(each.second); });
 }
 
 std::vector<const Command*> Session::actions() const {
     std::vector<const Command*> all;
     std::set<std::uint64_t> listed;
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
-        for (const Command& command : lists_[shard].commands) {
+        for (const auto& [number, command] : lists_[shard].heads) {
             const bool superseded = shard != 0 && lists_[0].ids.contains(~command.id);
             if (!superseded && listed.insert(command.id).second) all.push_back(&command);
         }

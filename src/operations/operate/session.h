@@ -8,12 +8,14 @@
 //
 // A kill switch can't wait for shard 0. If that is silent, the others get a stopgap: the same kill
 // under the complement of its id. The real one still follows in order, so an older undo that is
-// copied after the stopgap can't have the last word.
+// copied after the stopgap can't have the last word. A shard that lags so far that shard 0's
+// journal must be read gets a stopgap too.
 #pragma once
 
 #include <set>
 
 #include "cluster/probes.h"
+#include "operate/history.h"
 
 namespace headroom::operate {
 
@@ -37,16 +39,18 @@ public:
     static Result<Session> open(const config::ClusterFile& file,
                                 std::shared_ptr<const Reference> founding = {});
 
-    // Asks a shard's leader, and learns the commands that it has saved since the last time.
+    // Asks a shard's leader, and learns of its latest commands and of new reference data.
     Result<runtime::Reply<ShardView>> look(ShardQuery query, Duration timeout);
     // Brings reference() and controls() up to date.
     Result<> refresh(Duration timeout);
+    // Also learns every command, which takes a pass over the journal of a shard that has had many.
     Result<> refresh_every_shard(Duration timeout);
     Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
                                                Duration timeout);
 
     // Returns once the command is rejected or in force everywhere, or at the timeout.
-    Receipt submit(CommandRequest request, Duration timeout);
+    // `may_be_old` says that the id is the user's, and so may be that of any earlier command.
+    Receipt submit(CommandRequest request, Duration timeout, bool may_be_old = false);
     // Copies to each shard that answers what it lacks of shard 0's list. Gives how many it copied.
     std::size_t repair();
 
@@ -63,14 +67,15 @@ public:
     [[nodiscard]] std::size_t commands_lacking(std::uint32_t shard) const;
 
 private:
-    struct List {
-        std::vector<Command> commands;
-        std::set<std::uint64_t> ids;
-    };
-
     Session(const config::ClusterFile& file, runtime::Client client,
             std::shared_ptr<const Reference> founding);
-    Result<> learn(std::uint32_t shard, Command command);
+    Result<> learn(ShardView& view);
+    Result<> fill_gaps(std::uint32_t shard);
+    Result<Command> read_in_full(const Command& head);
+    Result<std::uint64_t> unused_until(const CommandRequest& request, Duration timeout,
+                                       bool may_be_old);
+    bool stop_meanwhile(std::uint32_t shard, const Command& kill);
+    void stop_laggards(const Command& kill);
     std::optional<CommandReply> send(const CommandRequest& request, Duration timeout);
     Result<std::size_t> catch_up(std::uint32_t shard);
     Receipt decide(const CommandRequest& request, Duration timeout);
@@ -80,7 +85,7 @@ private:
     runtime::Client client_;
     std::shared_ptr<const Reference> reference_;
     Controls controls_;
-    std::vector<List> lists_;  // By shard.
+    std::vector<History> lists_;  // By shard.
     bool cut_off_ = false;
 };
 

@@ -129,16 +129,16 @@ std::string describe(const Command& command, const Reference& reference) {
             return fmt::format("deposit {} to {}", money_text(command.amount), account);
         case CommandKind::cap_limit:
             if (command.amount == money_max) return "lift the cap of " + account;
-            return fmt::format("cap the limit of {} at {}", account, money_text(command.amount));
+            return fmt::format("cap {} at {}", account, money_text(command.amount));
         case CommandKind::restrict:
             return (command.flag != 0 ? "restrict " : "unrestrict ") +
                    symbol_of(reference, InstrumentId{command.target});
         case CommandKind::set_controls:
             return "set " + describe(command.controls);
         case CommandKind::add_accounts:
-            return fmt::format("import accounts: {}, from {} on", command.accounts.size(), account);
+            return fmt::format("import accounts: {}, from {} on", command.imported, account);
         case CommandKind::add_instruments:
-            return fmt::format("import instruments: {}, from {} on", command.instruments.size(),
+            return fmt::format("import instruments: {}, from {} on", command.imported,
                                symbol_of(reference, InstrumentId{command.target}));
         case CommandKind::close_day:
             return "close the day";
@@ -166,16 +166,35 @@ std::string describe(const Receipt& receipt) {
                        fmt::join(receipt.shards_waiting, ", "));
 }
 
-std::string describe(const AccountDetail& detail, const Reference& reference) {
+std::string describe(const AccountNote& note, const Reference& reference) {
+    const std::string name = account_name(reference, note.account);
+    std::string text;
+    if (note.cap != money_max) {
+        text += fmt::format("capped      {} at {}, of which margin takes {}\n", name,
+                            money_text(note.cap), money_text(note.margin));
+    }
+    if (note.held_fills != 0) {
+        text += fmt::format("blocked     {}, until an import lets its held fills be booked: {}\n",
+                            name, note.held_fills);
+    }
+    return text;
+}
+
+std::string describe(const AccountDetail& detail, const AccountNote& note,
+                     const Reference& reference) {
     const AccountRow& row = detail.row;
     const Account& account = reference.account(row.account);
-    const auto flags = flags_of(row);
+    auto flags = flags_of(row);
+    if (note.held_fills != 0) flags.emplace_back("blocked by fills that wait for an import");
     std::string text =
         fmt::format("account   {} on desk {}: {}\n", account.name, account.desk,
                     flags.empty() ? "trading" : fmt::format("{}", fmt::join(flags, ", ")));
-    const auto line = [&](std::string_view name, Money amount, const std::string& note) {
-        text += fmt::format("{:<9} {:>18}  {}\n", name, money_text(amount), note);
+    const auto line = [&](std::string_view name, Money amount, const std::string& about) {
+        text += fmt::format("{:<9} {:>18}  {}\n", name, money_text(amount), about);
     };
+    if (note.cap != money_max)
+        line("cap", note.cap,
+             fmt::format("on margin and exposure; margin takes {}", money_text(note.margin)));
     line("limit", row.limit, fmt::format("from a run {:.1f} s old", seconds_in(row.run_age)));
     line("capacity", row.capacity, "may be leased at present prices");
     line("held", row.held, fmt::format("all budgets; good for a move of {:.1f}%", row.cover * 100));

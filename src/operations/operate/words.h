@@ -30,6 +30,8 @@ std::string describe(const Receipt& receipt);
 // The name, number or nothing that a request gives as its `target`.
 std::string target_of(const HaltRow& halt, const Reference& reference);
 // Several lines: the limit, the run's age, the exposure, the holders and the positions.
-std::string describe(const AccountDetail& detail, const Reference& reference);
+std::string describe(const AccountNote& note, const Reference& reference);
+std::string describe(const AccountDetail& detail, const AccountNote& note,
+                     const Reference& reference);
 
 }  // namespace headroom::operate

@@ -90,14 +90,15 @@ void tell(Visitor&& visit) {
     visit(Granted{a, 1, Money{200}});
     visit(Returned{a, 0, Money{50}});
     visit(ClosingMoved{{a, call, Side::sell}, live, 9, 1});
-    visit(Dropped{1, {event(DropKind::fill, live, 1, 10), event(DropKind::fill, live, 3, 0)}});
+    visit(Dropped{1, {event(DropKind::fill, live, 1, 10), event(DropKind::fill, live, 3, 0)}, 0});
     visit(RunStarted{a});
     visit(GivenUp{dead});
     visit(Sealed{dead, 17});
     visit(Dropped{0,
                   {event(DropKind::fill, dead, 1, 5), event(DropKind::resting, dead, 0, 6),
-                   event(DropKind::login_closed, dead, 0, 0)}});
-    visit(Dropped{1, {event(DropKind::login_closed, dead, 0, 0)}});
+                   event(DropKind::login_closed, dead, 0, 0)},
+                  0});
+    visit(Dropped{1, {event(DropKind::login_closed, dead, 0, 0)}, 0});
 }
 
 }  // namespace headroom::ledger::story

@@ -103,9 +103,15 @@ bool Books::restore_v1(Bytes bytes) {
     for (const auto& each : old.holders) state.holders.push_back(upgrade(each));
     for (const auto& each : old.reclaimed) state.reclaimed.push_back(Incarnation{each});
     for (const auto& each : old.cursors) state.cursors.push_back(upgrade(each));
-    state.commands = upgrade(old.commands);
-    for (const Command& command : state.commands) apply_standing(command);
+    for (const auto& each : old.commands) {
+        const Command command = upgrade(each);
+        state.commands.add(command);
+        apply_standing(command);
+    }
     state_ = std::move(state);
+    std::erase_if(unopened_, [&](const auto& each) {
+        return !owns(each.first) || account(each.first).opened != 0;
+    });
     return true;
 }
 

@@ -114,7 +114,7 @@ static records::ClosingMoved upgrade(const ClosingMoved& old) {
 }
 
 static records::Dropped upgrade(const Dropped& old) {
-    return {.exchange = old.exchange, .events = upgrade(old.events)};
+    return {.exchange = old.exchange, .events = upgrade(old.events), .holds_fills = 0};
 }
 
 static records::RunStarted upgrade(const RunStarted& old) { return {AccountId{old.account}}; }

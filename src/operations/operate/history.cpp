@@ -1,0 +1,34 @@
+#include "operate/history.h"
+
+namespace headroom::operate {
+
+void History::add(Command head) {
+    ids.insert(head.id);
+    heads[head.number] = std::move(head);
+}
+
+void History::add(std::vector<Command> newer, const CommandSpan& kept) {
+    for (Command& head : newer) add(std::move(head));
+    if (kept.all_from > span.count) span.all_from = kept.all_from;
+    if (kept.shared_from > span.count) span.shared_from = kept.shared_from;
+    span.count = std::max(span.count, kept.count);
+    span.ids_from = std::max(span.ids_from, kept.ids_from);
+}
+
+std::optional<std::vector<Command>> History::lacking_in(const History& other) const {
+    std::vector<Command> lacking;
+    bool met = false;
+    for (auto each = heads.rbegin(); each != heads.rend() && each->first >= span.shared_from;
+         ++each) {
+        const Command& head = each->second;
+        if (names_one_account(head)) continue;
+        met = other.ids.contains(head.id);
+        if (met) break;
+        lacking.push_back(head);
+    }
+    if (!met && span.shared_from != 0) return std::nullopt;
+    std::ranges::reverse(lacking);
+    return lacking;
+}
+
+}  // namespace headroom::operate

@@ -1,0 +1,25 @@
+// What a tool has learnt of one shard's commands.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/operator.h"
+
+namespace headroom::operate {
+
+struct History {
+    std::map<std::uint64_t, Command> heads;  // By number.
+    std::set<std::uint64_t> ids;
+    // As the shard's, but its two first marks say from where on this has no gaps.
+    CommandSpan span;
+
+    void add(Command head);
+    // Takes the answer to a query for the commands from span.count on.
+    void add(std::vector<Command> newer, const CommandSpan& kept);
+    // The commands for every shard that come after the last one that `other` has, oldest first.
+    // Empty if a gap may hide some of them.
+    [[nodiscard]] std::optional<std::vector<Command>> lacking_in(const History& other) const;
+};
+
+}  // namespace headroom::operate
