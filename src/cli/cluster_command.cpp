@@ -66,6 +66,7 @@ Result<int> print_firm(const config::ClusterFile& file) {
 
 // A file that was named but is missing is more likely a typing mistake than a wish for a sample.
 Result<int> run_up(const Arguments& arguments) {
+    std::signal(SIGPIPE, SIG_IGN);
     const Result<> exists =
         arguments.file.empty() ? create_if_missing(default_cluster_file) : Result<>{};
     auto file = exists.and_then([&] { return config::load(arguments.path()); });

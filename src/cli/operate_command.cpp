@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "client/names.h"
+#include "config/terms.h"
 #include "console/tokens.h"
 #include "operate/archive.h"
 #include "operate/explain.h"
@@ -53,6 +54,12 @@ int print(const std::string& text) {
     return 0;
 }
 
+bool is_plain_stop(const std::string& command, const Arguments& arguments) {
+    const auto scope = arguments.fields.find("scope");
+    return command == "close-day" ||
+           (command == "kill" && scope != arguments.fields.end() && scope->second != "account");
+}
+
 // Adds subcommands that talk to a cluster. They share one Arguments, as only one of them runs.
 class Builder {
 public:
@@ -62,10 +69,18 @@ public:
 
     CLI::App& add(const std::string& name, const std::string& help, const Run& run,
                   CLI::App* parent = nullptr) {
-        const auto action = [arguments = arguments_, run] {
+        const auto action = [arguments = arguments_, run, name] {
             return config::load(arguments->cluster)
-                .and_then([](const config::ClusterFile& file) { return Session::open(file); })
-                .and_then([&](Session session) { return run(session, *arguments); });
+                .and_then([&](config::ClusterFile file) {
+                    // An edited reference file must not stand in the way of a stop that uses no id.
+                    if (is_plain_stop(name, *arguments)) file.reference_digests.emplace();
+                    return Session::open(file);
+                })
+                .and_then([&](Session session) {
+                    return config::check_welcome(session.file(), session.client()).and_then([&] {
+                        return run(session, *arguments);
+                    });
+                });
         };
         CLI::App& command = parent != nullptr ? commands_.add(*parent, name, help, action)
                                               : commands_.add(name, help, action);

@@ -1,8 +1,13 @@
 // The commands, as a user runs them.
+#include <fcntl.h>
+
 #include "cluster/children.h"
 #include "cluster/node_lock.h"
 #include "cluster/rig.h"
 #include "config/files.h"
+#include "disk/lock.h"
+#include "headroom/gateway.h"
+#include "runtime/socket.h"
 
 namespace headroom::cluster {
 namespace {
@@ -92,6 +97,110 @@ TEST_F(Commands, ANodeWhoseFilesMustBeSmallerThanAPipeStillJoins) {
     ASSERT_THAT(run("up --except risk:1"), succeeds());
     ASSERT_THAT(run_shell(R"(ulimit -f 1000; exec "$0" up --only risk:1)"), succeeds());
     EXPECT_TRUE(eventually([&] { return run("status").ends_with("status 0"); })) << run("status");
+}
+
+// The test stands in for a dead process whose files the kernel has yet to free.
+TEST_F(Commands, UpOutwaitsThePortRingAndDiskOfAKilledNode) {
+    const std::string up = "up --only gateway:0,keeper:0";
+    ASSERT_THAT(run(up), succeeds());
+    const auto lock = [](const config::Path& path) {
+        Descriptor held(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+        EXPECT_TRUE(disk::lock_as_successor(held.get())) << path;
+        return held;
+    };
+    const std::vector<std::function<Descriptor()>> holds{
+        [&] {
+            return must(runtime::listen_on(file().address({Role::gateway, 0})));
+        },
+        [&] { return lock(file().gateway_ring_folder(0) / "ring"); },
+        [&] { return lock(file().disk_folder("keeper:0")); }};
+    for (const auto& hold : holds) {
+        ASSERT_THAT(run("down"), succeeds());
+        const std::jthread kernel([held = hold()]() mutable {
+            std::this_thread::sleep_for(1600ms);
+            held = {};
+        });
+        EXPECT_THAT(run(up), succeeds());
+        EXPECT_TRUE(LockHolder::find(file().lock_file("keeper:0")));
+    }
+}
+
+TEST_F(Commands, EtcdIgnoresTheEnvironmentsOptions) {
+    ASSERT_THAT(run_shell(R"(ETCD_NAME=x ETCD_DATA_DIR=y ETCD_ELECTION_TIMEOUT=1 exec "$0" up)"),
+                succeeds());
+    EXPECT_THAT(run("status"), HasSubstr("nodes registered"));
+}
+
+TEST_F(Commands, UpFailsWhileEtcdCrashes) {
+    must(config::replace_file(folder_ / "bin/etcd", "#!/bin/sh\necho out of order; exit 1\n",
+                              config::Readers::owner));
+    permissions(folder_ / "bin/etcd", std::filesystem::perms::owner_all);
+    for (const std::string nodes : {"", "--only etcd:1"}) {
+        EXPECT_THAT(run_shell(R"(PATH="$PWD/bin:$PATH" exec "$0" up )" + nodes),
+                    testing::AllOf(HasSubstr("out of order"), testing::EndsWith("status 1")));
+    }
+}
+
+TEST_F(Commands, ANodeWithOtherSettingsIsRefusedByName) {
+    ASSERT_THAT(run("up --except gateway:1,risk:1"), succeeds());
+    config::ClusterFile other = file();
+    other.settings.additions_max = 7;
+    must(config::save(other, home_ / "other.toml"));
+    EXPECT_THAT(run("up --only gateway:1 --timeout 5 other.toml"),
+                testing::AllOf(HasSubstr("additions_max is 4096 there and 7 here"),
+                               testing::EndsWith("status 1")));
+
+    // Started by hand, it runs, but alone.
+    const Child worker = must(Child::start(
+        {{own_program().parent_path() / "headroom", "node", "risk:1", home_ / "other.toml"},
+         folder_ / "worker.log"}));
+    const auto comes_to_say = [](const config::Path& log, std::string_view text) {
+        return eventually(
+            [&] { return must(config::read_file(log)).find(text) != std::string::npos; });
+    };
+    EXPECT_TRUE(comes_to_say(folder_ / "worker.log", "is 4096 there and 7 here"));
+    EXPECT_TRUE(comes_to_say(file().log_file("ledger:0"),
+                             "risk:1 is set up otherwise: additions_max is 7 there"));
+    EXPECT_THAT(run("status"), testing::ContainsRegex("risk:1 .* refuses .* additions_max is 7"));
+}
+
+// As on another machine, which has the secret and its own copy of the files, but no pins.
+TEST_F(Commands, ResortedAccountsReachNobodyButStillStopTheFirm) {
+    ASSERT_THAT(run("up --except gateway:1"), succeeds());
+    config::ClusterFile other = file();
+    other.secret_file = other.secret_path();
+    other.data_folder = home_ / "elsewhere";
+    other.ring_folder = home_ / "rings";
+    other.reference_folder = home_ / "resorted";
+    must(config::save(other, home_ / "other.toml"));
+    ASSERT_THAT(run_shell("cp -r reference resorted; cd reference; { head -1 accounts.csv; "
+                          "tail -n +2 accounts.csv | sort -r; } > ../resorted/accounts.csv"),
+                succeeds());
+    const auto names_the_file = HasSubstr("the digest of reference file accounts.csv is");
+
+    // If the cluster is slow to answer, the gateway starts, and is refused later.
+    std::string error;
+    eventually([&] {
+        try {
+            const Gateway gateway({.cluster_file = home_ / "other.toml", .index = 1});
+            EXPECT_FALSE(gateway.wait_until_ready(2s));
+        } catch (const std::runtime_error& refusal) {
+            error = refusal.what();
+        }
+        return !error.empty();
+    });
+    EXPECT_THAT(error, names_the_file);
+    EXPECT_THAT(run("deposit A001 5 --why test --timeout 2 --cluster other.toml"),
+                testing::AllOf(names_the_file, testing::EndsWith("status 1")));
+    EXPECT_THAT(run("actions"), testing::Not(HasSubstr("deposit")));
+    EXPECT_THAT(run("kill firm --why test --cluster other.toml"), succeeds());
+}
+
+TEST_F(Commands, StatusFailsWhenAShardHasNoLeader) {
+    ASSERT_THAT(run("up"), succeeds());
+    ASSERT_THAT(run("down --only ledger"), succeeds());
+    EXPECT_THAT(run("status"),
+                testing::AllOf(HasSubstr("0      none"), testing::EndsWith("status 3")));
 }
 
 TEST_F(Commands, EachHostStartsOnlyItsOwnNodes) {

@@ -4,6 +4,7 @@
 
 #include "config/files.h"
 #include "config/secrets.h"
+#include "config/terms.h"
 #include "support/results.h"
 #include "support/temporary_folder.h"
 
@@ -104,13 +105,35 @@ TEST_F(Founding, SeveralHostsNeverMakeTheirOwnSecret) {
                 HasSubstr("headroom init"));
 }
 
-TEST_F(Founding, NodesWithOtherLeasesHaveOtherTerms) {
-    ASSERT_EQ(founding_error(), "no error");
-    const auto terms = [&](const std::string& text) {
-        return must(loop_options(loaded(text), {})).terms;
+TEST_F(Founding, NodesCompareWhatTheyRelyOnButNotWhatMayGrow) {
+    const runtime::Terms usual = node_terms(loaded());
+    const auto unlike = [&](const std::string& text) {
+        return runtime::differences(usual, node_terms(loaded(text)));
     };
-    EXPECT_NE(terms(""), terms("settings.lease_term = '2s'"));
-    EXPECT_EQ(terms(""), terms("topology.keepers = 4"));
+    EXPECT_EQ(unlike("settings.lease_term = '2s'"), "lease_term is 2s there and 1s here");
+    for (const std::string line :
+         {"settings.lease_margin = '60ms'", "settings.lease_renewal = '90ms'",
+          "settings.unsaved_age_max = '2s'", "settings.price_threshold = 0.021",
+          "settings.additions_max = 7", "topology.shards = 2", "topology.ledgers = 4",
+          "topology.exchanges = 1", "topology.ledger_keepers = 4\ntopology.keepers = 4"}) {
+        const std::size_t key = line.find('.') + 1;
+        EXPECT_THAT(unlike(line), testing::StartsWith(line.substr(key, line.find(' ') - key)));
+    }
+    EXPECT_EQ(unlike("[topology]\nkeepers = 4\ngateways = 9\nrisk_workers = 5\nconsoles = 0"), "");
+
+    write("reference/accounts.csv", "abc");
+    // BLAKE2b-512 of "abc" begins so.
+    EXPECT_THAT(unlike(""), HasSubstr("accounts.csv is ba80a53f981c4d0d there"));
+    EXPECT_THAT(runtime::differences(usual, tool_terms(loaded())), HasSubstr("accounts.csv"));
+}
+
+TEST_F(Founding, ARunningNodeKeepsTheTermsOfTheFilesThatItRead) {
+    ClusterFile file = loaded();
+    must(found(file));
+    const runtime::Terms before = tool_terms(file);
+    write("reference/accounts.csv", "edited");
+    EXPECT_EQ(tool_terms(file), before);
+    EXPECT_THAT(error_of(check_reference(file)), HasSubstr("are not those"));
 }
 
 TEST_F(Founding, RefusesAnExposedOrShortSecret) {

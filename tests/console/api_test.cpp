@@ -25,13 +25,12 @@ using testing::HasSubstr;
 
 class Console : public testing::Test {
 protected:
-    void start(std::uint32_t accounts) {
+    void start(std::uint32_t accounts, config::ClusterFile file = {.etcd_members = 0}) {
         std::signal(SIGPIPE, SIG_IGN);
         Reference reference = cluster::sample_reference(accounts - 1);
         must(reference.add(Account{
             .name = "<img src=x onerror=alert(1)>/é", .desk = R"(<b>"a\)", .equity = {1'000'000}}));
         must(csv::write_reference(reference, folder_ / "reference"));
-        config::ClusterFile file{.etcd_members = 0};
         file.settings.tick = 2ms;
         cluster_ = must(cluster::LocalCluster::create(file, folder_.path()));
         must(cluster_->start_all());
@@ -83,6 +82,71 @@ protected:
     support::TemporaryFolder folder_;
     std::unique_ptr<cluster::LocalCluster> cluster_;
 };
+
+TEST_F(Console, FindsALedgerThatHasMovedToAnotherHost) {
+    config::ClusterFile file{.etcd_members = 1};
+    file.settings.topology.ledgers = 1;
+    start(25, file);
+    must(config::save(cluster_->file(), folder_ / "stale.toml"));
+    config::ClusterFile moved = cluster_->file();
+    moved.placements["ledger:0"].host = "127.0.0.2";
+    must(cluster_->kill("ledger:0"));
+    must(config::save(moved, moved.path));
+    must(cluster_->start("ledger:0"));
+
+    EXPECT_EQ(std::system(fmt::format("'{}' restrict ACME --why test --timeout 30 --cluster '{}'",
+                                      PROGRAM, (folder_ / "stale.toml").string())
+                              .c_str()),
+              0);
+    ASSERT_TRUE(eventually([&] { return !read("actions")["actions"].empty(); }));
+    must(cluster_->wait_gateways_ready(60s));
+    // What the console has learnt does not go with the directory.
+    must(cluster_->kill("etcd:0"));
+    EXPECT_EQ(post("kill", {{"scope", "account"}, {"target", "A002"}}).status, 200);
+    EXPECT_EQ(read("accounts/A002")["flags"], json::array({"killed"}));
+}
+
+TEST_F(Console, LeavesOutMetricsThatASilentShardWouldAddTo) {
+    config::ClusterFile file{.etcd_members = 0};
+    file.settings.topology.shards = 2;
+    file.settings.topology.ledgers = 6;  // So the shards have no node in common.
+    start(26, file);
+    const auto sums = {"\nheadroom_oldest_run_seconds ", "\nheadroom_kill_switches ",
+                       "\nheadroom_budget_held{", "\nheadroom_exposure{desk=\"equities\"}",
+                       "\nheadroom_shard_commands_lacking{"};
+    for (const char* sum : sums) {
+        EXPECT_TRUE(eventually([&] { return get("/metrics").body.find(sum) != std::string::npos; }))
+            << sum;
+    }
+    for (const char* node : {"ledger:0", "ledger:1", "ledger:2"}) must(cluster_->kill(node));
+    std::string text;
+    ASSERT_TRUE(eventually([&] {
+        text = get("/metrics").body;
+        return text.find("shard_open{shard=\"0\"} 0\nheadroom_shard_open{shard=\"1\"} 1") !=
+               std::string::npos;
+    }));
+    for (const char* sum : sums) EXPECT_THAT(text, testing::Not(HasSubstr(sum)));
+    EXPECT_THAT(text, HasSubstr("\nheadroom_accounts{desk=\"<b>"))
+        << "its one account is on shard 1";
+}
+
+TEST_F(Console, InvitesABodyThatItWillTakeAndReadsASchemeInAnyCase) {
+    start(25);
+    const std::string body = R"({"scope": "firm", "who": "desk", "why": "a drill"})";
+    const auto head = [&](std::size_t length) {
+        return fmt::format(
+            "POST /api/v1/commands/kill HTTP/1.1\r\nAuthorization: bEARER  {}\r\n"
+            "Expect: 100-Continue\r\nContent-Length: {}\r\n\r\n",
+            token(Access::operate), length);
+    };
+    const Descriptor socket = send_raw(head(body.size()));
+    std::string interim(25, '\0');
+    ASSERT_EQ(recv(socket.get(), interim.data(), interim.size(), MSG_WAITALL), 25);
+    EXPECT_EQ(interim, "HTTP/1.1 100 Continue\r\n\r\n");
+    send(socket.get(), body.data(), body.size(), MSG_NOSIGNAL);
+    EXPECT_EQ(status_line(socket), "HTTP/1.1 200");
+    EXPECT_EQ(status_line(send_raw(head(body_bytes_max + 1))), "HTTP/1.1 413");
+}
 
 TEST_F(Console, ReadingNeedsATokenAndActingNeedsTheOperators) {
     start(25);

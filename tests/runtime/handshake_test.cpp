@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include "runtime/client.h"
 #include "runtime/connection.h"
+#include "runtime/ping.h"
 #include "runtime/rig.h"
 
 namespace headroom::runtime {
@@ -10,6 +12,7 @@ namespace {
 using support::error_of;
 using support::must;
 using testing::HasSubstr;
+using testing::Not;
 
 struct Pair {
     Identity dialler{left_id, 1, Secret{7}};
@@ -34,12 +37,28 @@ TEST(Handshake, RefusesAnotherSecret) {
     EXPECT_THAT(error_of(pair.shake()), HasSubstr("does not hold this cluster's secret"));
 }
 
-TEST(Handshake, RefusesOtherTermsButNotFromATool) {
-    Pair node, tool;
-    node.dialler.terms = tool.dialler.terms = 9;
-    tool.dialler.node = {Role::tool, 5};
-    EXPECT_THAT(error_of(node.shake()), HasSubstr("other lease"));
-    must(tool.shake());
+TEST(Handshake, BothSidesNameTheTermsThatDiffer) {
+    Pair pair;
+    pair.dialler.terms = {{"lease", "2s"}, {"room", "9"}, {"shards", "3"}};
+    pair.acceptor.terms = {{"lease", "1s"}, {"room", "8"}, {"shards", "3"}};
+    Handshake first(pair.dialler, right_id, pair.forth), second(pair.acceptor, {}, pair.back);
+    must(second.advance(pair.forth, pair.back));
+    const Bytes told = pair.back.bytes();
+    EXPECT_THAT(std::string(told.begin(), told.end()), Not(HasSubstr("lease")));
+    EXPECT_EQ(
+        error_of(first.advance(pair.back, pair.forth)),
+        "keeper:0 is set up otherwise: lease is 1s there and 2s here; room is 8 there and 9 here");
+    EXPECT_EQ(
+        error_of(second.advance(pair.forth, pair.back)),
+        "ledger:0 is set up otherwise: lease is 2s there and 1s here; room is 9 there and 8 here");
+    EXPECT_FALSE(first.done() || second.done());
+}
+
+TEST(Handshake, ATermThatOnlyOneSideReliesOnMayBeAnything) {
+    Pair pair;
+    pair.dialler.terms = {{"shards", "3"}};
+    pair.acceptor.terms = {{"lease", "1s"}, {"shards", "3"}};
+    must(pair.shake());
 }
 
 TEST(Handshake, RefusesTheWrongNode) {
@@ -48,9 +67,10 @@ TEST(Handshake, RefusesTheWrongNode) {
 
 TEST(Handshake, RefusesAnotherVersion) {
     Pair pair;
-    pair.forth.append(bytes_of(Hello{.version = 99, .from = left_id, .to = right_id}));
+    pair.forth.append(bytes_of(Hello{.version = 1, .from = left_id, .to = right_id}));
     EXPECT_THAT(error_of(Handshake(pair.acceptor, {}, pair.back).advance(pair.forth, pair.back)),
-                HasSubstr("version 99"));
+                HasSubstr("ledger:0 speaks version 1 of the protocol"));
+    EXPECT_EQ(pair.back.size(), sizeof(Hello)) << "so that the old node can name the cause too";
 }
 
 TEST(Handshake, AProofHoldsForOneConnectionAndOneSide) {
@@ -60,12 +80,26 @@ TEST(Handshake, AProofHoldsForOneConnectionAndOneSide) {
     repeated.append(pair.forth.bytes());
     must(second.advance(pair.forth, pair.back));
     ByteQueue reflected, ignored;
-    reflected.append(pair.back.bytes().last(32));
+    reflected.append(pair.back.bytes().subspan(sizeof(Hello)));
     EXPECT_FALSE(second.advance(reflected, ignored));
 
     must(first.advance(pair.back, pair.forth));
     repeated.append(pair.forth.bytes());
     EXPECT_FALSE(Handshake(pair.acceptor, {}, ignored).advance(repeated, ignored));
+}
+
+TEST(Handshake, NamesTheFirstVersionWhenItHangsUpWithoutAWord) {
+    const Rig rig;
+    const Descriptor listener = must(listen_on(rig.right_port.address()));
+    Client client = must(Client::open(rig.options({Role::tool})));
+    EXPECT_TRUE(support::eventually([&] {
+        client.ask<Pong>({right_id}, Ping{}, 20ms);
+        if (const Descriptor call = accept_from(listener.get())) {
+            Hello hello;
+            recv(call.get(), &hello, sizeof hello, 0);
+        }
+        return client.loop().refusal(right_id).find("speaks version 1") != std::string::npos;
+    }));
 }
 
 // A connection to the right-hand node that the test drives byte by byte.

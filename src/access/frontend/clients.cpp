@@ -1,11 +1,10 @@
 #include "frontend/clients.h"
 
-#include <toml++/toml.h>
-
 #include <algorithm>
 
 #include "config/files.h"
 #include "config/secrets.h"
+#include "config/toml_text.h"
 
 namespace headroom::frontend {
 namespace {
@@ -62,14 +61,10 @@ Result<Credentials> read_client(const toml::table& table) {
 }  // namespace
 
 Result<std::vector<Credentials>> parse_clients(std::string_view text, const std::string& source) {
-    toml::table root;
-    try {
-        root = toml::parse(text);
-    } catch (const toml::parse_error& error) {
-        return failure("{}:{}: {}", source, error.source().begin.line, error.description());
-    }
+    const auto root = config::parse_toml(text, source);
+    if (!root) return tl::unexpected(root.error());
     std::vector<Credentials> clients;
-    for (const auto& [key, value] : root) {
+    for (const auto& [key, value] : *root) {
         const auto line = value.source().begin.line;
         if (key == "version" && value.value<int>() == 1) continue;
         if (key != "client" || !value.is_array_of_tables()) {

@@ -6,6 +6,8 @@
 #include <stdexcept>
 #include <thread>
 
+#include "config/founding.h"
+#include "config/terms.h"
 #include "csv/reference_files.h"
 #include "directory/member.h"
 #include "gateway/core.h"
@@ -41,6 +43,9 @@ config::ClusterFile load_for(const GatewayOptions& options) {
         throw std::runtime_error(
             fmt::format("{} has no gateway {}", options.cluster_file, options.index));
     }
+    const auto fits =
+        config::check_reference(file).and_then([&] { return config::check_welcome(file); });
+    if (!fits) throw std::runtime_error(fits.error());
     return file;
 }
 

@@ -1,11 +1,12 @@
 #include "library/ring_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
+
+#include "disk/lock.h"
 
 namespace headroom::library {
 
@@ -22,7 +23,7 @@ Result<RingFile> RingFile::open(const std::filesystem::path& folder, std::uint32
         return failure("can't open {}: {}", path, last_error());
     }
     if (status.st_uid != geteuid()) return failure("{} belongs to another user", path);
-    if (flock(number, LOCK_EX | LOCK_NB) != 0) {
+    if (!disk::lock_as_successor(number)) {
         return failure("{} is in use: this gateway is running already", path);
     }
     const auto named = [&](const std::string& cause) { return fmt::format("{}: {}", path, cause); };

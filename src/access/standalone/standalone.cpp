@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "directory/locator.h"
 #include "fix/service.h"
 #include "frontend/binary_service.h"
 #include "frontend/server.h"
@@ -91,9 +92,8 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     const Descriptor stop = runtime::catch_stop_signals();
     const auto clients = frontend::load_clients(file.clients_path());
     if (!clients) return tl::unexpected(clients.error());
-    auto lookup = config::loop_options(file, NodeId{Role::tool}).and_then([&](auto options) {
-        return lookup::Lookup::start(file.settings, std::move(options));
-    });
+    auto lookup = directory::tool_options(file).and_then(
+        [&](auto options) { return lookup::Lookup::start(file.settings, std::move(options)); });
     if (!lookup) return tl::unexpected(lookup.error());
 
     ClusterBackend backend(file, index, std::move(*lookup));

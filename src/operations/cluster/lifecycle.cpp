@@ -7,6 +7,8 @@
 #include "cluster/probes.h"
 #include "cluster/provision.h"
 #include "config/free_ports.h"
+#include "config/terms.h"
+#include "disk/lock.h"
 #include "runtime/clock.h"
 
 namespace headroom::cluster {
@@ -39,8 +41,13 @@ Result<> start_missing(const config::ClusterFile& file, Names names, Children& s
     std::erase_if(names, [&](const auto& name) {
         return LockHolder::find(file.lock_file(name)).has_value();
     });
+    if (!names.empty() && names.size() < file.process_names().size()) {
+        if (auto welcome = config::check_welcome(file); !welcome) return welcome;
+    }
     for (const std::string& name : names) {
-        if (auto free = config::check_ports_free(file, name); !free) {
+        const auto free =
+            disk::outwait_predecessor([&] { return config::check_ports_free(file, name); });
+        if (!free) {
             return failure("{}; check its host and base_port in {}", free.error(),
                            file.path.string());
         }
@@ -68,10 +75,17 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
     const bool is_whole = std::all_of(all.begin(), all.end(), [&](const std::string& name) {
         return is_chosen(names, name) || is_chosen({"gateway", "console", "etcd"}, name);
     });
+    // Trading needs no directory, so members that were running already may be as they are.
+    std::vector<std::uint32_t> members;
+    for (std::uint32_t member = 0; member < file.etcd_members; ++member) {
+        if (started.contains(config::etcd_name(member))) members.push_back(member);
+    }
     auto client = connect(file);
     if (!client) return tl::unexpected(client.error());
     return wait_for(file, started, timeout, [&] {
-        auto answering = check_answering(*client, nodes);
+        auto answering = check_answering(*client, nodes).and_then([&] {
+            return check_directory(file, members);
+        });
         if (!answering || !is_whole) return answering;
         return check_opened(*client, file).and_then([&] { return check_ready(*client, gateways); });
     });

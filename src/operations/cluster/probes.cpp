@@ -1,6 +1,9 @@
 #include "cluster/probes.h"
 
+#include "directory/etcd.h"
+#include "directory/locator.h"
 #include "runtime/ping.h"
+#include "runtime/socket.h"
 
 namespace headroom::cluster {
 namespace {
@@ -10,7 +13,7 @@ constexpr Duration look_timeout = 500ms;
 }  // namespace
 
 Result<runtime::Client> connect(const config::ClusterFile& file) {
-    return config::loop_options(file, {Role::tool}).and_then(runtime::Client::open);
+    return directory::tool_options(file).and_then(runtime::Client::open);
 }
 
 Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
@@ -44,6 +47,22 @@ Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateway
     auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, look_timeout);
     for (const NodeId gateway : gateways) {
         if (!views[gateway].ready) return failure("{} is not ready", node_name(gateway));
+    }
+    return {};
+}
+
+Result<> check_directory(const config::ClusterFile& file,
+                         const std::vector<std::uint32_t>& members) {
+    const auto tls = directory::prepare_tls(file);
+    if (!tls) return tl::unexpected(tls.error());
+    for (const std::uint32_t member : members) {
+        const std::string name = config::etcd_name(member);
+        if (!runtime::is_listening(file.etcd_peer_address(member)))
+            return failure("{} is not running etcd", name);
+        if (2 * members.size() > file.etcd_members &&
+            !directory::has_quorum(*tls, file.etcd_client_address(member))) {
+            return failure("{} has no quorum", name);
+        }
     }
     return {};
 }

@@ -7,6 +7,7 @@
 
 namespace headroom::cluster {
 
+// The client follows nodes that move.
 Result<runtime::Client> connect(const config::ClusterFile& file);
 
 // Only the shard's leader answers.
@@ -18,5 +19,8 @@ Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);
 Result<> check_opened(runtime::Client& client, const config::ClusterFile& file);
 Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways);
+// Too few members to make a quorum need only be listening.
+Result<> check_directory(const config::ClusterFile& file,
+                         const std::vector<std::uint32_t>& members);
 
 }  // namespace headroom::cluster

@@ -50,7 +50,9 @@ void add_nodes(Status& status, runtime::Client& client,
     for (const auto& [node, address] : addresses) {
         const auto pong = pongs.find(node);
         if (pong == pongs.end()) {
-            add_row(status, node_name(node), address, "down");
+            const std::string refusal = client.loop().refusal(node);
+            add_row(status, node_name(node), address, refusal.empty() ? "down" : "refuses",
+                    refusal);
             continue;
         }
         std::string detail =
@@ -92,7 +94,7 @@ std::string describe(const directory::Listing& listing, std::uint32_t shards) {
 }  // namespace
 
 Result<Status> status(const config::ClusterFile& file) {
-    auto options = config::loop_options(file, {Role::tool});
+    auto options = config::inspector_options(file);
     if (!options) return tl::unexpected(options.error());
     if (file.feeds == 0) options->addresses.erase({Role::feed, 0});
     Status status{fmt::format("{:<12} {:<21} STATE\n", "NODE", "ADDRESS"), true};

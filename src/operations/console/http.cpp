@@ -3,6 +3,7 @@
 #include <httplib.h>
 #include <poll.h>
 
+#include <boost/algorithm/string.hpp>
 #include <future>
 #include <list>
 #include <nlohmann/json.hpp>
@@ -92,6 +93,8 @@ private:
 
     bool fill() {
         if (filled_ == input_.size()) return refuse(413, "Content Too Large");
+        // All that is written before the request has ended is a 100 Continue.
+        send_all(socket_, std::exchange(response_, {}));
         if (!wait_for(socket_, POLLIN, deadline_)) return refuse(408, "Request Timeout");
         const ssize_t count = recv(socket_, &input_[filled_], input_.size() - filled_, 0);
         if (count <= 0) return false;
@@ -114,13 +117,18 @@ private:
     std::string refusal_;
 };
 
-HttpRequest request_of(const httplib::Request& in) {
+std::string token_of(const httplib::Request& in) {
     constexpr std::string_view scheme = "Bearer ";
     const std::string authorization = in.get_header_value("Authorization");
+    if (!boost::istarts_with(authorization, scheme)) return {};
+    return boost::trim_copy(authorization.substr(scheme.size()));
+}
+
+HttpRequest request_of(const httplib::Request& in) {
     return {.method = in.method == "HEAD" ? "GET" : in.method,
             .path = in.path,
             .query = {in.params.begin(), in.params.end()},
-            .token = authorization.starts_with(scheme) ? authorization.substr(scheme.size()) : "",
+            .token = token_of(in),
             .body = in.body,
             .peer = in.remote_addr};
 }
@@ -142,6 +150,13 @@ std::optional<HttpResponse> screen(const httplib::Request& in) {
     if (in.get_header_value<std::uint64_t>("Content-Length") > body_bytes_max)
         return error_response(413, fmt::format("a body may hold {} bytes", body_bytes_max));
     return std::nullopt;
+}
+
+// The library knows one spelling, and would invite a body that we are about to refuse.
+void settle_expectation(httplib::Request& in) {
+    const bool waits = boost::iequals(in.get_header_value("Expect"), "100-continue");
+    in.headers.erase("Expect");
+    if (waits && in.version == "HTTP/1.1" && !screen(in)) in.set_header("Expect", "100-continue");
 }
 
 class ThreadedServer final : public HttpServer, private httplib::Server {
@@ -191,6 +206,7 @@ private:
             // The library's Brotli runs at its slowest level, and no response is large.
             in.headers.erase("Accept-Encoding");
             in.ranges.clear();
+            settle_expectation(in);
         });
         send_all(socket.get(), stream.response());
         linger(socket.get());

@@ -92,14 +92,17 @@ void add_gateway(Families& out, const std::string& index, const GatewayView& vie
     }
 }
 
-void add_shard(Families& out, const std::string& index, const Shard& shard) {
+void add_shard(Families& out, const std::string& index, const Shard& shard, bool hears_first) {
     const Labels labels{{"shard", index}};
     const ShardView& view = shard.view;
     out.gauge("shard_open", "It has a leader and its opening runs are done.", view.opened, labels);
     if (!shard.leader) return;
     out.gauge("shard_epoch", "It rises with each new leader.", view.epoch, labels);
-    out.gauge("shard_commands_lacking", "Operator commands that shard 0 has and this one has not.",
-              shard.commands_lacking, labels);
+    if (hears_first) {
+        out.gauge("shard_commands_lacking",
+                  "Operator commands that shard 0 has and this one has not.",
+                  shard.commands_lacking, labels);
+    }
     out.gauge("risk_workers", "Risk workers that its leader hears.", view.risk_workers, labels);
     out.counter("fills_total", "Fills booked.", view.fills, labels);
     out.counter("runs_total", "Risk runs completed.", view.runs, labels);
@@ -132,6 +135,28 @@ void add_budgets(Families& out, const Snapshot& snapshot) {
     }
 }
 
+// A sum that lacks a shard's part would pass for the whole, so it is left out.
+void add_sums(Families& out, const Snapshot& snapshot) {
+    const Topology placement{.shards = static_cast<std::uint32_t>(snapshot.shards.size())};
+    const auto& accounts = snapshot.reference->accounts();
+    std::set<std::string_view> partial;
+    for (std::uint32_t id = 0; id < accounts.size(); ++id) {
+        if (snapshot.shards[placement.shard_of(AccountId{id})].view.opened == 0)
+            partial.insert(accounts[id].desk);
+    }
+    for (const auto& [name, desk] : snapshot.desks) {
+        if (!partial.contains(name)) add_desk(out, name, desk);
+    }
+    if (partial.empty()) {
+        out.gauge("oldest_run_seconds", "The age of the oldest latest run.",
+                  seconds_in(snapshot.firm.oldest_run));
+    }
+    const auto answered = [](const Shard& shard) { return shard.leader.has_value(); };
+    if (!std::ranges::all_of(snapshot.shards, answered)) return;
+    add_budgets(out, snapshot);
+    out.gauge("kill_switches", "Kill switches that are on.", snapshot.halts.size());
+}
+
 }  // namespace
 
 std::string metrics_text(const Snapshot& snapshot) {
@@ -144,12 +169,9 @@ std::string metrics_text(const Snapshot& snapshot) {
         if (view) add_gateway(out, std::to_string(index), *view);
     }
     for (std::size_t index = 0; index < snapshot.shards.size(); ++index)
-        add_shard(out, std::to_string(index), snapshot.shards[index]);
-    for (const auto& [name, desk] : snapshot.desks) add_desk(out, name, desk);
-    add_budgets(out, snapshot);
-    out.gauge("oldest_run_seconds", "The age of the oldest latest run.",
-              seconds_in(snapshot.firm.oldest_run));
-    out.gauge("kill_switches", "Kill switches that are on.", snapshot.halts.size());
+        add_shard(out, std::to_string(index), snapshot.shards[index],
+                  snapshot.shards[0].leader.has_value());
+    add_sums(out, snapshot);
     if (const ShardView* view = snapshot.standing())
         out.gauge("day_closed", "The trading day is closed.", view->day_closed);
     return out.text();

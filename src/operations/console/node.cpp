@@ -8,6 +8,7 @@
 #include "console/http.h"
 #include "console/metrics.h"
 #include "console/monitor.h"
+#include "directory/locator.h"
 
 namespace headroom::console {
 namespace {
@@ -141,9 +142,12 @@ private:
 Result<std::unique_ptr<Node>> make_node(Host& host, const config::ClusterFile& file) {
     auto tokens = load_tokens(file);
     if (!tokens) return tl::unexpected(tokens.error());
-    auto watching = Session::open(file);
+    // The repairer misses a ledger that has moved, so a command's new session knows where it is.
+    config::ClusterFile shared = file;
+    shared.locator = directory::make_locator(file);
+    auto watching = Session::open(shared);
     if (!watching) return tl::unexpected(watching.error());
-    auto repairing = Session::open(file, watching->reference());
+    auto repairing = Session::open(shared, watching->reference());
     if (!repairing) return tl::unexpected(repairing.error());
     auto console = std::make_unique<Console>(host, std::move(*tokens), std::move(*watching),
                                              std::move(*repairing));

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "cluster/child.h"
 #include "directory/etcd.h"
@@ -16,6 +19,21 @@ namespace {
 // standing would keep the others from founding a new one.
 constexpr int failed_checks_max = 5;
 constexpr Duration check_period = 1s;
+// Members can upset each other for a while. One that ends so often with no other about never runs.
+constexpr int lone_crashes_max = 3;
+
+// etcd takes options from its environment, and exits if one of them is on its command line too. It
+// would also call its peers through a proxy. Only its leave to run on this processor is kept.
+void clear_etcd_environment() {
+    std::vector<std::string> names;
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+        names.emplace_back(*entry, std::strcspn(*entry, "="));
+    }
+    for (const std::string& name : names) {
+        const bool is_option = name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH";
+        if (is_option || boost::iends_with(name, "_proxy")) unsetenv(name.c_str());
+    }
+}
 
 std::string url_of(const runtime::Address& address) { return "https://" + address.text(); }
 
@@ -42,6 +60,8 @@ public:
                                etcd.error());
             }
             watch(*etcd);
+            lone_crashes_ = etcd->ending() && is_alone() ? lone_crashes_ + 1 : 0;
+            if (lone_crashes_ == lone_crashes_max) return failure("etcd keeps ending by itself");
         } while (rest(check_period / 4));
         return {};
     }
@@ -56,6 +76,14 @@ private:
     [[nodiscard]] bool rest(Duration duration) const {
         pollfd signalled{signals_.get(), POLLIN, 0};
         return poll(&signalled, 1, static_cast<int>(duration / 1ms)) <= 0;
+    }
+
+    [[nodiscard]] bool is_alone() const {
+        for (std::uint32_t member = 0; member < file_.etcd_members; ++member) {
+            if (member != index_ && runtime::is_listening(file_.etcd_peer_address(member)))
+                return false;
+        }
+        return true;
     }
 
     Result<Seat> take_seat() const {
@@ -96,13 +124,14 @@ private:
         return std::nullopt;
     }
 
-    void watch(cluster::Child& etcd) const {
+    void watch(cluster::Child& etcd) {
         for (int failed = 0; rest(check_period);) {
             if (const auto ending = etcd.ending()) {
                 return log_.write(Severity::warning, "etcd " + *ending);
             }
             failed =
                 directory::has_quorum(tls_, file_.etcd_client_address(index_)) ? 0 : failed + 1;
+            if (failed == 0) lone_crashes_ = 0;
             if (failed == failed_checks_max) {
                 return log_.write(Severity::warning, "there is no quorum: starting afresh");
             }
@@ -116,6 +145,7 @@ private:
     std::string name_;
     directory::TlsFiles tls_;
     runtime::Log log_;
+    int lone_crashes_ = 0;
     Descriptor signals_ = runtime::catch_stop_signals();
 };
 
@@ -157,6 +187,7 @@ std::vector<std::string> Supervisor::command(const Seat& seat) const {
 
 Result<> run_etcd_member(const config::ClusterFile& file, std::uint32_t index) {
     std::signal(SIGPIPE, SIG_IGN);
+    clear_etcd_environment();
     // With a thread for every core, etcd's idle runtime would disturb them all.
     setenv("GOMAXPROCS", "2", 0);
     return directory::prepare_tls(file).and_then(

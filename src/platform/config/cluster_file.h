@@ -52,6 +52,12 @@ struct ClusterFile {
     bool fault_hooks = false;
     Duration link_delay{};  // One way, between any two nodes.
 
+    // Of the reference files, as found() saw them, so that a running node is not upset by an edit.
+    // Without them, the files are read for each new loop.
+    std::optional<runtime::Terms> reference_digests;
+    // If set, the tools that are opened with this file, or a copy, share what it finds.
+    std::shared_ptr<runtime::Locator> locator;
+
     [[nodiscard]] std::uint32_t count(Role role) const;
     [[nodiscard]] std::vector<NodeId> nodes(Role role) const;
     [[nodiscard]] std::vector<NodeId> replicas(std::uint32_t shard) const;
@@ -99,5 +105,7 @@ Result<> save(const ClusterFile& file, const Path& path);
 
 // Reads the secret. The cluster must have been founded (see founding.h).
 Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self);
+// For a tool that is refused wherever a node with this file would be.
+Result<runtime::LoopOptions> inspector_options(const ClusterFile& file);
 
 }  // namespace headroom::config

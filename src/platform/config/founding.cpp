@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sodium.h>
 #include <sys/file.h>
-#include <toml++/toml.h>
 
 #include <sstream>
 
@@ -11,6 +10,7 @@
 #include "config/files.h"
 #include "config/free_ports.h"
 #include "config/secrets.h"
+#include "config/toml_text.h"
 #include "csv/reader.h"
 
 namespace headroom::config {
@@ -23,31 +23,28 @@ Path pins_path(const Path& data_folder) { return data_folder / "founding.toml"; 
 Result<toml::table> read_pins(const Path& data_folder) {
     const Path path = pins_path(data_folder);
     if (std::error_code ignored; !exists(path, ignored)) return toml::table{};
-    try {
-        return toml::parse_file(path.string());
-    } catch (const toml::parse_error& error) {
-        return failure("{}: {}", path.string(), error.description());
-    }
+    return read_file(path, 1 << 20).and_then([&](const std::string& text) {
+        return parse_toml(text, path.string());
+    });
 }
 
-Result<std::string> reference_digest(const Path& folder) {
-    crypto_generichash_state state;
-    std::array<std::uint8_t, 16> digest{};
-    crypto_generichash_init(&state, nullptr, 0, digest.size());
-    for (const std::string stem : {"instruments", "accounts", "positions"}) {
-        const auto path = csv::find_table(folder, stem);
-        if (!path && stem == "positions") continue;
-        const auto contents = read_file(path.value_or(folder / (stem + ".csv")));
-        if (!contents) return tl::unexpected(contents.error());
-        crypto_generichash_update(&state, reinterpret_cast<const std::uint8_t*>(contents->data()),
-                                  contents->size() + 1);
+Result<> pin_reference(ClusterFile& file, toml::table& pins) {
+    const auto digest = digest_reference(file.reference_folder);
+    if (!digest) return tl::unexpected(digest.error());
+    if (pins["reference"].value_or(digest->of_all) != digest->of_all) {
+        return failure(
+            "the reference files in {} are not those that {} was founded with; put them back and "
+            "import "
+            "additions into the running cluster, or name a new data_folder",
+            file.reference_folder.string(), file.data_folder.string());
     }
-    crypto_generichash_final(&state, digest.data(), digest.size());
-    return hex_of(digest);
+    pins.insert("reference", digest->of_all);
+    file.reference_digests = digest->of_each;
+    return {};
 }
 
 // Checks the pins that `pins` has, and adds those that it lacks.
-Result<> pin(const ClusterFile& file, toml::table& pins) {
+Result<> pin(ClusterFile& file, toml::table& pins) {
     const Topology& topology = file.settings.topology;
     const std::string data = file.data_folder.string();
     if (pins["version"].value_or(pins_version) != pins_version) {
@@ -68,16 +65,7 @@ Result<> pin(const ClusterFile& file, toml::table& pins) {
                        file.path.string(), topology.keepers, most);
     }
     pins.insert_or_assign("keepers", topology.keepers);
-    const auto digest = reference_digest(file.reference_folder);
-    if (!digest) return tl::unexpected(digest.error());
-    if (pins["reference"].value_or(*digest) != *digest) {
-        return failure(
-            "the files in {} are not those that {} was founded with; put them back and import "
-            "additions into the running cluster, or name a new data_folder",
-            file.reference_folder.string(), data);
-    }
-    pins.insert("reference", *digest);
-    return {};
+    return pin_reference(file, pins);
 }
 
 Result<> prepare_folders(const ClusterFile& file) {
@@ -127,6 +115,37 @@ Result<Descriptor> found(ClusterFile& file) {
     return replace_file(pins_path(file.data_folder), text.str(), Readers::everyone).and_then([&] {
         return std::move(claim);
     });
+}
+
+Result<> check_reference(ClusterFile& file) {
+    return read_pins(file.data_folder).and_then([&](toml::table pins) {
+        return pin_reference(file, pins);
+    });
+}
+
+Result<ReferenceDigests> digest_reference(const Path& folder) {
+    ReferenceDigests digests;
+    crypto_generichash_state state;
+    std::array<std::uint8_t, 16> digest{};
+    crypto_generichash_init(&state, nullptr, 0, digest.size());
+    for (const std::string stem : {"instruments", "accounts", "positions"}) {
+        std::string& own =
+            digests.of_each[fmt::format("the digest of reference file {}.csv", stem)];
+        own = "none";
+        const auto path = csv::find_table(folder, stem);
+        if (!path && stem == "positions") continue;
+        const auto contents = read_file(path.value_or(folder / (stem + ".csv")));
+        if (!contents) return tl::unexpected(contents.error());
+        const auto* bytes = reinterpret_cast<const std::uint8_t*>(contents->data());
+        crypto_generichash_update(&state, bytes, contents->size() + 1);
+        // The start of what b2sum prints, so that an operator can tell which copy is which.
+        std::array<std::uint8_t, crypto_generichash_BYTES_MAX> whole{};
+        crypto_generichash(whole.data(), whole.size(), bytes, contents->size(), nullptr, 0);
+        own = hex_of(std::span(whole).first(8));
+    }
+    crypto_generichash_final(&state, digest.data(), digest.size());
+    digests.of_all = hex_of(digest);
+    return digests;
 }
 
 Result<> mark_founding(const ClusterFile& file) {

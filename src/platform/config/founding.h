@@ -16,6 +16,14 @@ namespace headroom::config {
 Result<Descriptor> found(ClusterFile& file);
 
 bool is_founded(const ClusterFile& file);
+// Checks the reference files against their pin, if this machine has one, and writes nothing.
+Result<> check_reference(ClusterFile& file);
+
+struct ReferenceDigests {
+    std::string of_all;
+    runtime::Terms of_each;
+};
+Result<ReferenceDigests> digest_reference(const Path& folder);
 
 // The base port that found() picked, or zero.
 std::uint16_t remembered_base_port(const Path& data_folder);

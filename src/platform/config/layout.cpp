@@ -5,6 +5,7 @@
 #include "config/cluster_file.h"
 #include "config/ports.h"
 #include "config/secrets.h"
+#include "config/terms.h"
 
 namespace headroom::config {
 namespace {
@@ -41,16 +42,6 @@ Number digest(std::string_view text) {
     Number number = 0;
     std::memcpy(&number, hash.data(), sizeof number);
     return number;
-}
-
-// A gateway that counted a longer lease than its ledger would overspend, so such a pair must not
-// talk at all.
-std::uint32_t terms_of(const Settings& settings) {
-    const Topology& topology = settings.topology;
-    return digest<std::uint32_t>(
-        fmt::format("{} {} {} {} {} {} {}", topology.shards, topology.ledgers,
-                    topology.ledger_keepers, topology.exchanges, settings.lease_term.count(),
-                    settings.lease_margin.count(), settings.price_threshold));
 }
 
 }  // namespace
@@ -210,7 +201,8 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     }
     const auto secret = read_secret(file.secret_path());
     if (!secret) return tl::unexpected(secret.error());
-    runtime::LoopOptions options{.self = self, .secret = *secret, .terms = terms_of(file.settings)};
+    const runtime::Terms terms = self.role == Role::tool ? tool_terms(file) : node_terms(file);
+    runtime::LoopOptions options{.self = self, .secret = *secret, .terms = terms};
     for (const Role role : starting_order) {
         for (const NodeId node : file.nodes(role)) options.addresses[node] = file.address(node);
     }
@@ -220,6 +212,12 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     options.history_folder = file.history_folder;
     options.link_delay = file.link_delay;
     if (file.fault_hooks) options.fault_file = file.fault_file(node_name(self));
+    return options;
+}
+
+Result<runtime::LoopOptions> inspector_options(const ClusterFile& file) {
+    auto options = loop_options(file, {Role::tool});
+    if (options) options->terms = node_terms(file);
     return options;
 }
 

@@ -1,5 +1,3 @@
-#include <toml++/toml.h>
-
 #include <fmt/format.h>
 
 #include <set>
@@ -9,6 +7,7 @@
 #include "config/keys.h"
 #include "config/rules.h"
 #include "config/text_values.h"
+#include "config/toml_text.h"
 
 namespace headroom::config {
 namespace {
@@ -178,12 +177,9 @@ private:
 }  // namespace
 
 Result<ClusterFile> parse(std::string_view text, const Path& path) {
-    Result<ClusterFile> file;
-    try {
-        file = Reader(path).read(toml::parse(text));
-    } catch (const toml::parse_error& error) {
-        return failure("{}:{}: {}", path.string(), error.source().begin.line, error.description());
-    }
+    Result<ClusterFile> file = parse_toml(text, path.string()).and_then([&](const auto& root) {
+        return Reader(path).read(root);
+    });
     if (!file) return file;
     file->path = std::filesystem::absolute(path).lexically_normal();
     visit_keys(*file, [&]<class Field>(const char*, const char*, Field& field) {

@@ -1,10 +1,9 @@
 #include "directory/member.h"
 
 #include <condition_variable>
-#include <csignal>
-#include <thread>
 
 #include "directory/directory.h"
+#include "directory/quiet_thread.h"
 #include "protocol/operator.h"
 #include "runtime/client.h"
 
@@ -117,13 +116,8 @@ class RegisteredMember final : public Member {
 public:
     RegisteredMember(const config::ClusterFile& file, std::unique_ptr<runtime::Loop> loop)
         : settings_(file.settings), loop_(std::move(loop)) {
-        // The thread is born with every signal blocked: it must take none that is meant for the
-        // program around it, and TLS can raise SIGPIPE.
-        sigset_t all, before;
-        sigfillset(&all);
-        pthread_sigmask(SIG_SETMASK, &all, &before);
-        thread_ = std::jthread([this, file](const std::stop_token& stop) { run(file, stop); });
-        pthread_sigmask(SIG_SETMASK, &before, nullptr);
+        thread_ =
+            start_quiet_thread([this, file](const std::stop_token& stop) { run(file, stop); });
     }
 
     runtime::Loop& loop() override { return *loop_; }

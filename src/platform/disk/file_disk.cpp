@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
@@ -13,6 +12,7 @@
 
 #include "base/system_failure.h"
 #include "disk/files.h"
+#include "disk/lock.h"
 
 namespace headroom::disk {
 
@@ -121,7 +121,7 @@ Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& fo
     }
     Descriptor locked(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!locked) return system_failure(folder);
-    if (flock(locked.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (!lock_as_successor(locked.get())) {
         return failure("{}: another process is using this folder", folder.string());
     }
     if (auto settled = settle(folder, locked.get()); !settled) {

@@ -136,6 +136,14 @@ void Connection::read() {
 // Takes the result of a read, and closes if the peer has gone.
 bool Connection::got_bytes(ssize_t count) {
     if (count > 0 || (count < 0 && should_retry())) return count > 0;
+    // It read our Hello, or the socket would have been reset.
+    if (count == 0 && handshake_.awaits_greeting() && input_.empty()) {
+        refuse(
+            fmt::format("{} hung up without a greeting, as a node does that speaks version 1 of "
+                        "the protocol, and we speak {}: {}",
+                        node_name(peer_.value_or(NodeId{})), protocol_version, upgrade_advice));
+        return false;
+    }
     std::string problem = count < 0 ? problem_in_errno() : "";
     if (pipe_) read_pipe(SharedPipe::capacity);  // Its last words.
     close(std::move(problem));
@@ -146,7 +154,7 @@ void Connection::greet() {
     if (handshake_.done()) {
         take_answer();
     } else if (auto step = handshake_.advance(input_, output_); !step) {
-        close(step.error());
+        refuse(step.error());
     } else if (handshake_.done()) {
         peer_ = handshake_.peer().from;
         if (!is_nearby(socket_.get())) {
@@ -159,6 +167,13 @@ void Connection::greet() {
         }
     }
     flush();
+}
+
+// What the handshake has left to send lets the other side name the cause too.
+void Connection::refuse(std::string cause) {
+    refused_ = true;
+    send(socket_.get(), output_.bytes().data(), output_.size(), MSG_NOSIGNAL);
+    close(std::move(cause));
 }
 
 // A tool asks a few questions and leaves, which is not worth the memory.

@@ -61,6 +61,8 @@ public:
     [[nodiscard]] std::optional<NodeId> peer() const { return peer_; }
     [[nodiscard]] std::uint64_t peer_process() const { return handshake_.peer().process; }
     [[nodiscard]] const std::string& problem() const { return problem_; }
+    // The peer was there, but the two can't work together.
+    [[nodiscard]] bool was_refused() const { return refused_; }
     [[nodiscard]] bool stalled() const;
 
 private:
@@ -69,6 +71,7 @@ private:
     void read_pipe(std::size_t bytes_max);
     [[nodiscard]] bool got_bytes(ssize_t count);
     void greet();
+    void refuse(std::string cause);
     void offer_pipe();
     void answer_offer();
     void take_answer();
@@ -90,6 +93,7 @@ private:
     std::unique_ptr<SharedPipe> pipe_;
     Handshake handshake_;
     std::string problem_;
+    bool refused_ = false;
 };
 
 }  // namespace headroom::runtime

@@ -2,15 +2,29 @@
 
 #include <sodium.h>
 
+#include "base/invariant.h"
+
 namespace headroom::runtime {
+namespace {
+
+using TermList = std::vector<std::pair<std::string, std::string>>;
+
+constexpr std::size_t terms_bytes = 1024;
+constexpr std::size_t sealed_bytes = terms_bytes + crypto_secretbox_MACBYTES;
+static_assert(sizeof(Hello::nonce) == crypto_secretbox_NONCEBYTES);
+
+Secret sealing_key(const Secret& secret) {
+    Secret key{};
+    crypto_kdf_derive_from_key(key.data(), key.size(), 0, "hr-terms", secret.data());
+    return key;
+}
+
+}  // namespace
 
 Handshake::Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output)
     : self_(self),
       is_dialler_(dialled.has_value()),
-      ours_{.terms = self.terms,
-            .from = self.node,
-            .to = dialled.value_or(NodeId{}),
-            .process = self.process} {
+      ours_{.from = self.node, .to = dialled.value_or(NodeId{}), .process = self.process} {
     randombytes_buf(ours_.nonce.data(), ours_.nonce.size());
     if (is_dialler_) output.append(bytes_of(ours_));
 }
@@ -19,17 +33,16 @@ Result<> Handshake::advance(ByteQueue& input, ByteQueue& output) {
     if (!has_hello_) {
         if (auto read = read_hello(input, output); !read) return read;
     }
-    if (!has_hello_ || input.size() < sizeof(Proof)) return {};
-    if (crypto_verify_32(input.bytes().data(), proof(!is_dialler_).data()) != 0) {
-        return failure("{} does not hold this cluster's secret", node_name(theirs_.from));
+    if (!has_hello_ || input.size() < sealed_bytes + sizeof(Proof)) return {};
+    const bool is_proven =
+        crypto_verify_32(input.bytes().data() + sealed_bytes, proof(!is_dialler_).data()) == 0;
+    const auto terms = is_proven ? unseal(input.bytes().first(sealed_bytes)) : std::nullopt;
+    if (!terms) return failure("{} does not hold this cluster's secret", node_name(theirs_.from));
+    input.consume(sealed_bytes + sizeof(Proof));
+    if (is_dialler_) put_credentials(output);
+    if (const std::string unlike = differences(self_.terms, *terms); !unlike.empty()) {
+        return failure("{} is set up otherwise: {}", node_name(theirs_.from), unlike);
     }
-    if (theirs_.terms != ours_.terms && theirs_.from.role != Role::tool &&
-        ours_.from.role != Role::tool) {
-        return failure("{} runs with another topology or other lease or price settings",
-                       node_name(theirs_.from));
-    }
-    input.consume(sizeof(Proof));
-    if (is_dialler_) output.append(proof(true));
     done_ = true;
     return {};
 }
@@ -43,11 +56,16 @@ Result<> Handshake::read_hello(ByteQueue& input, ByteQueue& output) {
     if (!wire::take(bytes, theirs_)) return {};
     input.consume(sizeof theirs_);
     if (theirs_.version != protocol_version) {
-        return failure("the peer speaks version {} of the protocol, and we speak {}",
-                       theirs_.version, protocol_version);
+        if (!is_dialler_) output.append(bytes_of(ours_));
+        return failure("{} speaks version {} of the protocol, and we speak {}: {}",
+                       is_dialler_ ? node_name(ours_.to) : node_name(theirs_.from), theirs_.version,
+                       protocol_version, upgrade_advice);
     }
-    if (theirs_.to != self_.node || theirs_.from == self_.node || theirs_.from.role > Role::tool ||
-        (is_dialler_ && theirs_.from != ours_.to)) {
+    if (is_dialler_ && theirs_.from != ours_.to) {
+        return failure("{} is where {} should be", node_name(theirs_.from), node_name(ours_.to));
+    }
+    if (theirs_.to != self_.node || theirs_.from == self_.node || theirs_.from.role > Role::tool) {
+        if (!is_dialler_) output.append(bytes_of(ours_));
         return failure("{} was looking for {} here", node_name(theirs_.from),
                        node_name(theirs_.to));
     }
@@ -55,9 +73,32 @@ Result<> Handshake::read_hello(ByteQueue& input, ByteQueue& output) {
     if (!is_dialler_) {
         ours_.to = theirs_.from;
         output.append(bytes_of(ours_));
-        output.append(proof(false));
+        put_credentials(output);
     }
     return {};
+}
+
+void Handshake::put_credentials(ByteQueue& output) const {
+    Buffer plain = wire::encode(TermList(self_.terms.begin(), self_.terms.end()));
+    INVARIANT(plain.size() <= terms_bytes);
+    plain.resize(terms_bytes);
+    std::array<std::uint8_t, sealed_bytes> sealed{};
+    crypto_secretbox_easy(sealed.data(), plain.data(), plain.size(), ours_.nonce.data(),
+                          sealing_key(self_.secret).data());
+    output.append(sealed);
+    output.append(proof(is_dialler_));
+}
+
+std::optional<Terms> Handshake::unseal(Bytes sealed) const {
+    std::array<std::uint8_t, terms_bytes> plain{};
+    Bytes rest = plain;
+    TermList list;
+    if (crypto_secretbox_open_easy(plain.data(), sealed.data(), sealed.size(), theirs_.nonce.data(),
+                                   sealing_key(self_.secret).data()) != 0 ||
+        !wire::take(rest, list)) {
+        return std::nullopt;
+    }
+    return Terms(list.begin(), list.end());
 }
 
 Handshake::Proof Handshake::proof(bool of_dialler) const {

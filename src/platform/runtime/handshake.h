@@ -1,12 +1,13 @@
-// How two nodes prove to each other that they hold the cluster's secret.
+// How two nodes prove to each other that they hold the cluster's secret, and compare terms.
 //
 //   dialler  -> acceptor   Hello
-//   acceptor -> dialler    Hello, proof
-//   dialler  -> acceptor   proof, and then frames
+//   acceptor -> dialler    Hello, terms, proof
+//   dialler  -> acceptor   terms, proof, and then frames
 //
 // A proof is an HMAC over the prover's side and both Hellos, each of which has a fresh nonce, so
-// it can be neither replayed nor reflected. Every step has a fixed size: nothing that a stranger
-// sends makes us allocate. The frames that follow are neither encrypted nor signed.
+// it can be neither replayed nor reflected. The terms are sealed with the secret and their
+// sender's nonce, so a stranger can't read them. Every step has a fixed size: nothing that a
+// stranger sends makes us allocate. The frames that follow are neither encrypted nor signed.
 #pragma once
 
 #include "runtime/byte_queue.h"
@@ -15,19 +16,22 @@
 namespace headroom::runtime {
 
 // Raise it when the framing or any message changes.
-inline constexpr std::uint32_t protocol_version = 1;
+inline constexpr std::uint32_t protocol_version = 2;
+inline constexpr std::string_view upgrade_advice = "stop all nodes, upgrade them, and start them";
 
 struct Identity {
     NodeId node;
     std::uint64_t process = 0;  // Random. It tells a restarted node from its former self.
     Secret secret{};
-    std::uint32_t terms = 0;
+    Terms terms;
 };
 
+// Its size and its first two fields never change, so that any two versions can tell that they
+// differ.
 struct Hello {
     std::array<char, 8> magic{'H', 'E', 'A', 'D', 'R', 'O', 'O', 'M'};
     std::uint32_t version = protocol_version;
-    std::uint32_t terms = 0;
+    std::uint32_t padding = 0;
     NodeId from;
     NodeId to;
     std::uint64_t process = 0;
@@ -40,15 +44,18 @@ public:
     // A dialler knows whom it wants, and speaks first.
     Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output);
 
-    // Takes what it can from `input`, and adds any answer to `output`.
+    // Takes what it can from `input`, and adds any answer to `output`, even when it fails.
     Result<> advance(ByteQueue& input, ByteQueue& output);
     [[nodiscard]] bool is_dialler() const { return is_dialler_; }
+    [[nodiscard]] bool awaits_greeting() const { return is_dialler_ && !has_hello_; }
     [[nodiscard]] bool done() const { return done_; }
     [[nodiscard]] const Hello& peer() const { return theirs_; }  // Proven only once done.
 
 private:
     using Proof = std::array<std::uint8_t, 32>;
     Result<> read_hello(ByteQueue& input, ByteQueue& output);
+    void put_credentials(ByteQueue& output) const;
+    [[nodiscard]] std::optional<Terms> unseal(Bytes sealed) const;
     [[nodiscard]] Proof proof(bool of_dialler) const;
 
     const Identity& self_;

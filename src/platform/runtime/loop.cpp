@@ -40,7 +40,7 @@ public:
           faults_(self_, std::move(faults), options.link_delay),
           history_folder_(options.history_folder),
           network_(*this, poller_, {self_, secure_random(), options.secret, options.terms},
-                   options.queue_bytes_max, options.dial_nearby) {}
+                   options.queue_bytes_max, options.dial_nearby, options.locator) {}
 
     Result<> start(const std::map<NodeId, Address>& addresses) {
         if (!poller_.is_open() || !waker_) return failure("no event loop: {}", last_error());
@@ -155,6 +155,7 @@ public:
     std::int64_t wall_ns() override { return runtime::wall_ns(); }
     void log(Severity severity, std::string_view text) override { log_.write(severity, text); }
     [[nodiscard]] NodeId self() const override { return self_; }
+    [[nodiscard]] std::string refusal(NodeId node) const override { return network_.refusal(node); }
     [[nodiscard]] Duration disk_delay() const override { return faults_.disk_delay(); }
 
 private:

@@ -3,6 +3,8 @@
 // It installs no signal handler and has no global state, so it can live inside a library.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <array>
 #include <filesystem>
 #include <functional>
@@ -11,6 +13,7 @@
 
 #include "base/result.h"
 #include "runtime/address.h"
+#include "runtime/terms.h"
 
 namespace headroom::runtime {
 
@@ -18,19 +21,27 @@ using Secret = std::array<std::uint8_t, 32>;
 
 inline constexpr std::size_t frame_bytes_max = 64 << 20;
 
+// Knows where nodes are now. For any thread.
+class Locator {
+public:
+    virtual ~Locator() = default;
+    // Never blocks. `is_missed` says that the node is not at the address that the caller has.
+    virtual std::optional<sockaddr_in> locate(NodeId node, bool is_missed) = 0;
+};
+
 // config::loop_options fills these from a cluster file.
 struct LoopOptions {
     NodeId self;                          // A tool's index is replaced with a random one.
     std::map<NodeId, Address> addresses;  // The loop listens on its own, if that is here.
     Secret secret{};
-    // A digest of the settings on which nodes must agree. Those that differ refuse each other.
-    std::uint32_t terms = 0;
+    Terms terms;                           // Two that differ in any refuse each other.
     std::filesystem::path history_folder;  // If not empty, traces go to a new file there.
     std::filesystem::path fault_file;      // If not empty, the loop obeys it (see faults.h).
     Duration link_delay{};                 // Added to all that is sent to other nodes.
     bool dial_nearby = true;               // Reach peers on this machine through shared memory.
     // A peer that falls further behind than this loses its connection and what was queued.
     std::size_t queue_bytes_max = 2 * frame_bytes_max;
+    std::shared_ptr<Locator> locator;  // If set, what it knows overrides `addresses`.
 };
 
 class Loop : public Host {
@@ -49,6 +60,8 @@ public:
     // the node's on_tick. The caller keeps the descriptor open.
     virtual void watch(int descriptor, std::function<void()> on_ready) = 0;
     [[nodiscard]] virtual NodeId self() const = 0;
+    // Why the latest call to this node ended in its handshake. Empty if it didn't.
+    [[nodiscard]] virtual std::string refusal(NodeId node) const = 0;
 
     // These, and log(), may be called from any thread.
     virtual void stop() = 0;

@@ -10,6 +10,7 @@ using State = Connection::State;
 constexpr Duration sweep_period = 20ms;
 constexpr Duration dial_period = 25ms;
 constexpr Duration dial_timeout = 1s;
+constexpr Duration missed_after = 90ms;  // Just under the time after which a tool asks again.
 constexpr Duration handshake_timeout = 3s;
 constexpr std::size_t strangers_max = 1024;  // Connections that have yet to prove themselves.
 // Both sides may dial at once, and a stalled route may recover after its replacement is made.
@@ -36,12 +37,13 @@ std::vector<Connection*> in_state(const std::vector<Connection*>& connections, S
 }  // namespace
 
 Network::Network(Receiver& receiver, Poller& poller, const Identity& self,
-                 std::size_t queue_bytes_max, bool dials_nearby)
+                 std::size_t queue_bytes_max, bool dials_nearby, std::shared_ptr<Locator> locator)
     : receiver_(receiver),
       poller_(poller),
       self_(self),
       queue_bytes_max_(queue_bytes_max),
-      dials_nearby_(dials_nearby) {}
+      dials_nearby_(dials_nearby),
+      locator_(std::move(locator)) {}
 
 Result<> Network::listen(const Address& address) {
     for (const auto open : {listen_on, listen_nearby}) {
@@ -63,7 +65,13 @@ void Network::poll_listeners(bool paused) {
 
 void Network::set_address(NodeId node, const sockaddr_in& address) { peer(node).address = address; }
 
+std::string Network::refusal(NodeId node) const {
+    const auto found = peers_.find(key_of(node));
+    return found == peers_.end() ? std::string() : found->second.refusal;
+}
+
 void Network::send(NodeId to, Frame frame) {
+    if (locator_ && to.role != Role::tool && !peer(to).address) locate(now(), peer(to));
     const auto found = peers_.find(key_of(to));
     if (found == peers_.end()) return;
     Peer& peer = found->second;
@@ -143,6 +151,7 @@ Connection* Network::adopt(Descriptor socket, std::optional<NodeId> dialled) {
 void Network::dial(Instant now, Peer& peer) {
     if (now < peer.dial_after || !peer.address) return;
     peer.dial_after = now + dial_period;
+    if (locator_) locate(now, peer);
     if (!in_state(peer.connections, State::greeting).empty()) return;
     const auto attempts = in_state(peer.connections, State::dialling);
     Descriptor nearby = dials_nearby_ ? dial_nearby(*peer.address) : Descriptor{};
@@ -150,6 +159,12 @@ void Network::dial(Instant now, Peer& peer) {
     if (attempt != nullptr) peer.connections.push_back(attempt);
     if (attempts.size() > 1) attempts.back()->close();
     if (peer.connections.empty()) peer.waiting = {};
+}
+
+void Network::locate(Instant now, Peer& peer) {
+    if (!peer.sought_since) peer.sought_since = now;
+    const bool is_missed = !peer.address || now - *peer.sought_since >= missed_after;
+    if (const auto address = locator_->locate(peer.id, is_missed)) peer.address = address;
 }
 
 void Network::on_ready(std::uint32_t /*events*/) {
@@ -183,6 +198,8 @@ void Network::on_open(Peer& peer, Connection& connection) {
     if (std::count(peer.connections.begin(), peer.connections.end(), &connection) == 0) {
         peer.connections.push_back(&connection);
     }
+    peer.sought_since.reset();
+    peer.refusal.clear();
     if (connection.has_pipe()) with_pipes_.push_back(&connection);
     const bool restarted = peer.process != connection.peer_process();
     if (restarted) {
@@ -209,6 +226,7 @@ void Network::on_open(Peer& peer, Connection& connection) {
 
 void Network::on_closed(Peer& peer, Connection& connection) {
     std::erase(peer.connections, &connection);
+    peer.refusal = connection.was_refused() ? connection.problem() : "";
     if (peer.route == &connection) {
         const auto others = in_state(peer.connections, State::open);
         peer.route = others.empty() ? nullptr : others.back();

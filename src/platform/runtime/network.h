@@ -25,7 +25,7 @@ public:
     };
 
     Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max,
-            bool dials_nearby);
+            bool dials_nearby, std::shared_ptr<Locator> locator = {});
 
     Result<> listen(const Address& address);
     void set_address(NodeId node, const sockaddr_in& address);
@@ -37,6 +37,7 @@ public:
     Instant flush(Instant now);
     // The peers whose last open connection has ended since the last call.
     std::vector<NodeId> take_hangups() { return std::exchange(hangups_, {}); }
+    [[nodiscard]] std::string refusal(NodeId node) const;
 
 private:
     struct Peer {
@@ -47,6 +48,8 @@ private:
         ByteQueue waiting;  // For a route.
         Instant waiting_since;
         Instant dial_after;
+        std::optional<Instant> sought_since;  // The first call since one got through.
+        std::string refusal;
         std::uint64_t process = 0;
         std::uint64_t sequence_seen = 0;
         bool has_output = false;
@@ -62,6 +65,7 @@ private:
     Peer& peer(NodeId id);
     Connection* adopt(Descriptor socket, std::optional<NodeId> dialled);
     void dial(Instant now, Peer& peer);
+    void locate(Instant now, Peer& peer);
     void on_open(Peer& peer, Connection& connection);
     void on_closed(Peer& peer, Connection& connection);
     void accept_some(int listener);
@@ -74,6 +78,7 @@ private:
     Identity self_;
     std::size_t queue_bytes_max_;
     bool dials_nearby_;
+    std::shared_ptr<Locator> locator_;
     std::vector<Descriptor> listeners_;
     boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
     std::vector<std::unique_ptr<Connection>> connections_;

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -115,6 +116,13 @@ Descriptor begin_dial(const sockaddr_in& address) { return dial_as(AF_INET, addr
 
 Descriptor dial_nearby(const sockaddr_in& address) {
     return dial_as(AF_UNIX, nearby_name(address));
+}
+
+bool is_listening(const Address& address) {
+    const auto target = resolve(address);
+    const Descriptor call = target ? begin_dial(*target) : Descriptor{};
+    pollfd answered{call.get(), POLLOUT, 0};
+    return call && poll(&answered, 1, 500) > 0 && answered.revents == POLLOUT;
 }
 
 bool is_nearby(int socket) {

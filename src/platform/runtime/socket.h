@@ -25,6 +25,9 @@ Descriptor accept_from(int listener);
 Descriptor begin_dial(const sockaddr_in& address);
 Descriptor dial_nearby(const sockaddr_in& address);
 
+// Calls the address, and waits up to half a second for it to accept.
+bool is_listening(const Address& address);
+
 bool is_nearby(int socket);
 // Returns how many bytes were sent. If none were, neither was the descriptor.
 std::size_t send_with_descriptor(int socket, Bytes bytes, const Descriptor& attached);
