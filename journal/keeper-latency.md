@@ -16,7 +16,7 @@ from one virtual disk (ext4) and a 32-core AMD EPYC virtual machine that was bus
 
 Keepers write directly into files made with `fallocate`. Zeros would save another 50 to 60 us, but
 double the bytes written, and bandwidth runs out first: three keepers on one disk already write
-240 MB/s.
+240 MB/s. A slow disk does get them; see [slow-disks.md](slow-disks.md).
 
 ## A log of its own for the ledger: no gain by itself
 

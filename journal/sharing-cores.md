@@ -48,3 +48,18 @@ Below 8 cores there are none to set aside, so check threads sleep, and the floor
 - The first plan gave check threads the last cores, guessing that interrupts land on the first ones.
   Here the disk's only interrupt goes to the very last. The plan now reads `/proc/interrupts`.
   It also skips cores that another bench on the machine has claimed.
+
+## The floor, during the run
+
+The empty check used to be timed for 5 s before the cluster started. It ranged from 700 to 62,000 late answers per
+million, and said little about the seconds that followed. The choices for timing it alongside:
+
+| Way | Cost to the real checks | Fault |
+| --- | --- | --- |
+| A second set of players on the check cores | Twice the threads take turns on each | It causes the lateness that it measures. |
+| Probes in the real players' idle time | None | A neighbour's real checks count as the machine's doing, so a slower check would raise its own floor. |
+| A second set of cores | None, but the cluster loses 12 of its 20 | It changes the run. |
+| One core that stands in for each check core in turn | None, but the cluster loses one | It is a sample. |
+
+We took the last; the others were not measured. The empty check's core has the same threads, schedule and way of waiting as the core that it stands in
+for. But the host stalls each core at its own moments, so a short run's floor is noisier than its `late_ppm`.

@@ -89,6 +89,20 @@ TEST_F(Replicas, SlowDisksUnseatNobody) {
     EXPECT_EQ(site.witness.elections(), 3U);
 }
 
+TEST_F(Replicas, StuckDisksAreNamedAndWaitedForWhileAllKeepersAnswer) {
+    for (std::uint32_t index = 0; index < 2; ++index) site.disk(keeper(index)).set_latency(6s);
+    world.run_for(15s);
+    EXPECT_TRUE(site.logged("ms to save to the ledger log"));
+    EXPECT_FALSE(site.logged("No longer leading"));
+}
+
+TEST_F(Replicas, ALeaderWhoseOnlyQuorumHasAStuckDiskMakesWay) {
+    site.disk(keeper(0)).set_latency(60s);
+    world.cut(ledger(0), keeper(2));
+    world.cut(keeper(2), ledger(0));
+    EXPECT_TRUE(world.run_until([&] { return site.logged("No longer leading shard 0"); }, 6s));
+}
+
 TEST_F(Replicas, ADeposedLeadersUnsavedTailIsDropped) {
     world.isolate(ledger(0));
     world.isolate(keeper(0));

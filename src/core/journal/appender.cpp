@@ -136,6 +136,10 @@ Duration Appender::unanswered_for() const {
     return counts[1] * busy_heartbeat_;
 }
 
+Duration Appender::unanswered_by_any_for() const {
+    return std::ranges::max(links_, {}, &Link::unanswered).unanswered * busy_heartbeat_;
+}
+
 Duration Appender::stalled_for(Instant now) const {
     return unsaved_.empty() ? Duration{} : now - progress_at_;
 }

@@ -35,6 +35,7 @@ public:
     [[nodiscard]] const Lineage& lineage() const { return lineage_; }
     // For how long two keepers have ignored heartbeats. A pause of this node doesn't add to it.
     [[nodiscard]] Duration unanswered_for() const;
+    [[nodiscard]] Duration unanswered_by_any_for() const;
     [[nodiscard]] Duration stalled_for(Instant now) const;
 
 private:

@@ -14,6 +14,10 @@
 namespace headroom::journal {
 
 inline constexpr std::size_t block_bytes = 4096;
+// The most that goes to a disk in one operation. It serves its queue in order, so one large write
+// would hold up the urgent lane's small ones. And staging all of a backlog would take fresh memory,
+// whose first touch can be slower than a disk.
+inline constexpr std::size_t piece_bytes = 256 << 10;
 
 // Jobs in one lane run in order. Lanes don't wait for each other.
 enum class Lane : std::uint8_t { urgent, bulk, reads, background };

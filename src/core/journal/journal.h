@@ -78,6 +78,8 @@ public:
     // Only between on_elected and on_deposed. It never calls the state machine.
     virtual Index append(Instant now, Bytes entry) = 0;
     [[nodiscard]] virtual Index saved() const = 0;
+    // Saving has stood still for so long that a change of leader would be slow too.
+    [[nodiscard]] virtual bool is_saving_slowly(Instant now) const = 0;
     // Invites each standby in turn to take over now. This node leads until one has, and then stands
     // last for a few seconds. It never calls the state machine, and may be repeated.
     virtual void resign(Instant now) = 0;

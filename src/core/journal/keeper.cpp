@@ -26,7 +26,7 @@ struct Client {
 // Who is using a journal at present.
 struct Users {
     std::optional<Client> writer;
-    std::optional<Client> candidate;  // It waits for its promise to be synced.
+    std::optional<Client> candidate;  // It is told again once its promise is synced.
     Instant heard_at;                 // From either, if it holds the promise.
     bool owed_acknowledgement = false;
     bool in_conflict = false;
@@ -169,7 +169,7 @@ private:
             Users& users = users_[canvass.journal];
             users.writer.reset();
             users.heard_at = now;
-            if (copy.fenced < canvass.epoch) return void(users.candidate = client);
+            if (copy.fenced < canvass.epoch) users.candidate = client;
         }
         vote(now, client, copy);
     }

@@ -12,6 +12,9 @@ namespace headroom::journal {
 namespace {
 
 constexpr Duration retry_interval = 100ms;
+constexpr Duration slow_write = 20ms;
+constexpr Duration alarming_write = 1s;
+constexpr Duration warning_interval = 10s;
 
 std::string_view name_of(std::uint32_t log) { return log == ledger_log ? "ledger" : "bulk"; }
 
@@ -38,7 +41,12 @@ bool StubbornJob::finish(Instant now) {
 }
 
 Log::Log(Host& host, Disk& disk, std::uint32_t id, KeeperSizes sizes)
-    : disk_(disk), id_(id), sizes_(sizes), write_(host, disk), summarizing_(host, disk) {}
+    : host_(host),
+      disk_(disk),
+      id_(id),
+      sizes_(sizes),
+      write_(host, disk),
+      summarizing_(host, disk) {}
 
 std::string Log::segment_file(std::uint32_t number) const {
     return fmt::format("{}-{:010}.log", name_of(id_), number);
@@ -70,7 +78,7 @@ void Log::open(std::uint32_t number) {
     open_ = {.log = id_, .number = number, .bytes = std::move(spare_)};
     open_.bytes.clear();
     open_.bytes.reserve(sizes_.image_bytes());
-    written_ = 0;
+    written_ = blocks_end_ = 0;
 }
 
 std::optional<Run> Log::append(const RecordHeader& header, Bytes payload) {
@@ -86,15 +94,28 @@ bool Log::full() const {
     return open_.bytes.size() >= sizes_.segment_bytes && (!reserving_ || reserving_->done());
 }
 
+// A sync after a write to fresh blocks must commit the file system's journal too, which takes
+// several operations more. So on a slow disk a write is filled up with zeros for the next ones to
+// replace, as far as that takes no further operation. A fast disk runs out of bandwidth first, and
+// gets none. See journal/slow-disks.md.
+std::uint64_t Log::end_of_write(std::uint64_t offset) const {
+    const std::uint64_t end = round_up_to_block(open_.bytes.size());
+    if (end <= blocks_end_ || last_write_took_ < slow_write) return end;
+    return std::max(end, std::min(offset + piece_bytes, round_up_to_block(sizes_.segment_bytes)));
+}
+
 // The last block is written again with the same bytes and more, so that small writes waste no room.
-void Log::write() {
+void Log::write(Instant now) {
     INVARIANT(can_write());
     const std::uint64_t offset = written_ / block_bytes * block_bytes;
     const Bytes bytes = Bytes(open_.bytes).subspan(offset);
+    const std::uint64_t end = end_of_write(offset);
     Buffer data;
-    data.reserve(round_up_to_block(bytes.size()));
+    data.reserve(end - offset);
     data.assign(bytes.begin(), bytes.end());
-    data.resize(round_up_to_block(bytes.size()));
+    data.resize(end - offset);
+    blocks_end_ = std::max(blocks_end_, end);
+    write_began_at_ = now;
     writing_bytes_ = unwritten();
     removed_after_write_ = std::exchange(retired_, {});
     written_ = open_.bytes.size();
@@ -116,6 +137,13 @@ void Log::close_segment(States states) {
 bool Log::finish_write(Instant now) {
     if (!write_.finish(now)) return false;
     writing_bytes_ = 0;
+    last_write_took_ = now - write_began_at_;
+    if (last_write_took_ >= alarming_write && now >= warn_after_) {
+        warn_after_ = now + warning_interval;
+        host_.log(Severity::warning,
+                  fmt::format("The disk took {} ms to save to the {} log; is it capped, or shared?",
+                              last_write_took_ / 1ms, name_of(id_)));
+    }
     for (const std::uint32_t number : removed_after_write_) {
         disk_.start({.action = DiskAction::remove, .file = summary_file(number)});
         disk_.start({.action = DiskAction::remove, .file = segment_file(number)});

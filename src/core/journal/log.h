@@ -52,7 +52,7 @@ public:
     [[nodiscard]] bool can_write() const { return !write_.busy() && unwritten() > 0; }
     [[nodiscard]] bool full() const;
     // Starts to write all that has been appended.
-    void write();
+    void write(Instant now);
     // Follows a write() that left the segment full().
     void close_segment(States states);
     // True once, when that write is durable.
@@ -76,14 +76,20 @@ private:
     };
 
     [[nodiscard]] std::uint64_t unwritten() const { return open_.bytes.size() - written_; }
+    [[nodiscard]] std::uint64_t end_of_write(std::uint64_t offset) const;
     void summarize(Instant now, Closed& closed);
 
+    Host& host_;
     Disk& disk_;
     std::uint32_t id_;
     KeeperSizes sizes_;
     SegmentImage open_;
     std::uint64_t written_ = 0;
     std::uint64_t writing_bytes_ = 0;
+    std::uint64_t blocks_end_ = 0;  // The file has had data or zeros written up to here.
+    Instant write_began_at_;
+    Duration last_write_took_{};
+    Instant warn_after_;
     StubbornJob write_;
     StubbornJob summarizing_;
     Job reserving_;

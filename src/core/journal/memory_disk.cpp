@@ -16,6 +16,17 @@ void copy_out(Bytes written, std::uint64_t offset, std::uint64_t size, Buffer& o
     out.resize(end);
 }
 
+// A sync on ext4 commits the file system's own journal too.
+std::int64_t operations_in(const DiskRequest& request) {
+    constexpr std::int64_t sync_operations = 8;
+    const bool reads = request.action >= DiskAction::read;
+    const bool syncs_folder = !reads && request.action != DiskAction::write;
+    const std::uint64_t bytes = reads ? request.size : request.data.size();
+    return static_cast<std::int64_t>(
+               std::max<std::uint64_t>(1, (bytes + piece_bytes - 1) / piece_bytes)) +
+           (reads ? 0 : sync_operations) + (syncs_folder ? sync_operations : 0);
+}
+
 }  // namespace
 
 Job MemoryDisk::start(DiskRequest request) {
@@ -24,10 +35,19 @@ Job MemoryDisk::start(DiskRequest request) {
         INVARIANT(request.data.size() % block_bytes == 0);
     }
     auto& lane = lanes_.at(raw(request.lane));
-    const Instant begins = lane.empty() ? now_ : std::max(now_, lane.back().due);
+    Instant begins = lane.empty() ? now_ : std::max(now_, lane.back().due);
+    if (operations_per_s_ != 0) {
+        begins = idle_at_ =
+            std::max(begins, idle_at_) + operations_in(request) * Duration(1s) / operations_per_s_;
+    }
     const Duration extra(random_() % (latency_.count() + 1));
     lane.push_back({std::make_shared<DiskJob>(std::move(request)), begins + latency_ + extra});
     return lane.back().job;
+}
+
+void MemoryDisk::share_with_neighbour(std::uint32_t operations) {
+    INVARIANT(operations_per_s_ != 0);
+    idle_at_ = std::max(now_, idle_at_) + operations * Duration(1s) / operations_per_s_;
 }
 
 bool MemoryDisk::advance(Instant now) {

@@ -31,6 +31,12 @@ public:
     [[nodiscard]] Instant next_due() const;
 
     void set_latency(Duration latency) { latency_ = latency; }
+    // As a cloud caps a volume: all lanes share so many operations a second, and a job takes one
+    // for each 256 KiB and eight more for each sync, as if all blocks were fresh. Zero lifts the
+    // cap.
+    void set_operations_per_s(std::uint32_t rate) { operations_per_s_ = rate; }
+    // Under the cap, another program queues this many operations ahead of all later jobs.
+    void share_with_neighbour(std::uint32_t operations);
     // While it is full, changes other than removals fail, and a write may leave a part behind.
     void set_full(bool full) { full_ = full; }
 
@@ -59,6 +65,8 @@ private:
     std::mt19937_64 random_;
     Instant now_;
     Duration latency_ = 200us;
+    std::uint32_t operations_per_s_ = 0;
+    Instant idle_at_;  // Under the cap.
     bool full_ = false;
 };
 

@@ -70,6 +70,10 @@ public:
 
     [[nodiscard]] Index saved() const override { return leading_ ? takeover_->saved() : applied_; }
 
+    [[nodiscard]] bool is_saving_slowly(Instant now) const override {
+        return leading_ && takeover_->stalled_for(now) > settings_.leader_timeout / 2;
+    }
+
     void resign(Instant now) override {
         if (!leading_) return;
         resigned_until_ = now + resigned_for;

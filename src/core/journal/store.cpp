@@ -157,20 +157,20 @@ const std::vector<Copy*>& Store::on_tick(Instant now) {
             }
             writing_[id].clear();
         }
-        if (logs_[id].can_write()) write(id);
+        if (logs_[id].can_write()) write(now, id);
         logs_[id].tend_segments(now);
     }
     return synced_;
 }
 
-void Store::write(std::uint32_t id) {
+void Store::write(Instant now, std::uint32_t id) {
     for (Copy* copy : unwritten_[id]) {
         copy->unwritten = false;
         writing_[id].push_back({copy, copy->state.promised, copy->state.lineage.end()});
     }
     unwritten_[id].clear();
     Log& log = logs_[id];
-    log.write();
+    log.write(now);
     if (log.full()) log.close_segment(states_in(log.open_segment()));
 }
 

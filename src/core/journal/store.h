@@ -76,7 +76,7 @@ private:
     void put_state(Copy& copy);
     void put(Copy& copy, std::uint32_t log, const RecordHeader& header, Bytes payload);
     void await_write(Copy& copy);
-    void write(std::uint32_t id);
+    void write(Instant now, std::uint32_t id);
     void retire_segments();
 
     KeeperSizes sizes_;

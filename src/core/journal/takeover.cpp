@@ -8,7 +8,14 @@ namespace {
 // better, but keepers that have stopped answering it may still answer another.
 constexpr int unanswered_max = 2;
 constexpr int stalled_max = 25;
+constexpr int stalled_with_all_max = 150;
 constexpr int fencing_max = 10;
+
+// How long to wait for the disks of keepers that answer. If all three do, nobody has a better
+// quorum, and the limit is only there to bound what is unsaved.
+Duration disk_patience(const Settings& settings, bool all_answer) {
+    return (all_answer ? stalled_with_all_max : stalled_max) * settings.leader_timeout;
+}
 
 // The high half counts takeovers. The random low half keeps rivals apart.
 Epoch epoch_above(Epoch above, std::uint64_t random) {
@@ -25,6 +32,7 @@ Takeover::Takeover(Host& host, const Settings& settings, JournalId journal, Epoc
              .epoch = epoch_above(above, host.random()),
              .idle_heartbeat = settings.leader_heartbeat},
       ballot_(host, settings.topology, journal, settings.leader_heartbeat, start_.epoch),
+      began_at_(now),
       deadline_(now + fencing_max * settings.leader_timeout) {
     ballot_.on_tick(now);
 }
@@ -37,12 +45,23 @@ bool Takeover::on_message(Instant now, NodeId from, Frame frame) {
 void Takeover::on_tick(Instant now) {
     if (lost_) return;
     if (appender_) return watch_appender(now);
+    if (!tail_) wait_for_disks(now);
     lost_ = ballot_.highest_promise() > start_.epoch || now > deadline_;
     if (lost_) return;
     ballot_.on_tick(now);
     // If the chosen keeper has gone, the other two may do. Nothing has been written yet.
     if (!tail_ || now > tail_deadline_) adopt_best_copy(now);
     if (tail_) collect_tail(now);
+}
+
+// A new bid would need a new promise, which would go to the back of the same disks' queues.
+void Takeover::wait_for_disks(Instant now) {
+    const auto has_promised = [&](const Vote& vote) { return vote.state.promised == start_.epoch; };
+    const bool all_answer = std::ranges::all_of(ballot_.votes(), has_promised);
+    if (ballot_.best_of_quorum(has_promised) &&
+        now - began_at_ < disk_patience(settings_, all_answer)) {
+        deadline_ = now + fencing_max * settings_.leader_timeout;
+    }
 }
 
 void Takeover::adopt_best_copy(Instant now) {
@@ -82,9 +101,10 @@ void Takeover::watch_appender(Instant now) {
         won_ = true;
         appender_->announce(now);
     }
-    lost_ = appender_->sealed() ||
-            appender_->unanswered_for() > unanswered_max * settings_.leader_timeout ||
-            appender_->stalled_for(now) > stalled_max * settings_.leader_timeout;
+    const Duration silence_max = unanswered_max * settings_.leader_timeout;
+    const bool all_answer = appender_->unanswered_by_any_for() <= silence_max;
+    lost_ = appender_->sealed() || appender_->unanswered_for() > silence_max ||
+            appender_->stalled_for(now) > disk_patience(settings_, all_answer);
 }
 
 }  // namespace headroom::journal

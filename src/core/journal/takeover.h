@@ -24,10 +24,12 @@ public:
     // The rest are for use once it has won.
     [[nodiscard]] Appender& appender() { return *appender_; }
     [[nodiscard]] Index saved() const { return appender_->saved(); }
+    [[nodiscard]] Duration stalled_for(Instant now) const { return appender_->stalled_for(now); }
     // A keeper that had the whole journal, and answered, a moment ago.
     [[nodiscard]] std::size_t best_copy() const { return best_copy_; }
 
 private:
+    void wait_for_disks(Instant now);
     void adopt_best_copy(Instant now);
     void collect_tail(Instant now);
     void watch_appender(Instant now);
@@ -39,6 +41,7 @@ private:
     std::optional<Cursor> tail_;
     std::optional<Appender> appender_;
     std::size_t best_copy_ = 0;
+    Instant began_at_;
     Instant deadline_;
     Instant tail_deadline_;
     bool won_ = false;

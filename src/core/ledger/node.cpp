@@ -84,8 +84,8 @@ public:
 
     void offer_back(Instant now, bool crowded) {
         const std::uint32_t home = premises_.settings.topology.ledger_of(shard_, 0);
-        const bool worthwhile =
-            crowded && home != premises_.node && leader_ && leader_->is_at_ease(now);
+        const bool worthwhile = crowded && home != premises_.node && leader_ &&
+                                leader_->is_at_ease(now) && !replica_->is_saving_slowly(now);
         if (handback_.offer_due(now, worthwhile)) {
             premises_.host.send({Role::ledger, home}, HandbackOffer{shard_});
         }

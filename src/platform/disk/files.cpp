@@ -12,14 +12,11 @@ namespace headroom::disk {
 
 using journal::DiskAction;
 using journal::DiskJob;
+using journal::piece_bytes;
 
 namespace {
 
 constexpr mode_t file_mode = 0600;
-// A disk serves its queue in order, so one large write would hold up the urgent lane's small ones.
-// And staging all of a backlog would take fresh memory, whose first touch can be slower than a
-// disk.
-constexpr std::size_t piece_bytes = 256 << 10;
 constexpr std::string_view unfinished_extension = ".unfinished";
 
 bool write_all(int descriptor, Bytes data, std::uint64_t offset) {
