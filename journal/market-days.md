@@ -58,3 +58,31 @@ The first fit was too wild. With own moves in proportion to the usual move, a fl
 names beyond 10%, where the real ordinary day had 5 and the other two 62 and 89. Above a usual move of 2% they now
 grow with its square root. The first limits were too easy: an ideal checker approved over 99.6% even in a fall
 of 11%. Portfolios are now larger against the flow, and less is kept for losses.
+
+## The twenty days
+
+From `experiment_day_ceiling day --seeds 20`, at 300,000 orders/s on 12 gateways. Its checker is central and
+instant, counts by scenario, and knows the true limit 200 times a run. Names are counted at the close, of 3,000.
+
+| Seed | Index's low | Close | Names beyond 10% | 32% | Fills | Approved |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | -2.8% | -0.6% | 106 | 3 | 6.1% | 99.79% |
+| 2 | -3.9% | -3.6% | 371 | 1 | 4.8% | 99.81% |
+| 3 | -11.2% | -10.9% | 1649 | 103 | 6.1% | 97.88% |
+| 4 | -8.7% | -6.0% | 890 | 17 | 4.8% | 98.92% |
+| 5 | -5.1% | -1.8% | 151 | 0 | 5.8% | 99.89% |
+| 6 | -0.4% | +0.0% | 13 | 1 | 6.1% | 99.89% |
+| 7 | -7.5% | -6.1% | 614 | 7 | 5.2% | 99.34% |
+| 8 | -1.7% | -1.0% | 10 | 1 | 4.6% | 99.60% |
+| 9 | -7.0% | -3.6% | 470 | 2 | 5.8% | 99.61% |
+| 10 | -1.3% | -0.5% | 36 | 1 | 4.4% | 99.52% |
+| 11 | -2.0% | -1.6% | 44 | 0 | 5.2% | 99.94% |
+| 12 | -1.8% | -1.4% | 25 | 1 | 4.3% | 99.87% |
+| 13 | -1.0% | -0.3% | 16 | 0 | 5.2% | 99.87% |
+| 14 | 0.0% | +3.6% | 377 | 9 | 5.4% | 99.65% |
+| 15 | -3.8% | -3.7% | 294 | 0 | 5.1% | 99.75% |
+| 16 | -4.0% | -0.2% | 112 | 1 | 5.8% | 99.89% |
+| 17 | -0.5% | -0.2% | 24 | 2 | 4.7% | 99.38% |
+| 18 | 0.0% | +1.5% | 29 | 0 | 4.8% | 99.61% |
+| 19 | -9.5% | -5.7% | 933 | 11 | 5.5% | 98.97% |
+| 20 | -1.2% | -1.1% | 42 | 1 | 5.7% | 99.82% |
