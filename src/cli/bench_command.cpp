@@ -114,6 +114,12 @@ void add_bench(Commands& commands) {
     command.add_option("--check-cores", options.cores.check_cores, "Cores for check threads");
     command.add_option("--round-trip-ms", options.round_trip_ms, "Added between any two nodes")
         ->check(CLI::Range(0.0, 1000.0));
+    command
+        .add_option("--round-trip-min-us", options.round_trip_min_us,
+                    "No round trip between two nodes is faster")
+        ->check(CLI::Range(0.0, 100.0))
+        ->capture_default_str();
+    command.add_flag("--sockets", options.sockets, "Send all traffic over TCP, not shared memory");
     add_choice(command, "--waiting", options.waiting, bench::waitings_by_name(),
                "What a check thread does between orders");
     std::map<std::string, AnswerWhen> moments;

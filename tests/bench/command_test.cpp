@@ -11,8 +11,25 @@ TEST_F(Bench, PlaysANamedWorkloadAndKeepsAHistoryThatAuditsAgain) {
     EXPECT_GT(report.at("approved"), 4000);
     EXPECT_GT(report.at("fills"), 100);
     EXPECT_TRUE(report.at("floor_late_ppm").is_number());
+    EXPECT_EQ(report.at("settings").at("round_trip_min_us"), 10);
+    EXPECT_EQ(report.at("settings").at("links"), "shared memory");
     EXPECT_TRUE(report.at("failover_ms_max").is_null());
     EXPECT_EQ(shell("headroom audit kept"), 0) << text_of("output");
+}
+
+TEST_F(Bench, MakesNoPipeWhenToldToUseSockets) {
+    const std::string script = fmt::format(R"sh(
+        headroom bench peak {} --seconds 3 --sockets --report report.json >said & bench=$!
+        while kill -0 $bench && ! grep -q Playing said; do sleep 0.1; done
+        for node in $(cat /proc/$bench/task/*/children); do cat /proc/$node/maps; done >maps
+        wait $bench)sh",
+                                           small);
+    ASSERT_EQ(shell(script), 0) << text_of("output");
+    EXPECT_THAT(text_of("maps"), HasSubstr("rings/gateway-2"));
+    EXPECT_THAT(text_of("maps"), testing::Not(HasSubstr("headroom-pipe")));
+    const auto report = nlohmann::json::parse(text_of("report.json"));
+    EXPECT_EQ(report.at("settings").at("links"), "sockets");
+    EXPECT_GT(report.at("approved"), 4000);
 }
 
 TEST_F(Bench, ReplaysAFolderWithBadOrdersRetriesAndADeadGateway) {

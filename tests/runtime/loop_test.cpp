@@ -40,6 +40,24 @@ struct LinkTest : testing::TestWithParam<bool>, Rig {
 INSTANTIATE_TEST_SUITE_P(, LinkTest, testing::Bool(),
                          [](const auto& nearby) { return nearby.param ? "Pipe" : "Tcp"; });
 
+TEST_P(LinkTest, NoFrameArrivesSoonerThanAHop) {
+    constexpr Duration hop = 2ms;
+    const auto distant = [&](NodeId self) {
+        LoopOptions chosen = linked(self);
+        chosen.hop_min = hop;
+        return chosen;
+    };
+    Peer left(distant(left_id)), right(distant(right_id));
+    // Enough for the stamp to wrap many times.
+    for (std::uint64_t number = 0; number < 50; ++number) {
+        const Instant sent = now();
+        left.send(right_id, {number, 1});
+        ASSERT_TRUE(left.wait_for(number + 1));
+        EXPECT_GE(right.arrivals().back().at - sent, hop);
+        EXPECT_GE(left.arrivals().back().at - sent, 2 * hop);
+    }
+}
+
 TEST_P(LinkTest, KeepsOrderWhenBothSidesDialAtOnce) {
     Peer left(linked(left_id)), right(linked(right_id));
     std::vector<std::uint64_t> expected(20'000);

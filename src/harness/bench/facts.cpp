@@ -41,7 +41,9 @@ Json settings(const config::ClusterFile& file) {
               {"price_relays", topology.price_relays},
               {"risk_workers", topology.risk_workers},
               {"exchanges", topology.exchanges},
-              {"added_round_trip_ms", 2e3 * seconds_in(file.link_delay)}};
+              {"added_round_trip_ms", 2e3 * seconds_in(file.link_delay)},
+              {"round_trip_min_us", static_cast<double>(file.round_trip_min.count()) / 1e3},
+              {"links", file.shared_memory ? "shared memory" : "sockets"}};
     visit_settings(file.settings, [&]<class Value>(const std::string& key, const Value& value) {
         if constexpr (std::is_same_v<Value, Duration>) {
             keys[key + "_ms"] = static_cast<double>(value.count()) / 1e6;
@@ -86,6 +88,8 @@ std::string facts_json(const Source& source, const config::ClusterFile& file, st
         if (local->floor_late_ppm) facts["floor_late_ppm"] = *local->floor_late_ppm;
         if (!local->plan.risk_cpus.empty()) facts["risk_cores"] = local->plan.risk_cores;
         facts["set_up_s"] = seconds_in(local->set_up);
+        // A run in which they did has failed before it gets here.
+        facts["settings"]["gateways_share_memory"] = false;
         facts["settings"]["check_cores"] = local->plan.check_cores;
         facts["settings"]["waiting"] = name_in(waitings_by_name(), local->plan.waiting);
     }

@@ -18,6 +18,9 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
     if (options.round_trip_ms != 0) {
         file->link_delay = Duration(static_cast<std::int64_t>(options.round_trip_ms * 1e6 / 2));
     }
+    const Duration least(std::llround(options.round_trip_min_us * 1e3));
+    file->round_trip_min = std::max(file->round_trip_min, least);
+    if (options.sockets) file->shared_memory = false;
     // What docs/operations.md advises for a firm's peak: a standby that leads nothing.
     if (options.config.empty()) topology.ledgers = std::min(2 * topology.shards, shards_max);
     topology.ledgers = std::max(topology.ledgers, 3U);

@@ -6,7 +6,7 @@
 
 namespace headroom::bench {
 
-// Whatever is zero or empty takes its default.
+// Whatever starts as zero or empty then takes its default.
 struct RunOptions {
     Source source;
     Path report;
@@ -19,6 +19,8 @@ struct RunOptions {
     std::uint32_t shards = 0;
     std::uint32_t exchanges = 0;
     double round_trip_ms = 0;
+    double round_trip_min_us = 10;  // Two network cards and a switch can hardly do better.
+    bool sockets = false;
     bool live = false;  // Starts the console, and prints a line each second.
 };
 

@@ -51,6 +51,10 @@ struct ClusterFile {
 
     bool fault_hooks = false;
     Duration link_delay{};  // One way, between any two nodes.
+    // The bench sets it, so that one machine can't look better than several. Elsewhere it would
+    // only slow a cluster down. See journal/shared-memory-pipes.md.
+    Duration round_trip_min{};
+    bool shared_memory = true;  // Between nodes on one machine. Otherwise they use TCP.
 
     // Of the reference files, as found() saw them, so that a running node is not upset by an edit.
     // Without them, the files are read for each new loop.

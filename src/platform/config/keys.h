@@ -47,6 +47,8 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("feed", "ticks_per_s", file.ticks_per_s);
     visit("testing", "fault_hooks", file.fault_hooks);
     visit("testing", "link_delay", file.link_delay);
+    visit("testing", "round_trip_min", file.round_trip_min);
+    visit("testing", "shared_memory", file.shared_memory);
 }
 
 // Calls visit(key, field) for each key that a node of this role may have.

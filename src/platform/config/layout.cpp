@@ -208,9 +208,11 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     }
     // With no simulated feed, the firm's own takes its place.
     options.addresses[{Role::feed, 0}] = file.address({Role::feed, 0});
+    options.dial_nearby = file.shared_memory;
     if (self.role == Role::tool) return options;
     options.history_folder = file.history_folder;
     options.link_delay = file.link_delay;
+    options.hop_min = file.round_trip_min / 2;
     if (file.fault_hooks) options.fault_file = file.fault_file(node_name(self));
     return options;
 }

@@ -151,6 +151,7 @@ std::optional<Problem> find_problem(const ClusterFile& file) {
     check_times(rules, file.settings);
     check_sizes(rules, file.settings);
     rules.within("testing.link_delay", file.link_delay, 0s, 1s);
+    rules.within("testing.round_trip_min", file.round_trip_min, 0s, 100us);
     check_places(rules, file);
     check_ports(rules, file);
     return rules.problem;

@@ -22,8 +22,8 @@ std::string problem_in_errno() { return errno == ETIMEDOUT ? "it timed out" : ""
 
 }  // namespace
 
-void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence) {
-    const FrameHeader header{static_cast<std::uint32_t>(frame.body.size()), frame.type, 0,
+void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence, std::uint16_t stamp) {
+    const FrameHeader header{static_cast<std::uint32_t>(frame.body.size()), frame.type, stamp,
                              sequence};
     queue.space(sizeof header + frame.body.size());
     queue.append(bytes_of(header));
@@ -205,7 +205,7 @@ void Connection::deliver(Instant received) {
         Bytes rest = input_.bytes();
         FrameHeader header;
         if (!wire::take(rest, header)) return;
-        if (header.size > frame_bytes_max || header.padding != 0) {
+        if (header.size > frame_bytes_max) {
             return close("it sent a malformed frame header");
         }
         if (rest.size() < header.size) {
@@ -213,7 +213,7 @@ void Connection::deliver(Instant received) {
             input_.space(header.size - rest.size() + read_bytes_);
             return;
         }
-        owner_.on_frame(*this, received, header.sequence, {header.type, rest.first(header.size)});
+        owner_.on_frame(*this, received, header, {header.type, rest.first(header.size)});
         input_.consume(sizeof header + header.size);
     }
 }

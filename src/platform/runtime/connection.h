@@ -14,14 +14,14 @@ namespace headroom::runtime {
 struct FrameHeader {
     std::uint32_t size = 0;  // Of the body.
     MessageType type = 0;
-    std::uint16_t padding = 0;
+    std::uint16_t stamp = 0;  // See hop.h.
     // Ascends through the sending process's life. A frame that a later one has overtaken, by way
     // of a newer connection, is dropped.
     std::uint64_t sequence = 0;
 };
 static_assert(sizeof(FrameHeader) == 16);
 
-void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence);
+void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence, std::uint16_t stamp = 0);
 
 class Connection final : public Pollable {
 public:
@@ -33,7 +33,7 @@ public:
         virtual void on_state(Connection& connection) = 0;
         // How much the connection may read in this turn, at most.
         [[nodiscard]] virtual std::size_t ration(const Connection& connection) const = 0;
-        virtual void on_frame(Connection& connection, Instant received, std::uint64_t sequence,
+        virtual void on_frame(Connection& connection, Instant received, const FrameHeader& header,
                               Frame frame) = 0;
     };
 

@@ -40,7 +40,8 @@ public:
           faults_(self_, std::move(faults), options.link_delay),
           history_folder_(options.history_folder),
           network_(*this, poller_, {self_, secure_random(), options.secret, options.terms},
-                   options.queue_bytes_max, options.dial_nearby, options.locator) {}
+                   options.queue_bytes_max, options.dial_nearby, options.locator, options.hop_min) {
+    }
 
     Result<> start(const std::map<NodeId, Address>& addresses) {
         if (!poller_.is_open() || !waker_) return failure("no event loop: {}", last_error());

@@ -38,6 +38,7 @@ struct LoopOptions {
     std::filesystem::path history_folder;  // If not empty, traces go to a new file there.
     std::filesystem::path fault_file;      // If not empty, the loop obeys it (see faults.h).
     Duration link_delay{};                 // Added to all that is sent to other nodes.
+    Duration hop_min{};                    // No frame arrives sooner; see hop.h.
     bool dial_nearby = true;               // Reach peers on this machine through shared memory.
     // A peer that falls further behind than this loses its connection and what was queued.
     std::size_t queue_bytes_max = 2 * frame_bytes_max;

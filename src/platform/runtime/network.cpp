@@ -37,13 +37,15 @@ std::vector<Connection*> in_state(const std::vector<Connection*>& connections, S
 }  // namespace
 
 Network::Network(Receiver& receiver, Poller& poller, const Identity& self,
-                 std::size_t queue_bytes_max, bool dials_nearby, std::shared_ptr<Locator> locator)
+                 std::size_t queue_bytes_max, bool dials_nearby, std::shared_ptr<Locator> locator,
+                 Duration hop_min)
     : receiver_(receiver),
       poller_(poller),
       self_(self),
       queue_bytes_max_(queue_bytes_max),
       dials_nearby_(dials_nearby),
-      locator_(std::move(locator)) {}
+      locator_(std::move(locator)),
+      hop_(hop_min) {}
 
 Result<> Network::listen(const Address& address) {
     for (const auto open : {listen_on, listen_nearby}) {
@@ -83,7 +85,7 @@ void Network::send(NodeId to, Frame frame) {
         return;
     }
     if (peer.route == nullptr && queue.empty()) peer.waiting_since = now();
-    append_frame(queue, frame, ++sequence_);
+    append_frame(queue, frame, ++sequence_, hop_.stamp());
     if (std::exchange(peer.has_output, true)) return;
     with_output_.push_back(&peer);
     if (peer.route != nullptr) peer.route->prepare_to_flush();
@@ -235,14 +237,14 @@ void Network::on_closed(Peer& peer, Connection& connection) {
     if (peer.connections.empty()) peer.waiting = {};
 }
 
-void Network::on_frame(Connection& connection, Instant received, std::uint64_t sequence,
+void Network::on_frame(Connection& connection, Instant received, const FrameHeader& header,
                        Frame frame) {
     turn_bytes_ += frame.body.size();
     Peer& sender = peer(*connection.peer());
     if (&connection == sender.route) sender.sent_since_heard = false;
-    if (sequence <= sender.sequence_seen) return;
-    sender.sequence_seen = sequence;
-    if (!receiver_.receive(received, sender.id, frame)) {
+    if (header.sequence <= sender.sequence_seen) return;
+    sender.sequence_seen = header.sequence;
+    if (!receiver_.receive(hop_.await(header.stamp, received), sender.id, frame)) {
         connection.close(fmt::format("it sent a malformed message of type {}", frame.type));
     }
 }

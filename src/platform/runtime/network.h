@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/connection.h"
+#include "runtime/hop.h"
 #include "runtime/socket.h"
 
 namespace headroom::runtime {
@@ -25,7 +26,7 @@ public:
     };
 
     Network(Receiver& receiver, Poller& poller, const Identity& self, std::size_t queue_bytes_max,
-            bool dials_nearby, std::shared_ptr<Locator> locator = {});
+            bool dials_nearby, std::shared_ptr<Locator> locator = {}, Duration hop_min = {});
 
     Result<> listen(const Address& address);
     void set_address(NodeId node, const sockaddr_in& address);
@@ -59,7 +60,7 @@ private:
     void on_ready(std::uint32_t events) override;
     void on_state(Connection& connection) override;
     [[nodiscard]] std::size_t ration(const Connection& connection) const override;
-    void on_frame(Connection& connection, Instant received, std::uint64_t sequence,
+    void on_frame(Connection& connection, Instant received, const FrameHeader& header,
                   Frame frame) override;
 
     Peer& peer(NodeId id);
@@ -79,6 +80,7 @@ private:
     std::size_t queue_bytes_max_;
     bool dials_nearby_;
     std::shared_ptr<Locator> locator_;
+    Hop hop_;
     std::vector<Descriptor> listeners_;
     boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
     std::vector<std::unique_ptr<Connection>> connections_;
