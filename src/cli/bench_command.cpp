@@ -53,7 +53,10 @@ public:
     [[nodiscard]] Result<bench::Source> source() const {
         bench::Source source = source_;
         const auto kind = workload::kinds_by_name().find(source.name);
-        if (kind != workload::kinds_by_name().end()) {
+        // These two are likely names for a folder of one's own, which then comes first.
+        const bool is_own = (source.name == "day" || source.name == "tight") &&
+                            std::filesystem::is_directory(source.name);
+        if (kind != workload::kinds_by_name().end() && !is_own) {
             workload::Recipe& recipe = source.recipe.emplace(recipe_);
             recipe.kind = kind->second;
             if (source.gateways != 0) recipe.gateways = source.gateways;
