@@ -1,2 +1,8 @@
+# This folder also builds on its own, against an installed Headroom.
+cmake_minimum_required(VERSION 3.25)
+project(example_c_api LANGUAGES C)
+if(NOT TARGET headroom::headroom)
+    find_package(headroom 0.1 REQUIRED)
+endif()
 add_executable(example_c_api main.c)
 target_link_libraries(example_c_api PRIVATE headroom::headroom)

@@ -1,6 +1,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "runtime/handshake.h"
+#include "version.h"
 
 namespace headroom::cli {
 
@@ -28,7 +30,8 @@ namespace {
 
 Result<int> run(int count, char** arguments) {
     CLI::App program("Pre-trade margin checks from escrowed headroom", "headroom");
-    program.set_version_flag("--version", HEADROOM_VERSION);
+    program.set_version_flag(
+        "--version", fmt::format("{}, protocol {}", HEADROOM_VERSION, runtime::protocol_version));
     program.require_subcommand(0, 1);
     Commands commands(program);
     add_cluster_commands(commands);

@@ -45,15 +45,24 @@ protected:
 
 TEST_F(Examples, Embedded) { EXPECT_EQ(run("example_embedded cluster.toml 2"), whole_story); }
 
-TEST_F(Examples, EmbeddedFromAnInstalledPackage) {
+TEST_F(Examples, EachBuildsByItselfAgainstAnInstalledPackage) {
     if (sanitized) GTEST_SKIP();
     ASSERT_THAT(run("cmake --install \"$BUILD\" --component library --prefix prefix"),
                 EndsWith("exit 0\n"));
-    ASSERT_THAT(run("cmake -S \"$SOURCE/examples/embedded\" -B own -G Ninja "
-                    "-DCMAKE_PREFIX_PATH=\"$PWD/prefix\""),
-                EndsWith("exit 0\n"));
-    ASSERT_THAT(run("cmake --build own"), EndsWith("exit 0\n"));
-    EXPECT_EQ(run("own/example_embedded cluster.toml 2"), whole_story);
+    for (const auto& entry : std::filesystem::directory_iterator(SOURCE_FOLDER "/examples")) {
+        if (!exists(entry.path() / "CMakeLists.txt")) continue;
+        const std::string name = entry.path().filename();
+        // From a copy, so that it can't lean on the folders around it.
+        for (const char* step :
+             {"cp -r \"$SOURCE/examples/{0}\" {0}",
+              "cmake -S {0} -B {0}/own -G Ninja -DCMAKE_PREFIX_PATH=\"$PWD/prefix\"",
+              "cmake --build {0}/own"}) {
+            ASSERT_THAT(run(fmt::format(fmt::runtime(step), name)), EndsWith("exit 0\n")) << name;
+        }
+    }
+    EXPECT_EQ(run("embedded/own/example_embedded cluster.toml 2"), whole_story);
+    EXPECT_EQ(run("c_api/own/example_c_api cluster.toml 2"), whole_story);
+    EXPECT_EQ(run("binary/own/example_binary " + live->options.gateways[1]), whole_story);
 }
 
 TEST_F(Examples, OwnExchangeConnectionIsRefusedBesideASimulatedExchange) {
