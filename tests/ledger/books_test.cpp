@@ -75,6 +75,19 @@ TEST_F(Shard, DeadBudgetIsHeldUntilEveryExchangeHasAnswered) {
     EXPECT_EQ(book().held(), Money{});
 }
 
+TEST_F(Shard, SumsFreeDeadBudgetAndTheListAfterThemAddsNothing) {
+    for (const std::uint32_t exchange : {0, 1}) {
+        drop(DropKind::resting_sum, 20, 0, exchange);
+        drop(DropKind::sums_ended, 0, 0, exchange);
+        EXPECT_EQ(book().held(), Money{exchange == 0 ? 600 : 400});
+        drop(DropKind::resting, 20, 0, exchange);
+        drop(DropKind::login_closed, 0, 0, exchange);
+    }
+    EXPECT_EQ(book().held(), Money{400});
+    for (const std::uint32_t exchange : {0, 1}) drop(DropKind::released, 20, 0, exchange);
+    EXPECT_EQ(book().held(), Money{});
+}
+
 TEST_F(Shard, ACheckpointGivesTheSameBooks) {
     drop(DropKind::fill, 5, 2);
     books.apply(Command{

@@ -55,7 +55,7 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         // A late fill may follow. The order has not ended until that is counted too.
         Quantity& resting = trading_[event.token.serial].resting;
         resting = std::max<Quantity>(0, resting - event.quantity);
-    } else if (fills_seen_.emplace(exchange, event.id).second) {
+    } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
         Trading& trading = trading_[event.token.serial];
         trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
         trading.filled += event.quantity;

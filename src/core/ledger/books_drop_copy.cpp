@@ -4,9 +4,13 @@
 namespace headroom::ledger {
 namespace {
 
+bool is_resting(DropKind kind) {
+    return kind == DropKind::resting || kind == DropKind::resting_sum;
+}
+
 template <class Amount>
 void move_spent(Spent<Amount>& spent, DropKind kind, bool adopted, Amount amount) {
-    if (kind == DropKind::resting) {
+    if (is_resting(kind)) {
         spent.resting = capped(spent.resting + amount);
         return;
     }
@@ -47,7 +51,7 @@ void Books::apply(const records::Dropped& record) {
     DropCursor& cursor = state_.cursors.at(record.exchange);
     cursor.position += record.events.size();
     for (const DropEvent& event : record.events) {
-        if (event.kind == DropKind::login_closed) {
+        if (closes_login(event.kind)) {
             close_login(record.exchange, event.token.incarnation);
             continue;
         }
@@ -81,6 +85,7 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
     const std::optional<Seat> seat = seat_of(incarnation);
     const bool adopted = seat ? (state_.holders[*seat].logins_closed >> exchange & 1) != 0
                               : incarnation != Incarnation{};
+    if (event.kind == DropKind::resting && adopted) return;  // It was in a sum.
     const Money charge = times(event.token.unit_charge, event.quantity).value_or(money_max);
     if (charge == Money{}) {
         const ClosingKey key{event.account, event.instrument, event.side};
@@ -93,7 +98,7 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
                       .quantity = event.quantity,
                       .cost = to_double(event.price) * event.quantity,
                       .charged = to_double(charge)};
-        if (event.kind == DropKind::resting) {
+        if (is_resting(event.kind)) {
             add_to_lots(book.resting_lots, lot);
         } else if (adopted) {
             take_from_lots(book.resting_lots, lot);

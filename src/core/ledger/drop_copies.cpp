@@ -44,7 +44,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     std::vector<std::pair<Incarnation, Seat>> closing;
     for (DropEvent& event : record.events) {
         if (event.kind == DropKind::fill) charge_if_tokenless(event);
-        if (event.kind != DropKind::login_closed) continue;
+        if (!closes_login(event.kind)) continue;
         if (const auto seat = books.seat_of(event.token.incarnation)) {
             closing.emplace_back(event.token.incarnation, *seat);
         }
@@ -58,7 +58,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
         if (!books.can_book(event) && books.can_hold(event) && books.owns(event.account)) {
             budgets_.on_account_changed(now, event.account);
         }
-        if (event.kind == DropKind::login_closed || books.seat_of(event.token.incarnation)) {
+        if (closes_login(event.kind) || books.seat_of(event.token.incarnation)) {
             continue;
         }
         if (!books.owns(event.account)) continue;

@@ -60,9 +60,11 @@ void Recovery::advance(Instant now, const Holder& holder) {
     open.asked_at = now;
     for (std::uint32_t exchange = 0; exchange < office_.settings.topology.exchanges; ++exchange) {
         if ((holder.logins_closed >> exchange & 1) != 0) continue;
-        office_.send({Role::exchange, exchange}, CloseLogin{.shard = office_.shard,
-                                                            .login = holder.incarnation,
-                                                            .saved_serial = holder.saved_serial});
+        const CloseLogin close{.shard = office_.shard,
+                               .login = holder.incarnation,
+                               .saved_serial = holder.saved_serial};
+        office_.send({Role::exchange, exchange}, SumLogin{close});
+        office_.send({Role::exchange, exchange}, close);
     }
 }
 

@@ -100,7 +100,15 @@ enum class DropKind : std::uint8_t {
     login_closed,  // and then this, with only the token's incarnation set.
     // After login_closed: the open quantity of a resting order was cancelled or expired.
     released,
+    // The answer to SumLogin has these two between `unsaved` and `resting`:
+    resting_sum,  // open orders of one account, instrument and side, at their mean price and
+                  // charge,
+    sums_ended,   // and then this, which frees the budget. The ledger only keeps the list after it.
 };
+
+constexpr bool closes_login(DropKind kind) {
+    return kind == DropKind::login_closed || kind == DropKind::sums_ended;
+}
 
 struct DropEvent {
     Token token;
@@ -142,6 +150,13 @@ struct CloseLogin {
     std::uint32_t shard = 0;
     Incarnation login{};
     std::uint64_t saved_serial = 0;
+};
+
+// Comes just before each CloseLogin, and may be ignored. It asks for the same, with sums first: a
+// list of millions of orders takes seconds to save, and the budget need not wait for that.
+struct SumLogin {
+    static constexpr MessageType type = 408;
+    CloseLogin close;
 };
 
 // Cancels an account's open orders, newest first, until they free `charge`, sparing those with no

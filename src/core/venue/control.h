@@ -41,6 +41,19 @@ struct ExchangeControl {
     Overtrading overtrading;  // For set_mischief.
 };
 
+// A fill from no order of ours, as of a trade by telephone. It is answered like a query. A repeat
+// takes effect once, unless the exchange has been restored from its saved books in between.
+struct OutsideTrade {
+    static constexpr MessageType type = 452;
+    std::uint64_t id = 0;
+    Price price;
+    AccountId account{};
+    InstrumentId instrument{};
+    std::int32_t quantity = 0;
+    Side side = Side::buy;
+    std::uint8_t padding[3]{};
+};
+
 struct NetFill {
     AccountId account{};
     InstrumentId instrument{};

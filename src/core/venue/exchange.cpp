@@ -1,5 +1,7 @@
 #include "venue/exchange.h"
 
+#include <set>
+
 #include "model/run.h"
 #include "prices/client.h"
 #include "venue/market.h"
@@ -58,7 +60,11 @@ public:
             if (confirm.shard >= settings_.topology.shards) return host_.reject_frame();
             clearing_.drop_copy(confirm.shard).on_confirm(now, from, confirm);
         });
-        host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request); });
+        host_.dispatch<CloseLogin>(frame,
+                                   [&](const auto& request) { on_close(now, request, false); });
+        host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
+        host_.dispatch<OutsideTrade>(frame,
+                                     [&](const auto& trade) { on_outside(now, from, trade); });
         host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
         Buffer lengthened;
         if (frame.type == ExchangeControl::type && frame.body.size() == short_control_bytes) {
@@ -144,7 +150,7 @@ private:
         }
     }
 
-    void on_close(Instant now, const CloseLogin& request) {
+    void on_close(Instant now, const CloseLogin& request, bool with_sums) {
         if (request.shard >= settings_.topology.shards) return host_.reject_frame();
         Login& login = logins_.named(request.login);
         if (login.answered(request.shard)) return;
@@ -160,8 +166,20 @@ private:
                             "are forgotten",
                             raw(login.id), request.saved_serial, login.recent->forgotten_serial()));
         }
-        market_.list_orders(login, request);
+        market_.list_orders(login, request, with_sums);
         logins_.close(login, request.shard);
+    }
+
+    void on_outside(Instant now, NodeId from, const OutsideTrade& trade) {
+        if (trade.quantity <= 0 || trade.side > Side::sell) return host_.reject_frame();
+        if (outside_trades_.insert(trade.id).second) {
+            clearing_.on_fill(now, {.price = trade.price,
+                                    .account = trade.account,
+                                    .instrument = trade.instrument,
+                                    .quantity = trade.quantity,
+                                    .side = trade.side});
+        }
+        on_control(now, from, {.id = trade.id});
     }
 
     void say_closed(NodeId to, const Login& login) {
@@ -227,6 +245,7 @@ private:
     Logins logins_;
     Clearing clearing_;
     Market market_;
+    std::set<std::uint64_t> outside_trades_;
     Instant flush_at_;
     bool has_news_ = false;
 };

@@ -1,5 +1,7 @@
 #include "venue/market.h"
 
+#include "venue/resting_sums.h"
+
 namespace headroom::venue {
 namespace {
 
@@ -241,7 +243,7 @@ void Market::cancel_login(Instant now, const Login& login) {
     for (const Slot slot : slots_of(login)) cancel(now, slot);
 }
 
-void Market::list_orders(const Login& login, const CloseLogin& request) {
+void Market::list_orders(const Login& login, const CloseLogin& request, bool with_sums) {
     DropCopy& copy = clearing_.drop_copy(request.shard);
     const auto push = [&](const DropEvent& event) {
         if (topology_.shard_of(event.account) == request.shard) copy.push(event);
@@ -249,7 +251,16 @@ void Market::list_orders(const Login& login, const CloseLogin& request) {
     // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
     copy.release_held(Instant::max());
     login.recent->visit_unsaved(login.id, request.saved_serial, push);
-    for (const Slot slot : slots_of(login)) push(drop_event(book_[slot], DropKind::resting));
+    std::vector<Slot> slots = slots_of(login);
+    std::erase_if(
+        slots, [&](Slot slot) { return topology_.shard_of(book_[slot].account) != request.shard; });
+    if (with_sums) {
+        RestingSums sums;
+        for (const Slot slot : slots) sums.add(drop_event(book_[slot], DropKind::resting));
+        for (const DropEvent& event : sums.events()) copy.push(event);
+        copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
+    }
+    for (const Slot slot : slots) copy.push(drop_event(book_[slot], DropKind::resting));
     copy.push({.token = {.incarnation = login.id}, .kind = DropKind::login_closed});
 }
 

@@ -37,7 +37,7 @@ public:
     void cancel_account(Instant now, const AccountCancel& request);
     void cancel_login(Instant now, const Login& login);
     // Puts the answer to a CloseLogin on the shard's drop copy.
-    void list_orders(const Login& login, const CloseLogin& request);
+    void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
 
     [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
     [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }

@@ -1,0 +1,44 @@
+#include "venue/resting_sums.h"
+
+namespace headroom::venue {
+
+void RestingSums::add(const DropEvent& resting) {
+    const Money unit = resting.token.unit_charge;
+    if (unit < Money{} || resting.quantity <= 0) return;
+    const Money charge = times(unit, resting.quantity).value_or(money_max);
+    auto& places = places_[(resting.side == Side::buy ? 0 : 2) + (unit == Money{} ? 0 : 1)];
+    const std::uint64_t key = std::uint64_t{raw(resting.account)} << 32 | raw(resting.instrument);
+    std::size_t& place = places.try_emplace(key, sums_.size()).first->second;
+    if (place == sums_.size() || sums_[place].event.quantity > INT32_MAX - resting.quantity ||
+        sums_[place].charge + charge > money_max) {
+        place = sums_.size();
+        sums_.push_back({.event = {.token = {.incarnation = resting.token.incarnation},
+                                   .account = resting.account,
+                                   .instrument = resting.instrument,
+                                   .kind = DropKind::resting_sum,
+                                   .side = resting.side}});
+    }
+    Sum& sum = sums_[place];
+    sum.event.quantity += resting.quantity;
+    sum.charge += charge;
+    sum.cost += to_double(resting.price) * resting.quantity;
+}
+
+std::vector<DropEvent> RestingSums::events() const {
+    std::vector<DropEvent> events;
+    for (const Sum& sum : sums_) {
+        DropEvent event = sum.event;
+        event.price = price_near(std::clamp(sum.cost / event.quantity, -9e12, 9e12));
+        const auto dearer = static_cast<std::int32_t>(sum.charge.micros % event.quantity);
+        event.token.unit_charge = {sum.charge.micros / event.quantity};
+        event.quantity -= dearer;
+        events.push_back(event);
+        if (dearer == 0) continue;
+        event.token.unit_charge += Money{1};
+        event.quantity = dearer;
+        events.push_back(event);
+    }
+    return events;
+}
+
+}  // namespace headroom::venue
