@@ -196,6 +196,24 @@ TEST_F(Commands, ResortedAccountsReachNobodyButStillStopTheFirm) {
     EXPECT_THAT(run("kill firm --why test --cluster other.toml"), succeeds());
 }
 
+TEST_F(Commands, AdditionsMaxCannotBeLoweredBelowWhatWasImported) {
+    ASSERT_THAT(run("up"), succeeds());
+    must(config::replace_file(home_ / "new.csv",
+                              "account,desk,kind,equity\nN1,d,house,900\nN2,d,house,900\n",
+                              config::Readers::owner));
+    ASSERT_THAT(run("import --accounts new.csv --why test"), succeeds());
+    ASSERT_THAT(run("down"), succeeds());
+    const auto up_with = [&](std::uint32_t additions_max) {
+        config::ClusterFile edited = file();
+        edited.settings.additions_max = additions_max;
+        must(config::save(edited, edited.path));
+        return run("up");
+    };
+    EXPECT_THAT(up_with(1), HasSubstr("additions_max is 1, but imports have used 2"));
+    EXPECT_THAT(up_with(2), succeeds());
+    EXPECT_THAT(run("account N2"), HasSubstr("900.00"));
+}
+
 TEST_F(Commands, StatusFailsWhenAShardHasNoLeader) {
     ASSERT_THAT(run("up"), succeeds());
     ASSERT_THAT(run("down --only ledger"), succeeds());

@@ -52,6 +52,7 @@ public:
     }
 
     void on_elected(Instant now, std::uint64_t epoch) override {
+        require(check_room_for_additions());
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             premises_.policies, premises_.prices, premises_.node, now);
@@ -131,6 +132,17 @@ private:
             away_until_ = now + 2 * settings.leader_timeout;
             expects_from_ = now + unexpectant_time;
         }
+    }
+
+    // Every node sizes its tables by additions_max, and takes what a leader sends on trust.
+    [[nodiscard]] Result<> check_room_for_additions() const {
+        const Extent founded = premises_.founding.extent();
+        const Extent all = books_->reference().extent();
+        const std::uint32_t added =
+            std::max(all.accounts - founded.accounts, all.instruments - founded.instruments);
+        if (added <= premises_.settings.additions_max) return {};
+        return failure("additions_max is {}, but imports have used {}: raise it again",
+                       premises_.settings.additions_max, added);
     }
 
     // Going on with books that can't be read would give wrong answers.
