@@ -2,6 +2,8 @@
 // live. The client's own account of them must come to the same number, whatever befalls a gateway.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "clients/live_cluster.h"
 #include "venue/script.h"
 
@@ -170,6 +172,38 @@ TEST_F(BinaryLive, APausedGatewayWakesUpWithOrdersThatWereCalledAbsent) {
                       must(live.nodes->resume(victim));
                       live.start_gateway(runtime::parse_node(victim)->index);
                   });
+}
+
+TEST_F(BinaryLive, AGatewayThatIsCutOffAloneKeepsAnsweringOnTheSameConnection) {
+    struct Last : ClientListener {
+        void on_answer(const Order& /*order*/, const Answer& given) override { answer = given; }
+        std::optional<Answer> answer;
+    } last;
+    Client own({{live.options.gateways.at(0)}, live.options.name, live.options.secret, 30s}, last);
+    ASSERT_TRUE(own.wait_until_connected(30s));
+    std::set<Connection> used;
+    const auto check = [&] {
+        last.answer.reset();
+        const auto id = own.submit({.account = account, .instrument = instrument, .quantity = 1});
+        used.insert(id.value_or(OrderId{}).connection);
+        EXPECT_TRUE(id && eventually([&] { return own.poll(5ms), last.answer.has_value(); }));
+        return last.answer.value_or(Answer{.verdict = Verdict::block}).verdict;
+    };
+    // It still hears the keepers, and so learns that its journal has been sealed.
+    runtime::Faults faults{.cut_in = true, .cut_out = true, .peer_count = 1};
+    faults.peers[0] = {Role::ledger, runtime::Faults::every_index};
+    must(live.nodes->inject("gateway:0", faults));
+    ASSERT_TRUE(eventually([&] { return own.poll(5ms), !own.last_error().empty(); }));
+    for (int count = 0; count < 100; ++count) {
+        ASSERT_EQ(check(), Verdict::refuse_unavailable);
+        own.poll(10ms);
+    }
+    EXPECT_EQ(used.size(), 1);
+
+    must(live.nodes->heal("gateway:0"));
+    ASSERT_TRUE(eventually([&] { return own.poll(5ms), !own.connected(); }));
+    ASSERT_TRUE(own.wait_until_connected(30s));
+    EXPECT_TRUE(eventually([&] { return own.poll(5ms), check() == Verdict::approve; }));
 }
 
 TEST_F(BinaryLive, ApprovalsOfAGatewayThatIsCutOffAreHandedBack) {

@@ -290,6 +290,15 @@ TEST_F(Binary, AGatewayThatWasCutOffBeforeItsFirstClientStillTakesTheLogin) {
     EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, first.backend.life);
 }
 
+TEST_F(Binary, AFillAfterTheOrdersEndIsPassedOn) {
+    log_in();
+    submit({.quantity = 5});
+    next_events(1);
+    first.backend.report(1, ReportKind::cancelled, 5);
+    first.backend.report(1, ReportKind::fill, 2);
+    EXPECT_THAT(next_events(2), ElementsAre("report 1 5", "report 1 2"));
+}
+
 TEST_F(Binary, AShortSaleReachesTheCheckWithItsMark) {
     log_in();
     submit({.side = Side::sell, .quantity = 5, .short_sale = ShortSale::exempt});

@@ -126,6 +126,23 @@ TEST_F(Fix, ACancelThatLosesToAFillIsRejected) {
     EXPECT_THAT(replies(), ElementsAre("8 b 6 6", "8 a F 2", "9 b 2"));
 }
 
+TEST_F(Fix, AFillAfterTheOrdersEndIsReportedEvenIfTheClientHasLeft) {
+    open_order("a", 10);
+    open_order("b", 10);
+    backend->report(1, ReportKind::cancelled);
+    backend->report(2, ReportKind::fill, 10);
+    backend->report(2, ReportKind::fill, 2);
+    EXPECT_THAT(replies({11, 39, 14, 151}), ElementsAre("8 a 4 0 0", "8 b 2 10 0", "8 b 2 12 0"));
+    session.reset();
+    run();
+    ASSERT_THAT(backend->open, IsEmpty());
+    backend->report(1, ReportKind::fill, 3);
+    run();
+    log_on();
+    send('2', "7=9|16=9|");
+    EXPECT_THAT(replies({11, 150, 39, 14, 151}), ElementsAre("A", "8 a F 4 3 0"));
+}
+
 TEST_F(Fix, ARepeatedClOrdIdIsNeverCheckedAgain) {
     open_order("a", 10);
     order("a", 10);

@@ -31,9 +31,12 @@ Blotter::Blotter(frontend::Router& router, frontend::Permit& permit, Store& stor
       store_(store),
       lifecycle_(store, std::move(send)),
       orphans_(router, permit, store, lifecycle_),
-      publish_(std::move(publish)) {}
+      publish_(std::move(publish)) {
+    router_.name_heir(*this);
+}
 
 Blotter::~Blotter() {
+    router_.disinherit(*this);
     if (connection_) router_.leave(*connection_);
 }
 
@@ -247,7 +250,14 @@ void Blotter::on_acknowledged(std::uint64_t serial) {
 
 void Blotter::on_report(const Report& report) {
     const auto live = live_.find(report.token.serial);
-    if (live != live_.end()) pass_on({report.token.serial, live->second, report});
+    if (live != live_.end()) return pass_on({report.token.serial, live->second, report});
+    if (report.kind != ReportKind::fill) return;
+    // It traded after its end. That is rare, and mostly befalls one of the newest.
+    const auto& tickets = store_.tickets();
+    const auto ended = std::find_if(tickets.rbegin(), tickets.rend(), [&](const auto& entry) {
+        return std::ranges::count(entry.second.legs, report.token, &Leg::token) != 0;
+    });
+    if (ended != tickets.rend()) pass_on({report.token.serial, ended->first, report});
 }
 
 void Blotter::pass_on(const Event& event) {
@@ -267,7 +277,9 @@ bool Blotter::on_turn() {
 }
 
 void Blotter::apply(const Event& event) {
-    Ticket& ticket = *store_.find(event.ticket);
+    Ticket* found = store_.find(event.ticket);
+    if (found == nullptr) return;  // A fill came just as its ended order was forgotten.
+    Ticket& ticket = *found;
     if (!event.report) return lifecycle_.accept(ticket);
     lifecycle_.apply(ticket, *event.report);
     if (event.report->kind == ReportKind::amend_rejected) live_.erase(event.serial);

@@ -157,7 +157,7 @@ void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {
     ticket.filled += quantity;
     ticket.value += static_cast<double>(quantity) * to_double(price);
     const bool whole = ticket.filled >= ticket.in_force().quantity;
-    ticket.status = whole ? Status::filled : Status::partly_filled;
+    if (whole || !ticket.ended()) ticket.status = whole ? Status::filled : Status::partly_filled;
     announce(ticket, ExecType::trade,
              {{tag::last_qty, std::to_string(quantity)},
               {tag::last_px, client::decimal_of(price.micros)}});

@@ -5,6 +5,8 @@ namespace {
 
 // Growing the table stalls every client, so it starts with room for a gateway's share of the peak.
 constexpr std::size_t open_orders_expected = 100'000;
+// As many as a gateway remembers by default.
+constexpr std::size_t ended_orders_max = 1 << 19;
 constexpr std::size_t foreign_cancels_max = 1'000'000;
 
 }  // namespace
@@ -13,6 +15,7 @@ Router::Router(Backend& backend, std::size_t clients)
     : backend_(backend),
       incarnation_(backend.incarnation()),
       places_(backend.connections_max(), clients > 1),
+      ended_(ended_orders_max),
       foreign_shares_(foreign_cancels_max, clients > 1) {
     orders_.reserve(open_orders_expected);
 }
@@ -184,29 +187,48 @@ void Router::on_foreign_report(const Report& report) {
 void Router::on_report(const Report& report) {
     if (is_foreign(report.token)) return on_foreign_report(report);
     OpenOrder* order = find(report.token);
-    if (order == nullptr) return;
+    if (order == nullptr) return on_late_fill(report);
     const std::uint32_t connection = order->connection;
     if (report.kind == ReportKind::fill) {
         order->filled += report.quantity;
-        if (order->filled >= order->quantity) orders_.erase(report.token.serial);
+        if (order->filled >= order->quantity) end(report.token.serial);
     } else if (report.kind == ReportKind::amended || report.kind == ReportKind::amend_rejected) {
         settle_amend(report, *order);
     } else {
-        orders_.erase(report.token.serial);
+        end(report.token.serial);
     }
     const auto trader = traders_.find(connection);
     if (trader != traders_.end()) trader->second.listener->on_report(report);
+}
+
+void Router::end(std::uint64_t serial) {
+    const auto order = orders_.find(serial);
+    if (order == orders_.end()) return;
+    const auto trader = traders_.find(order->second.connection);
+    if (trader != traders_.end())
+        ended_.push_back({serial, trader->second.listener, trader->first});
+    orders_.erase(order);
+}
+
+// These are rare and come soon, so a search from the newest costs less than an index would.
+void Router::on_late_fill(const Report& report) {
+    if (report.kind != ReportKind::fill) return;
+    const auto ended =
+        std::ranges::find(ended_.rbegin(), ended_.rend(), report.token.serial, &EndedOrder::serial);
+    if (ended == ended_.rend()) return;
+    if (traders_.contains(ended->connection) || heirs_.contains(ended->trader)) {
+        ended->trader->on_report(report);
+    }
 }
 
 void Router::settle_amend(const Report& report, OpenOrder amend) {
     OpenOrder* old = find(amend.replaces);
     if (report.kind == ReportKind::amend_rejected) {
         if (old != nullptr) old->amending = false, old->successor = 0;
-        orders_.erase(report.token.serial);
-        return;
+        return end(report.token.serial);
     }
     if (old != nullptr) amend.filled = old->filled;
-    orders_.erase(std::exchange(amend.replaces, 0));
+    end(std::exchange(amend.replaces, 0));
     orders_[report.token.serial] = amend;
 }
 
@@ -215,14 +237,17 @@ void Router::on_restart(Incarnation incarnation) {
     incarnation_ = incarnation;
     known_to_shards_ = false;
     orders_.clear();
+    ended_.clear();
     cancels_.clear();
     unsent_foreign_cancels_.clear();
     foreign_cancels_.clear();
     foreign_shares_.clear();
     places_.clear();
+    std::set<Listener*> listeners = heirs_;
     for (const auto& [number, trader] : std::exchange(traders_, {})) {
-        trader.listener->on_restart(incarnation);
+        listeners.insert(trader.listener);
     }
+    for (Listener* listener : listeners) listener->on_restart(incarnation);
 }
 
 }  // namespace headroom::frontend

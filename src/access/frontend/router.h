@@ -2,10 +2,12 @@
 // every answer and report back to the connection that it belongs to.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "frontend/permit.h"
 
@@ -45,6 +47,10 @@ public:
         return token.incarnation != incarnation_;
     }
     lookup::Reply look_up(const Permit& permit, lookup::Question question);
+    // A fill may follow its order's end, and so the closing of its connection. `heir` gets those of
+    // the connections that it has joined, and hears of restarts, until it is disinherited.
+    void name_heir(Listener& heir) { heirs_.insert(&heir); }
+    void disinherit(Listener& heir) { heirs_.erase(&heir); }
     std::size_t poll();
 
     // Makes some trader leave that needs its connection less than a new one does. False if none
@@ -66,6 +72,11 @@ private:
         bool cancelling = false;
     };
 
+    struct EndedOrder {
+        std::uint64_t serial = 0;
+        Listener* trader = nullptr;  // It may be gone.
+        std::uint32_t connection = 0;
+    };
     struct Cancel {
         Token token;
         AccountId account = any_account;
@@ -84,6 +95,8 @@ private:
     OpenOrder* find(const Token& token);
     Reason prepare_amend(Order& amend);
     void answer(const Order& order, const Answer& answer);
+    void end(std::uint64_t serial);
+    void on_late_fill(const Report& report);
     void settle_amend(const Report& report, OpenOrder amend);
     void on_foreign_report(const Report& report);
 
@@ -101,6 +114,8 @@ private:
     lookup::Shares places_;
     boost::unordered_flat_map<std::uint32_t, Trader> traders_;
     boost::unordered_flat_map<std::uint64_t, OpenOrder> orders_;  // By serial.
+    boost::circular_buffer<EndedOrder> ended_;
+    std::set<Listener*> heirs_;
     // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
     std::deque<Cancel> cancels_;
     std::deque<Cancel> unsent_foreign_cancels_;
