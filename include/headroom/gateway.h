@@ -56,8 +56,10 @@ public:
 
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
-    // Empty for an unknown account. Valid until the next of these three calls.
+    // Empty for an unknown account. Valid until the next of these look-ups.
     [[nodiscard]] std::string_view desk_of(AccountId account);
+    // "stock", "future", "call" or "put". Empty for an unknown instrument.
+    [[nodiscard]] std::string_view kind_of(InstrumentId instrument);
 
     // Allocates, so call it ahead of the orders. Empty if all connections are in use.
     [[nodiscard]] std::optional<Connection> open_connection();

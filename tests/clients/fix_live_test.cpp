@@ -55,7 +55,7 @@ struct FixLiveResetting : FixLive {
 };
 
 TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
-    send("D", "a", {{tag::ord_type, "2"}, {tag::price, "57.5"}});
+    send("D", "a", {{tag::ord_type, "2"}, {tag::price, "57.5"}, {tag::security_type, "CS"}});
     expect_story("a", "A0");
     send("G", "b",
          {{tag::orig_cl_ord_id, "a"},

@@ -31,7 +31,7 @@ protected:
 
 TEST_F(FixFields, AnOptionNamedByItsRootIsNotTradedAsTheStock) {
     EXPECT_EQ(text_for('D', terms + "167=OPT|461=OCXXXX|201=1|202=100|200=202703|"),
-              "8 block: invalid_order; unsupported tags 167, 461, 201, 202, 200");
+              "8 block: invalid_order; unsupported tags 461, 201, 202, 200");
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
@@ -69,6 +69,15 @@ TEST_F(FixFields, AValueThatIsNotHonouredIsRefused) {
                 EndsWith("a market order can't have a Price(44)"));
     EXPECT_THAT(text_for('D', "1=A0|55=XYZ|54=8|40=1|38=1|"), EndsWith("1, 2, 5 or 6"));
     EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(FixFields, ASecurityTypeMustBeTheSymbols) {
+    EXPECT_THAT(text_for('D', terms + "167=FUT|"),
+                EndsWith("SecurityType(167) is FUT, but XYZ is a stock"));
+    EXPECT_THAT(backend->checked, IsEmpty());
+    open_order("a", terms + "167=CS|");
+    EXPECT_EQ(text_for('F', "41=a|167=OPT|"), "9 SecurityType(167) is OPT, but XYZ is a stock");
+    EXPECT_THAT(backend->cancelled, IsEmpty());
 }
 
 TEST_F(FixFields, HarmlessFieldsPass) {

@@ -36,6 +36,7 @@ public:
     std::string_view desk_of(AccountId account) override {
         return raw(account) < desks_.size() ? desks_[raw(account)] : "";
     }
+    std::string_view kind_of(InstrumentId /*instrument*/) override { return "stock"; }
     [[nodiscard]] std::size_t connections_max() const override { return 8; }
     std::optional<Connection> open_connection() override {
         return *open.insert({life, ++opened_}).first;

@@ -95,7 +95,10 @@ void Blotter::on_new_order(const Incoming& message) {
     Leg& leg = ticket.legs.emplace_back(Leg{.name = message.field(tag::cl_ord_id)});
     store_.add_name(ticket, leg.name);
 
-    const auto terms = check_fields(message).and_then([&](auto...) { return read_terms(message); });
+    const auto terms =
+        check_fields(message, ticket.symbol, router_.backend()).and_then([&](auto...) {
+            return read_terms(message);
+        });
     if (!terms) {
         return lifecycle_.reject(ticket, Reason::invalid_order,
                                  text_of(Reason::invalid_order) + "; " + terms.error());
@@ -147,7 +150,7 @@ Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
         store_.find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0));
     if (numbered != nullptr && numbered != &ticket)
         return failure("OrderID(37) is another order's");
-    return check_fields(message);
+    return check_fields(message, ticket.symbol, router_.backend());
 }
 
 Reason Blotter::send_cancel(const Ticket& ticket) {

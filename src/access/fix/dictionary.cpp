@@ -72,6 +72,15 @@ constexpr auto definitions = [] {
     return all;
 }();
 
+// FIX 4.4's values of SecurityType, each between spaces.
+constexpr std::string_view security_types =
+    " ABS AMENDED AN BA BN BOX BRADY BRIDGE BUYSELL CB CD CL CMBS CMO COFO COFP CORP CP CPP CS "
+    "DEFLTED DINP DN DUAL EUCD EUCORP EUCP EUSOV EUSUPRA FAC FADN FOR FORWARD FUT GO IET LOFC "
+    "LQN MATURED MBS MF MIO MLEG MPO MPP MPT MT MTN NONE ONITE OPT PEF PFAND PN PS PZFJ RAN "
+    "REPLACD REPO RETIRED REV RVLV RVLVTRM SECLOAN SECPLEDGE SPCLA SPCLO SPCLT STN STRUCT SUPRA "
+    "SWING TAN TAXA TBA TBILL TBOND TCAL TD TECP TERM TINT TIPS TNOTE TPRN TRAN UST USTB VRDN "
+    "WAR WITHDRN XCN XLINKD YANK YCD ";
+
 const Definition& definition_of(int tag) {
     return definitions[tag > 0 && tag <= standard_tag_max ? tag : 0];
 }
@@ -127,6 +136,10 @@ std::optional<Defect> defect_of(const Field& field) {
     }
     const bool listed = value.size() == 1 && definition.letters.find(value[0]) != std::string::npos;
     if (!definition.letters.empty() && !listed) return Defect::wrong_value;
+    if (field.tag == tag::security_type &&
+        security_types.find(" " + value + " ") == std::string_view::npos) {
+        return Defect::wrong_value;
+    }
     return std::nullopt;
 }
 

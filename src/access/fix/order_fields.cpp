@@ -13,9 +13,9 @@ namespace headroom::fix {
 namespace {
 
 constexpr std::array honoured{
-    tag::account,         tag::cl_ord_id,  tag::order_id,   tag::order_qty, tag::ord_type,
-    tag::orig_cl_ord_id,  tag::price,      tag::side,       tag::symbol,    tag::time_in_force,
-    tag::position_effect, tag::venue_data, tag::patience_us};
+    tag::account,         tag::cl_ord_id,  tag::order_id,    tag::order_qty,    tag::ord_type,
+    tag::orig_cl_ord_id,  tag::price,      tag::side,        tag::symbol,       tag::time_in_force,
+    tag::position_effect, tag::venue_data, tag::patience_us, tag::security_type};
 
 // They say who sent the order, when and why, and nothing of what is to be traded or how.
 constexpr std::array harmless{
@@ -57,9 +57,19 @@ bool is_accepted(const Field& field) {
     return is_in(honoured) || is_trailer_tag(field.tag) || is_in(harmless) || is_default(field);
 }
 
+// A root such as ES may be both a stock's symbol and a future's.
+Result<> check_type(const std::string& type, std::string_view symbol, frontend::Backend& backend) {
+    const auto instrument = type.empty() ? std::nullopt : backend.find_instrument(symbol);
+    if (!instrument) return {};
+    const std::string_view kind = backend.kind_of(*instrument);
+    if (type == (kind == "stock" ? "CS" : kind == "future" ? "FUT" : "OPT")) return {};
+    return failure("SecurityType(167) is {}, but {} is a {}", type, symbol, kind);
+}
+
 }  // namespace
 
-Result<> check_fields(const Incoming& request) {
+Result<> check_fields(const Incoming& request, std::string_view symbol,
+                      frontend::Backend& backend) {
     constexpr std::size_t named_max = 16;
     std::vector<int> refused;
     for (const Field& field : request.fields) {
@@ -67,7 +77,7 @@ Result<> check_fields(const Incoming& request) {
         refused.push_back(field.tag);
         if (refused.size() == named_max) break;
     }
-    if (refused.empty()) return {};
+    if (refused.empty()) return check_type(request.field(tag::security_type), symbol, backend);
     return failure("unsupported tag{} {}", refused.size() == 1 ? "" : "s",
                    fmt::join(refused, ", "));
 }

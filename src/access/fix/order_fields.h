@@ -7,10 +7,11 @@
 
 #include "base/result.h"
 #include "fix/codec.h"
+#include "frontend/backend.h"
 
 namespace headroom::fix {
 
-// An error names the tags.
-Result<> check_fields(const Incoming& request);
+// `symbol` is the order's. An error names the tags.
+Result<> check_fields(const Incoming& request, std::string_view symbol, frontend::Backend& backend);
 
 }  // namespace headroom::fix

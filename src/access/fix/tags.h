@@ -56,6 +56,7 @@ inline constexpr int on_behalf_of_location_id = 144;
 inline constexpr int deliver_to_location_id = 145;
 inline constexpr int exec_type = 150;
 inline constexpr int leaves_qty = 151;
+inline constexpr int security_type = 167;
 inline constexpr int secondary_order_id = 198;
 inline constexpr int ref_tag_id = 371;
 inline constexpr int ref_msg_type = 372;

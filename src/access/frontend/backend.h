@@ -17,6 +17,7 @@ public:
     virtual std::optional<AccountId> find_account(std::string_view name) = 0;
     virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
+    virtual std::string_view kind_of(InstrumentId instrument) = 0;
     [[nodiscard]] virtual std::size_t connections_max() const = 0;
     virtual std::optional<Connection> open_connection() = 0;
     virtual void close_connection(Connection connection) = 0;

@@ -113,6 +113,13 @@ std::string_view Gateway::desk_of(AccountId account) {
     });
     return desk != nullptr ? std::string_view(*desk) : std::string_view();
 }
+std::string_view Gateway::kind_of(InstrumentId instrument) {
+    const Instrument* found = parts_->look_up([&](const Reference& reference) {
+        const auto& all = reference.instruments();
+        return raw(instrument) < all.size() ? &all[raw(instrument)] : nullptr;
+    });
+    return found != nullptr ? csv::word_for(found->contract.kind) : std::string_view();
+}
 
 std::optional<Connection> Gateway::open_connection() {
     return parts_->core.checker().open_connection();

@@ -40,6 +40,9 @@ public:
         return gateway_.find_instrument(symbol);
     }
     std::string_view desk_of(AccountId account) override { return gateway_.desk_of(account); }
+    std::string_view kind_of(InstrumentId instrument) override {
+        return gateway_.kind_of(instrument);
+    }
     std::optional<Connection> open_connection() override { return gateway_.open_connection(); }
     void close_connection(Connection connection) override { gateway_.close_connection(connection); }
     std::optional<Answer> submit(const Order& order, Duration patience) override {

@@ -222,7 +222,7 @@ Result<> write_instruments(const Reference& reference, const fs::path& file) {
         writer.text(instrument.symbol)
             .text(reference.instruments()[raw(contract.underlying)].symbol)
             .text(instrument.sector)
-            .text(instrument_kinds.begin()[raw(contract.kind)])
+            .text(word_for(contract.kind))
             .number(contract.multiplier);
         if (contract.is_option()) {
             writer.blank().number(contract.scan_range);
@@ -323,5 +323,7 @@ Result<> write_reference(const Reference& reference, const fs::path& folder) {
         .and_then([&] { return write_accounts(reference, folder / "accounts.csv"); })
         .and_then([&] { return write_positions(reference, folder / "positions.csv"); });
 }
+
+std::string_view word_for(InstrumentKind kind) { return instrument_kinds.begin()[raw(kind)]; }
 
 }  // namespace headroom::csv

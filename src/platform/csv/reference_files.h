@@ -31,4 +31,7 @@ Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
 // load_reference gives the same ids and values back.
 Result<> write_reference(const Reference& reference, const std::filesystem::path& folder);
 
+// As the instruments file has it.
+std::string_view word_for(InstrumentKind kind);
+
 }  // namespace headroom::csv
