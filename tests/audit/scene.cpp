@@ -25,6 +25,7 @@ Scene::Scene(Recorder recorder, double skew_ms)
       faults_(on(driver).open<FaultRecord>({})),
       approvals_(on(driver).open<ApprovalRecord>({})) {
     setup_.settings.topology.shards = 1;
+    setup_.settings.price_threshold = threshold;
     setup_.start_ns = ns(0, driver);
     setup_.end_ns = ns(length_ms, driver);
     const Contract share{.scan_range = 0.1, .opening_price = prices_[0]};
@@ -67,17 +68,21 @@ Recorder& Scene::on(std::uint32_t machine) {
 }
 
 model::Holding Scene::holding(InstrumentId instrument, Quantity quantity) const {
-    const Contract& contract = setup_.instruments[raw(instrument)].contract;
-    return {instrument, 0, quantity, prices_.at(raw(contract.underlying)), contract};
+    const Price price = prices_.at(raw(contract(instrument).underlying));
+    return {instrument, 0, quantity, price, contract(instrument)};
+}
+
+Price Scene::price_for(const Twist& twist) const {
+    const model::Holding one = holding(twist.instrument, 1);
+    return price_near(model::value_of(one.contract, one.underlying_price) +
+                      sign_of(twist.side) * twist.through);
 }
 
 Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
     const std::uint32_t machine = first_gateway + twist.gateway;
     const Incarnation incarnation = incarnation_of(twist.gateway);
     const bool is_approved = twist.reason == Reason::none;
-    const model::Holding one = holding(twist.instrument, 1);
-    const Price price = price_near(model::value_of(one.contract, one.underlying_price) +
-                                   sign_of(twist.side) * twist.through);
+    const Price price = price_for(twist);
     ++serial_;
     Placed placed{twist.gateway,
                   {{{incarnation, 1}, twist.sequence != 0 ? twist.sequence : serial_},
@@ -199,14 +204,18 @@ std::vector<Trace> Scene::start_run(double ms, Money error, AccountId account) {
     return events;
 }
 
-std::vector<Trace> Scene::start_capped_run(double ms, Money cap) {
+Money Scene::equity() const {
     Money equity = books_[0].cash;
     for (const auto& [instrument, quantity] : books_[0].positions) {
         const model::Holding one = holding(instrument, 1);
         equity += money_below(static_cast<double>(quantity) *
                               model::value_of(one.contract, one.underlying_price));
     }
-    return start_run(ms, std::min(equity, cap) - equity);
+    return equity;
+}
+
+std::vector<Trace> Scene::start_capped_run(double ms, Money cap) {
+    return start_run(ms, std::min(equity(), cap) - equity());
 }
 
 void Scene::renew_leases() {

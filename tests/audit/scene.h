@@ -45,6 +45,7 @@ class Scene {
 public:
     static constexpr std::uint32_t gateways = 2;
     static constexpr std::uint32_t accounts = 2;
+    static constexpr double threshold = 0.02;
     static constexpr double length_ms = 6000;
     static constexpr InstrumentId stock{0};
     static constexpr InstrumentId other_stock{1};
@@ -73,6 +74,12 @@ public:
 
     // What a run of the first account would give, with this cap on its equity.
     std::vector<Trace> start_capped_run(double ms, Money cap);
+
+    [[nodiscard]] const Contract& contract(InstrumentId instrument) const {
+        return setup_.instruments[raw(instrument)].contract;
+    }
+    [[nodiscard]] Price price_for(const Twist& twist) const;
+    [[nodiscard]] Money equity() const;  // Of the first account.
 
     Findings audit(const Options& options = {});
     history::History finish();

@@ -5,6 +5,10 @@ namespace {
 
 // How long changes are valued as they come. After that they only leave their instrument unvalued.
 constexpr std::int64_t watch_ns = 50'000'000;
+// So many steps to a scan range miss the peak of an option's fall by very little.
+constexpr double option_steps_per_scan = 16;
+// A sum of orders has a corner at each one's price.
+constexpr int order_steps = 16;
 
 void keep_least(ByCell& losses, const ByCell& others) {
     for (int cell = 0; cell < model::cell_count; ++cell) {
@@ -12,35 +16,55 @@ void keep_least(ByCell& losses, const ByCell& others) {
     }
 }
 
-}  // namespace
-
 // A value is monotonic in the price. Its fall need not be: an option's peaks near the strike, and a
 // future's is least at a price of zero.
-Extremes::Extremes(const Contract& contract, std::pair<Price, Price> range) {
+template <class Visitor>
+void each_sample(const Contract& contract, std::pair<Price, Price> range, int steps_min,
+                 Visitor&& visit) {
     const auto [low, high] = range;
-    bool is_first = true;
-    const auto include = [&](Price price) {
-        const Values values(contract, price);
+    visit(Values(contract, low));
+    if (low == high) return;
+    visit(Values(contract, high));
+    if (low < Price{} && Price{} < high) visit(Values(contract, {}));
+    const double width = to_double(high) - to_double(low);
+    int steps = steps_min;
+    if (contract.is_option()) {
+        const double step = contract.scan_range * contract.strike / option_steps_per_scan;
+        steps = std::max(steps, static_cast<int>(std::clamp(std::ceil(width / step), 2.0, 64.0)));
+    }
+    for (int i = 1; i < steps; ++i) {
+        visit(Values(contract, price_near(to_double(low) + width * i / steps)));
+    }
+}
+
+ByCell fill_loss(const Contract& contract, Quantity net, __int128 cost, ByCell shocked) {
+    const double paid = static_cast<double>(cost) * 1e-6;
+    for (double& each : shocked) {
+        each = contract.multiplier * (paid - static_cast<double>(net) * each);
+    }
+    return shocked;
+}
+
+__int128 cost_of(const Lot& fill) {
+    return static_cast<__int128>(fill.quantity) * fill.price.micros;
+}
+
+}  // namespace
+
+Extremes::Extremes(const Contract& contract, std::pair<Price, Price> range) {
+    lowest.fill(INFINITY);
+    least_fall.fill(INFINITY);
+    highest.fill(-INFINITY);
+    most_fall.fill(-INFINITY);
+    each_sample(contract, range, 1, [&](const Values& values) {
         for (int cell = 0; cell < model::cell_count; ++cell) {
             const double shocked = values.shocked[cell];
-            const double fall = values.now - shocked;
-            lowest[cell] = is_first ? shocked : std::min(lowest[cell], shocked);
-            highest[cell] = is_first ? shocked : std::max(highest[cell], shocked);
-            least_fall[cell] = is_first ? fall : std::min(least_fall[cell], fall);
-            most_fall[cell] = is_first ? fall : std::max(most_fall[cell], fall);
+            lowest[cell] = std::min(lowest[cell], shocked);
+            highest[cell] = std::max(highest[cell], shocked);
+            least_fall[cell] = std::min(least_fall[cell], values.now - shocked);
+            most_fall[cell] = std::max(most_fall[cell], values.now - shocked);
         }
-        is_first = false;
-    };
-    include(low);
-    if (low == high) return;
-    include(high);
-    if (low < Price{} && Price{} < high) include({});
-    if (!contract.is_option()) return;
-    // Steps of a sixteenth of the scan range miss a peak by less than a thousandth of the fall.
-    const double width = to_double(high) - to_double(low);
-    const double step = contract.scan_range * contract.strike / 16;
-    const int steps = static_cast<int>(std::clamp(std::ceil(width / step), 2.0, 64.0));
-    for (int i = 1; i < steps; ++i) include(price_near(to_double(low) + width * i / steps));
+    });
 }
 
 ByCell Extremes::open_loss(const Lot& order, const Contract& contract) const {
@@ -104,12 +128,9 @@ ByCell LenientUse::loss_of(const Line& line, Order& order) const {
 }
 
 ByCell LenientUse::loss_of(const Line& line, Quantity net, __int128 cost) const {
-    const double multiplier = evidence_.reference.contract(line.instrument).multiplier;
+    const Contract& contract = evidence_.reference.contract(line.instrument);
     const auto within = [&](const Extremes& extremes) {
-        ByCell losses = net < 0 ? extremes.lowest : extremes.highest;
-        const double paid = static_cast<double>(cost) * 1e-6;
-        for (double& each : losses) each = multiplier * (paid - static_cast<double>(net) * each);
-        return losses;
+        return fill_loss(contract, net, cost, net < 0 ? extremes.lowest : extremes.highest);
     };
     ByCell losses = within(line.lately);
     if (test_ == Test::run) keep_least(losses, within(line.at_run));
@@ -168,7 +189,7 @@ void LenientUse::add_fill(std::int64_t time_ns, const Lot& fill) {
     Line& line = line_of(time_ns, fill.instrument);
     if (line.net == 0) line.filled_ns = time_ns;
     line.net += fill.quantity;
-    line.cost += static_cast<__int128>(fill.quantity) * fill.price.micros;
+    line.cost += cost_of(fill);
     if (line.is_valued) publish(line);
 }
 
@@ -210,10 +231,55 @@ void LenientUse::add_order_to(ByScenario& losses, std::uint32_t order, Instrumen
 
 void LenientUse::add_fill_to(ByScenario& losses, const Lot& fill, bool binding) {
     if (fill.quantity == 0) return;
-    ByCell by_cell = loss_of(line_of(valued_ns_, fill.instrument), fill.quantity,
-                             static_cast<__int128>(fill.quantity) * fill.price.micros);
+    ByCell by_cell = loss_of(line_of(valued_ns_, fill.instrument), fill.quantity, cost_of(fill));
     if (!binding) keep_least(by_cell, {});
     spread(losses, by_cell, evidence_.cells[raw(fill.instrument)]);
+}
+
+std::vector<Values> LenientUse::samples_of(const Line& line) const {
+    const Contract& contract = evidence_.reference.contract(line.instrument);
+    std::vector<Values> samples;
+    each_sample(contract, line.range, line.orders.empty() ? 1 : order_steps,
+                [&](const Values& values) { samples.push_back(values); });
+    if (test_ == Test::run) samples.emplace_back(contract, run_price(contract));
+    return samples;
+}
+
+// A gateway values the orders and the ledger the fills, so each takes a price of its own.
+ByScenario LenientUse::most_beyond(std::size_t other, std::span<const Lot> unsure) {
+    ByScenario gaps{};
+    const auto add_widest = [&](const Line& line, double least, auto&& loss_at) {
+        const model::Cells& cells = evidence_.cells[raw(line.instrument)];
+        ByCell widest;
+        widest.fill(least);
+        for (const Values& values : samples_of(line)) {
+            const ByCell losses = loss_at(evidence_.reference.contract(line.instrument), values);
+            for (int cell = 0; cell < model::cell_count; ++cell) {
+                widest[cell] = std::max(widest[cell], losses[cell] - losses[cells[other]]);
+            }
+        }
+        spread(gaps, widest, cells);
+    };
+    for (const Lot& fill : unsure) {
+        add_widest(line_of(valued_ns_, fill.instrument), 0,
+                   [&](const Contract& contract, const Values& values) {
+                       return fill_loss(contract, fill.quantity, 0, values.shocked);
+                   });
+    }
+    for (const auto& entry : lines_) {
+        const Line& line = entry.second;
+        add_widest(line, -INFINITY, [&](const Contract& contract, const Values& values) {
+            return fill_loss(contract, line.net, 0, values.shocked);
+        });
+        add_widest(line, -INFINITY, [&](const Contract& contract, const Values& values) {
+            ByCell losses{};
+            for (const auto& [name, order] : line.orders) {
+                add_open_loss(losses, order.lot, 1, contract, values);
+            }
+            return losses;
+        });
+    }
+    return gaps;
 }
 
 bool LenientUse::has_stayed_past_threshold() const {

@@ -39,12 +39,16 @@ public:
     // Valued at this instant, or if that was done less than `age_ns` ago, as it was then.
     [[nodiscard]] const ByScenario& losses(std::int64_t time_ns, std::int64_t age_ns);
 
-    // These three need losses() at the same instant.
+    // The rest need losses() at the same instant.
     // Adds `times` (1 or -1) what the order now counts for.
     void add_order_to(ByScenario& losses, std::uint32_t order, InstrumentId instrument,
                       double times);
     // Adds a fill that is not netted. If it is not `binding`, only its gains count.
     void add_fill_to(ByScenario& losses, const Lot& fill, bool binding);
+    // For each scenario, the most by which it can lose more than `other` does. Both then take the
+    // same price, so this is far tighter than a difference of two separate extremes. The `unsure`
+    // fills may or may not count.
+    [[nodiscard]] ByScenario most_beyond(std::size_t other, std::span<const Lot> unsure);
     [[nodiscard]] bool has_stayed_past_threshold() const;
 
 private:
@@ -75,6 +79,7 @@ private:
     [[nodiscard]] Price run_price(const Contract& contract) const;
     [[nodiscard]] ByCell loss_of(const Line& line, Order& order) const;
     [[nodiscard]] ByCell loss_of(const Line& line, Quantity net, __int128 cost) const;
+    [[nodiscard]] std::vector<Values> samples_of(const Line& line) const;
     void count(Line& line, Order& order, double times) const;
     void value(Line& line, std::int64_t time_ns);
     void publish(Line& line);

@@ -10,16 +10,6 @@ ByScenario with_trial(ByScenario losses, const Use::Trial& trial) {
     return losses;
 }
 
-std::size_t tightest_scenario(const ByScenario& losses, const ByScenario& room) {
-    std::size_t tightest = 0;
-    for (std::size_t scenario = 1; scenario < losses.size(); ++scenario) {
-        if (losses[scenario] - room[scenario] > losses[tightest] - room[tightest]) {
-            tightest = scenario;
-        }
-    }
-    return tightest;
-}
-
 }  // namespace
 
 ByScenario run_room(const Evidence& evidence, const Run& run, Money limit) {
@@ -44,6 +34,16 @@ double excess_of(const ByScenario& losses, const ByScenario& room) {
         excesses[scenario] = losses[scenario] - room[scenario];
     }
     return largest(excesses);
+}
+
+std::size_t tightest_scenario(const ByScenario& losses, const ByScenario& room) {
+    std::size_t tightest = 0;
+    for (std::size_t scenario = 1; scenario < losses.size(); ++scenario) {
+        if (losses[scenario] - room[scenario] > losses[tightest] - room[tightest]) {
+            tightest = scenario;
+        }
+    }
+    return tightest;
 }
 
 double rounding_of(const ByScenario& room) {

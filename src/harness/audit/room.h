@@ -21,6 +21,7 @@ ByScenario run_room(const Evidence& evidence, const Run& run, Money limit);
 
 // The most by which any scenario is over its room. Negative if all have room to spare.
 double excess_of(const ByScenario& losses, const ByScenario& room);
+std::size_t tightest_scenario(const ByScenario& losses, const ByScenario& room);
 
 // More than sums in another order can differ by, for an account of this size.
 double rounding_of(const ByScenario& room);

@@ -14,6 +14,9 @@ using Test = LenientUse::Test;
 // The system works in floats, and the model's own sums are in another order.
 constexpr double absolute_tolerance = 0.001;
 constexpr double relative_tolerance = 1e-7;
+// Excuses that rest on a deficit take a pass over the account. One that has clearly broken its
+// promise gets no more of them.
+constexpr std::uint32_t convictions_weighed_max = 100;
 
 // One of the two tests, over the whole of an account's steps.
 class Court {
@@ -151,11 +154,14 @@ private:
         return all;
     }
 
-    static double excess_in(const View& view, const ByScenario& room, double deficit_known = 0) {
+    static double tolerance_for(const View& view, const ByScenario& room) {
         const double size = std::max(std::abs(largest(room)), std::abs(largest(view.after)));
-        return excess_of(view.after, room) -
-               std::max({0.0, excess_of(view.before, room), deficit_known}) - absolute_tolerance -
-               relative_tolerance * size;
+        return absolute_tolerance + relative_tolerance * size;
+    }
+
+    static double excess_in(const View& view, const ByScenario& room, double deficit_known = 0) {
+        return excess_of(view.after, room) - tolerance_for(view, room) -
+               std::max({0.0, excess_of(view.before, room), deficit_known});
     }
 
     Verdict judge(const Step& now, const Change& change, std::int64_t called_ns,
@@ -171,12 +177,18 @@ private:
         const ByScenario room = test_ == Test::run ? room_after(completed_) : true_room();
         const double excess = excess_in(view, room);
         if (excess <= 0) return {.awaits_recall = !surprises_.empty()};
-        if (excess_in(view, room, recent_deficit(now.time_ns, room)) <= 0) return {};
+        if (age_ns != 0) return {excess};
+        if (convictions_ < convictions_weighed_max &&
+            (excess_in(view, room, recent_deficit(now.time_ns, room)) <= 0 ||
+             may_be_within_deficit(view, room))) {
+            return {};
+        }
 
         View later = view;
         later.add(released_soon(now.time_ns, change.order));
         const bool is_excused = excess_in(later, room) <= 0 ||
                                 (test_ == Test::run && fits_another_run(later, called_ns, now));
+        convictions_ += is_excused ? 0 : 1;
         return {is_excused ? 0 : excess, is_excused};
     }
 
@@ -184,6 +196,27 @@ private:
         const std::int64_t lease_ns = evidence_.settings.lease_term.count();
         return completed_ > 0 && time_ns - limit().time_ns - margin_ns() > lease_ns &&
                use_.has_stayed_past_threshold();
+    }
+
+    // Favourable prices also shrink the deficit, within which an order may end. Granting the
+    // largest deficit instead would excuse every small order, and so a system that checks nothing.
+    // So some scenario in which the order loses nothing must be able to be as deep as those where
+    // it does.
+    bool may_be_within_deficit(const View& view, const ByScenario& room) {
+        const double tolerance = tolerance_for(view, room);
+        const auto loses_in = [&](std::size_t scenario) {
+            return view.after[scenario] - view.before[scenario] > tolerance;
+        };
+        const std::size_t deepest = tightest_scenario(view.after, room);
+        std::vector<Lot> unsure;
+        unsure.reserve(surprises_.size());
+        for (const Surprise& surprise : surprises_) unsure.push_back(surprise.lot);
+        const ByScenario gaps = use_.most_beyond(deepest, unsure);
+        for (std::size_t scenario = 0; scenario < gaps.size(); ++scenario) {
+            if (!loses_in(scenario) && gaps[scenario] >= room[scenario] - room[deepest])
+                return true;
+        }
+        return false;
     }
 
     // A fill that eases a deficit takes up to a lease to be known everywhere. Until then, an order
@@ -215,7 +248,7 @@ private:
             floor_ = std::max(floor_, excess_of(known.losses(time_ns, 0), room));
             known.add_fill(time_ns, lot);
         }
-        return floor_;
+        return floor_ = std::max(floor_, excess_of(known.losses(time_ns, 0), room));
     }
 
     // What the events within the clocks' doubt after this instant take away. An amend that an
@@ -282,6 +315,7 @@ private:
     std::map<std::size_t, ByScenario> rooms_;
     std::int64_t floor_ns_ = -never;
     double floor_ = 0;
+    std::uint32_t convictions_ = 0;
 };
 
 }  // namespace
