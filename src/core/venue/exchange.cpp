@@ -100,6 +100,10 @@ public:
         return bytes;
     }
 
+    [[nodiscard]] std::size_t saved_bytes_min() const override {
+        return market_.open_orders() * sizeof(OpenOrder) + clearing_.backlog() * sizeof(DropEvent);
+    }
+
     Result<> restore(Instant now, Bytes bytes) override {
         std::pair<std::uint64_t, std::uint32_t> format;
         if (!wire::take(bytes, format) || format.first != saved_magic) {

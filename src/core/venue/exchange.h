@@ -17,6 +17,8 @@ class Exchange : public Node {
 public:
     // Versioned bytes. Orders keep the life that they had left at `now`.
     [[nodiscard]] virtual Buffer save(Instant now) const = 0;
+    // What save() would give at least, for its open orders and drop copies.
+    [[nodiscard]] virtual std::size_t saved_bytes_min() const = 0;
     // Call it before the first message.
     [[nodiscard]] virtual Result<> restore(Instant now, Bytes saved) = 0;
 };

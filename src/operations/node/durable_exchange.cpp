@@ -58,7 +58,10 @@ public:
     }
 
     Instant on_tick(Instant now) override {
-        if (input_bytes_ > std::max(input_bytes_max, 2 * checkpoint_bytes_)) {
+        // A checkpoint stops the exchange, and gains nothing while its inputs are still open
+        // orders.
+        const std::size_t books_bytes = std::max(checkpoint_bytes_, exchange_->saved_bytes_min());
+        if (input_bytes_ > std::max(input_bytes_max, 2 * books_bytes)) {
             if (auto taken = checkpoint(now); !taken) throw std::runtime_error(taken.error());
         }
         wire::put(unwritten_, InputHeader{.now = now, .is_tick = 1});
