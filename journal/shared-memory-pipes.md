@@ -78,3 +78,10 @@ We tried fewer slots, on a fast host where they were far less starved. Denied, a
 Four deny 1 to 7% less than eight, with a quarter fewer runs. That is too little for a worker that sizes itself,
 and a worker with its own machine is never starved. On this host denials are near the
 [simulated 6,980](fragmentation.md#why-peak-cant-reach-1000), so more cores have little left to give.
+
+## No nearer than a network
+
+A pipe can answer within a microsecond, which would flatter any design that asks another node. So the bench keeps round trips
+at 10 us or more. `link_delay` could do that, but it copies every frame and arms a timer for it. Instead a frame's header has
+its time of sending, and the receiver spins until the frame is 5 us old. In 10 s of full-size `peak` on a busy 32-core machine,
+7,175 of 4.6 million frames waited, for 11 ms in all. Each frame also costs its sender one reading of the clock.

@@ -261,9 +261,8 @@ std::string summary(const history::History& history, const Findings& findings) {
     const Json facts = Json::parse(history.facts, nullptr, false);
     if (const auto floor = facts.find("floor_late_ppm");
         floor != facts.end() && floor->is_number()) {
-        text += fmt::format(
-            "floor   {} per million were late even with an empty check and no cluster\n",
-            shown(*floor, 0));
+        text += fmt::format("floor   {} per million were late meanwhile with an empty check\n",
+                            shown(*floor, 0));
     }
     if (findings.shock_ns) {
         text += fmt::format("shock   yield {} in its first second, reaction {} ms\n",

@@ -14,7 +14,8 @@ namespace headroom::bench {
 namespace {
 
 // Short, so that every check core has a turn in each burst. The end of a turn is left unplayed,
-// for the next players to wake up in.
+// for the next players to wake up in. They overlap there with the last ones, since a core that
+// falls idle draws other programs' threads, as no check core does.
 constexpr std::int64_t turn_us = 50'000;
 constexpr std::int64_t change_us = 4'000;
 
@@ -40,16 +41,17 @@ private:
     // Within a turn it stays on the core, as the real player does, even with no order left in it.
     void before_waiting(std::int64_t due_ns) override {
         for (; due_ns >= instant_of(turns_.front().end_us); turns_ = turns_.subspan(1)) {
-            wait_until(instant_of(turns_.front().end_us));
+            stay_for_turn();
             rest_until(turns_[1]);
         }
     }
     void before_playing() override { rest_until(turns_.front()); }
-    void after_playing() override { wait_until(instant_of(turns_.front().end_us)); }
+    void after_playing() override { stay_for_turn(); }
 
     [[nodiscard]] std::int64_t instant_of(std::int64_t time_us) const {
         return start_ns_.load(std::memory_order_relaxed) + time_us * 1000;
     }
+    void stay_for_turn() { wait_until(instant_of(turns_.front().end_us + change_us / 2)); }
     void rest_until(Turn turn) const {
         std::this_thread::sleep_for(
             Duration(instant_of(turn.begin_us - change_us * 3 / 4) - nanos(runtime::now())));
