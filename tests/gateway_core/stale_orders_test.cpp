@@ -195,6 +195,32 @@ TEST_P(Frozen, AGatewayThatSleptThroughItsLeaseAndAKillCannotTradeOnWaking) {
 
 INSTANTIATE_TEST_SUITE_P(, Frozen, testing::Combine(testing::Bool(), testing::Values(0, 30)));
 
+// A short freeze is not noticed, and lengthens the lease of a gateway that is cut off.
+struct FrozenBriefly : Stale, testing::WithParamInterface<int> {};
+
+TEST_P(FrozenBriefly, NoOrderIsTakenOnceAKillIsInForce) {
+    start();
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index) {
+        world().cut({Role::ledger, index}, node);
+        world().cut(node, {Role::ledger, index});
+        world().cut({Role::ledger, index}, exchange);
+    }
+    const std::uint64_t kill =
+        cluster->tool().command({.kind = CommandKind::kill, .scope = Scope::firm});
+    std::optional<Duration> in_force_at;
+    for (int turn = 0; turn < 2500; ++turn, run_for(1ms)) {
+        if (turn == 300) world().freeze(node);
+        if (turn == 300 + GetParam()) world().resume(node);
+        if (world().running(node)) send();
+        if (!in_force_at && cluster->tool().finished(kill)) in_force_at = world().now();
+    }
+    ASSERT_TRUE(in_force_at);
+    ASSERT_GE(cluster->accepted().size(), 299U);
+    EXPECT_LT(cluster->accepted().back().time, *in_force_at);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FrozenBriefly, testing::Values(100, 200, 240, 400, 800));
+
 TEST_F(Stale, AGatewayThatWasFrozenWithinItsLeaseTradesOn) {
     start();
     world().freeze(node);

@@ -21,8 +21,9 @@ history::FaultTarget target_of(Role role) {
 
 class TimedExchangeLog final : public venue::ExchangeObserver {
 public:
-    TimedExchangeLog(Cluster& cluster, history::Recorder& recorder, std::uint32_t index)
-        : cluster_(cluster), log_(recorder, index) {}
+    TimedExchangeLog(Cluster& cluster, history::Recorder& recorder, std::uint32_t index,
+                     std::vector<Accepted>& accepted)
+        : cluster_(cluster), log_(recorder, index), accepted_(accepted) {}
 
     void on_event(Instant /*now*/, const venue::Event& event) override {
         constexpr std::array kinds{"accepted", "rejected",  "amended", "amend_rejected", "fill",
@@ -32,11 +33,15 @@ public:
                                  raw(event.token.incarnation), event.token.serial,
                                  to_double(event.token.unit_charge));
         log_.on_event(history_time(cluster_.world().now()), event);
+        if (event.kind == venue::EventKind::accepted || event.kind == venue::EventKind::amended) {
+            accepted_.push_back({cluster_.world().now(), event.token});
+        }
     }
 
 private:
     Cluster& cluster_;
     history::ExchangeLog log_;
+    std::vector<Accepted>& accepted_;
 };
 
 }  // namespace
@@ -47,7 +52,7 @@ public:
     Venues(Cluster& cluster, history::Recorder& recorder)
         : world_(cluster.world()), feed_(recorder) {
         for (std::uint32_t index = 0; index < cluster.settings().topology.exchanges; ++index) {
-            exchanges.emplace_back(cluster, recorder, index);
+            exchanges.emplace_back(cluster, recorder, index, cluster.accepted_);
         }
     }
 
@@ -192,6 +197,12 @@ void Cluster::on_trace(NodeId node, Trace trace) {
     }
     trace_logs_.at(node).append({history_ns(world_->now()), trace});
     traces_.push_back({world_->now(), node, trace});
+    if (trace.kind == TraceKind::reclaimed) {
+        const auto incarnation = static_cast<Incarnation>(trace.values[0]);
+        const std::uint32_t index = gateway_of(incarnation);
+        traces_.back().lease_ran =
+            index < terminals_.size() && gateway(index).could_approve(incarnation, trace.subject);
+    }
 }
 
 void Cluster::record(Fault fault, NodeId node, std::string_view detail) {

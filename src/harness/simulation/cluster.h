@@ -36,6 +36,13 @@ struct Traced {
     Duration time{};
     NodeId node;
     Trace trace;
+    bool lease_ran = false;  // For a reclaim: the incarnation could still approve.
+};
+
+// An order or amend that an exchange took.
+struct Accepted {
+    Duration time{};
+    Token token;
 };
 
 class Cluster {
@@ -56,6 +63,7 @@ public:
     [[nodiscard]] NodeId leader(std::uint32_t shard) const { return leaders_.at(shard); }
     [[nodiscard]] const std::vector<Traced>& traces() const { return traces_; }
     [[nodiscard]] const std::vector<std::string>& alerts() const { return alerts_; }
+    [[nodiscard]] const std::vector<Accepted>& accepted() const { return accepted_; }
 
     // Until every shard has done its opening runs and every gateway is ready.
     [[nodiscard]] Result<> wait_until_ready(Duration timeout = 5s);
@@ -91,6 +99,7 @@ private:
     std::map<NodeId, history::Log<history::TraceRecord>> trace_logs_;
     std::vector<Traced> traces_;
     std::vector<std::string> alerts_;
+    std::vector<Accepted> accepted_;
     std::vector<NodeId> leaders_;
     std::set<NodeId> rejoining_;
     std::map<NodeId, journal::MemoryDisk> disks_;

@@ -124,6 +124,11 @@ bool Terminal::ready() const {
     return world_.running(id_) && process_->core().board().ready(world_.clock(id_));
 }
 
+bool Terminal::could_approve(Incarnation incarnation, std::uint32_t shard) const {
+    return checking() && this->incarnation() == incarnation &&
+           world_.clock(id_) < process_->core().board().shards[shard].lease_until.load();
+}
+
 Incarnation Terminal::incarnation() const {
     return process_ != nullptr ? process_->core().board().incarnation.load() : Incarnation{};
 }

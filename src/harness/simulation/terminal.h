@@ -33,6 +33,8 @@ public:
     void set_agent_only_pause(bool set) { agent_only_pause_ = set; }
 
     [[nodiscard]] bool ready() const;
+    // Whether the lease would let an order pass, were one sent now.
+    [[nodiscard]] bool could_approve(Incarnation incarnation, std::uint32_t shard) const;
     [[nodiscard]] Incarnation incarnation() const;  // Zero while it is down.
 
     // Gives the order the next id. A dead or paused gateway is refused on the client's side.
