@@ -1,5 +1,8 @@
 // Scarce budget, closing orders, retries and operators' commands, across gateways.
+#include <gmock/gmock.h>
+
 #include "scenario.h"
+#include "simulation/late_import.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -127,6 +130,29 @@ TEST_F(Budget, AnImportThatTheLedgerCouldNotCarryIsRefused) {
     const std::size_t before = blueprint.firm.accounts().size();
     EXPECT_EQ(accounts_after({{alfa, 0, INT64_MAX}}), before);
     EXPECT_EQ(accounts_after({{alfa, 0, 1}, {alfa, 0, 1}}), before);
+}
+
+TEST_F(Budget, AFillBeforeItsImportBlocksTheAccountThroughAFailoverAndIsThenBooked) {
+    add_late_entries(blueprint);
+    const InstrumentId late{blueprint.firm.extent().instruments - 1};
+    start();
+    ASSERT_TRUE(insist(0, order(roomy, 1), 100ms));
+    cluster().tool().trade_outside(
+        {.price = price_near(50), .account = roomy, .instrument = late, .quantity = 70});
+    world().run_for(50ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::no_headroom);
+    EXPECT_EQ(reason(0, order(roomy_too, 1)), Reason::none);
+    EXPECT_THAT(cluster().alerts(), testing::Contains(testing::HasSubstr("is held until")));
+
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_FALSE(insist(1, order(roomy, 1), 600ms));
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(cluster().tool().shard(0).value_or(ShardView{}).notes.at(0).held_fills, 1U);
+    command(late_stock_import(blueprint.firm));
+    EXPECT_TRUE(insist(1, order(roomy, 1), 1s));
+    EXPECT_EQ(detail(roomy).positions.at(0).quantity, 70);
+    command(late_account_import(blueprint.firm));
 }
 
 TEST_F(Budget, ALargeAccountIsOpenedByAWorkerAndTradesOnlyThen) {

@@ -136,7 +136,7 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
         add_with_disk({Role::ledger, index}, [this, index](Host& host, journal::Disk& disk) {
-            auto node = ledger::make_node(host, disk, settings(), firm(), index,
+            auto node = ledger::make_node(host, disk, settings(), founding(), index,
                                           blueprint_.policies, blueprint_.replica_sizes);
             if (blueprint_.wrap_ledger) node = blueprint_.wrap_ledger(std::move(node));
             return node;
@@ -144,7 +144,8 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);
     for (std::uint32_t index = 0; index < topology.gateways; ++index) {
-        Terminal& terminal = terminals_.emplace_back(*world_, recorder_, settings(), firm(), index);
+        Terminal& terminal =
+            terminals_.emplace_back(*world_, recorder_, settings(), founding(), index);
         world_->add({Role::gateway, index},
                     [&terminal](Host& host) { return terminal.boot(host); });
     }

@@ -20,6 +20,8 @@ Settings small_settings();
 
 struct Blueprint {
     Reference firm;
+    // What ledgers and gateways start with, if that is only the first part of the firm.
+    std::optional<Reference> founding;
     Settings settings = small_settings();
     Network network;
     journal::KeeperSizes keeper_sizes{256 << 10};
@@ -84,6 +86,9 @@ private:
     class Venues;
     using DiskFactory = std::function<std::unique_ptr<Node>(Host&, journal::Disk&)>;
 
+    [[nodiscard]] const Reference& founding() const {
+        return blueprint_.founding ? *blueprint_.founding : blueprint_.firm;
+    }
     void add_nodes();
     void add_with_disk(NodeId node, const DiskFactory& make);
     void stop(Fault fault, NodeId node);

@@ -60,6 +60,14 @@ void Operator::control(std::uint32_t exchange, venue::ExchangeControl control) {
     post({venue::ExchangeView::type, exchange, control.id}, {{Role::exchange, exchange}}, control);
 }
 
+void Operator::trade_outside(venue::OutsideTrade trade) {
+    trade.id = next_id_++;
+    world_.narrate("outside trade: account {}, instrument {}, quantity {}", raw(trade.account),
+                   raw(trade.instrument), signed_quantity(trade.side, trade.quantity));
+    const std::uint32_t exchange = topology_.exchange_of(trade.instrument);
+    post({venue::ExchangeView::type, exchange, trade.id}, {{Role::exchange, exchange}}, trade);
+}
+
 bool Operator::finished(std::uint64_t command) const {
     return std::none_of(requests_.begin(), requests_.end(),
                         [&](const auto& request) { return std::get<2>(request.first) == command; });

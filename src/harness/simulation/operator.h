@@ -18,6 +18,7 @@ public:
     // These return at once.
     std::uint64_t command(Command command);
     void control(std::uint32_t exchange, venue::ExchangeControl control);
+    void trade_outside(venue::OutsideTrade trade);
     // Every shard concerned has said that the command is in force, or has rejected it.
     [[nodiscard]] bool finished(std::uint64_t command) const;
     [[nodiscard]] bool idle() const { return requests_.empty(); }

@@ -5,6 +5,7 @@
 #include "simulation/checks.h"
 #include "simulation/faults.h"
 #include "simulation/firm.h"
+#include "simulation/late_import.h"
 #include "simulation/traders.h"
 
 namespace headroom::sim {
@@ -14,6 +15,7 @@ constexpr Duration recovery_time_max = 10s;
 
 // Half of the seeds have the markets and the traders of a real day too.
 bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
+bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 
 Blueprint draw_blueprint(Random& random, bool varied) {
     Blueprint blueprint;
@@ -95,7 +97,7 @@ Result<> judge(const audit::Findings& findings) {
     return failure("{}\n  {}", fmt::join(counts, ", "), fmt::join(findings.examples, "\n  "));
 }
 
-Result<> play(Cluster& cluster, Random& random, bool varied, Outcome& outcome) {
+Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     Traders traders(cluster, cluster.settings().topology.shards);
     Faults faults(cluster);
@@ -108,7 +110,8 @@ Result<> play(Cluster& cluster, Random& random, bool varied, Outcome& outcome) {
                               [&traders, lasting] { traders.command(lasting); });
     }
     schedule_shocks(cluster, random, stormy_time);
-    if (varied) {
+    if (imports_late(seed)) schedule_late_import(cluster, random, stormy_time);
+    if (is_varied(seed)) {
         schedule_events(cluster, random, stormy_time);
         traders.follow_strategies(stormy_time, random.spread(20ms, 100ms));
     }
@@ -148,6 +151,7 @@ void count_events(Cluster& cluster, Outcome& outcome) {
 Outcome simulate(std::uint64_t seed, std::FILE* log) {
     Random random(seed);
     Blueprint blueprint = draw_blueprint(random, is_varied(seed));
+    if (imports_late(seed)) add_late_entries(blueprint);
     blueprint.log = log;
     Cluster cluster(random.next(), std::move(blueprint));
     const Settings& settings = cluster.settings();
@@ -157,7 +161,7 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
         cluster.firm().accounts().size(), answer_when_names.at(raw(settings.answer_when)));
 
     Outcome outcome;
-    if (const auto played = play(cluster, random, is_varied(seed), outcome); !played)
+    if (const auto played = play(cluster, random, seed, outcome); !played)
         outcome.problem = played.error();
     count_events(cluster, outcome);
     return outcome;
