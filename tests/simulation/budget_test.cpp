@@ -1,6 +1,7 @@
 // Scarce budget, closing orders, retries and operators' commands, across gateways.
 #include <gmock/gmock.h>
 
+#include "ledger/command_log.h"
 #include "scenario.h"
 #include "simulation/late_import.h"
 #include "venue/script.h"
@@ -153,6 +154,19 @@ TEST_F(Budget, AFillBeforeItsImportBlocksTheAccountThroughAFailoverAndIsThenBook
     EXPECT_TRUE(insist(1, order(roomy, 1), 1s));
     EXPECT_EQ(detail(roomy).positions.at(0).quantity, 70);
     command(late_account_import(blueprint.firm));
+}
+
+TEST_F(Budget, AShardRefusesAnIdThatItMayHaveForgotten) {
+    start();
+    // The simulated tool vouches for none of its ids.
+    for (std::size_t sent = 0; sent < ledger::command_ids_max + 1000; sent += 500) {
+        for (int each = 0; each < 500; ++each) {
+            cluster().tool().command({.kind = CommandKind::revive, .target = raw(roomy)});
+        }
+        ASSERT_TRUE(world().run_until([&] { return cluster().tool().idle(); }, 3s));
+    }
+    EXPECT_EQ(cluster().tool().shard(0).value_or(ShardView{}).span.count,
+              ledger::command_ids_max + 1);
 }
 
 TEST_F(Budget, ALargeAccountIsOpenedByAWorkerAndTradesOnlyThen) {

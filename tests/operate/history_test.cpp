@@ -1,0 +1,39 @@
+#include "operate/history.h"
+
+#include <gtest/gtest.h>
+
+namespace headroom::operate {
+namespace {
+
+Command head(std::uint64_t number, Scope scope = Scope::firm) {
+    return {.id = 100 + number, .scope = scope, .number = number};
+}
+
+TEST(History, AShardLacksWhatFollowsTheLastCommandThatItHas) {
+    History first;
+    first.add({head(0), head(1), head(2, Scope::account), head(3), head(4)}, {.count = 5});
+    History other;
+    EXPECT_EQ(first.lacking_in(other).value_or(std::vector<Command>{}).size(), 4U);
+    other.add(head(1));
+    const auto lacking = first.lacking_in(other).value_or(std::vector<Command>{});
+    ASSERT_EQ(lacking.size(), 2U);
+    EXPECT_EQ(lacking[0].number, 3U);
+    EXPECT_EQ(lacking[1].number, 4U);
+}
+
+TEST(History, NothingIsCopiedAcrossAGap) {
+    History first;
+    History other;
+    first.add({head(0)}, {.count = 1});
+    other.add(head(0));
+    // The shard has forgotten only what was known here already.
+    first.add({head(1)}, {.count = 2, .all_from = 1, .shared_from = 1});
+    EXPECT_TRUE(first.lacking_in(other));
+    first.add({head(7), head(8)}, {.count = 9, .all_from = 7, .shared_from = 7});
+    EXPECT_FALSE(first.lacking_in(other));
+    other.add(head(7));
+    EXPECT_EQ(first.lacking_in(other).value_or(std::vector<Command>{}).size(), 1U);
+}
+
+}  // namespace
+}  // namespace headroom::operate
