@@ -204,7 +204,24 @@ void Faults::lose_most_gateways(Duration length) {
     }
 }
 
+// Two keepers at once, so that no quorum hides it.
+void Faults::cap_disks(Duration length) {
+    for (int left = 2; left > 0; --left) {
+        const auto node = claim({Role::keeper});
+        if (!node) continue;
+        journal::MemoryDisk& disk = cluster_.disk(*node);
+        const std::uint32_t rate = 10U << random_.below(4);
+        cluster_.record(Fault::degrade, *node, fmt::format("({} disk operations a second)", rate));
+        disk.set_operations_per_s(rate);
+        if (random_.chance(0.3)) {
+            disk.share_with_neighbour(static_cast<std::uint32_t>(rate * seconds_in(length)));
+        }
+        heal_later(*node, length, [&disk] { disk.set_operations_per_s(0); });
+    }
+}
+
 void Faults::degrade_disk(Duration length) {
+    if (random_.chance(0.4)) return cap_disks(length);
     const auto node = claim({Role::keeper, Role::keeper, Role::ledger});
     if (!node) return;
     journal::MemoryDisk& disk = cluster_.disk(*node);

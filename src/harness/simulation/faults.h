@@ -39,6 +39,7 @@ private:
     void lose_centre(Duration length);
     void lose_most_gateways(Duration length);
     void degrade_disk(Duration length);
+    void cap_disks(Duration length);
     void disturb_fills(Duration length);
     void change_drift(Duration length);
 
