@@ -30,7 +30,7 @@ the charge stays held until the exchange is back.
 
 | Part | Shown by |
 | --- | --- |
-| The exchange's check | Without it, and with the rest in place, 212 of 2,000 simulator seeds accept a stale order (`planted_stale_order`). With it none of 4,000 do. |
+| The exchange's check | Without it, and with the rest in place, 87 of 1,000 simulator seeds accept a stale order (`planted_stale_order`). With it none of 4,000 do. |
 | The tie to the lease | `Frozen` and `FrozenBriefly` in `tests/gateway_core`: the gateway approves on waking, and nothing is accepted once a kill is in force. |
 | Withdrawing at a kill | `Killed`: an order that is 5 ms old is not sent again. |
 

@@ -103,6 +103,20 @@ TEST_F(Examples, AnOrderByHand) {
     EXPECT_THAT(run("headroom order buy A007 NOPE 1 2>&1"), HasSubstr("no symbol \"NOPE\""));
 }
 
+TEST_F(Examples, AShortSaleByHandIsMarkedInBothExports) {
+    ASSERT_THAT(run("headroom order sell A003 ACME 17 --short-exempt --fill 17"),
+                EndsWith("exit 0\n"));
+    for (const char* table : {"approvals", "fills"}) {
+        // The fill is booked a moment after it is reported.
+        EXPECT_THAT(
+            run(fmt::format(
+                "sh -c 'until headroom export {0} {0}.csv && grep A003,ACME,sell,17, {0}.csv; "
+                "do rm -f {0}.csv; sleep 0.1; done'",
+                table)),
+            EndsWith(",exempt\nexit 0\n"));
+    }
+}
+
 TEST_F(Examples, TheStatusOfAnOrderThatWasNotApprovedIsNotSuccess) {
     const std::string sent = run("headroom order buy A007 ACME 0");
     std::smatch found;
