@@ -110,6 +110,20 @@ TEST_F(Stale, AnExchangeWithANewClockIsFollowed) {
     EXPECT_EQ(fate_of(answer.token), ReportKind::fill);
 }
 
+// The exchange's first answer may come between the request for a lease and its grant.
+TEST_F(Stale, AGatewayThatHasJustBecomeReadyReachesEveryExchange) {
+    start();
+    for (Duration delay{}; delay < 8ms; delay += 250us) {
+        world().kill(node);
+        world().stall(exchange, node, delay);
+        world().start(node);
+        ASSERT_TRUE(
+            world().run_until([&] { return core->board().ready(world().clock(node)); }, 1s));
+        EXPECT_EQ(core->board().unreachable.load(), 0U) << delay.count();
+        run_for(100ms);
+    }
+}
+
 TEST_F(Stale, CancelsThatAreRepeatedThroughAnOutageQueueOnce) {
     start();
     const Token token = checker().check(order(roomy, 10)).token;

@@ -48,7 +48,9 @@ void ExchangeWatch::on_pong(Instant now, NodeId from, const ExchangePong& pong) 
     // It counts from the ping, so an answer that sat in a queue proves nothing.
     exchange.answers_until = std::max(exchange.answers_until, pong.ping.sent + age_max_);
     Duration lead = pong.clock - now;
-    if (!exchange.readings.empty()) {
+    if (exchange.readings.empty()) {
+        exchange.first_heard = now;
+    } else {
         // A slow answer reads low. One that is lower still comes from a machine that has rebooted.
         const Duration known = lead_at(exchange.readings.back(), now);
         if (known - lead <= now - pong.ping.sent) lead = std::max(lead, known);
@@ -79,7 +81,9 @@ std::uint32_t ExchangeWatch::unreachable(Instant now) const {
         const Exchange& exchange = exchanges_[index];
         // Orders under such a lease would only be rejected, so they wait for the next renewal.
         const auto is_out_of_step = [&](const std::deque<Lease>& leases) {
-            if (leases.empty() || now >= leases.back().until) return false;
+            // A first lease may still be on its way that was requested before the first reading.
+            if (leases.empty()) return now - exchange.first_heard < age_max_ / 2;
+            if (now >= leases.back().until) return false;
             const std::optional<Duration>& lead = leases.back().leads[index];
             return !lead || std::chrono::abs(exchange.readings.back().lead - *lead) > age_max_ / 2;
         };

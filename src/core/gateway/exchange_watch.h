@@ -39,6 +39,7 @@ private:
     };
     struct Exchange {
         std::deque<Reading> readings;
+        Instant first_heard;
         Instant answers_until;
         bool warned = false;
     };
