@@ -3,8 +3,6 @@
 namespace headroom::frontend {
 namespace {
 
-// Growing the table stalls every client, so it starts with room for a gateway's share of the peak.
-constexpr std::size_t open_orders_expected = 100'000;
 // As many as a gateway remembers by default.
 constexpr std::size_t ended_orders_max = 1 << 19;
 constexpr std::size_t foreign_cancels_max = 1'000'000;
@@ -16,9 +14,7 @@ Router::Router(Backend& backend, std::size_t clients)
       incarnation_(backend.incarnation()),
       places_(backend.connections_max(), clients > 1),
       ended_(ended_orders_max),
-      foreign_shares_(foreign_cancels_max, clients > 1) {
-    orders_.reserve(open_orders_expected);
-}
+      foreign_shares_(foreign_cancels_max, clients > 1) {}
 
 bool Router::takes_orders() {
     // Until on_restart is delivered, the gateway may be an incarnation ahead of the router.
@@ -127,8 +123,14 @@ std::size_t Router::poll() {
 }
 
 Router::OpenOrder* Router::find(std::uint64_t serial) {
-    const auto found = orders_.find(serial);
-    return serial == 0 || found == orders_.end() ? nullptr : &found->second;
+    const SerialMap::Place place = order_places_->find(serial);
+    return serial == 0 || place == SerialMap::none ? nullptr : &orders_[place];
+}
+
+Router::OpenOrder& Router::find_or_add(std::uint64_t serial) {
+    SerialMap::Place place = order_places_->find(serial);
+    if (place == SerialMap::none) order_places_->add(serial, place = orders_.take());
+    return orders_[place];
 }
 
 Router::OpenOrder* Router::find(const Token& token) {
@@ -151,14 +153,14 @@ void Router::on_answer(const Order& order, const Answer& given) {
         cancelling = old->cancelling;
     }
     if (approved && given.token.incarnation == incarnation_) {
-        orders_[given.token.serial] = {.unit_charge = given.token.unit_charge,
-                                       .replaces = order.replaces.token.serial,
-                                       .quantity = order.quantity,
-                                       .connection = order.id.connection.number,
-                                       .account = order.account,
-                                       .instrument = order.instrument,
-                                       .side = order.side,
-                                       .cancelling = cancelling};
+        find_or_add(given.token.serial) = {.unit_charge = given.token.unit_charge,
+                                           .replaces = order.replaces.token.serial,
+                                           .quantity = order.quantity,
+                                           .connection = order.id.connection.number,
+                                           .account = order.account,
+                                           .instrument = order.instrument,
+                                           .side = order.side,
+                                           .cancelling = cancelling};
         if (cancelling) cancels_.push_back({given.token});
     }
     answer(order, given);
@@ -202,12 +204,13 @@ void Router::on_report(const Report& report) {
 }
 
 void Router::end(std::uint64_t serial) {
-    const auto order = orders_.find(serial);
-    if (order == orders_.end()) return;
-    const auto trader = traders_.find(order->second.connection);
+    const SerialMap::Place place = order_places_->find(serial);
+    if (place == SerialMap::none) return;
+    const auto trader = traders_.find(orders_[place].connection);
     if (trader != traders_.end())
         ended_.push_back({serial, trader->second.listener, trader->first});
-    orders_.erase(order);
+    orders_.remove(place);
+    order_places_->erase(serial);
 }
 
 // These are rare and come soon, so a search from the newest costs less than an index would.
@@ -229,14 +232,15 @@ void Router::settle_amend(const Report& report, OpenOrder amend) {
     }
     if (old != nullptr) amend.filled = old->filled;
     end(std::exchange(amend.replaces, 0));
-    orders_[report.token.serial] = amend;
+    find_or_add(report.token.serial) = amend;
 }
 
 void Router::on_restart(Incarnation incarnation) {
     if (known_to_shards_) given_up_ = incarnation_;
     incarnation_ = incarnation;
     known_to_shards_ = false;
-    orders_.clear();
+    orders_ = Slab<OpenOrder>();
+    order_places_ = std::make_unique<SerialMap>();
     ended_.clear();
     cancels_.clear();
     unsent_foreign_cancels_.clear();

@@ -7,8 +7,11 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 
+#include "base/serial_map.h"
+#include "base/slab.h"
 #include "frontend/permit.h"
 
 namespace headroom::frontend {
@@ -92,6 +95,7 @@ private:
     };
 
     OpenOrder* find(std::uint64_t serial);
+    OpenOrder& find_or_add(std::uint64_t serial);
     OpenOrder* find(const Token& token);
     Reason prepare_amend(Order& amend);
     void answer(const Order& order, const Answer& answer);
@@ -113,7 +117,9 @@ private:
         UINT32_MAX;  // A gateway's own numbers count up from the other end.
     lookup::Shares places_;
     boost::unordered_flat_map<std::uint32_t, Trader> traders_;
-    boost::unordered_flat_map<std::uint64_t, OpenOrder> orders_;  // By serial.
+    // Not a hash map: one of millions stalls every client for a second when it grows.
+    Slab<OpenOrder> orders_;
+    std::unique_ptr<SerialMap> order_places_ = std::make_unique<SerialMap>();
     boost::circular_buffer<EndedOrder> ended_;
     std::set<Listener*> heirs_;
     // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
