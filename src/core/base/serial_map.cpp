@@ -45,14 +45,8 @@ void SerialMap::retire_first_page() {
 }
 
 std::vector<std::pair<std::uint64_t, SerialMap::Place>> SerialMap::sorted() const {
-    auto entries = old_.sorted();
-    std::uint64_t serial = first_page_ * page_cells;
-    for (const Page* page : pages_) {
-        for (const Place place : *page) {
-            if (place != none) entries.emplace_back(serial, place);
-            ++serial;
-        }
-    }
+    std::vector<std::pair<std::uint64_t, Place>> entries;
+    for_each([&](std::uint64_t serial, Place place) { entries.emplace_back(serial, place); });
     return entries;
 }
 

@@ -58,6 +58,18 @@ public:
     }
     void prefetch(std::uint64_t serial) const { prefetch_to_write(cell(serial)); }
 
+    // Calls visit(serial, place) for each entry, by ascending serial.
+    template <class Visitor>
+    void for_each(Visitor&& visit) const {
+        for (const auto& [serial, place] : old_.sorted()) visit(serial, place);
+        std::uint64_t serial = first_page_ * page_cells;
+        for (const Page* page : pages_) {
+            for (const Place place : *page) {
+                if (place != none) visit(serial, place);
+                ++serial;
+            }
+        }
+    }
     [[nodiscard]] std::vector<std::pair<std::uint64_t, Place>> sorted() const;
 
 private:

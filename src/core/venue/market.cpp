@@ -251,12 +251,14 @@ void Market::list_orders(const Login& login, const CloseLogin& request, bool wit
     // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
     copy.release_held(Instant::max());
     login.recent->visit_unsaved(login.id, request.saved_serial, push);
-    std::vector<Slot> slots = slots_of(login);
-    std::erase_if(
-        slots, [&](Slot slot) { return topology_.shard_of(book_[slot].account) != request.shard; });
+    std::vector<Slot> slots;
+    RestingSums sums;
+    for_each_order(login, [&](Slot slot) {
+        if (topology_.shard_of(book_[slot].account) != request.shard) return;
+        slots.push_back(slot);
+        if (with_sums) sums.add(drop_event(book_[slot], DropKind::resting));
+    });
     if (with_sums) {
-        RestingSums sums;
-        for (const Slot slot : slots) sums.add(drop_event(book_[slot], DropKind::resting));
         for (const DropEvent& event : sums.events()) copy.push(event);
         copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
     }
@@ -266,10 +268,7 @@ void Market::list_orders(const Login& login, const CloseLogin& request, bool wit
 
 std::vector<Slot> Market::slots_of(const Login& login) const {
     std::vector<Slot> slots;
-    if (!login.slots) return slots;
-    for (const auto& [serial, slot] : login.slots->sorted()) {
-        if (book_[slot].serial == serial) slots.push_back(slot);
-    }
+    for_each_order(login, [&](Slot slot) { slots.push_back(slot); });
     return slots;
 }
 

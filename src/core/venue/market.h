@@ -66,6 +66,14 @@ private:
     void release(Instant now, const OpenOrder& order, EventKind kind);
     Slot add(const OpenOrder& order);
     void remove(Slot slot);
+    // Oldest first. The visitor must leave the orders open.
+    template <class Visitor>
+    void for_each_order(const Login& login, Visitor&& visit) const {
+        if (!login.slots) return;
+        login.slots->for_each([&](std::uint64_t serial, Slot slot) {
+            if (book_[slot].serial == serial) visit(slot);
+        });
+    }
     [[nodiscard]] std::vector<Slot> slots_of(const Login& login) const;
     DropEvent drop_event(const OpenOrder& order, DropKind kind);
 
