@@ -63,3 +63,8 @@ million, and said little about the seconds that followed. The choices for timing
 
 We took the last; the others were not measured. The empty check's core has the same threads, schedule and way of waiting as the core that it stands in
 for. But the host stalls each core at its own moments, so a short run's floor is noisier than its `late_ppm`.
+
+`sharing_cores` also plays the empty check both ways at once. With 60 threads on 12 cores, and other work on the machine, all
+the check cores had 5,385, 21,664 and 45,902 late per million, and the sample 3,554, 9,214 and 26,782. Beside full-size `peak` on
+that machine, the floor was from 0.2 to 1.9 times `late_ppm` in five runs, as the other work moved between cores. It means
+something only where the bench has the machine to itself, which we have yet to measure.

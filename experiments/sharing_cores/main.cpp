@@ -30,6 +30,10 @@ constexpr std::array policies{
     Policy{"sleep, unpinned", Waiting::sleep, false, SCHED_OTHER},
 };
 
+std::string text_of(const Result<std::optional<double>>& late_ppm) {
+    return late_ppm ? fmt::format("{:.0f}", late_ppm->value_or(0)) : late_ppm.error();
+}
+
 std::string measure(const bench::Stage& stage, bench::CorePlan plan, const Policy& policy,
                     Duration length) {
     plan.waiting = policy.waiting;
@@ -42,7 +46,26 @@ std::string measure(const bench::Stage& stage, bench::CorePlan plan, const Polic
             floor.begin(runtime::now() + 50ms);
             return floor.finish();
         });
-    return late_ppm ? fmt::format("{:.0f}", late_ppm->value_or(0)) : late_ppm.error();
+    return text_of(late_ppm);
+}
+
+// Both are empty checks, so the sample should agree with the whole.
+std::string calibrate(const bench::Stage& stage, const bench::CorePlan& plan, Duration length) {
+    const bench::Stage twin(stage.folder() / "twin");
+    for (std::uint32_t gateway = 0; gateway < plan.check_cpu.size(); ++gateway) {
+        std::filesystem::create_symlink(stage.orders_file(gateway), twin.orders_file(gateway));
+    }
+    bench::Floor whole(stage);
+    bench::Floor sample(twin);
+    const auto ready = whole.prepare(plan, length, bench::Floor::Seating::everywhere).and_then([&] {
+        return sample.prepare(plan, length);
+    });
+    if (!ready) return ready.error();
+    const Instant start = runtime::now() + 50ms;
+    whole.begin(start);
+    sample.begin(start);
+    const std::string of_whole = text_of(whole.finish());
+    return fmt::format("{} on the check cores, {} in turns", of_whole, text_of(sample.finish()));
 }
 
 }  // namespace
@@ -65,6 +88,9 @@ int main(int count, char** words) {
     const bench::CorePlan plan =
         bench::plan_cores(bench::allowed_cpus(), prepared->orders_by_gateway,
                           {.check_cores = static_cast<std::uint32_t>(std::stoul(words[2]))});
+    fmt::print("{:<18} {}\n", "the floor",
+               calibrate(stage, plan, Duration(recipe.length_us() * 1000)));
+    std::fflush(stdout);
     for (const Policy& policy : policies) {
         fmt::print("{:<18} {}\n", policy.name,
                    measure(stage, plan, policy, Duration(recipe.length_us() * 1000)));

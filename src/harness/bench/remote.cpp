@@ -1,5 +1,6 @@
 #include "bench/remote.h"
 
+#include <future>
 #include <thread>
 
 #include "bench/facts.h"
@@ -96,8 +97,9 @@ Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how)
     run_on(others);
 
     const Instant end{Duration(board.start_ns + board.length_us * 1000)};
+    auto printed = std::async(std::launch::async, [&] { return print_floor(floor); });
     return play(*file, node, stage, end + std::chrono::seconds(how.linger_s))
-        .and_then([&] { return print_floor(floor); })
+        .and_then([&] { return printed.get(); })
         .map([&] { std::filesystem::remove_all(stage.folder()); });
 }
 
