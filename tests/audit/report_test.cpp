@@ -192,6 +192,14 @@ TEST_P(Causes, CountedApart) {
     expect_only("counted_apart");
 }
 
+TEST_P(Causes, OnlyTheSumOfChargesIsOverTheTrueLimit) {
+    scene.tick(5, 95);
+    scene.order(10, 480);
+    scene.order(20, 480, {.gateway = 1, .side = Side::sell});
+    scene.order(30, 30, {.reason = Reason::no_headroom});
+    expect_only(GetParam() ? "held_for_prices" : "counted_apart");
+}
+
 TEST_P(Causes, BehindAFault) {
     scene.fault(100, FaultAction::kill, FaultTarget::gateway, 0);
     scene.renewed_until_ms[0] = 0;

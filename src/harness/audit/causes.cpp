@@ -146,8 +146,9 @@ Cause Causes::find(std::int64_t time_ns, const Check& check, const Swap& swap, R
     const Reason reason = check.order->reason;
     if (const auto stated = cause_stated_by(reason)) return *stated;
     forget_before(time_ns);
-    const Margin margin = evidence_.setup.counts_by_scenario ? by_scenario(time_ns, swap, room)
-                                                             : by_charges(check, room.limit());
+    const Margin margin = evidence_.setup.counts_by_scenario
+                              ? by_scenario(time_ns, swap, room)
+                              : by_charges(check, room.limit_at(time_ns));
     if (!margin.fits_apart) return Cause::counted_apart;
     if (reason == Reason::price_move || reason == Reason::no_price) return Cause::prices;
     if (!margin.fits_unreleased || completed_ns_ != -never) return Cause::release;

@@ -206,6 +206,7 @@ void LenientUse::set_run(const Run& run) {
 const ByScenario& LenientUse::losses(std::int64_t time_ns, std::int64_t age_ns) {
     if (time_ns - valued_ns_ <= std::min(age_ns, watch_ns)) return losses_;
     valued_ns_ = time_ns;
+    stayed_past_.reset();
     for (auto entry = lines_.begin(); entry != lines_.end();) {
         Line& line = entry->second;
         if (line.orders.empty() && line.net == 0 && line.cost == 0) {
@@ -272,22 +273,21 @@ ByScenario LenientUse::most_beyond(std::size_t other, std::span<const Lot> unsur
             return fill_loss(contract, line.net, 0, values.shocked);
         });
         add_widest(line, -INFINITY, [&](const Contract& contract, const Values& values) {
-            ByCell losses{};
-            for (const auto& [name, order] : line.orders) {
-                add_open_loss(losses, order.lot, 1, contract, values);
-            }
-            return losses;
+            OpenLosses sum(contract, values);
+            for (const auto& [name, order] : line.orders) sum.add(order.lot);
+            return sum.total();
         });
     }
     return gaps;
 }
 
-bool LenientUse::has_stayed_past_threshold() const {
+bool LenientUse::has_stayed_past_threshold() {
+    if (stayed_past_) return *stayed_past_;
     const auto stayed_past = [&](const Line& line, Price base) {
         return has_moved(base, std::clamp(base, line.range.first, line.range.second),
                          evidence_.settings.price_threshold);
     };
-    return std::ranges::any_of(lines_, [&](const auto& entry) {
+    stayed_past_ = std::ranges::any_of(lines_, [&](const auto& entry) {
         const Line& line = entry.second;
         if (line.net == 0) return false;
         const Contract& contract = evidence_.reference.contract(line.instrument);
@@ -298,6 +298,7 @@ bool LenientUse::has_stayed_past_threshold() const {
         const std::int64_t since_ns = std::max(line.filled_ns, run_->started_ns);
         return stayed_past(line, evidence_.tape[raw(contract.underlying)].at(since_ns, hint));
     });
+    return *stayed_past_;
 }
 
 }  // namespace headroom::audit

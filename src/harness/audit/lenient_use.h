@@ -49,7 +49,7 @@ public:
     // same price, so this is far tighter than a difference of two separate extremes. The `unsure`
     // fills may or may not count.
     [[nodiscard]] ByScenario most_beyond(std::size_t other, std::span<const Lot> unsure);
-    [[nodiscard]] bool has_stayed_past_threshold() const;
+    [[nodiscard]] bool has_stayed_past_threshold();
 
 private:
     struct Order {
@@ -91,6 +91,7 @@ private:
     std::map<InstrumentId, Line> lines_;
     ByScenario losses_{};
     std::int64_t valued_ns_ = -never;
+    std::optional<bool> stayed_past_;  // As of that valuation.
 };
 
 }  // namespace headroom::audit

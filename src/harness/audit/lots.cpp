@@ -26,6 +26,12 @@ void add_open_loss(ByCell& losses, const Lot& order, double times, const Contrac
     }
 }
 
+ByCell OpenLosses::total() const {
+    ByCell losses = losses_;
+    for (const Lot& side : passive_) add_open_loss(losses, side, 1, contract_, values_);
+    return losses;
+}
+
 double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price) {
     if (order.quantity == 0) return 0;
     return units_of(order, contract) *

@@ -46,6 +46,28 @@ inline double units_of(const Lot& lot, const Contract& contract) {
 void add_open_loss(ByCell& losses, const Lot& order, double times, const Contract& contract,
                    const Values& values);
 
+// Adds up open orders in one instrument. Passive ones all lose alike, so they are valued as one.
+class OpenLosses {
+public:
+    OpenLosses(const Contract& contract, const Values& values, const ByCell& start = {})
+        : contract_(contract), values_(values), losses_(start) {}
+
+    void add(const Lot& order) {
+        if (sign_of(order) * (to_double(order.price) - values_.now) > 0) {
+            add_open_loss(losses_, order, 1, contract_, values_);
+        } else {
+            passive_[order.quantity < 0 ? 1 : 0].quantity += order.quantity;
+        }
+    }
+    [[nodiscard]] ByCell total() const;
+
+private:
+    const Contract& contract_;
+    const Values& values_;
+    ByCell losses_;
+    std::array<Lot, 2> passive_{Lot{.price = {INT64_MIN}}, Lot{.price = {INT64_MAX}}};
+};
+
 // The loss of an open order in one cell, with its underlying at `price`.
 double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price);
 // The most that an open order loses in any cell: its charge, if it stood alone.

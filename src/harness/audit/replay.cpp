@@ -14,6 +14,8 @@ using history::OrderRecord;
 constexpr std::int64_t shock_span_ns = 1'000'000'000;
 // Relays drop smaller moves than this, so the ledger's prices may differ by it, either way.
 constexpr double price_error = 0.001;
+// Judging an approval again at its exact instant takes a pass over the account.
+constexpr std::uint64_t second_looks_max = 10'000;
 // How old the room may be by which orders are classed.
 constexpr std::int64_t scarcity_age_ns = 10'000'000;
 
@@ -160,7 +162,8 @@ private:
         });
         for (Use* use : {&use_, &ideal_.use(), &floor_.use()}) use->rebase(run.started_ns);
         if (pending_ && pending_->run <= limit.run) pending_.reset();
-        classed_ns_ = over_.judged_ns = -never;
+        classed_ns_ = -never;
+        over_ = {};
     }
 
     // The ledger's prices may be up to a lease term old, and it may be read a lease term later.
@@ -273,7 +276,9 @@ private:
         }
         if (!exposure_.holds(check)) return;
 
-        if (!fit.truly) fit.truly = room_.fit(use_, time_ns, swap, 0).truly;
+        if (!fit.truly && ++second_looks_ <= second_looks_max) {
+            fit.truly = room_.fit(use_, time_ns, swap, 0).truly;
+        }
         if (fit.by_run && pending_ && !room_.fits_in(pending_->room, use_, time_ns, swap)) {
             findings_.add(Count::over_pending_limit);
         }
@@ -299,10 +304,12 @@ private:
                           : fmt::format("was {} us past its lease", over_ns / 1000));
     }
 
-    // Looking back takes many valuations, so approvals in quick succession share one.
+    // Looking back takes many valuations, so approvals in quick succession share one. The longest
+    // time found is then too long by at most a millisecond, or a sixteenth.
     void time_reaction(std::int64_t time_ns, std::uint32_t gateway) {
         findings_.add(Count::over_true_limit);
-        if (time_ns - over_.judged_ns >= price_resolution_ns) {
+        const std::int64_t last_ns = over_.judged_ns - over_.since_ns;
+        if (time_ns - over_.judged_ns >= std::max(price_resolution_ns, last_ns / 16)) {
             over_ = {time_ns, time_ns - room_.over_for_ns(use_, time_ns)};
         }
         const std::int64_t over_ns = time_ns - over_.since_ns;
@@ -330,7 +337,7 @@ private:
     };
     struct Over {
         std::int64_t judged_ns = -never;
-        std::int64_t since_ns = 0;
+        std::int64_t since_ns = -never;
     };
 
     const Evidence& evidence_;
@@ -350,6 +357,7 @@ private:
     const Limit* in_force_ = nullptr;
     std::optional<Pending> pending_;
     std::vector<Suspicion> suspicions_;
+    std::uint64_t second_looks_ = 0;
     Over over_;
     std::size_t scarcity_ = 0;
     std::int64_t classed_ns_ = -never;

@@ -76,6 +76,11 @@ const ByScenario& Room::truly(std::int64_t time_ns, std::int64_t age_ns) {
     return truly_;
 }
 
+Money Room::limit_at(std::int64_t time_ns) {
+    static_cast<void>(truly(time_ns, price_resolution_ns));
+    return portfolio_.was_past_threshold() ? std::min(limit(), money_below(true_limit_)) : limit();
+}
+
 bool Room::surely_fits(Use& use, std::int64_t time_ns, const Swap& swap) {
     if (limit_ == nullptr) return false;
     const Use::Trial trial = use.try_swap(time_ns, swap);

@@ -58,6 +58,8 @@ public:
     [[nodiscard]] std::int64_t over_for_ns(Use& use, std::int64_t time_ns);
 
     [[nodiscard]] Money limit() const { return limit_ != nullptr ? limit_->limit : Money{}; }
+    // The lower of that and, if the holdings are past the threshold, the true limit.
+    [[nodiscard]] Money limit_at(std::int64_t time_ns);
     [[nodiscard]] const ByScenario& by_run() const { return by_run_; }
     // At this instant's prices, whether or not they are past the threshold.
     [[nodiscard]] const ByScenario& truly(std::int64_t time_ns, std::int64_t age_ns);

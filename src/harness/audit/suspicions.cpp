@@ -14,9 +14,9 @@ using Test = LenientUse::Test;
 // The system works in floats, and the model's own sums are in another order.
 constexpr double absolute_tolerance = 0.001;
 constexpr double relative_tolerance = 1e-7;
-// Excuses that rest on a deficit take a pass over the account. One that has clearly broken its
-// promise gets no more of them.
-constexpr std::uint32_t convictions_weighed_max = 100;
+// Fresh prices, and the excuses that rest on a deficit, each take a pass over the account. One that
+// has clearly broken its promise gets no more of those excuses, and prices of the last millisecond.
+constexpr std::uint32_t convictions_weighed_max = 10;
 
 // One of the two tests, over the whole of an account's steps.
 class Court {
@@ -47,7 +47,7 @@ public:
         Verdict verdict = judge(now, change, called_ns, never);
         if (verdict.excess > 0) {
             use_.hold(now.time_ns, change.order, change.reserved.before, false);
-            verdict = judge(now, change, called_ns, 0);
+            verdict = judge(now, change, called_ns, is_clearly_guilty() ? price_resolution_ns : 0);
         }
         return verdict;
     }
@@ -71,6 +71,7 @@ private:
         }
     };
 
+    [[nodiscard]] bool is_clearly_guilty() const { return convictions_ >= convictions_weighed_max; }
     [[nodiscard]] std::int64_t margin_ns() const { return 2 * evidence_.clocks.doubt_ns; }
     [[nodiscard]] std::int64_t known_ns(std::uint32_t fill) const {
         const Duration lease = evidence_.settings.lease_term + evidence_.settings.lease_margin;
@@ -177,8 +178,8 @@ private:
         const ByScenario room = test_ == Test::run ? room_after(completed_) : true_room();
         const double excess = excess_in(view, room);
         if (excess <= 0) return {.awaits_recall = !surprises_.empty()};
-        if (age_ns != 0) return {excess};
-        if (convictions_ < convictions_weighed_max &&
+        if (age_ns == never) return {excess};
+        if (!is_clearly_guilty() &&
             (excess_in(view, room, recent_deficit(now.time_ns, room)) <= 0 ||
              may_be_within_deficit(view, room))) {
             return {};
@@ -192,7 +193,7 @@ private:
         return {is_excused ? 0 : excess, is_excused};
     }
 
-    [[nodiscard]] bool is_stale(std::int64_t time_ns) const {
+    [[nodiscard]] bool is_stale(std::int64_t time_ns) {
         const std::int64_t lease_ns = evidence_.settings.lease_term.count();
         return completed_ > 0 && time_ns - limit().time_ns - margin_ns() > lease_ns &&
                use_.has_stayed_past_threshold();

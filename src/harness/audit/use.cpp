@@ -87,7 +87,6 @@ void Use::rebase(InstrumentId instrument, Price underlying_price) {
     if (found != by_instrument_.end()) found->second->base = underlying_price;
 }
 
-// Passive orders all lose alike, so they are valued as one.
 void Use::value(Line& line) {
     const Contract& contract = *line.contract;
     const double paid = line.fills_loss(0);
@@ -95,16 +94,10 @@ void Use::value(Line& line) {
     for (int cell = 0; cell < model::cell_count; ++cell) {
         line.losses[cell] = paid - units * line.values.shocked[cell];
     }
-    std::array passive{Lot{line.instrument, 0, {INT64_MIN}}, Lot{line.instrument, 0, {INT64_MAX}}};
-    for (const auto& [key, quantity] : line.orders) {
-        const Lot order{line.instrument, quantity, {key.first}};
-        if (sign_of(order) * (to_double(order.price) - line.values.now) > 0) {
-            add_open_loss(line.losses, order, 1, contract, line.values);
-        } else {
-            passive[key.second ? 1 : 0].quantity += quantity;
-        }
-    }
-    for (const Lot& side : passive) add_open_loss(line.losses, side, 1, contract, line.values);
+    OpenLosses sum(contract, line.values, line.losses);
+    for (const auto& [key, quantity] : line.orders)
+        sum.add({line.instrument, quantity, {key.first}});
+    line.losses = sum.total();
     note_change(line);
 }
 
