@@ -120,6 +120,7 @@ enum class Reason : std::uint8_t {
     message_rate = 11,
     not_permitted = 12,
     no_price = 13,
+    would_open = 14,
     budget_elsewhere = 64,
     lease_expired = 65,
     prices_stale = 66,

@@ -1,4 +1,4 @@
-#include "ledger/books.h"
+#include "ledger/books/books.h"
 
 #include <gtest/gtest.h>
 

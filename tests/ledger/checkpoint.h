@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/books.h"
+#include "ledger/books/books.h"
 
 namespace headroom::ledger {
 

@@ -4,7 +4,7 @@
 #include "checkpoint.h"
 
 #include "ledger/account_state.h"
-#include "ledger/books.h"
+#include "ledger/books/books.h"
 
 namespace headroom::ledger {
 namespace {

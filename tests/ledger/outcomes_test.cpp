@@ -1,4 +1,4 @@
-#include "ledger/outcomes.h"
+#include "ledger/limits/outcomes.h"
 
 #include <gtest/gtest.h>
 

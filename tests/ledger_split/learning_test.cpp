@@ -1,7 +1,7 @@
 // What the ledger learns from reports, and which refused orders it gathers budget for.
 #include <gtest/gtest.h>
 
-#include "ledger/wants.h"
+#include "ledger/allocation/wants.h"
 #include "world/random.h"
 
 namespace headroom::ledger {

@@ -1,7 +1,7 @@
 // Once a command is reported in force, the very next order must obey it.
 #include <future>
 
-#include "ledger/command_log.h"
+#include "ledger/books/command_log.h"
 #include "operate/floor.h"
 #include "operate/words.h"
 

@@ -43,11 +43,22 @@ inline constexpr Money cash_max{4 * money_max.micros};
 constexpr double to_double(Money money) { return static_cast<double>(money.micros) * 1e-6; }
 constexpr double to_double(Price price) { return static_cast<double>(price.micros) * 1e-6; }
 
+// For sums of amounts that may each be near money_max.
+__extension__ using WideMicros = __int128;
+
+inline double to_double(WideMicros micros) { return static_cast<double>(micros) * 1e-6; }
+
+constexpr Money operator*(std::int64_t times, Money money) { return {times * money.micros}; }
+
 // Costs round up and budgets round down. Both saturate at money_max.
 inline Money money_above(double amount) {
     return {static_cast<std::int64_t>(std::clamp(std::ceil(amount * 1e6), -1e18, 1e18))};
 }
 inline Money money_below(double amount) { return Money{} - money_above(-amount); }
+inline float float_above(double value) {
+    return static_cast<float>(value + std::abs(value) * 0x1p-23);
+}
+inline float float_below(double value) { return -float_above(-value); }
 inline Price price_near(double amount) { return {std::llround(amount * 1e6)}; }
 
 // Sizes come from outside, so overflow is an answer and not a crash.

@@ -1,1 +1,5 @@
 headroom_module(gateway hr_protocol hr_records hr_model hr_prices hr_journal)
+if(NOT HEADROOM_SANITIZE)
+    # The loops over scenarios are vectorised only at this level.
+    set_source_files_properties(tally.cpp scenario_check.cpp claims.cpp PROPERTIES COMPILE_OPTIONS -O3)
+endif()

@@ -6,10 +6,12 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <limits>
 #include <vector>
 
 #include "base/huge_pages.h"
+#include "gateway/gap_line.h"
 #include "gateway/values.h"
 #include "model/charge.h"
 #include "protocol/budget.h"
@@ -35,7 +37,6 @@ struct alignas(64) AccountLine {
     std::atomic<ClosingSlot> closing{};
 
     std::atomic<Terms> terms{};
-    std::atomic<float> room{std::numeric_limits<float>::max()};
     std::uint32_t shard = 0;
 
     // The check thread's own, for the duplicate and rate rules.
@@ -45,6 +46,14 @@ struct alignas(64) AccountLine {
     std::uint32_t repeats = 0;
 };
 static_assert(sizeof(AccountLine) == 64);
+
+// What the check reads of an account only if an order's whole charge is not free.
+struct alignas(32) ScenarioLine {
+    static constexpr float any = std::numeric_limits<float>::max();
+
+    std::array<std::atomic<float>, probe_count> room{any, any, any, any};  // As in Budget.
+    std::atomic<GapLine*> gaps{nullptr};
+};
 
 struct alignas(32) InstrumentLine {
     std::array<std::atomic<model::SideQuote>, 2> quotes{};  // By Side.
@@ -60,13 +69,16 @@ struct alignas(64) ShardLine {
     std::atomic<std::uint32_t> duplicates_max{0};
     std::atomic<std::uint32_t> orders_per_s_max{0};
     std::atomic<bool> killed{false};
-    // For each cover, the price groups that have moved further than it.
-    alignas(64) std::array<std::atomic<std::uint64_t>, cover_steps_max + 1> breached{};
+    // The largest stretch of any price since the shard last looked, once its word is overdue.
+    std::atomic<float> unguarded{0};
 };
 
 struct Board {
-    Board(const Topology& topology, std::size_t accounts_max, std::size_t instruments_max)
-        : accounts(accounts_max),
+    Board(const Topology& topology, const model::Model& model, std::size_t accounts_max,
+          std::size_t instruments_max)
+        : model(model),
+          accounts(accounts_max),
+          scenario_lines(accounts_max),
           instruments(instruments_max),
           shards(topology.shards),
           values(instruments_max) {
@@ -75,7 +87,9 @@ struct Board {
         }
     }
 
+    const model::Model& model;
     Table<AccountLine> accounts;
+    Table<ScenarioLine> scenario_lines;
     Table<InstrumentLine> instruments;
     std::vector<ShardLine> shards;
     std::atomic<std::uint32_t> account_count{0};
@@ -83,6 +97,8 @@ struct Board {
     std::atomic<Incarnation> incarnation{};
     // If the agent is stuck, this runs out by itself.
     std::atomic<Instant> prices_until{};
+    // And past this, prices may have moved without it.
+    std::atomic<Instant> watched_until{};
     std::atomic<Reason> overload{Reason::none};
     std::atomic<std::uint32_t> retry_after_us{0};
     std::atomic<std::uint32_t> unreachable{0};  // One bit for each exchange.
@@ -92,6 +108,14 @@ struct Board {
     Values values;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
+
+    // For the agent. It makes the line when it is first needed.
+    GapLine& gap_line(AccountId account) {
+        auto& cell = scenario_lines[raw(account)].gaps;
+        if (cell.load(std::memory_order_relaxed) == nullptr) cell.store(&gap_lines.emplace_back());
+        return *cell.load(std::memory_order_relaxed);
+    }
+    std::deque<GapLine> gap_lines;
 
     [[nodiscard]] bool ready(Instant now) const {
         return now < prices_until.load() && exchanges_tried.load() &&

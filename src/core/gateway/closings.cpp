@@ -16,6 +16,9 @@ Closings::~Closings() {
 }
 
 void Closings::want(const ClosingKey& key, Quantity quantity) {
+    const ClosingSlot slot = board_.accounts[raw(key.account)].closing.load();
+    if (slot.is_for(key.instrument, key.side)) quantity -= static_cast<Quantity>(slot.quantity);
+    if (quantity <= 0) return;
     Quantity& wanted = due_[key];
     wanted = std::max(wanted, quantity);
 }

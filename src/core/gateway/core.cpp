@@ -5,7 +5,8 @@ namespace headroom::gateway {
 Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring, Clock clock,
            CoreOptions options)
     : index_(options.index),
-      board_(settings.topology, reference.accounts().size() + settings.additions_max,
+      board_(settings.topology, *options.model,
+             reference.accounts().size() + settings.additions_max,
              reference.instruments().size() + settings.additions_max),
       market_(host, settings, std::move(reference), board_),
       around_{.host = host,
@@ -47,7 +48,9 @@ Instant Core::on_tick(Instant now) {
         life_.reset();
         life_ = begin_life();
     }
+    life_->on_quotes(market_.guard().requoted());
     const bool behind = life_->read_ring(now);
+    life_->settle();
     if (behind || now >= flush_due_) {
         life_->flush(now);
         flush_due_ = now + around_.settings.gateway_tick();

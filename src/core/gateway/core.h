@@ -13,6 +13,7 @@ struct CoreOptions {
     std::uint32_t index = 0;
     bool own_exchange_connection = false;
     bool deliver_reports = true;
+    const model::Model* model = &model::stand_in;
 };
 
 class Core final : public Node {

@@ -17,20 +17,13 @@ public:
         std::uint64_t serial = 0;
         Money unit_charge;
         AccountId account{};
-        std::uint32_t instrument : 31 = 0;
-        std::uint32_t sells : 1 = 0;
-
-        [[nodiscard]] ClosingKey key() const {
-            return {account, InstrumentId{instrument}, sells ? Side::sell : Side::buy};
-        }
     };
     static_assert(sizeof(Entry) == 24);
 
     explicit EndedOrders(std::size_t capacity) : entries_(std::bit_ceil(capacity)) {}
 
-    void add(std::uint64_t serial, Money unit_charge, const ClosingKey& key) {
-        entries_[count_++ & (entries_.size() - 1)] = {serial, unit_charge, key.account,
-                                                      raw(key.instrument), key.side == Side::sell};
+    void add(std::uint64_t serial, Money unit_charge, AccountId account) {
+        entries_[count_++ & (entries_.size() - 1)] = {serial, unit_charge, account};
     }
 
     // Null if it has been forgotten, or was never added.

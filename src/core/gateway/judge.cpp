@@ -9,6 +9,11 @@ constexpr auto relaxed = std::memory_order_relaxed;
 constexpr auto acquire = std::memory_order_acquire;
 constexpr double price_max = 1e9;
 
+// The agent books a smaller rise as a debt, a moment later.
+constexpr double rise_ignored = 0.03;
+// While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
+constexpr double unseen_stretch_per_s = 4;
+
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
     return (to_double(price) - mark) * sign_of(side);
@@ -38,7 +43,8 @@ std::optional<Money> charge_of(const Order& order, Money unit_charge) {
 bool is_well_formed(const Order& order) {
     const Replaced& old = order.replaces;
     if (old.token.serial != 0 && (old.token.incarnation != order.id.connection.incarnation ||
-                                  old.token.unit_charge < Money{} || old.quantity <= 0)) {
+                                  old.token.unit_charge < Money{} || old.quantity <= 0 ||
+                                  (order.closes && order.quantity > old.quantity))) {
         return false;
     }
     if (order.short_sale != ShortSale::none &&
@@ -141,11 +147,10 @@ Reason Judge::count_order(AccountLine& line, const ShardLine& shard, const Order
 Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
     const Reason reason = spend_money(line, order, answer);
-    const bool short_of_money = reason == Reason::no_headroom || reason == Reason::deficit ||
-                                reason == Reason::budget_elsewhere || reason == Reason::price_move;
-    if (!order.closes || !short_of_money || order.replaces.token.serial != 0) return reason;
-    if (is_beyond_collar(order, market_collar_)) return reason;
-    return spend_closable(line, order, answer);
+    if (!order.closes || reason != Reason::none) return reason;
+    const Reason closable = spend_closable(line, order);
+    if (closable != Reason::none) line.free_micros.fetch_add(answer.charge.micros);
+    return closable;
 }
 
 // The debit comes first. However long the thread is paused afterwards, the money is either counted
@@ -155,26 +160,64 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
     const bool tried = line.free_micros.load(relaxed) >= charge;
     const bool paid = tried && line.free_micros.fetch_sub(charge) >= charge;
     Reason reason = check_guards(line, order, answer);
-    if (reason == Reason::none) {
-        const Terms terms = line.terms.load(acquire);
-        if (terms.stop != Reason::none) {
-            reason = terms.stop;
-        } else if (!paid) {
-            const bool fits = to_double(answer.charge) <= line.room.load(relaxed);
-            reason = fits ? Reason::budget_elsewhere : Reason::no_headroom;
-        } else if (is_breached(line, terms) || is_undercharged(order, answer)) {
-            reason = Reason::price_move;
-        }
+    const Terms terms = line.terms.load(acquire);
+    if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
+        if (!is_out_of_reach(line, terms, answer) && !is_undercharged(order, answer)) return reason;
+        reason = Reason::price_move;
     }
-    if (tried && reason != Reason::none) line.free_micros.fetch_add(charge);
-    return reason;
+    if (tried) line.free_micros.fetch_add(charge);
+    return reason != Reason::none ? reason : spend_by_scenario(line, order, answer, terms);
 }
 
-// The agent changes the terms before it clears a breach. If they have changed since they were read,
-// the breaches may count from newer reference prices than they do.
-bool Judge::is_breached(const AccountLine& line, Terms terms) const {
-    const auto& breached = board_.shards[line.shard].breached[terms.cover];
-    return (breached.load(acquire) & terms.groups) != 0 || line.terms.load(relaxed) != terms;
+// It takes the whole charge all the same, into debt if need be, and the agent gives back the rest.
+// So an order that the agent has not seen yet counts in full against the next.
+Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& answer,
+                                Terms terms) {
+    if (terms.stop == Reason::kill_switch) return terms.stop;
+    const bool is_stopped = terms.stop != Reason::none;
+    by_scenario_.begin(order, answer.token.unit_charge);
+    const std::int64_t charge = answer.charge.micros;
+    for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
+        const std::optional<double> cost = by_scenario_.cost(is_stopped);
+        const auto covers = [&](std::int64_t free) {
+            return cost && to_double(Money{free}) >= *cost;
+        };
+        if (!covers(line.free_micros.load())) {
+            if (by_scenario_.gaps_stand()) break;
+            continue;
+        }
+        const bool paid = covers(line.free_micros.fetch_sub(charge)) && by_scenario_.gaps_stand();
+        Reason reason = check_guards(line, order, answer);
+        if (reason == Reason::none && paid) {
+            const bool stands =
+                !is_out_of_reach(line, terms, answer) && !is_undercharged(order, answer);
+            if (stands) return reason;
+            reason = Reason::price_move;
+        }
+        line.free_micros.fetch_add(charge);
+        if (reason != Reason::none) return reason;
+    }
+    return denial(terms);
+}
+
+// It blocks only what is known not to fit anywhere.
+Reason Judge::denial(Terms terms) const {
+    const bool blocks = verdict_of(terms.stop) == Verdict::block;
+    if (blocks && by_scenario_.loses_in(terms.full_in)) return terms.stop;
+    if (by_scenario_.is_beyond_advice()) return Reason::no_headroom;
+    return blocks || terms.stop == Reason::none ? Reason::budget_elsewhere : terms.stop;
+}
+
+// The agent changes the terms before it takes a shard's word for the prices. If their stop has
+// changed since they were read, that word may be newer than they are.
+bool Judge::is_out_of_reach(const AccountLine& line, Terms terms, const Answer& answer) const {
+    double stretch = board_.shards[line.shard].unguarded.load(acquire);
+    const Duration unseen =
+        Instant{Duration{answer.decided_ns}} - board_.watched_until.load(relaxed);
+    if (unseen > Duration{}) [[unlikely]]
+        stretch += unseen_stretch_per_s * seconds_in(unseen);
+    const Terms now = line.terms.load(acquire);
+    return stretch > now.reach || now.stop != terms.stop || now.reduces != terms.reduces;
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.
@@ -184,25 +227,23 @@ bool Judge::is_undercharged(const Order& order, const Answer& answer) const {
     if (quote.mark == priced_by_.mark && quote.loss == priced_by_.loss) return false;
     const Money needed =
         model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
-    return rise_of(answer.token.unit_charge, needed) > 0;
+    return to_double(needed) > (1 + rise_ignored) * to_double(answer.token.unit_charge);
 }
 
-// The slot is read after the guards, unlike money: the agent empties it before it confirms a
-// recall or gives up an incarnation, so taking from it proves that neither has happened.
-Reason Judge::spend_closable(AccountLine& line, const Order& order, Answer& answer) {
+// The agent empties the slot before it gives the quantity back, so taking from it proves that it
+// is still ours.
+Reason Judge::spend_closable(AccountLine& line, const Order& order) {
+    if (order.replaces.token.serial != 0) return Reason::none;
+    const Quantity quantity = order.quantity;
     ClosingSlot slot = line.closing.load();
     if (!slot.is_for(order.instrument, order.side)) return Reason::budget_elsewhere;
-    if (static_cast<Quantity>(slot.quantity) < order.quantity) {
-        return slot.exhausted ? Reason::no_headroom : Reason::budget_elsewhere;
-    }
-    if (board_.incarnation.load() != order.id.connection.incarnation) {
-        return Reason::stale_connection;
+    if (static_cast<Quantity>(slot.quantity) < quantity) {
+        return slot.exhausted ? Reason::would_open : Reason::budget_elsewhere;
     }
     ClosingSlot rest = slot;
-    rest.quantity -= static_cast<std::uint64_t>(order.quantity);
-    if (!line.closing.compare_exchange_strong(slot, rest)) return Reason::budget_elsewhere;
-    answer.charge = answer.token.unit_charge = Money{};
-    return Reason::none;
+    rest.quantity -= static_cast<std::uint64_t>(quantity);
+    return line.closing.compare_exchange_strong(slot, rest) ? Reason::none
+                                                            : Reason::budget_elsewhere;
 }
 
 // Deadlines are read before the clock, and everything that a recall can change after it. So at the

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "gateway/board.h"
+#include "gateway/scenario_check.h"
 
 namespace headroom::gateway {
 
@@ -15,7 +15,8 @@ public:
         : board_(board),
           clock_(clock),
           market_collar_(settings.market_collar),
-          topology_(settings.topology) {}
+          topology_(settings.topology),
+          by_scenario_(board) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
     // Only the first look at an order `counts` for the duplicate and rate rules.
@@ -31,9 +32,12 @@ private:
     Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
     Reason count_order(AccountLine& line, const ShardLine& shard, const Order& order);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
-    Reason spend_closable(AccountLine& line, const Order& order, Answer& answer);
+    Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
+    [[nodiscard]] Reason denial(Terms terms) const;
+    static Reason spend_closable(AccountLine& line, const Order& order);
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
-    [[nodiscard]] bool is_breached(const AccountLine& line, Terms terms) const;
+    [[nodiscard]] bool is_out_of_reach(const AccountLine& line, Terms terms,
+                                       const Answer& answer) const;
     [[nodiscard]] bool is_undercharged(const Order& order, const Answer& answer) const;
 
     Board& board_;
@@ -41,6 +45,7 @@ private:
     double market_collar_;
     model::SideQuote priced_by_;
     Topology topology_;
+    ScenarioCheck by_scenario_;
 };
 
 }  // namespace headroom::gateway

@@ -9,8 +9,6 @@ constexpr std::uint64_t records_ahead = 64;
 constexpr std::uint64_t purses_ahead = 12;
 // A ring is sized for a second of orders, and an order is open for about two.
 constexpr std::uint64_t open_orders_per_ring_record = 2;
-// Rises shrink as their orders end, so they are counted again even if prices stand still.
-constexpr Duration sweep_again_after = 100ms;
 // It is not called ready before the exchanges have answered, or a first order would be refused.
 constexpr Duration first_answer_wait = 1s;
 
@@ -22,8 +20,8 @@ Life::Life(Surroundings& around, Incarnation incarnation)
       incarnation_(incarnation),
       purses_(around.board),
       closings_(around.board),
-      orders_(purses_, closings_, around.ring.capacity() * open_orders_per_ring_record),
-      remarker_(around.board.accounts.size()),
+      orders_(purses_, closings_, around.market.guard(),
+              around.ring.capacity() * open_orders_per_ring_record),
       recorder_(around.host, around.settings, incarnation, around.ring, around.board,
                 around.counts),
       router_(around.host, around.settings, incarnation),
@@ -78,30 +76,32 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     }
     for (const Rules& rules : update.rules) market.apply(update.shard, rules);
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
-    market.guard().begin_rebase(update.shard, update.prices, update.lean, market.prices());
-    for (const ClosingGrant& grant : update.closings) {
-        if (is_known(grant.key.account)) closings_.on_grant(now, grant);
-    }
+    // A stop comes before the grants that rest on it, and its end after any smaller slack.
     for (const auto& [account, padding, terms] : update.terms) {
-        if (!is_known(account) || terms.cover > cover_steps_max) continue;
-        board.accounts[raw(account)].terms.store(terms);
-        if (terms.stop == Reason::none) continue;
-        purses_.refresh(account);
+        if (!is_known(account) || terms.stop == Reason::none) continue;
+        const Terms before = board.accounts[raw(account)].terms.load();
+        Terms stricter = terms;
+        stricter.reduces =
+            terms.reduces != 0 && (before.stop == Reason::none || before.reduces != 0);
+        board.accounts[raw(account)].terms.store(stricter);
+        if (terms.stop != before.stop) purses_.on_stop(account);
         kills = kills || terms.stop == Reason::kill_switch;
-        if (terms.stop == Reason::recalled || terms.stop == Reason::kill_switch) {
-            closings_.withdraw(account);
-        }
     }
-    market.guard().end_rebase(update.shard);
     if (kills) withdraw_killed(now);
-    if (update.sequence == 0) {
-        // Between sessions a run may have completed without waiting for us, and may no longer
-        // certify what we were granted.
-        for (const AccountTerms& each : update.terms) closings_.withdraw(each.account);
+    for (const auto& [account, slack] : update.slacks) {
+        if (is_known(account)) purses_.on_slack(account, slack);
     }
     for (const Budget& budget : update.budgets) {
         if (is_known(budget.account)) purses_.on_budget(budget);
     }
+    for (const ClosingGrant& grant : update.closings) {
+        if (is_known(grant.key.account)) closings_.on_grant(now, grant);
+    }
+    if (!update.slacks.empty() || !update.budgets.empty()) settle();
+    for (const auto& [account, padding, terms] : update.terms) {
+        if (is_known(account)) publish(board.accounts[raw(account)].terms, terms);
+    }
+    market.guard().on_guarded(update.shard, update.guarded);
     if (update.lease_renewed != Instant{}) {
         watch_.on_lease(now, update.shard, update.lease_renewed);
         publish_routes(now);
@@ -164,7 +164,9 @@ void Life::read_records(Instant now, std::uint64_t count_max) {
     for (std::uint64_t fetched = next_position_; next_position_ < end;) {
         while (fetched < std::min(end, next_position_ + records_ahead)) ring.prefetch(fetched++);
         if (next_position_ + purses_ahead < end) {
-            purses_.prefetch(ring.at(next_position_ + purses_ahead).account);
+            const RingRecord& ahead = ring.at(next_position_ + purses_ahead);
+            purses_.prefetch(ahead.account);
+            orders_.claims().prefetch_list(ahead.instrument, ahead.side);
         }
         const RingRecord& record = ring.at(next_position_);
         const std::uint64_t serial = ++next_position_;
@@ -225,7 +227,6 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
 }
 
 void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
-    purses_.release(record.account, record.charge);
     const Report report{.token = {incarnation_, serial, record.unit_charge},
                         .kind = ReportKind::amend_rejected};
     recorder_.add(report);
@@ -234,12 +235,20 @@ void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
 }
 
 void Life::on_shortage(const RingRecord& record) {
-    const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere;
+    const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere ||
+                      record.reason == Reason::price_move || record.reason == Reason::recalled;
     if (!asks && record.reason != Reason::no_headroom) return;
     purses_.on_order(record);
-    if (asks && record.closes) {
+    if (!asks || record.unit_charge <= Money{}) return;
+    if (record.closes && record.related == 0) {
         closings_.want({record.account, record.instrument, record.side}, record.quantity);
     }
+    // An amend's extra charge is taken for so many more lots.
+    model::CellLosses losses;
+    orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
+                               to_double(record.charge) / to_double(record.unit_charge), losses);
+    purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
+                        record.entry == Entry::wish);
 }
 
 void Life::on_held_settled(const RingRecord& record) {
@@ -316,24 +325,15 @@ void Life::deliver(const Report& report) {
     }
 }
 
-void Life::remark(Instant now) {
-    if (!remarker_.sweeping()) {
-        const bool moved =
-            std::any_of(links_.begin(), links_.end(), std::mem_fn(&ShardLink::needs_sweep));
-        if (!moved && (remarker_.rises().empty() || now - swept_at_ < sweep_again_after)) return;
-        for (ShardLink& link : links_) link.begin_sweep();
-        remarker_.start();
-    }
-    if (!remarker_.step(orders_, around_.market.guard().quotes())) return;
-    for (ShardLink& link : links_) link.end_sweep(remarker_.rises());
-    swept_at_ = now;
+void Life::settle() {
+    purses_.take_pressed(pressed_);
+    for (const AccountId account : pressed_) orders_.claims().count(account);
+    purses_.settle();
 }
 
 void Life::flush(Instant now) {
-    purses_.settle();
     purses_.refresh_in_turn(now);
     closings_.expire(now);
-    remark(now);
     watch_.ping(now);
     for (ShardLink& link : links_) around_.counts.refill_messages += link.flush(now) ? 1 : 0;
     // Only a shard that knows this incarnation would close its logins after its death.
@@ -360,11 +360,9 @@ GatewayView Life::view(Instant now, bool with_accounts) const {
     view.unsaved_records = around_.ring.head() - around_.ring.tail();
     if (!with_accounts) return view;
     for (std::uint32_t id = 0; id < around_.board.account_count.load(); ++id) {
-        view.accounts.push_back({.account = AccountId{id}, .free = purses_.free(AccountId{id})});
-    }
-    for (std::uint32_t place = 0; place < orders_.places().places(); ++place) {
-        const Money held = orders_.held(place);
-        if (held != Money{}) view.accounts[raw(orders_.places()[place].account)].open += held;
+        const Purse& purse = purses_[AccountId{id}];
+        view.accounts.push_back(
+            {.account = AccountId{id}, .open = purse.used, .free = purse.free()});
     }
     return view;
 }

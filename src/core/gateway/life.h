@@ -6,8 +6,8 @@
 #include "gateway/exchange_watch.h"
 #include "gateway/foreign_cancels.h"
 #include "gateway/market.h"
+#include "gateway/open_orders.h"
 #include "gateway/recorder.h"
-#include "gateway/remarker.h"
 #include "gateway/router.h"
 #include "gateway/shard_link.h"
 
@@ -36,6 +36,9 @@ public:
     void on_message(Instant now, NodeId from, Frame frame);
     // Ends a turn. True if the ring may hold more than the turn could take.
     bool read_ring(Instant now);
+    void on_quotes(std::span<const InstrumentId> requoted) { orders_.claims().on_quotes(requoted); }
+    // Brings the Board up to all that has happened. It must come before flush().
+    void settle();
     void flush(Instant now);
 
     // The cluster has given this incarnation up, or must.
@@ -58,7 +61,6 @@ private:
     void on_report(const Report& report);
     void deliver(const Report& report);
     void on_update(Instant now, const BudgetUpdate& update);
-    void remark(Instant now);
     void withdraw_killed(Instant now);
     [[nodiscard]] bool is_killed(AccountId account) const;
     [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval) const;
@@ -69,7 +71,6 @@ private:
     Purses purses_;
     Closings closings_;
     OpenOrders orders_;
-    Remarker remarker_;
     Recorder recorder_;
     Router router_;
     ExchangeWatch watch_;
@@ -79,7 +80,7 @@ private:
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     std::uint64_t next_position_;
     std::uint64_t read_this_turn_ = 0;
-    Instant swept_at_;
+    std::vector<AccountId> pressed_;
     Instant began_at_;
     Instant look_for_kills_until_;
     bool known_to_a_shard_ = false;

@@ -8,7 +8,7 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
     : board_(board),
       restrictions_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
-      guard_(board),
+      guard_(board, settings.price_grace + settings.gateway_tick()),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
     guard_.extend(*reference_, prices());
     board_.account_count.store(reference_->extent().accounts);
@@ -17,7 +17,8 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
 void Market::on_tick(Instant now) {
     client_.on_tick(now);
     client_.take_changed(changed_);
-    if (!changed_.empty()) guard_.on_prices(prices(), changed_);
+    guard_.on_prices(prices(), changed_, client_.place());
+    guard_.on_tick(now);
     publish(board_.prices_until, client_.fresh_until());
 }
 

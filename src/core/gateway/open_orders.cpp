@@ -12,19 +12,22 @@ bool trade_alike(const OpenOrder& order, const auto& other) {
            order.side == other.side;
 }
 
+Money cost_of(Money unit_charge, Quantity lots) {
+    return times(unit_charge, lots).value_or(money_max);
+}
+
 }  // namespace
 
 // The order is built in place, as a copy of it would wait for every earlier store.
 void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
     const Place place = places_.take();
-    const auto* order = new (&places_[place]) OpenOrder{.unit_charge = approval.unit_charge,
-                                                        .price = approval.price,
-                                                        .account = approval.account,
-                                                        .instrument = approval.instrument,
-                                                        .side = approval.side,
-                                                        .quantity = approval.quantity};
-    const Money held = order->cost_of(order->quantity);
-    if (held != approval.charge) purses_.release(approval.account, approval.charge - held);
+    new (&places_[place]) OpenOrder{.unit_charge = approval.unit_charge,
+                                    .account = approval.account,
+                                    .instrument = approval.instrument,
+                                    .side = approval.side,
+                                    .closes = approval.closes && approval.related == 0,
+                                    .quantity = approval.quantity};
+    claims_.open(place, {approval.price, approval.unit_charge, approval.quantity});
     by_serial_.add(serial, place);
 }
 
@@ -35,19 +38,39 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
                               std::max(order.quantity, approval.quantity) - order.filled);
     if (order.amending || !trade_alike(order, approval) || !needed ||
-        held(place) + approval.charge < *needed) {
+        cost_of(order.unit_charge, order.open()) + approval.charge < *needed ||
+        (approval.closes && (!order.closes || approval.quantity > order.quantity))) {
         return false;
     }
     order.amending = true;
     by_serial_.add(serial, place);
-    amends_.emplace(place, Amend{approval.related, serial, approval.charge, approval.unit_charge,
-                                 approval.price, approval.quantity});
+    amends_.emplace(place, Amend{.replaces = approval.related,
+                                 .serial = serial,
+                                 .old_price = claims_.price(order),
+                                 .price = approval.price,
+                                 .unit_charge = approval.unit_charge,
+                                 .quantity = approval.quantity,
+                                 .closes = approval.closes});
+    reclaim(place);
     return true;
 }
 
 void OpenOrders::add_unfitting_amend(std::uint64_t serial, const RingRecord& approval) {
     add(serial, approval);
     unfitting_.emplace(serial, approval.related);
+}
+
+// A pending amend holds the larger quantity at the worse price, as either may fill.
+void OpenOrders::reclaim(Place place) {
+    const OpenOrder& order = places_[place];
+    if (!order.amending) {
+        return claims_.change(place, {claims_.price(order), order.unit_charge, order.open()});
+    }
+    const Amend& amend = amends_.at(place);
+    const auto [low, high] = std::minmax(amend.old_price, amend.price);
+    claims_.change(place, {order.side == Side::buy ? high : low,
+                           std::max(order.unit_charge, amend.unit_charge),
+                           std::max(order.quantity, amend.quantity) - order.filled});
 }
 
 bool OpenOrders::on_report(const Report& report) {
@@ -57,7 +80,8 @@ bool OpenOrders::on_report(const Report& report) {
     } else if (report.kind == ReportKind::fill && report.quantity > 0) {
         const EndedOrders::Entry* ended = ended_.find(report.token.serial);
         if (ended == nullptr) return false;
-        owe(ended->key(), ended->unit_charge, report.quantity);
+        const Money charge = cost_of(ended->unit_charge, report.quantity);
+        purses_.on_fill(ended->account, charge, charge);
     }
     return true;
 }
@@ -74,74 +98,72 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
         const std::uint64_t replaced_serial = unfitting_.at(serial);
         unfitting_.erase(serial);
         if (refused) return end(place, serial);
-        take_over(order, replaced_serial);
+        take_over(place, replaced_serial);
     }
-
-    if (report.kind == ReportKind::fill && report.quantity > 0) on_fill(order, report.quantity);
+    if (report.kind == ReportKind::fill && report.quantity > 0) on_fill(place, report.quantity);
     const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
     if (ended || order.open() == 0) end(place, serial);
 }
 
-void OpenOrders::on_fill(OpenOrder& order, Quantity quantity) {
+// All that a fill says leaves the budget, so whatever was not open becomes a debt.
+void OpenOrders::on_fill(Place place, Quantity quantity) {
+    OpenOrder& order = places_[place];
+    purses_.on_fill(order.account, cost_of(order.unit_charge, quantity),
+                    cost_of(claims_.unit_held(order), quantity));
     const Quantity within = std::min(quantity, order.open());
     order.filled += static_cast<std::int32_t>(within);
-    if (within < quantity) owe(order.key(), order.unit_charge, quantity - within);
-}
-
-// The ledger will absorb all that a fill says, so whatever was not open is a debt.
-void OpenOrders::owe(const ClosingKey& key, Money unit_charge, Quantity quantity) {
-    if (unit_charge == Money{}) return closings_.give_back(key, -quantity);
-    purses_.release(key.account, Money{} - times(unit_charge, quantity).value_or(money_max));
+    if (order.open() != 0) reclaim(place);
+    if (!order.closes) return;
+    // The ledger must hear of the fill no later than it gets the quantity back.
+    closings_.give_back(order.key(), within);
+    purses_.make_due(order.account);
 }
 
 void OpenOrders::settle_amend(Place place, bool accepted) {
-    const Money held_before = held(place);
     const Amend amend = amends_.at(place);
     amends_.erase(place);
     by_serial_.erase(accepted ? amend.replaces : amend.serial);
     OpenOrder& order = places_[place];
     order.amending = false;
     ended_.add(accepted ? amend.replaces : amend.serial,
-               accepted ? order.unit_charge : amend.unit_charge, order.key());
+               accepted ? order.unit_charge : amend.unit_charge, order.account);
+    const Quantity closable = order.closes ? order.open() : 0;
     if (accepted) {
-        give_back_closable(order);
         order.unit_charge = amend.unit_charge;
-        order.price = amend.price;
         order.quantity = amend.quantity;
+        order.closes = amend.closes;
     }
-    purses_.release(order.account, held_before - held(place));
+    closings_.give_back(order.key(), closable - (order.closes ? order.open() : 0));
+    claims_.change(place,
+                   {accepted ? amend.price : amend.old_price, order.unit_charge, order.open()});
 }
 
-// An amend's quantity includes what has filled, and that stays charged at the old order's rate.
-void OpenOrders::take_over(OpenOrder& order, std::uint64_t replaced_serial) {
-    const Place place = by_serial_.find(replaced_serial);
-    if (place == SerialMap::none || &places_[place] == &order) return;
-    const OpenOrder& replaced = places_[place];
-    if (!trade_alike(replaced, order)) return;
-    order.filled = std::min(replaced.filled, order.quantity);
-    purses_.release(order.account, order.cost_of(order.filled));
-    end(place, replaced_serial);
+// An amend's quantity includes what has filled.
+void OpenOrders::take_over(Place place, std::uint64_t replaced_serial) {
+    const Place replaced = by_serial_.find(replaced_serial);
+    OpenOrder& order = places_[place];
+    if (replaced == SerialMap::none || replaced == place ||
+        !trade_alike(places_[replaced], order)) {
+        return;
+    }
+    order.filled = std::min(places_[replaced].filled, order.quantity);
+    reclaim(place);
+    end(replaced, replaced_serial);
 }
 
 // `serial` is either of the order's.
 void OpenOrders::end(Place place, std::uint64_t serial) {
-    OpenOrder& order = places_[place];
+    const OpenOrder& order = places_[place];
     if (order.amending) {
         serial = amends_.at(place).replaces;
         settle_amend(place, false);
     }
-    purses_.release(order.account, order.cost_of(order.open()));
-    give_back_closable(order);
+    claims_.close(place);
+    if (order.closes) closings_.give_back(order.key(), order.open());
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
-    ended_.add(serial, order.unit_charge, order.key());
-    order.unit_charge = {};
+    ended_.add(serial, order.unit_charge, order.account);
     places_.remove(place);
-}
-
-void OpenOrders::give_back_closable(const OpenOrder& order) {
-    if (order.unit_charge != Money{}) return;
-    closings_.give_back({order.account, order.instrument, order.side}, order.open());
 }
 
 const OpenOrder* OpenOrders::find(std::uint64_t serial) const {
@@ -155,11 +177,6 @@ std::array<std::uint64_t, 2> OpenOrders::serials_of(std::uint64_t serial) const 
     return {amend->second.replaces, amend->second.serial};
 }
 
-Money OpenOrders::held(Place place) const {
-    const OpenOrder& order = places_[place];
-    return order.cost_of(order.open()) + (order.amending ? amends_.at(place).charge : Money{});
-}
-
 void OpenOrders::prefetch(std::span<const Report> reports) const {
     INVARIANT(reports.size() <= prefetch_reports_max);
     for (const Report& report : reports) by_serial_.prefetch(report.token.serial);
@@ -169,8 +186,13 @@ void OpenOrders::prefetch(std::span<const Report> reports) const {
         if (place == SerialMap::none) continue;
         orders.push_back(&places_[place]);
         prefetch_to_write(orders.back());
+        prefetch_to_write(&orders.back()->newer);
     }
-    for (const OpenOrder* order : orders) purses_.prefetch(order->account);
+    for (const OpenOrder* order : orders) {
+        purses_.prefetch(order->account);
+        claims_.prefetch_list(order->instrument, order->side);
+    }
+    for (const OpenOrder* order : orders) claims_.prefetch_entry(*order);
 }
 
 }  // namespace headroom::gateway

@@ -1,36 +1,20 @@
-// One incarnation's open orders, and the charge that each still holds.
+// One incarnation's open orders, and what becomes of them.
 //
-// Only the exchange's word frees a charge. A fill frees nothing: its part stays used until a risk
-// run has seen it, and then comes back as a new grant.
+// Only the exchange's word ends an order. A cancel frees its claim here. A fill takes its charge
+// out of the budget, and the ledger, which nets it with the account's others, grants what is left
+// again.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/serial_map.h"
 #include "base/slab.h"
+#include "gateway/claims.h"
 #include "gateway/closings.h"
 #include "gateway/ended_orders.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
-
-// There are millions, so it has nothing that only a pending amend needs, and not its own serial.
-struct alignas(32) OpenOrder {
-    Money unit_charge;  // Zero if it rests on closable quantity, and in a free place.
-    Price price;
-    AccountId account{};
-    InstrumentId instrument : 30 {};
-    Side side : 1 = Side::buy;
-    bool amending : 1 = false;
-    std::int32_t quantity = 0;
-    std::int32_t filled = 0;
-
-    [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }
-    [[nodiscard]] ClosingKey key() const { return {account, instrument, side}; }
-    // The check has already refused any order for which this would overflow.
-    [[nodiscard]] Money cost_of(Quantity lots) const { return {unit_charge.micros * lots}; }
-};
-static_assert(sizeof(OpenOrder) == 32);
 
 class OpenOrders {
 public:
@@ -38,8 +22,12 @@ public:
     static constexpr std::size_t prefetch_reports_max = 64;
 
     // Memory for `expected` orders is taken at once. Half as many are remembered after their end.
-    OpenOrders(Purses& purses, Closings& closings, std::size_t expected)
-        : purses_(purses), closings_(closings), places_(expected), ended_(expected / 2) {
+    OpenOrders(Purses& purses, Closings& closings, const PriceGuard& prices, std::size_t expected)
+        : purses_(purses),
+          closings_(closings),
+          places_(expected),
+          claims_(places_, purses, prices),
+          ended_(expected / 2) {
         by_serial_.reserve(2 * expected);
     }
 
@@ -61,33 +49,31 @@ public:
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
     // Both of those, for an open order. The second is zero if no amend is pending.
     [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
-    // The charge that the order in this place still holds.
-    [[nodiscard]] Money held(Place place) const;
     [[nodiscard]] std::size_t size() const { return places_.size(); }
-    // With free places among them. An order never moves, so a sweep may go on across changes.
-    [[nodiscard]] const Slab<OpenOrder>& places() const { return places_; }
+    [[nodiscard]] Claims& claims() { return claims_; }
 
 private:
     struct Amend {
         std::uint64_t replaces = 0;
         std::uint64_t serial = 0;
-        Money charge;  // Held on top of the order's own.
-        Money unit_charge;
+        Price old_price;
         Price price;
+        Money unit_charge;
         std::int32_t quantity = 0;
+        bool closes = false;
     };
 
     void on_open_report(Place place, const Report& report);
-    void on_fill(OpenOrder& order, Quantity quantity);
-    void owe(const ClosingKey& key, Money unit_charge, Quantity quantity);
+    void on_fill(Place place, Quantity quantity);
+    void reclaim(Place place);
     void settle_amend(Place place, bool accepted);
-    void take_over(OpenOrder& order, std::uint64_t replaced_serial);
+    void take_over(Place place, std::uint64_t replaced_serial);
     void end(Place place, std::uint64_t serial);
-    void give_back_closable(const OpenOrder& order);
 
     Purses& purses_;
     Closings& closings_;
     Slab<OpenOrder> places_;
+    Claims claims_;
     SerialMap by_serial_;
     EndedOrders ended_;
     boost::unordered_flat_map<Place, Amend> amends_;

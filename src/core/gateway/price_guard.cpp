@@ -1,92 +1,81 @@
 #include "gateway/price_guard.h"
 
-#include "model/run.h"
-#include "prices/client.h"
-
 namespace headroom::gateway {
+namespace {
+
+// Prices are copied at most this often, as a part of the grace.
+constexpr int moments_per_grace = 4;
+
+}  // namespace
 
 void PriceGuard::extend(const Reference& reference, std::span<const Price> prices) {
+    requoted_.clear();
     quotes_.extend(reference, prices, requoted_);
+    underlyings_.extend(reference, prices);
     for (const InstrumentId id : requoted_) {
+        board_.instruments[raw(id)].multiplier = reference.contract(id).multiplier;
         const Contract& contract = reference.contract(id);
-        board_.instruments[raw(id)].multiplier = contract.multiplier;
-        board_.values.add(id, contract, prices[raw(contract.underlying)]);
-        groups_.push_back(static_cast<std::uint8_t>(price_group_of(id, contract.sector)));
-        for (Shard& shard : shards_) {
-            shard.watched.push_back({contract.opening_price, !contract.is_option()});
-            ++shard.counts[0][groups_.back()];
-            measure(shard, id, prices[raw(id)]);
-        }
+        board_.values.add(id, contract, prices[raw(contract.underlying)], cells(id));
     }
     publish_quotes();
-    board_.instrument_count.store(static_cast<std::uint32_t>(groups_.size()));
+    board_.instrument_count.store(static_cast<std::uint32_t>(underlyings_.instruments()));
+    for (Shard& shard : shards_) {
+        if (!shard.after.prices.empty()) continue;
+        shard.before.prices = shard.after.prices = underlyings_.snapshot();
+    }
 }
 
-void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed) {
+void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
+                           FeedPlace place) {
+    requoted_.clear();
+    if (changed.empty()) return;
+    moved_at_ = place;
+    underlyings_.move(prices, changed);
     for (const InstrumentId underlying : changed) {
-        if (raw(underlying) >= groups_.size()) continue;
+        if (!underlyings_.is_underlying(underlying)) continue;
         board_.values.set_price(underlying, prices[raw(underlying)]);
-        for (Shard& shard : shards_) measure(shard, underlying, prices[raw(underlying)]);
-    }
-    for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) publish_breaches(shard, false);
-    for (const InstrumentId underlying : changed) {
         quotes_.move(underlying, prices[raw(underlying)], requoted_);
     }
     publish_quotes();
 }
 
-void PriceGuard::begin_rebase(std::uint32_t shard, std::span<const ReferencePrice> references,
-                              Lean lean, std::span<const Price> prices) {
-    Shard& state = shards_[shard];
-    if (std::exchange(state.lean, lean) != lean) {
-        for (std::uint32_t id = 0; id < state.watched.size(); ++id) {
-            measure(state, InstrumentId{id}, prices[id]);
-        }
+float PriceGuard::unguarded(Instant now, Shard& shard) {
+    if (shard.guarded.covers(shard.after.place)) {
+        const bool is_current = shard.after.place == moved_at_;
+        if (is_current || now - shard.after.at < grace_ / moments_per_grace) return 0;
+        std::swap(shard.before, shard.after);
+        shard.after.prices = underlyings_.snapshot();
+        shard.after.place = moved_at_;
+        shard.after.at = now;
+        return 0;
     }
-    for (const ReferencePrice& reference : references) {
-        if (raw(reference.underlying) >= groups_.size()) continue;
-        state.watched[raw(reference.underlying)].reference = reference.price;
-        measure(state, reference.underlying, prices[raw(reference.underlying)]);
+    // Places in different lives of the feed can't be compared.
+    if (shard.guarded.covers(moved_at_)) {
+        shard.after = {underlyings_.snapshot(), moved_at_, now};
+        return 0;
     }
-    publish_breaches(shard, true);
+    if (now - shard.after.at < grace_ - grace_ / moments_per_grace) return 0;
+    return float_above(std::max(underlyings_.stretch_since(shard.before.prices),
+                                underlyings_.stretch_since(shard.after.prices)));
 }
 
-void PriceGuard::measure(Shard& shard, InstrumentId underlying, Price price) {
-    Watched& watched = shard.watched[raw(underlying)];
-    if (!watched.is_underlying) return;
-    double move = model::move_between(watched.reference, price) + prices::conflation;
-    if (move >= lean_against_max && move_against(shard.lean, watched.reference, price) > 0) {
-        move = HUGE_VAL;
+void PriceGuard::on_tick(Instant now) {
+    for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
+        publish(board_.shards[shard].unguarded, unguarded(now, shards_[shard]));
     }
-    const auto steps =
-        static_cast<std::uint8_t>(std::min<double>(move / cover_step, cover_steps_max));
-    if (steps == watched.steps) return;
-    --shard.counts[std::exchange(watched.steps, steps)][groups_[raw(underlying)]];
-    ++shard.counts[steps][groups_[raw(underlying)]];
-    shard.changed = true;
-}
-
-void PriceGuard::publish_breaches(std::uint32_t shard, bool keep_old) {
-    Shard& state = shards_[shard];
-    if (!state.changed) return;
-    state.changed = keep_old;
-    std::uint64_t breached = 0;
-    for (std::uint32_t cover = cover_steps_max + 1; cover-- > 0;) {
-        for (std::uint32_t group = 0; group < price_groups; ++group) {
-            breached |= std::uint64_t{state.counts[cover][group] != 0} << group;
-        }
-        auto& cell = board_.shards[shard].breached[cover];
-        publish(cell, keep_old ? breached | cell.load() : breached);
+    // The check reads this line for every order, so it is written only now and then.
+    if (board_.watched_until.load(std::memory_order_relaxed) < now + grace_) {
+        board_.watched_until.store(now + grace_ + grace_ / moments_per_grace);
     }
 }
 
 void PriceGuard::publish_quotes() {
     for (const InstrumentId id : requoted_) {
+        board_.values.set_quoted_at(id, quotes_.quoted_at(id));
         auto& cells = board_.instruments[raw(id)].quotes;
         cells[raw(Side::buy)].store(quotes_.quote(id).buy, std::memory_order_relaxed);
         cells[raw(Side::sell)].store(quotes_.quote(id).sell, std::memory_order_relaxed);
     }
-    requoted_.clear();
 }
 
 }  // namespace headroom::gateway

@@ -1,51 +1,65 @@
-// Keeps the Board in step with prices: the instruments' quotes, and for each shard and cover, the
-// price groups that have moved too far from the shard's reference prices.
+// Keeps the Board in step with prices: the instruments' quotes, and how far prices have gone since
+// each shard last looked at them.
 //
-// It needs no word from the ledger to stop a budget, so it works on a gateway that is cut off.
+// A shard stops an account that a move has cost too much, and says how far it has looked. If that
+// word is overdue, the gateway assumes the worst mover for everything, and stops the accounts whose
+// reach it passes. That needs no message, so it works on a gateway that is cut off.
 #pragma once
 
 #include "gateway/board.h"
 #include "model/quote_book.h"
+#include "model/underlyings.h"
 
 namespace headroom::gateway {
 
 class PriceGuard {
 public:
-    explicit PriceGuard(Board& board) : board_(board), shards_(board.shards.size()) {}
+    PriceGuard(Board& board, Duration grace)
+        : board_(board), grace_(grace), underlyings_(board.model), shards_(board.shards.size()) {}
 
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);
-    void on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed);
 
-    // The covers on the Board change along with the reference prices. Between these two calls,
-    // where they do, a move from either the old or the new prices counts.
-    void begin_rebase(std::uint32_t shard, std::span<const ReferencePrice> references, Lean lean,
-                      std::span<const Price> prices);
-    void end_rebase(std::uint32_t shard) { publish_breaches(shard, false); }
+    void on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
+                   FeedPlace place);
+    // The shard's terms, as they now are on the Board, allow for every price up to there.
+    void on_guarded(std::uint32_t shard, FeedPlace place) { shards_[shard].guarded = place; }
+    void on_tick(Instant now);
+
+    // The instruments whose quotes the last on_prices() changed.
+    [[nodiscard]] std::span<const InstrumentId> requoted() const { return requoted_; }
 
     [[nodiscard]] const model::QuoteBook& quotes() const { return quotes_; }
+    [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
+    [[nodiscard]] const model::CellMap& cells(InstrumentId id) const {
+        return underlyings_.cells(underlyings_.slot_of(id));
+    }
+    [[nodiscard]] model::Reliefs reliefs(InstrumentId id, Side side) const {
+        return model::reliefs_for(board_.values.contract(id), quotes_.quoted_at(id), side);
+    }
 
 private:
-    struct Watched {
-        Price reference;
-        bool is_underlying = false;
-        std::uint8_t steps = 0;  // The widest cover that its move has used up.
-    };
-    struct Shard {
-        std::vector<Watched> watched;  // By instrument id.
-        // How many underlyings of each group have used up just so many steps.
-        std::array<std::array<std::uint32_t, price_groups>, cover_steps_max + 1> counts{};
-        Lean lean = Lean::none;
-        bool changed = false;
+    struct Moment {
+        model::Underlyings::Snapshot prices;
+        FeedPlace place;
+        Instant at;
     };
 
-    void measure(Shard& shard, InstrumentId underlying, Price price);
-    void publish_breaches(std::uint32_t shard, bool keep_old);
+    // The prices that the shard last looked at lie between these two moments.
+    struct Shard {
+        FeedPlace guarded;
+        Moment before;
+        Moment after;
+    };
+
+    [[nodiscard]] float unguarded(Instant now, Shard& shard);
     void publish_quotes();
 
     Board& board_;
+    const Duration grace_;
     model::QuoteBook quotes_;
-    std::vector<std::uint8_t> groups_;  // By instrument id.
+    model::Underlyings underlyings_;
+    FeedPlace moved_at_;  // The place of the last change of a price.
     std::vector<Shard> shards_;
     std::vector<InstrumentId> requoted_;
 };

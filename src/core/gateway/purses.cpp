@@ -1,7 +1,6 @@
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
-
 namespace {
 
 // A small firm's accounts have their turn sooner. Batches keep the messages few.
@@ -9,6 +8,13 @@ constexpr Duration turn_per_account = 100us;
 constexpr Duration turn_min = 250ms;
 constexpr Duration turn_max = 1s;
 constexpr std::uint32_t batches_per_turn = 20;
+
+// An account is counted by scenario for at least so many turns.
+constexpr std::uint8_t turns_pressed = 3;
+
+// Posting takes the account's cache line from the check thread, so a release of less than this part
+// of what is free waits.
+constexpr std::int64_t posted_one_in = 32;
 
 }  // namespace
 
@@ -18,15 +24,17 @@ Purses::Purses(Board& board)
 // It subtracts rather than clears, since a check may be about to put back a debit that it took.
 Purses::~Purses() {
     for (std::size_t account = 0; account < purses_.size(); ++account) {
-        const Money on_board = purses_[account].free() - purses_[account].unposted;
+        const Purse& purse = purses_[account];
+        if (purse.tally) board_.gap_line(static_cast<AccountId>(account)).publish({}, [] {});
+        const Money on_board = purse.free() - purse.unposted;
         if (on_board != Money{}) board_.accounts[account].free_micros.fetch_sub(on_board.micros);
     }
 }
 
-Purses::Purse& Purses::touch(AccountId account) {
-    Purse& purse = purses_[raw(account)];
-    if (!std::exchange(purse.touched, true)) touched_.push_back(account);
-    return purse;
+Tally& Purses::tally_of(AccountId account) {
+    Purse& purse = touch(account);
+    if (!purse.tally) purse.tally = std::make_unique<Tally>();
+    return *purse.tally;
 }
 
 void Purses::make_due(AccountId account) {
@@ -38,26 +46,94 @@ void Purses::on_order(const RingRecord& record) {
     Purse& purse = touch(record.account);
     const auto charge = static_cast<float>(to_double(record.charge));
     if (record.approves()) purse.used += record.charge;
-    if (record.entry == Entry::wish || record.reason == Reason::budget_elsewhere) {
-        purse.wanted = std::max(purse.wanted, charge);
-    }
-    purse.waiting = purse.waiting || record.entry == Entry::wish;
     ++purse.orders;
     purse.demand += charge;
     purse.demand_squares += charge * charge;
 }
 
-void Purses::release(AccountId account, Money amount) {
+void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
+                         const model::CellMap& cells, bool waiting) {
     Purse& purse = touch(account);
-    // A debt this deep stops the account for good, and any deeper one could wrap into a credit.
-    if (amount < Money{}) amount = std::max(amount, Money{} - cash_max - purse.free());
-    purse.used += Money{} - amount;
-    purse.unposted += amount;
-    if (purse.worth_posting()) post(account);
+    const double cost =
+        purse.tally ? purse.tally->cost_of(losses, cells, purse.used) : losses[model::worst_cell];
+    post(account, purse);
+    // It may have been refused for another reason, or the budget may have come since.
+    const bool is_stopped = board_.accounts[raw(account)].terms.load().stop != Reason::none;
+    if (!is_stopped && cost <= to_double(purse.free())) return;
+    purse.is_short = purse.is_pressed = true;
+    Shortage& shortage = shortages_[account];
+    shortage.account = account;
+    shortage.waiting = shortage.waiting || waiting;
+    if (cost < shortage.cost) return;
+    shortage.cost = float_above(cost);
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        shortage.losses[probe] = float_below(losses[cells[board_.model.probes[probe]]]);
+    }
 }
 
-void Purses::post(AccountId account) {
-    const Money amount = std::exchange(purses_[raw(account)].unposted, Money{});
+void Purses::on_fill(AccountId account, Money charge, Money held) {
+    Purse& purse = touch(account);
+    purse.filled += charge;
+    purse.unreported_fills += static_cast<float>(to_double(held));
+    purse.risen += static_cast<float>(to_double(held - charge));
+    // A debt this deep stops the account for good, and any deeper one could wrap into a credit.
+    const Money forfeit = std::min(held, (purse.granted - purse.returned) + 2 * money_max);
+    purse.returned += forfeit;
+    purse.used -= forfeit;
+}
+
+void Purses::on_budget(const Budget& budget) {
+    const AccountId account = budget.account;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        publish(board_.scenario_lines[raw(account)].room[probe], budget.room[probe]);
+    }
+    Purse& purse = touch(account);
+    const Money granted = budget.granted - purse.granted;
+    purse.granted = budget.granted;
+    purse.unposted += granted;
+    purse.free_reported += granted;
+    purse.watched = budget.watched != 0;
+    purse.is_pressed = purse.is_pressed || purse.watched;
+    if (budget.keep >= 0) purse.keep = budget.keep;
+    if (budget.weight_granted != purse.weight_granted) {
+        tally_of(account).add_weight(budget.weight_granted - purse.weight_granted);
+        purse.weight_granted = budget.weight_granted;
+    }
+    purse.weight_keep = std::min(purse.weight_keep, budget.weight_keep);
+}
+
+void Purses::on_slack(AccountId account, const Slack& slack) {
+    tally_of(account).set_slack(slack);
+    purses_[raw(account)].narrowed = true;
+}
+
+void Purses::on_stop(AccountId account) {
+    const Purse& before = purses_[raw(account)];
+    if (!before.known) return;
+    touch(account).is_pressed = true;
+    if (before.charges != 0 || before.free() != before.free_reported) make_due(account);
+}
+
+// Counting costs about 100 ns an order, and is no use to an account that has room to spare.
+void Purses::take_pressed(std::vector<AccountId>& pressed) {
+    pressed.clear();
+    for (const AccountId account : touched_) {
+        Purse& purse = purses_[raw(account)];
+        const bool is_pressed = std::exchange(purse.is_pressed, false);
+        if (is_pressed) purse.pressed_turns = turns_pressed;
+        if (purse.counts()) continue;
+        const Money budget = purse.granted - purse.returned;
+        const bool recalled = purse.keep >= 0 && to_double(purse.stand_alone()) > purse.keep;
+        if (!is_pressed && !recalled && purse.charges * 3 <= WideMicros{budget.micros} * 2)
+            continue;
+        tally_of(account).set_counting(true);
+        purse.pressed_turns = turns_pressed;
+        pressed.push_back(account);
+    }
+}
+
+void Purses::post(AccountId account, Purse& purse) {
+    const Money amount = std::exchange(purse.unposted, Money{});
     if (amount != Money{}) board_.accounts[raw(account)].free_micros.fetch_add(amount.micros);
 }
 
@@ -68,41 +144,68 @@ Money Purses::take_from_board(AccountId account, Money keep) {
     return std::max(Money{seen} - keep, Money{});
 }
 
-void Purses::on_budget(const Budget& budget) {
-    Purse& purse = purses_[raw(budget.account)];
-    purse.unposted += budget.granted - purse.granted;
-    purse.granted = budget.granted;
-    purse.watched = budget.watched != 0;
-    if (purse.watched) refresh(budget.account);
-    post(budget.account);
-    publish(board_.accounts[raw(budget.account)].room, budget.room);
-    if (budget.keep < 0) return;
-    purse.returned += take_from_board(budget.account, money_above(budget.keep));
-    purse.recalled = true;
-    make_due(budget.account);
+bool Purses::has_news(const Purse& purse) {
+    const Money free = purse.free();
+    if (free < Money{} && free != purse.free_reported) return true;
+    const double band = purse.watched ? 0 : report_band * to_double(purse.free_reported);
+    if (std::abs(to_double(free - purse.free_reported)) > std::max(band, 0.0)) return true;
+    // Until it hears of a fill, the ledger counts it twice.
+    if (purse.unreported_fills > (purse.charges == 0 ? 0 : std::max(band / 4, 0.0))) return true;
+    // Orders that were blocked change nothing, but the ledger hears of them now and then, so that
+    // it knows where the demand is and which runs would help.
+    return purse.orders >= 64 && purse.demand > 256 * band;
+}
+
+void Purses::settle(AccountId account, Purse& purse) {
+    Tally* tally = purse.tally.get();
+    if (tally != nullptr && purse.charges == 0) tally->clear();
+    if (const Weight keep = std::exchange(purse.weight_keep, whole_weight); keep != whole_weight) {
+        if (tally != nullptr && tally->shed_weight(keep) != 0) purse.narrowed = true;
+        purse.recalled = true;
+    }
+    const bool has_new_gaps = tally != nullptr && tally->needs_publishing();
+    const Money used = tally != nullptr ? tally->used(purse.stand_alone()) : purse.stand_alone();
+    purse.unposted += std::exchange(purse.used, used) - used;
+    if (has_new_gaps) {
+        Gaps gaps;
+        tally->fill_gaps(used, gaps);
+        board_.gap_line(account).publish(gaps, [&] { post(account, purse); });
+    } else if (purse.keep >= 0 || purse.unposted < Money{} ||
+               purse.unposted.micros > purse.free().micros / posted_one_in) {
+        post(account, purse);
+    }
+    if (purse.keep >= 0) {
+        purse.returned += take_from_board(account, money_above(std::exchange(purse.keep, -1.0F)));
+        purse.recalled = true;
+    }
+    const bool is_new = purse.orders != 0 && !std::exchange(purse.known, true);
+    const bool by_scenario = purse.counts() && (purse.watched || purse.narrowed);
+    if (is_new || purse.is_short || purse.recalled || has_news(purse) ||
+        (by_scenario && (purse.charges != 0 || purse.has_reported_use))) {
+        make_due(account);
+    } else if (purse.narrowed) {
+        // A check may have just leant on the old slack. See usage_of().
+        const Money on_board{board_.accounts[raw(account)].free_micros.load()};
+        if (on_board < Money{}) make_due(account);
+        purse.narrowed = purse.due;
+    }
 }
 
 void Purses::settle() {
-    for (const AccountId account : touched_) prefetch(account);
+    for (const AccountId account : touched_) prefetch_to_read(&purses_[raw(account)].granted);
     for (const AccountId account : touched_) {
         Purse& purse = purses_[raw(account)];
         purse.touched = false;
-        if (purse.unposted < Money{} || purse.wanted > 0 || purse.worth_posting()) post(account);
-        const double strayed = std::abs(to_double(purse.used - purse.used_reported));
-        // Orders that were blocked change nothing, but the ledger hears of them now and then, so
-        // that it knows where the demand is and which runs would help.
-        const bool unheard_demand = purse.orders >= 64 && purse.demand > 256 * purse.band();
-        if (!purse.known || purse.wanted > 0 || strayed > purse.band() || unheard_demand) {
-            purse.known = true;
-            make_due(account);
-        }
+        settle(account, purse);
     }
     touched_.clear();
 }
 
-void Purses::refresh(AccountId account) {
-    const Purse& purse = purses_[raw(account)];
-    if (purse.used != purse.used_reported) make_due(account);
+void Purses::relax(AccountId account, Purse& purse) {
+    if (purse.pressed_turns > 0) --purse.pressed_turns;
+    const bool is_roomy = purse.charges * 3 <= (purse.granted - purse.returned).micros;
+    if (purse.pressed_turns == 0 && is_roomy && !purse.watched)
+        tally_of(account).set_counting(false);
 }
 
 void Purses::refresh_in_turn(Instant now) {
@@ -111,35 +214,60 @@ void Purses::refresh_in_turn(Instant now) {
     batch_due_ =
         now + std::clamp(accounts * turn_per_account, turn_min, turn_max) / batches_per_turn;
     batch_ = (batch_ + 1) % batches_per_turn;
-    for (std::uint32_t account = batch_; account < accounts; account += batches_per_turn) {
-        post(AccountId{account});
-        refresh(AccountId{account});
+    for (std::uint32_t index = batch_; index < accounts; index += batches_per_turn) {
+        Purse& purse = purses_[index];
+        post(AccountId{index}, purse);
+        if (purse.counts()) relax(AccountId{index}, purse);
+        if (purse.free() != purse.free_reported || purse.unreported_fills > 0 ||
+            purse.has_reported_use) {
+            make_due(AccountId{index});
+        }
     }
 }
 
 void Purses::report_all(std::uint32_t shard) {
     for (std::uint32_t account = shard; account < purses_.size(); account += due_.size()) {
         const Purse& purse = purses_[account];
-        if (purse.known || purse.returned != Total{}) make_due(AccountId{account});
+        if (purse.known || purse.tally || purse.returned != Total{}) make_due(AccountId{account});
     }
 }
 
-void Purses::take_usage(std::uint32_t shard, std::vector<Usage>& usage) {
+// The ledger lends again whatever slack is confirmed to be given up. A check that read the old gaps
+// has not reached the ring yet, perhaps, but it made its debit first. So the Board tells.
+Usage Purses::usage_of(AccountId account, Purse& purse) {
+    Money free = purse.free();
+    if (std::exchange(purse.narrowed, false)) {
+        const Money on_board{board_.accounts[raw(account)].free_micros.load()};
+        free = std::min(free, std::max(on_board + purse.unposted, Money{} - cash_max));
+        if (free != purse.free()) touch(account).narrowed = true;
+    }
+    purse.free_reported = free;
+    purse.unreported_fills = 0;
+    purse.has_reported_use = purse.counts() && purse.charges != 0;
+    return {.account = account,
+            .orders = std::exchange(purse.orders, 0),
+            .returned = purse.returned,
+            .filled = purse.filled,
+            .used = (purse.granted - purse.returned) - free,
+            .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
+            .risen = std::exchange(purse.risen, 0.0F),
+            .demand = std::exchange(purse.demand, 0.0F),
+            .demand_squares = std::exchange(purse.demand_squares, 0.0F),
+            .weight_granted = purse.weight_granted,
+            .weight = purse.tally ? purse.tally->weight() : Weight{0},
+            .recalled = std::exchange(purse.recalled, false)};
+}
+
+void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
     const auto retry_after_ms = static_cast<std::uint16_t>(board_.retry_after_us.load() / 1000);
     for (const AccountId account : due_[shard]) {
         Purse& purse = purses_[raw(account)];
-        usage.push_back({.account = account,
-                         .orders = std::exchange(purse.orders, 0),
-                         .returned = purse.returned,
-                         .used = purse.used,
-                         .demand = std::exchange(purse.demand, 0.0F),
-                         .demand_squares = std::exchange(purse.demand_squares, 0.0F),
-                         .wanted = std::exchange(purse.wanted, 0.0F),
-                         .waiting = purse.waiting,
-                         .recalled = purse.recalled,
-                         .retry_after_ms = retry_after_ms});
-        purse.used_reported = purse.used;
-        purse.due = purse.waiting = purse.recalled = false;
+        purse.due = false;
+        report.usage.push_back(usage_of(account, purse));
+        if (!std::exchange(purse.is_short, false)) continue;
+        report.shortages.push_back(shortages_.at(account));
+        report.shortages.back().retry_after_ms = retry_after_ms;
+        shortages_.erase(account);
     }
     due_[shard].clear();
 }

@@ -1,13 +1,13 @@
-// The agent's books for one incarnation: for each account, what it was granted and what it used.
+// One incarnation's budgets: for each account, what it was granted and what its open orders use.
 //
-// The spendable part of a budget sits on the Board, where the check takes from it. These books
-// follow a moment behind, from the ring.
+// The spendable part of a budget sits on the Board, where the check takes an order's whole charge
+// from it. These books follow a moment behind, from the ring, and give back what it doesn't need.
 #pragma once
 
-#include <vector>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/prefetch.h"
-#include "gateway/board.h"
+#include "gateway/purse.h"
 #include "gateway/ring.h"
 
 namespace headroom::gateway {
@@ -15,69 +15,62 @@ namespace headroom::gateway {
 class Purses {
 public:
     explicit Purses(Board& board);
-    // Takes all of this incarnation's money off the Board.
+    // Takes all of this incarnation's money and slack off the Board.
     ~Purses();
     Purses(const Purses&) = delete;
     Purses& operator=(const Purses&) = delete;
 
+    // For a change that the next settling must look at.
+    Purse& touch(AccountId account) {
+        Purse& purse = purses_[raw(account)];
+        if (!std::exchange(purse.touched, true)) touched_.push_back(account);
+        return purse;
+    }
+
     // An answer or a wish for a known account. An approval's charge is already off the Board.
     void on_order(const RingRecord& record);
-    // An order ended or shrank. A negative amount is a debt.
-    void release(AccountId account, Money amount);
+    // An order with these losses was refused for want of budget.
+    void on_shortage(AccountId account, const model::CellLosses& losses,
+                     const model::CellMap& cells, bool waiting);
+    // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
+    void on_fill(AccountId account, Money charge, Money held);
+
     void on_budget(const Budget& budget);
-    // Puts released money on the Board, and decides which accounts the ledger must hear about.
+    void on_slack(AccountId account, const Slack& slack);
+    void on_stop(AccountId account);
+
+    // Accounts whose use is worth counting by scenario from now on. Call it before settle().
+    void take_pressed(std::vector<AccountId>& pressed);
+    // Brings the Board up to date, meets recalls, and decides what the ledger must hear about.
     void settle();
 
-    // Makes the next report carry the account's totals, if the ledger may have others.
-    void refresh(AccountId account);
-    // Does so for every account at least once a second, however little has changed.
+    void make_due(AccountId account);
+    // Has every account reported at least once a second, however little has changed.
     void refresh_in_turn(Instant now);
     // For a new session.
     void report_all(std::uint32_t shard);
-    void take_usage(std::uint32_t shard, std::vector<Usage>& usage);
+    // Call it just after settle().
+    void take_usage(std::uint32_t shard, BudgetReport& report);
 
-    [[nodiscard]] Money free(AccountId account) const { return purses_[raw(account)].free(); }
+    [[nodiscard]] const Purse& operator[](AccountId account) const { return purses_[raw(account)]; }
     void prefetch(AccountId account) const {
         if (raw(account) < purses_.size()) prefetch_to_read(&purses_[raw(account)]);
     }
 
 private:
-    struct alignas(64) Purse {
-        Total granted;
-        Total returned;
-        Total used;
-        Total used_reported;
-        Money unposted;  // Free, but not on the Board yet.
-        float demand = 0;
-        float demand_squares = 0;
-        float wanted = 0;
-        std::uint32_t orders = 0;
-        bool touched = false;
-        bool due = false;
-        bool known = false;  // The ledger has heard that this account trades here.
-        bool watched = false;
-        bool waiting = false;
-        bool recalled = false;
-
-        [[nodiscard]] Money free() const { return free_of(granted, returned, used); }
-        [[nodiscard]] double band() const {
-            const Money reported_free = free_of(granted, returned, used_reported);
-            return watched ? 0 : report_band * std::max(0.0, to_double(reported_free));
-        }
-        // Posting takes the account's cache line from the check thread, so small releases wait.
-        [[nodiscard]] bool worth_posting() const { return unposted.micros > free().micros / 32; }
-    };
-    static_assert(sizeof(Purse) == 64);
-
-    Purse& touch(AccountId account);
-    void make_due(AccountId account);
-    void post(AccountId account);
+    Tally& tally_of(AccountId account);
+    void settle(AccountId account, Purse& purse);
+    void relax(AccountId account, Purse& purse);
+    void post(AccountId account, Purse& purse);
+    [[nodiscard]] static bool has_news(const Purse& purse);
     Money take_from_board(AccountId account, Money keep);
+    Usage usage_of(AccountId account, Purse& purse);
 
     Board& board_;
     Table<Purse> purses_;
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
+    boost::unordered_flat_map<AccountId, Shortage> shortages_;
     std::uint32_t batch_ = 0;
     Instant batch_due_;
 };

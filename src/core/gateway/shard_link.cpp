@@ -24,7 +24,6 @@ void ShardLink::start_session() {
     report_.sequence = 0;
     report_.applied = 0;
     renewal_due_ = {};
-    sweep_odometer_ = swept_odometer_ = report_.remarked_at = -1;
     purses_.report_all(report_.shard);
     closings_.report_all();
 }
@@ -38,23 +37,13 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
     ++report_.applied;
     report_.seated = 1;
     heard_at_ = now;
-    odometer_ = update.odometer;
-    owes_confirmation_ = owes_confirmation_ || update.needs_confirming();
+    owes_confirmation_ = owes_confirmation_ || update.confirm != 0;
     if (update.lease_renewed != Instant{}) {
         // The term counts from the request, so time spent in queues or paused shortens the lease.
         lease_until_ = update.lease_renewed + settings_.lease_term - settings_.lease_margin;
         round_trip_ += (now - update.lease_renewed - round_trip_) / 4;
     }
     return true;
-}
-
-void ShardLink::end_sweep(std::span<const Rise> rises) {
-    report_.remarked_at = swept_odometer_ = sweep_odometer_;
-    report_.rises.clear();
-    std::copy_if(rises.begin(), rises.end(), std::back_inserter(report_.rises),
-                 [&](const Rise& rise) {
-                     return settings_.topology.shard_of(rise.account) == report_.shard;
-                 });
 }
 
 void ShardLink::probe(Instant now) {
@@ -83,10 +72,10 @@ bool ShardLink::flush(Instant now) {
     if (report_.session == 0) return false;
     const bool renew = now >= renewal_due_;
     if (!renew && !owes_confirmation_ && now - sent_at_ < pace()) return false;
-    purses_.take_usage(report_.shard, report_.usage);
+    purses_.take_usage(report_.shard, report_);
     closings_.take_usage(report_.shard, report_.closings);
     const bool refill = !report_.usage.empty() || !report_.closings.empty();
-    if (!refill && !renew && !owes_confirmation_ && report_.remarked_at < 0) return false;
+    if (!refill && !renew && !owes_confirmation_) return false;
     if (renew) renewal_due_ = now + settings_.lease_renewal;
     report_.lease_request = renew ? now : Instant{};
     host_.send(leader_, report_);
@@ -94,8 +83,7 @@ bool ShardLink::flush(Instant now) {
     sent_at_ = now;
     report_.usage.clear();
     report_.closings.clear();
-    report_.rises.clear();
-    report_.remarked_at = -1;
+    report_.shortages.clear();
     owes_confirmation_ = false;
     return refill;
 }

@@ -18,10 +18,6 @@ public:
     // Sends a report if there is anything to say. True if it asked for or returned budget.
     bool flush(Instant now);
 
-    void begin_sweep() { sweep_odometer_ = odometer_; }
-    void end_sweep(std::span<const Rise> rises);
-    [[nodiscard]] bool needs_sweep() const { return odometer_ != swept_odometer_; }
-
     [[nodiscard]] Instant lease_until() const { return lease_until_; }
     [[nodiscard]] Duration retry_after() const;
 
@@ -44,9 +40,6 @@ private:
     Instant renewal_due_;
     Instant lease_until_;
     Duration round_trip_{};
-    double odometer_ = 0;
-    double sweep_odometer_ = -1;
-    double swept_odometer_ = -1;
 };
 
 }  // namespace headroom::gateway

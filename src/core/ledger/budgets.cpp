@@ -1,27 +1,20 @@
 #include "ledger/budgets.h"
 
+#include "ledger/tuning.h"
+
 namespace headroom::ledger {
-namespace {
 
-// The work of one call is bounded, so that renewals and fills never wait long behind it.
-constexpr std::size_t levels_per_call = 192;
-constexpr std::size_t turns_per_call = 64;
-constexpr std::size_t first_updates_per_call = 4;
-constexpr Duration turn_interval = 500ms;
-// However quiet an account is, it waits no longer than this behind busier ones.
-constexpr double wait_s_max = 0.05;
-
-}  // namespace
+using namespace tuning;
 
 Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
-                 prices::Client& market, Instant now)
+                 const model::Model& model, prices::Client& market, Instant now)
     : office_(office),
       sessions_(sessions),
       market_(market),
-      marks_(office.books),
-      limits_(office, sessions, prices_, marks_, policies),
-      leveller_(office, sessions, policies),
-      repricer_(office.books, states_, limits_, prices_, marks_),
+      marks_(model),
+      blind_spots_(office.books, sessions, marks_),
+      limits_(office, sessions, marks_, blind_spots_),
+      leveller_(office, sessions, policies, model),
       turn_due_(now) {
     on_standing_changed(now);
 }
@@ -29,134 +22,167 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
 void Budgets::on_standing_changed(Instant now) {
     const Books& books = office_.books;
     const auto& instruments = books.reference().instruments();
-    for (std::size_t id = prices_.all().size(); id < instruments.size(); ++id) {
+    for (std::size_t id = marks_.underlyings().instruments(); id < instruments.size(); ++id) {
         market_.set_opening(static_cast<InstrumentId>(id), instruments[id].contract.opening_price);
     }
-    prices_.extend(books.reference(), market_.prices(), moved_prices_);
+    marks_.extend(books.reference(), market_.prices());
+    looks_.resize(books.size());
     while (states_.size() < books.size()) {
         const AccountId id = books.account_at(states_.size());
-        AccountState& added = states_.emplace_back();
-        added.groups = price_groups_of(books.account(id).outcome);
+        Allocation& added = states_.emplace_back().allocation;
         for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
             if (sessions_.all()[seat].number != 0) leveller_.on_session(seat, id, added);
         }
     }
-    for (std::size_t place = 0; place < books.size(); ++place) review(now, books.account_at(place));
+    for (std::size_t place = 0; place < books.size(); ++place) {
+        review(now, books.account_at(place));
+        finish_review(now, books.account_at(place));
+    }
     rules_changed_ = true;
 }
 
-void Budgets::on_account_changed(Instant now, AccountId id) {
+void Budgets::revalue(Instant now, AccountId id) {
+    Limits::on_book_changed(edit(id).safety);
     review(now, id);
+    finish_review(now, id);
     touch(now, id);
+}
+
+void Budgets::on_account_changed(Instant now, AccountId id) {
+    revalue(now, id);
     rules_changed_ = true;  // The command waits for a new version, even if no terms have changed.
 }
 
 void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
     const Books& books = office_.books;
     Session& session = sessions_.all()[seat];
-    if (report.sequence == 0) {
+    const bool is_first = report.sequence == 0;
+    if (is_first) {
         for (std::size_t place = 0; place < books.size(); ++place) {
-            leveller_.on_session(seat, books.account_at(place), states_[place]);
+            leveller_.on_session(seat, books.account_at(place), states_[place].allocation);
         }
         if (std::exchange(session.joined_now, false)) {
-            marks_.on_sweep(now, seat, prices_.odometer(), {});
             session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
         }
     }
     for (const Usage& usage : report.usage) {
         if (!books.owns(usage.account)) continue;
-        AccountState& account = state(usage.account);
-        leveller_.on_usage(now, seat, usage, account);
-        if (usage.wanted > 0) agenda_.add(now, books.place_of(usage.account));
-        if (report.sequence != 0) touch(now, usage.account);
+        AccountState& state = edit(usage.account);
+        const WideMicros claimed = books.account(usage.account).claimed;
+        leveller_.on_usage(now, seat, usage, is_first, state.allocation);
+        limits_.on_usage(usage, state.safety);
+        if (books.account(usage.account).claimed > claimed)
+            looks_[books.place_of(usage.account)] = {};
+        if (!is_first) touch(now, usage.account);
+    }
+    for (const Shortage& shortage : report.shortages) {
+        if (!books.owns(shortage.account)) continue;
+        leveller_.on_shortage(now, seat, shortage, edit(shortage.account));
+        agenda_.add(now, books.place_of(shortage.account));
     }
     for (const ClosingUsage& usage : report.closings) {
         if (books.owns(usage.key.account)) {
-            leveller_.on_closing_usage(seat, usage, state(usage.key.account));
+            leveller_.on_closing_usage(seat, usage, state(usage.key.account).safety);
         }
     }
-    if (report.remarked_at >= 0) marks_.on_sweep(now, seat, report.remarked_at, report.rises);
 }
 
 void Budgets::on_run(Instant now, records::RunCompleted run) {
     const AccountId id = run.account;
-    state(id).pending_run = std::move(run);
-    review(now, id);
-    touch(now, id);
+    Limits::on_run(std::move(run), edit(id).safety);
+    revalue(now, id);
+}
+
+// A fill uses up some of the time until the next look: its charge, and as much again for a move.
+void Budgets::on_booked(Instant now, const DropEvent& event) {
+    Safety& safety = edit(event.account).safety;
+    limits_.on_booked(now, event, safety);
+    Look& look = looks_[office_.books.place_of(event.account)];
+    const double charge = to_double(event.token.unit_charge) * event.quantity;
+    look.odometer -= 2 * charge / (look.gross + 1e-9);
+    const bool is_reported = office_.books.seat_of(event.token.incarnation).has_value();
+    if (!is_reported && (safety.terms.stop != Reason::none || event.kind == DropKind::fill)) {
+        touch(now, event.account);
+    }
 }
 
 void Budgets::touch(Instant now, AccountId id) {
-    const double wait_s = 1 / std::max(state(id).flow.orders_per_s, 1 / wait_s_max);
+    const double wait_s = 1 / std::max(state(id).allocation.flow.orders_per_s, 1 / wait_s_max);
     agenda_.add(now + std::chrono::round<Duration>(1s * wait_s), office_.books.place_of(id));
 }
 
+// The seat's resting orders have just left its claim, and are not in any room yet.
 void Budgets::on_reclaimed(Seat seat) {
-    marks_.on_reclaimed(seat);
     sessions_.all()[seat] = {};
-    for (AccountState& account : states_) {
-        if (seat < account.seats.size())
-            account.free -= std::exchange(account.seats[seat], {}).free;
+    for (std::size_t place = 0; place < states_.size(); ++place) {
+        Leveller::on_reclaimed(seat, states_[place].allocation);
+        if (!office_.books.account(office_.books.account_at(place)).resting.empty()) {
+            Limits::on_book_changed(states_[place].safety);
+        }
     }
     hurry_until_review_ = reviews_ + states_.size();
 }
 
 void Budgets::review(Instant now, AccountId id) {
-    AccountState& account = state(id);
-    limits_.review(now, id, account);
-    office_.append_if_large(now);  // A review may complete a run, whose record is large.
-    repricer_.on_reviewed(id, account);
-    if (Limits::is_waiting(account) && !std::exchange(account.waiting, true)) {
-        waiting_.push_back(id);
-    }
+    AccountState& state = edit(id);
+    limits_.review(now, id, state);
+    if (std::exchange(limits_.has_new_slack, false)) leveller_.on_new_slack(id, state.allocation);
 }
 
-void Budgets::level(Instant now, AccountId id) {
-    AccountState& account = state(id);
-    review(now, id);
-    if (office_.books.account(id).run_completed != 0) {
-        leveller_.level(now, id, account, Limits::ceiling(account));
-    }
+void Budgets::finish_review(Instant now, AccountId id) {
+    Safety& safety = edit(id).safety;
+    const double odometer = limits_.set_reach(now, id, safety);
+    looks_[office_.books.place_of(id)] = {Limits::is_waiting(now, safety) ? -1 : odometer,
+                                          safety.room.gross()};
     office_.append_if_large(now);
 }
 
+void Budgets::level(Instant now, AccountId id) {
+    AccountState& state = edit(id);
+    review(now, id);
+    if (office_.books.account(id).run_completed != 0) {
+        leveller_.level(now, id, state.safety, state.allocation);
+    }
+    finish_review(now, id);
+}
+
+// Every account that is due gets its look in one call, since gateways are then told that all have.
 void Budgets::follow_prices(Instant now) {
-    const auto step = prices_.rebase(now, market_.prices(), moved_prices_);
-    if (marks_.on_tick(now, prices_.odometer())) repricer_.make_all_due();
-    if (step) repricer_.on_step(*step);
-    for (const AccountId id : repricer_.take_due()) {
-        AccountState& account = state(id);
-        const bool was_short = account.terms.stop != Reason::none || account.review_at_spread > 0;
+    if (now < look_due_) return;
+    look_due_ = now + look_interval;
+    std::size_t stopped = 0;
+    for (std::size_t place = 0; place < looks_.size(); ++place) {
+        if (marks_.odometer() <= looks_[place].odometer) continue;
+        const AccountId id = office_.books.account_at(place);
+        const auto& [safety, allocation] = states_[place];
+        const Fit before = safety.fit;
         review(now, id);
-        const bool holds_too_much = office_.books.account(id).held() > Limits::ceiling(account);
-        if (account.terms.stop == Reason::price_move ||
-            (holds_too_much ? account.free > Money{} : was_short)) {
+        finish_review(now, id);
+        const Fit& fit = safety.fit;
+        stopped += before.is_open && !fit.is_open ? 1 : 0;
+        const bool holds_too_much = fit.claimed > fit.ceiling + fit.cushion / 2;
+        const bool may_grant = fit.is_sure && (!before.is_sure || fit.is_open != before.is_open ||
+                                               !allocation.wants.all().empty());
+        if ((holds_too_much && allocation.free > 0) || may_grant || allocation.advice.watching) {
             touch(now, id);
         }
     }
-    repricer_.narrow_covers();
+    if (stopped * stormy_one_in > looks_.size()) stormy_until_ = now + 1s;
+    guarded_ = marks_.place();
 }
 
-bool Budgets::work(Instant now) {
+bool Budgets::work(Instant now, bool exchanges_heard) {
     leveller_.begin_round(now);
+    limits_.begin_round();
+    if (blind_spots_.on_tick(now, exchanges_heard)) std::ranges::fill(looks_, Look{});
     follow_prices(now);
-    std::erase_if(waiting_, [&](AccountId id) {
-        AccountState& account = state(id);
-        if (account.pending_ceiling ||
-            account.awaited_version <= sessions_.confirmed_by_connected()) {
-            account.waiting = false;
-            if (account.pending_ceiling || account.choice.capacity > account.capacity_in_force) {
-                touch(now, id);
-            }
-        }
-        return !account.waiting;
-    });
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
     for (std::size_t left = levels_per_call; left > 0; --left) {
         const auto place = agenda_.take();
         if (!place) break;
         level(now, office_.books.account_at(*place));
     }
-    return review_in_turn(now) || !agenda_.empty() || repricer_.is_behind();
+    return review_in_turn(now) || !agenda_.empty();
 }
 
 bool Budgets::review_in_turn(Instant now) {
@@ -184,55 +210,63 @@ Rules Budgets::take_rules(Session& session) const {
     return rules;
 }
 
-void Budgets::fill_first_update(Seat seat, BudgetUpdate& update) {
+void Budgets::send_first_update(Instant now, Seat seat) {
     Session& session = sessions_.all()[seat];
-    update.rules = {take_rules(session)};
-    prices_.list(update.prices);
+    BudgetUpdate update{.guarded = guarded_, .confirm = 1, .rules = {take_rules(session)}};
     for (std::size_t place = 0; place < states_.size(); ++place) {
         const AccountId id = office_.books.account_at(place);
-        const AccountBook& book = office_.books.account(id);
-        update.terms.push_back({.account = id, .terms = states_[place].terms});
-        update.budgets.push_back(leveller_.take_budget(seat, id, states_[place]));
-        for (const ClosingStake& stake : book.closings) {
+        update.terms.push_back({.account = id, .terms = states_[place].safety.terms});
+        leveller_.add_budget(seat, id, states_[place], update);
+        for (const ClosingStake& stake : office_.books.account(id).closings) {
             if (stake.incarnation == session.incarnation) {
                 update.closings.push_back({stake.key, stake.granted});
             }
         }
     }
+    sessions_.send(now, session, update);
+}
+
+void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
+    Session& session = sessions_.all()[seat];
+    const bool owes_look = session.guarded != guarded_ &&
+                           now - session.sent_at >= office_.settings.price_grace / words_per_grace;
+    if (!rules_changed_ && update_.terms.empty() && !session.owes_answer && !owes_look &&
+        session.changed_budgets.empty() && session.closings.empty()) {
+        return;
+    }
+    update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
+    update_.budgets.clear();
+    update_.slacks.clear();
+    for (const AccountId id : session.changed_budgets) {
+        leveller_.add_budget(seat, id, edit(id), update_);
+    }
+    update_.closings = session.closings;
+    // A renewal's confirmation keeps the round trip measured.
+    update_.confirm = rules_changed_ || has_stops || !update_.slacks.empty() || session.owes_answer;
+    sessions_.send(now, session, update_);
 }
 
 void Budgets::send_updates(Instant now) {
     update_.terms.swap(limits_.changed_terms);
-    update_.prices.swap(moved_prices_);
-    update_.odometer = prices_.odometer();
-    update_.lean = prices_.lean();
-    const bool for_all = rules_changed_ || !update_.terms.empty() || !update_.prices.empty();
-    if (for_all) sessions_.publish_version();
+    update_.guarded = guarded_;
+    const bool has_stops = std::exchange(limits_.has_new_stops, false);
+    sessions_.publish_version();
+
     std::size_t first_updates = 0;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         Session& session = sessions_.all()[seat];
         if (!session.open || reviews_ < session.seeded_at_review) continue;
-        if (session.owes_everything) {
-            if (++first_updates > first_updates_per_call) continue;
-            BudgetUpdate first{.odometer = prices_.odometer(), .lean = prices_.lean()};
-            fill_first_update(seat, first);
-            sessions_.send(now, session, first);
-        } else if (for_all || session.owes_answer || !session.changed_budgets.empty() ||
-                   !session.closings.empty()) {
-            update_.rules.assign(rules_changed_ ? 1 : 0,
-                                 rules_changed_ ? take_rules(session) : Rules{});
-            update_.budgets.clear();
-            for (const AccountId id : session.changed_budgets) {
-                update_.budgets.push_back(leveller_.take_budget(seat, id, state(id)));
-            }
-            update_.closings = session.closings;
-            sessions_.send(now, session, update_);
+        if (!session.owes_everything) {
+            send_update(now, seat, has_stops);
+        } else if (++first_updates <= first_updates_per_call) {
+            send_first_update(now, seat);
+        } else {
+            continue;
         }
         session.changed_budgets.clear();
         session.closings.clear();
     }
     update_.terms.clear();
-    update_.prices.clear();
     rules_changed_ = false;
 
     if (limits_.cancels.empty()) return;

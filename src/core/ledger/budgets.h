@@ -3,24 +3,28 @@
 // However many accounts are short, a gateway gets one message a tick.
 #pragma once
 
-#include "ledger/agenda.h"
-#include "ledger/leveller.h"
-#include "ledger/repricer.h"
+#include "ledger/allocation/leveller.h"
+#include "ledger/limits/limits.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
 
 class Budgets {
 public:
-    Budgets(Office& office, Sessions& sessions, const Policies& policies, prices::Client& market,
-            Instant now);
+    Budgets(Office& office, Sessions& sessions, const Policies& policies, const model::Model& model,
+            prices::Client& market, Instant now);
 
     void on_report(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
-        prices_.notice(market_.prices(), changed);
+        marks_.move(market_.prices(), changed, market_.place());
     }
     void on_run(Instant now, records::RunCompleted run);
-    // Has the account levelled soon, as when the ledger has charged it itself.
+    // The books have just taken in this event of a drop copy.
+    void on_booked(Instant now, const DropEvent& event);
+
+    // Brings the account's figures up to the latest prices and fills.
+    void revalue(Instant now, AccountId id);
+    // Has the account levelled soon.
     void touch(Instant now, AccountId id);
     // An operator has changed this account and no other.
     void on_account_changed(Instant now, AccountId id);
@@ -29,42 +33,55 @@ public:
     void on_reclaimed(Seat seat);
 
     // Reviews and levels what is due. True if there is more than fits in one call.
-    bool work(Instant now);
+    bool work(Instant now, bool exchanges_heard);
     // Call it when all that was committed has been appended.
     void send_updates(Instant now);
 
     [[nodiscard]] const AccountState& state(AccountId id) const {
         return states_[office_.books.place_of(id)];
     }
-    [[nodiscard]] AccountState& state(AccountId id) { return states_[office_.books.place_of(id)]; }
-    [[nodiscard]] const ReferencePrices& prices() const { return prices_; }
+    [[nodiscard]] const Marks& marks() const { return marks_; }
+    // Many accounts are being stopped for prices, so this is no time for a change of leader.
+    [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
 
 private:
+    // When an account needs its next look at prices.
+    struct Look {
+        double odometer = -1;
+        double gross = 0;
+    };
+
+    AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
     void review(Instant now, AccountId id);
+    void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
     bool review_in_turn(Instant now);
     void follow_prices(Instant now);
     Rules take_rules(Session& session) const;
-    void fill_first_update(Seat seat, BudgetUpdate& update);
+    void send_first_update(Instant now, Seat seat);
+    void send_update(Instant now, Seat seat, bool has_stops);
 
     Office& office_;
     Sessions& sessions_;
     prices::Client& market_;
-    ReferencePrices prices_;
-    OrderMarks marks_;
+    Marks marks_;
+    BlindSpots blind_spots_;
     Limits limits_;
     Leveller leveller_;
-    std::vector<AccountState> states_;
-    Repricer repricer_;
+    std::deque<AccountState> states_;
+    std::vector<Look> looks_;  // By place, as states_.
+    Instant look_due_;
+    FeedPlace guarded_;
+    Instant stormy_until_;
+
     // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
     // first, and none waits for ever.
     Agenda agenda_;
-    std::vector<AccountId> waiting_;  // These wait for a confirmation or a recall.
-    std::uint64_t reviews_ = 0;       // Every account also has its turn.
+    std::uint64_t reviews_ = 0;  // Every account also has its turn.
     std::uint64_t hurry_until_review_ = 0;
     Instant turn_due_;
+
     bool rules_changed_ = false;
-    std::vector<ReferencePrice> moved_prices_;
     BudgetUpdate update_;
 };
 

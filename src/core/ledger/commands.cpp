@@ -199,7 +199,7 @@ Result<> Commands::check(const CommandRequest& request) const {
 
 bool Commands::is_in_force(const Command& command) const {
     if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit) {
-        return !budgets_.state(AccountId{command.target}).pending_ceiling;
+        return budgets_.state(AccountId{command.target}).safety.step == Step::in_force;
     }
     const auto found = versions_.find(command.id);
     return (found == versions_.end() ? first_version_ : found->second) <=

@@ -2,7 +2,8 @@
 
 #include <set>
 
-#include "ledger/detour.h"
+#include "ledger/failover/detour.h"
+#include "model/charge.h"
 #include "protocol/stream.h"
 
 namespace headroom::ledger {
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration confirm_interval_min = 5ms;
 constexpr Duration confirm_interval_max = 50ms;
 // All three routes are tried well within a fill's 2 s.
-constexpr Duration silence_max = 4 * drop_heartbeat;
+constexpr Duration silence_max = drop_silence_max;
 constexpr Duration detour_time_max = 10s;
 // An adapter's batch may be larger than a journal entry.
 constexpr std::size_t events_per_record_max = 4096;
@@ -49,22 +50,24 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
             closing.emplace_back(event.token.incarnation, *seat);
         }
     }
+    std::vector<DropEvent> news;
+    DropCursor cursor = books.cursor(exchange);
+    std::ranges::copy_if(record.events, std::back_inserter(news), [&](const DropEvent& event) {
+        return event.kind == DropKind::fill ? cursor.note_fill(event.id)
+                                            : event.kind == DropKind::released;
+    });
     office_.commit(record);
     for (const auto& [incarnation, seat] : closing) {
         if (!books.seat_of(incarnation)) budgets_.on_reclaimed(seat);
     }
-    // What the ledger holds itself changes with no gateway to report it.
-    for (const DropEvent& event : record.events) {
+    // A review must find every new fill in the room, or none.
+    for (const DropEvent& event : news) {
+        if (books.can_book(event)) budgets_.on_booked(now, event);
+    }
+    for (const DropEvent& event : news) {
         if (!books.can_book(event) && books.can_hold(event) && books.owns(event.account)) {
             budgets_.on_account_changed(now, event.account);
         }
-        if (closes_login(event.kind) || books.seat_of(event.token.incarnation)) {
-            continue;
-        }
-        if (!books.owns(event.account)) continue;
-        const bool is_short = budgets_.state(event.account).terms.stop != Reason::none;
-        if (is_short || event.token.incarnation == Incarnation{})
-            budgets_.touch(now, event.account);
     }
     office_.append_if_large(now);
 }
@@ -88,7 +91,11 @@ void DropCopies::charge_if_tokenless(DropEvent& event) {
 }
 
 Money DropCopies::unit_charge_of(const DropEvent& event) const {
-    return budgets_.prices().unit_charge(event.instrument, event.side, event.price);
+    const Contract& contract = office_.books.reference().contract(event.instrument);
+    const Marks& marks = budgets_.marks();
+    const model::Quote quote =
+        model::quote_for(contract, marks.price(marks.underlyings().slot_of(event.instrument)));
+    return model::unit_charge(quote.of(event.side), contract.multiplier, event.side, event.price);
 }
 
 void DropCopies::book_held(Instant now) {

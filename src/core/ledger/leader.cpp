@@ -9,7 +9,7 @@ Leader::Leader(Office office, const Policies& policies, prices::Client& prices, 
       sessions_(office_, now),
       roll_call_(office_, sessions_),
       recovery_(office_, sessions_),
-      budgets_(office_, sessions_, policies, prices, now),
+      budgets_(office_, sessions_, policies, *policies.model, prices, now),
       runs_(office_, budgets_, policies),
       drop_copies_(office_, budgets_, node, now),
       commands_(office_, sessions_, budgets_),
@@ -93,6 +93,9 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
 }
 
 void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& query) {
+    for (const AccountId id : query.accounts) {
+        if (office_.books.owns(id)) budgets_.revalue(now, id);
+    }
     office_.send(from, views_.of_accounts(now, query));
 }
 
@@ -101,7 +104,8 @@ Instant Leader::on_tick(Instant now) {
         sessions_.on_tick(now);
         drop_copies_.book_held(now);
         const bool opening = runs_.on_tick(now);
-        const bool behind = budgets_.work(now);
+        const bool behind = budgets_.work(
+            now, drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
         office_.append(now);
         budgets_.send_updates(now);
         drop_copies_.confirm(now);

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "ledger/commands.h"
-#include "ledger/detour.h"
 #include "ledger/drop_copies.h"
-#include "ledger/roll_call.h"
-#include "ledger/runs.h"
+#include "ledger/failover/detour.h"
+#include "ledger/leases/roll_call.h"
+#include "ledger/limits/runs.h"
 #include "ledger/views.h"
 #include "prices/client.h"
 
@@ -26,7 +26,7 @@ public:
     }
     void expect_gateways(Instant by) { roll_call_.expect_gateways(by); }
     [[nodiscard]] bool is_at_ease(Instant now) const {
-        return budgets_.prices().pace(now) != Pace::storm && roll_call_.all_are_renewing(now);
+        return !budgets_.is_stormy(now) && roll_call_.all_are_renewing(now);
     }
 
 private:

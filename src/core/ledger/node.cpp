@@ -1,8 +1,8 @@
 #include "ledger/node.h"
 
 #include "base/invariant.h"
-#include "ledger/detour.h"
-#include "ledger/handback.h"
+#include "ledger/failover/detour.h"
+#include "ledger/failover/handback.h"
 #include "ledger/leader.h"
 
 namespace headroom::ledger {

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "journal/journal.h"
-#include "ledger/books.h"
+#include "ledger/books/books.h"
 
 namespace headroom::ledger {
 

@@ -4,6 +4,11 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::uint32_t additions_per_view = 4096;
+// A reach is shown as the move that it allows in a stock with a scan range of 12%.
+constexpr double usual_move_per_stretch = 0.12 / 1.12;
+
+// It hides the margin that the room keeps for rounding.
+Money money_near(double amount) { return money_above(std::round(amount * 1e4) / 1e4 - 1e-7); }
 
 void drop_vacant(std::vector<HolderRow>& rows) {
     std::erase_if(rows, [](const HolderRow& row) {
@@ -42,21 +47,33 @@ std::vector<AccountNote> notes_of(const Books& books) {
 
 }  // namespace
 
+// What fills and adopted orders have added to the margin that the run found. It may be negative.
+Money Views::own_use(AccountId id) const {
+    const Safety& safety = budgets_.state(id).safety;
+    if (safety.stop_version == 0 || safety.step == Step::frozen) return {};
+    const double least = safety.room.by_run().least + safety.least - safety.valued_least;
+    return money_near(to_double(office_.books.account(id).limit) - least);
+}
+
 AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
     const AccountBook& book = office_.books.account(id);
-    const AccountState& state = budgets_.state(id);
+    const auto& [safety, allocation] = budgets_.state(id);
+    const Money own = own_use(id);
+    const auto bounded = [](WideMicros micros) {
+        return Money{static_cast<std::int64_t>(std::min<WideMicros>(micros, 2 * money_max.micros))};
+    };
     return {.account = id,
-            .deficit = state.deficit_since != Instant{},
+            .deficit = safety.deficit_since != Instant{},
             .killed = office_.books.halt_of(id) != Halt::none,
-            .shocked = state.shocked,
-            .limit_pending = state.pending_ceiling.has_value(),
+            .shocked = safety.is_shocked(office_.settings.price_threshold),
+            .limit_pending = safety.step == Step::frozen,
             .limit = book.limit,
-            .capacity = state.choice.most,
-            .held = book.held(),
-            .exposure = state.exposure(book),
-            .unabsorbed = book.unabsorbed,
+            .capacity = book.limit - money_near(safety.room.by_run().least - safety.valued_least),
+            .held = bounded(book.claimed) + own,
+            .exposure = bounded(book.claimed - allocation.free) + own,
+            .unabsorbed = own,
             .cash = book.cash,
-            .cover = static_cast<double>(state.terms.cover) * cover_step,
+            .cover = safety.terms.reach * usual_move_per_stretch,
             .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns}};
 }
 
@@ -76,12 +93,12 @@ void Views::add_to_holders(AccountId id, std::vector<HolderRow>& rows) const {
         sum = std::clamp(sum + amount, Money{} - money_max, money_max);
     };
     const AccountBook& book = office_.books.account(id);
+    const std::vector<SeatState>& seats = budgets_.state(id).allocation.seats;
     for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
-        add(rows[seat].held, book.stakes[seat].held);
-        if (seat < budgets_.state(id).seats.size())
-            add(rows[seat].free, budgets_.state(id).seats[seat].free);
+        add(rows[seat].held, book.stakes[seat].claim());
+        if (seat < seats.size()) add(rows[seat].free, seats[seat].free);
     }
-    add(rows.back().held, book.own.total());
+    add(rows.back().held, own_use(id));
 }
 
 ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
@@ -126,7 +143,7 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
     for (const AccountId id : query.accounts) {
         if (!office_.books.owns(id)) continue;
         AccountDetail detail{row_of(id, wall_ns), empty_holders(now),
-                             office_.books.account(id).positions};
+                             office_.books.account(id).positions()};
         add_to_holders(id, detail.holders);
         drop_vacant(detail.holders);
         view.accounts.push_back(std::move(detail));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/budgets.h"
-#include "ledger/recovery.h"
+#include "ledger/leases/recovery.h"
 
 namespace headroom::ledger {
 
@@ -15,6 +15,7 @@ public:
     [[nodiscard]] AccountView of_accounts(Instant now, const AccountQuery& query) const;
 
 private:
+    [[nodiscard]] Money own_use(AccountId id) const;
     AccountRow row_of(AccountId id, std::int64_t wall_ns) const;
     // One row for each seat, and then one for what the ledger holds itself.
     std::vector<HolderRow> empty_holders(Instant now) const;

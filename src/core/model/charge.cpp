@@ -56,13 +56,11 @@ SideRisk seller_risk(const Contract& contract, Price price, const Band& band, Va
 double least_loss(const Contract& contract, Price price) {
     const double scale =
         std::max(std::abs(to_double(price)), std::abs(to_double(contract.opening_price)));
-    return std::max(0.01 * contract.scan_range * scale, 1e-6);
+    return std::max(least_loss_part * contract.scan_range * scale, 1e-6);
 }
 
-// Narrows to a float that lies on the `direction` side of `value`.
-float rounded(double value, int direction) {
-    return static_cast<float>(value + direction * std::abs(value) * 0x1p-23);
-}
+// A stock's reliefs hardly change with its price, so they are made to last.
+constexpr double linear_relief_band = 0.01;
 
 }  // namespace
 
@@ -80,12 +78,40 @@ Quote quote_for(const Contract& contract, Price underlying_price) {
         const double keeps_fresh = risk.growth * band.top() / staleness(contract);
         const double loss =
             std::max({risk.margin, keeps_fresh, least_loss(contract, underlying_price)});
-        return rounded(loss + pricing_error(contract, underlying_price), 1);
+        return float_above(loss + pricing_error(contract, underlying_price));
     };
-    return {.buy = {rounded(band.cheap_value, -1),
+    return {.buy = {float_below(band.cheap_value),
                     loss_of(buyer_risk(contract, underlying_price, band))},
-            .sell = {rounded(band.dear_value, 1),
+            .sell = {float_above(band.dear_value),
                      loss_of(seller_risk(contract, underlying_price, band, unshocked.at()))}};
+}
+
+Reliefs reliefs_for(const Contract& contract, Price underlying_price, Side side) {
+    Reliefs reliefs{.centre = underlying_price, .reach = 0};
+    if (!contract.is_option()) {
+        reliefs.reach = linear_relief_band;
+        const double lowest = to_double(underlying_price) * (1 - 1.5 * linear_relief_band);
+        const double range = scan_size(contract, lowest) * contract.multiplier;
+        for (int cell = 0; cell < cell_count; ++cell) {
+            const double gain = sign_of(side) * shock_of(cell).price_level / price_level_max;
+            reliefs.by_cell[cell] = float_below(range * (1 + gain));
+        }
+        return reliefs;
+    }
+    const Pricer unshocked(contract, underlying_price);
+    const Band band = band_around(contract, underlying_price, unshocked);
+    const Valuation now = unshocked.at();
+    const double worst = quote_for(contract, underlying_price).of(side).loss -
+                         pricing_error(contract, underlying_price);
+    for (int cell = 0; cell < cell_count; ++cell) {
+        const Pricer shocked(contract, underlying_price, shock_of(cell));
+        const double loss =
+            side == Side::buy
+                ? widest_gap(band, band.cheap_value, band.dear_value, shocked.at())
+                : widest_gap(band, shocked.at(band.cheap).value, shocked.at(band.dear).value, now);
+        reliefs.by_cell[cell] = float_below(std::max(0.0, worst - loss) * contract.multiplier);
+    }
+    return reliefs;
 }
 
 double staleness(const Contract& contract) {

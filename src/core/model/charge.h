@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "model/losses.h"
 #include "protocol/reference.h"
 
 namespace headroom::model {
@@ -33,6 +34,31 @@ inline Money unit_charge(SideQuote quote, double multiplier, Side side, Price pr
     const double locked_loss = (through + std::abs(through)) / 2;  // Or zero, with no branch.
     return std::max(Money{1}, money_above((quote.loss + locked_loss) * multiplier));
 }
+
+// How much less than its unit charge one lot can lose in each cell, on one side.
+struct Reliefs {
+    std::array<float, cells_max> by_cell{};
+    Price centre;       // They go with any quote that was made for a price
+    double reach = -1;  // within this fraction of that one.
+
+    [[nodiscard]] bool go_with(Price quoted_at) const {
+        return move_between(centre, quoted_at) <= reach;
+    }
+
+    // What open lots can lose. They may be cancelled, so they gain nowhere.
+    void losses(Money unit_charge, double lots, CellLosses& losses) const {
+        const double charge = to_double(unit_charge);
+        for (std::size_t cell = 0; cell < cells_max; ++cell) {
+            const double loss = charge - by_cell[cell];
+            losses[cell] = lots * (loss > 0 ? loss : 0);
+        }
+    }
+};
+
+Reliefs reliefs_for(const Contract& contract, Price underlying_price, Side side);
+
+// No lot is charged less than this part of its underlying's scan range.
+inline constexpr double least_loss_part = 0.01;
 
 inline constexpr double staleness_move_max = 0.25;
 

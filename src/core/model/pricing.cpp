@@ -41,36 +41,39 @@ private:
     std::array<std::array<double, 4>, static_cast<std::size_t>(2 * reach / step) + 1> pieces_{};
 };
 
-// Black's formula, with no interest. The slope is by the logarithm of the price.
+// Black's formula, with no interest. The slope is by the price.
 Valuation call_value(double price, double strike, double deviation) {
     if (price <= 0 || deviation <= 0) {
-        return price > strike ? Valuation{price - strike, price} : Valuation{};
+        return price > strike ? Valuation{price - strike, 1} : Valuation{};
     }
     static const NormalTable normal;
     const double upper = std::log(price / strike) / deviation + deviation / 2;
-    const double slope = price * normal.probability_below(upper);
-    const double value = slope - strike * normal.probability_below(upper - deviation);
+    const double slope = normal.probability_below(upper);
+    const double value = price * slope - strike * normal.probability_below(upper - deviation);
     return {std::max({value, price - strike, 0.0}), slope};
 }
 
 }  // namespace
 
 Pricer::Pricer(const Contract& contract, Price underlying_price, Shock shock)
-    : kind_(contract.kind), strike_(contract.strike) {
-    const double price = to_double(underlying_price);
-    const double move = contract.scan_range * shock.price_level / price_level_max;
-    shocked_price_ = price + std::abs(price) * move;
+    : kind_(contract.kind),
+      price_(to_double(underlying_price)),
+      floor_(price_floor(contract)),
+      move_(contract.scan_range * shock.price_level / price_level_max),
+      strike_(contract.strike) {
     if (!contract.is_option()) return;
     const double volatility = contract.volatility * (1 + volatility_shock * shock.volatility_level);
     deviation_ = volatility * std::sqrt(contract.expiry_days / 365);
 }
 
 Valuation Pricer::at(double ratio) const {
-    const double price = shocked_price_ * ratio;
-    if (kind_ < InstrumentKind::call) return {price, shocked_price_};
+    const double size = std::abs(price_) * ratio;
+    const double price = price_ * ratio + std::max(size, floor_) * move_;
+    const double slope = price_ + (size >= floor_ ? std::abs(price_) * move_ : 0);
+    if (kind_ < InstrumentKind::call) return {price, slope};
     const Valuation call = call_value(price, strike_, deviation_);
-    if (kind_ == InstrumentKind::call) return {call.value, call.slope / ratio};
-    return {call.value - (price - strike_), (call.slope - price) / ratio};
+    if (kind_ == InstrumentKind::call) return {call.value, call.slope * slope};
+    return {call.value - (price - strike_), (call.slope - 1) * slope};
 }
 
 }  // namespace headroom::model

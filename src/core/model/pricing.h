@@ -34,6 +34,24 @@ struct Valuation {
     double slope = 0;  // The value's derivative by `ratio`.
 };
 
+// A future can fall through zero, so its risk doesn't shrink with its price below this.
+inline double price_floor(const Contract& contract) {
+    const bool floored =
+        contract.kind == InstrumentKind::future || (contract.is_option() && contract.on_future);
+    return floored ? std::abs(to_double(contract.opening_price)) / 2 : 0;
+}
+
+// How far the widest scenarios move the underlying from `price`.
+inline double scan_size(const Contract& contract, double price) {
+    return contract.scan_range * std::max(std::abs(price), price_floor(contract));
+}
+
+// The move from one price to another, as a fraction. Never NaN; infinite if `from` is zero.
+inline double move_between(Price from, Price to) {
+    if (from == to) return 0;
+    return std::abs(to_double(to) - to_double(from)) / std::abs(to_double(from));
+}
+
 // One instrument under one shock. The soundness of charges and bounds rests on two facts: its value
 // is convex in `ratio`, and is monotonic in each level of the shock.
 class Pricer {
@@ -45,15 +63,21 @@ public:
 
 private:
     InstrumentKind kind_;
-    double shocked_price_;
+    double price_;
+    double floor_;
+    double move_;  // Of the price or the floor, whichever is larger.
     double strike_;
     double deviation_ = 0;  // Of the logarithm of the price at expiry.
 };
 
-// More than rounding and the tabulated normal distribution can change the value of one unit.
+// More than a line can miss the value of one unit by, within 1% of this price: for rounding, the
+// tabulated normal distribution, and the kink at a future's floor.
 inline double pricing_error(const Contract& contract, Price underlying_price) {
-    if (!contract.is_option()) return 0;
-    return 2e-9 * (contract.strike + std::abs(to_double(underlying_price)));
+    const double size = std::abs(to_double(underlying_price));
+    const double floor = price_floor(contract);
+    const double kink =
+        std::abs(size - floor) < 0.01 * floor ? 0.02 * contract.scan_range * floor : 0;
+    return kink + (contract.is_option() ? 2e-9 * (contract.strike + size) : 0);
 }
 
 }  // namespace headroom::model

@@ -35,7 +35,6 @@ void QuoteBook::extend(const Reference& reference, std::span<const Price> prices
             by_underlying_[underlying].emplace_back(Derived{.id = id, .contract = contract});
         quote_at(derived, prices[underlying]);
         steady_[underlying].narrow_to(derived.band);
-        staleness_max_ = std::max(staleness_max_, staleness(contract));
         requoted.push_back(id);
     }
 }
@@ -58,6 +57,7 @@ void QuoteBook::requote(InstrumentId underlying, Price price, std::vector<Instru
 void QuoteBook::quote_at(Derived& derived, Price price) {
     const std::int64_t reach = part_of(price, quote_band(derived.contract));
     derived.band = {shifted(price, -reach), shifted(price, reach)};
+    quoted_[raw(derived.id)].at = price;
     quoted_[raw(derived.id)].quote = quote_for(derived.contract, price);
 }
 

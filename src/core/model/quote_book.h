@@ -23,13 +23,15 @@ public:
         const Quoted& quoted = quoted_[raw(id)];
         return model::unit_charge(quoted.quote.of(side), quoted.multiplier, side, price);
     }
-    // The largest staleness() of any instrument.
-    [[nodiscard]] double staleness_max() const { return staleness_max_; }
+    [[nodiscard]] double multiplier(InstrumentId id) const { return quoted_[raw(id)].multiplier; }
+    // The underlying's price that the quote was made for.
+    [[nodiscard]] Price quoted_at(InstrumentId id) const { return quoted_[raw(id)].at; }
 
 private:
     struct Quoted {
         Quote quote;
         double multiplier = 0;
+        Price at;
     };
     struct Range {
         Price low{INT64_MIN};
@@ -53,7 +55,6 @@ private:
     std::vector<Quoted> quoted_;
     std::vector<std::vector<Derived>> by_underlying_;
     std::vector<Range> steady_;  // By underlying: where all of its instruments' quotes hold.
-    double staleness_max_ = 0;
 };
 
 }  // namespace headroom::model

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "model/model.h"
 #include "model/scenarios.h"
-#include "model/sensitivity.h"
 
 namespace headroom::model {
 namespace {
@@ -64,43 +64,15 @@ Outcome outcome_of(Money cash, const Totals& totals) {
     return {equity, saturated(equity - money_above(margin))};
 }
 
-// Closing a holding takes away its gains, so in each scenario the worst combination closes just the
-// holdings that gain there. Each in turn gets as much as fits in every scenario's remaining room.
-std::vector<Position> closable_of(const Portfolio& portfolio, const Scenarios& scenarios,
-                                  const Totals& totals) {
-    const double margin = totals.margin();
-    ByScenario room;
-    for (std::size_t scenario = 0; scenario < scenario_count; ++scenario) {
-        room[scenario] = margin - totals.losses[scenario];
-    }
-    std::vector<Position> closable;
-    for (const Holding& holding : portfolio.holdings) {
-        const HoldingLosses losses(holding, scenarios);
-        double part = 1;
-        for (std::size_t scenario = 0; scenario < scenario_count; ++scenario) {
-            const double gain = -losses[scenario];
-            if (gain * part > room[scenario]) part = room[scenario] / gain;
-        }
-        const auto whole = static_cast<double>(holding.quantity);
-        const Quantity quantity = part < 1 ? static_cast<Quantity>(whole * part) : holding.quantity;
-        if (quantity == 0) continue;
-        closable.push_back({.instrument = holding.instrument, .quantity = quantity});
-        part = static_cast<double>(quantity) / whole;
-        for (std::size_t scenario = 0; scenario < scenario_count; ++scenario) {
-            const double gain = std::max(0.0, -losses[scenario]);
-            room[scenario] = std::max(0.0, room[scenario] - gain * part);
-        }
-    }
-    return closable;
-}
-
 Outcome run_over(const Portfolio& portfolio, const Scenarios& scenarios) {
     const Totals totals = revalue(portfolio, scenarios);
     Outcome outcome = outcome_of(portfolio.cash, totals);
-    add_sensitivities(portfolio, scenarios, totals.losses, outcome);
-    if (outcome.limit > Money{} - money_max) {
-        outcome.closable = closable_of(portfolio, scenarios, totals);
+    if (outcome.limit <= Money{} - money_max) return outcome;
+    const double margin = totals.margin();
+    for (const double loss : totals.losses) {
+        outcome.slack.push_back(float_below(margin - loss));
     }
+    outcome.slack.resize(scenarios_max, outcome.slack.front());
     return outcome;
 }
 
@@ -109,7 +81,20 @@ const Scenarios& tabulated_scenarios() {
     return scenarios;
 }
 
+CellMap tabulated_cells(InstrumentId underlying, std::uint32_t sector) {
+    const Cells cells = tabulated_scenarios().cells_of(underlying, sector);
+    CellMap map;
+    std::fill(std::copy(cells.begin(), cells.end(), map.begin()), map.end(), cells.front());
+    return map;
+}
+
 }  // namespace
+
+// The first scenarios put every underlying in the cell of their own number.
+const Model stand_in{tabulated_cells,
+                     {cell_of({-price_level_max, -1}), cell_of({-price_level_max, 1}),
+                      cell_of({price_level_max, -1}), cell_of({price_level_max, 1})},
+                     run_from_tables};
 
 double value_of(const Contract& contract, Price underlying_price) {
     return Pricer(contract, underlying_price).at().value;

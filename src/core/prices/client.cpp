@@ -28,6 +28,8 @@ void Client::set_opening(InstrumentId underlying, Price price) {
 
 std::span<const Price> Client::prices() const { return state_->follower.board().prices(); }
 
+FeedPlace Client::place() const { return state_->follower.board().place(); }
+
 Instant Client::fresh_until() const {
     const auto complete_at = state_->follower.complete_at();
     return complete_at ? *complete_at + state_->age_max : Instant{};

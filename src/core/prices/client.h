@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/feed_place.h"
 #include "protocol/node.h"
 #include "protocol/settings.h"
 
@@ -32,6 +33,7 @@ public:
     void set_opening(InstrumentId underlying, Price price);
 
     [[nodiscard]] std::span<const Price> prices() const;
+    [[nodiscard]] FeedPlace place() const;
     // Until then, prices() is no more than price_age_max behind the feed. It counts from when this
     // client sent a ping, so heartbeats that sat in a queue prove nothing.
     [[nodiscard]] Instant fresh_until() const;

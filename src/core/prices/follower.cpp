@@ -65,6 +65,8 @@ void Follower::on_echo(Link& link, const Echo& echo) {
         ++snapshots_;
     }
     if (link.held != echo.stream) return lose_step(link);
+    // Moves too small to pass on count too, or two clients might never reach the same place.
+    if (!is_relay()) apply(echo.feed, {});
     if (is_later) complete_at_ = complete_at;
 }
 

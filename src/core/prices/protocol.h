@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "protocol/feed_place.h"
 #include "protocol/node.h"
 
 namespace headroom::prices {
@@ -21,12 +22,6 @@ struct Tick {
     Price price;
 };
 static_assert(sizeof(Tick) == 16);
-
-// A place in the feed. A price that is sent with it was the latest one there.
-struct FeedPlace {
-    std::uint64_t life = 0;      // Random, for each start of the feed.
-    std::uint64_t sequence = 0;  // From 1 at the opening, and one more for each tick.
-};
 
 // A place in what one publisher has sent.
 struct StreamPlace {

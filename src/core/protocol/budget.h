@@ -8,10 +8,12 @@
 
 #include <vector>
 
+#include "protocol/feed_place.h"
 #include "protocol/node.h"
 #include "protocol/reference.h"
 #include "protocol/rules.h"
 #include "protocol/settings.h"
+#include "protocol/slack.h"
 
 namespace headroom {
 
@@ -30,37 +32,14 @@ struct Total {
     }
 };
 
-constexpr Money free_of(Total granted, Total returned, Total used) {
-    return granted - Total{returned.micros + used.micros};
-}
-
-// A budget's cover is the price move, from the shard's reference prices, that it is good for.
-inline constexpr double cover_step = 0.0025;
-inline constexpr std::uint32_t cover_steps_max = 63;
-
-// While the market runs one way, a shard's covers may lean that way. They are then good for no more
-// than this move in the other direction.
-enum class Lean : std::uint8_t { none, down, up };
-inline constexpr double lean_against_max = 0.01;
-
-// The move, as a fraction, if it goes against the lean. Otherwise zero or less.
-constexpr double move_against(Lean lean, Price from, Price to) {
-    if (lean == Lean::none || from.micros == 0) return 0;
-    const double move = to_double(to) / to_double(from) - 1;
-    return lean == Lean::down ? move : -move;
-}
-
-// Gateways watch prices by group: each sector's underlyings fall into four.
-inline constexpr std::uint32_t price_groups = 48;
-constexpr std::uint32_t price_group_of(InstrumentId underlying, std::uint32_t sector) {
-    return (sector * 4 + raw(underlying) % 4) % price_groups;
-}
-
 // On what conditions an account's budgets may be spent. It is the same for all gateways.
-struct Terms {
-    std::uint64_t groups : price_groups = 0;  // The price groups that the account depends on.
-    std::uint64_t cover : 8 = 0;              // In steps.
-    Reason stop : 8 = Reason::recalled;       // Unless it is none, the answer to every order.
+struct alignas(8) Terms {
+    // The budgets hold, with no word from the ledger, while no price stretches further than this.
+    float reach = 0;
+    Reason stop = Reason::recalled;  // Unless it is none, no order may use a budget's money alone.
+    std::uint8_t reduces = 0;  // In spite of a stop, one that loses only where slack is lent may.
+    std::uint8_t full_in = 0;  // For a stop that blocks: a scenario with no room at all.
+    std::uint8_t padding = 0;
 
     friend constexpr bool operator==(const Terms&, const Terms&) = default;
 };
@@ -70,6 +49,11 @@ struct AccountTerms {
     AccountId account{};
     std::uint32_t padding = 0;
     Terms terms;
+};
+
+struct AccountSlack {
+    AccountId account{};
+    Slack slack;
 };
 
 // A gateway reports once its use has changed by this part of what the ledger takes to be free
@@ -83,22 +67,34 @@ struct Budget {
     AccountId account{};
     float keep = -1;  // Unless it is negative, a recall: return at once what is free beyond this.
     Total granted;
-    float room = 0;             // The whole account has no more room than this.
-    std::uint32_t watched = 0;  // If set, report every change.
+    Probes room{};  // An order that loses more than one of these can't fit anywhere.
+    Weight weight_granted = 0;
+    Weight weight_keep = whole_weight;  // Less is a recall of what no open order rests on.
+    std::uint32_t watched = 0;          // If set, report every change.
 };
 
-// The sums are over the charges of the orders since the last report, approved or not.
 struct Usage {
     AccountId account{};
-    std::uint32_t orders = 0;
-    Total returned;
-    Total used;  // Open and filled.
-    float demand = 0;
-    float demand_squares = 0;
-    float wanted = 0;                  // The largest that was refused for want of budget.
-    std::uint8_t waiting = 0;          // Some order is waiting for budget.
-    std::uint8_t recalled = 0;         // It answers a recall.
+    std::uint32_t orders = 0;  // Since the last report, approved or not.
+    Total returned;            // Recalled, or spent on fills, which the ledger nets from then on.
+    Total filled;              // Those fills at their tokens' charges, as the drop copy has them.
+    Money used;                // By open orders, at present prices. Beyond the budget it is a debt.
+    Probes open{};             // Their losses, or zeros if they are not counted by scenario.
+    float risen = 0;           // What the new fills held above their tokens' charges.
+    float demand = 0;          // The sum of the orders' charges,
+    float demand_squares = 0;  // and of their squares.
+    Weight weight_granted = 0;
+    Weight weight = 0;
+    std::uint64_t recalled = 0;  // It answers a recall.
+};
+
+// The dearest order since the last report that was refused for want of budget.
+struct Shortage {
+    AccountId account{};
+    float cost = 0;  // In money, with the slack that the gateway has.
+    Probes losses{};
     std::uint16_t retry_after_ms = 0;  // What the refusal told the caller.
+    std::uint16_t waiting = 0;         // Some order is waiting for budget.
 };
 
 // Closable quantity is escrowed like money, for one side of one instrument at a time.
@@ -118,25 +114,6 @@ struct ClosingUsage {
     ClosingKey key;
     Quantity returned = 0;  // A total.
     Quantity wanted = 0;
-};
-
-// A charge that is behind by less than this part is left alone. The ledger allows for it.
-inline constexpr double rise_ignored = 0.03;
-constexpr double rise_of(Money charged, Money needed) {
-    const double rise = to_double(needed - charged);
-    return rise > rise_ignored * to_double(charged) ? rise : 0;
-}
-
-// How much more an account's open orders would be charged at today's prices.
-struct Rise {
-    AccountId account{};
-    float amount = 0;
-};
-
-struct ReferencePrice {
-    InstrumentId underlying{};
-    std::uint32_t padding = 0;
-    Price price;
 };
 
 // A gateway that hears nothing asks all of the shard's nodes who leads.
@@ -167,10 +144,8 @@ struct BudgetReport {
     std::uint8_t seated = 0;    // It has had an update from this shard, in any session.
     Instant lease_request;      // If set, the gateway's time of asking for a renewal.
     std::vector<Usage> usage;
+    std::vector<Shortage> shortages;
     std::vector<ClosingUsage> closings;
-    // If not negative, `rises` replaces the last list, and is as new as this odometer reading.
-    double remarked_at = -1;
-    std::vector<Rise> rises;
 };
 
 // Sent only once all that it rests on is saved.
@@ -181,19 +156,14 @@ struct BudgetUpdate {
     std::uint64_t session = 0;
     std::uint64_t sequence = 0;
     std::uint64_t journal_index = 0;
-    Instant lease_renewed;  // If set, the request that this answers.
-    double odometer = 0;    // The sum of the largest moves of the reference prices.
-    Lean lean = Lean::none;
+    Instant lease_renewed;     // If set, the request that this answers.
+    FeedPlace guarded;         // The terms allow for every price up to here.
+    std::uint8_t confirm = 0;  // The leader waits to hear that this was applied.
     std::vector<Rules> rules;  // One, if they have changed.
-    std::vector<ReferencePrice> prices;
     std::vector<AccountTerms> terms;
+    std::vector<AccountSlack> slacks;
     std::vector<Budget> budgets;
     std::vector<ClosingGrant> closings;
-
-    // Whether the leader waits to hear that it was applied.
-    [[nodiscard]] bool needs_confirming() const {
-        return !rules.empty() || !prices.empty() || !terms.empty();
-    }
 };
 
 }  // namespace headroom

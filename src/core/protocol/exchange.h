@@ -123,6 +123,14 @@ struct DropEvent {
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
     std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
+
+    // A sum has no serial and no id. They hold the range of its orders' prices instead.
+    [[nodiscard]] Price lowest_price() const { return {static_cast<std::int64_t>(token.serial)}; }
+    [[nodiscard]] Price highest_price() const { return {static_cast<std::int64_t>(id)}; }
+    void set_prices(Price lowest, Price highest) {
+        token.serial = static_cast<std::uint64_t>(lowest.micros);
+        id = static_cast<std::uint64_t>(highest.micros);
+    }
     ShortSale short_sale : 2 = ShortSale::none;
 };
 static_assert(sizeof(DropEvent) == 64);
@@ -137,6 +145,7 @@ struct DropConfirm {
 };
 // Sent at least this often, empty if need be, so that a leader can tell a quiet stream from a cut.
 inline constexpr Duration drop_heartbeat = 100ms;
+inline constexpr Duration drop_silence_max = 4 * drop_heartbeat;
 struct DropBatch {
     static constexpr MessageType type = 403;
     std::uint32_t shard = 0;

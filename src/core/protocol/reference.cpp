@@ -56,6 +56,7 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
         }
         added.opening_price = contract(added.underlying).opening_price;
         added.sector = contract(added.underlying).sector;
+        added.on_future = contract(added.underlying).kind == InstrumentKind::future;
     } else {
         added.underlying = id;
         if (!sectors_.find(instrument.sector)) sectors_.add(instrument.sector, {});

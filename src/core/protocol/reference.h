@@ -20,7 +20,7 @@ struct Contract {
     InstrumentId underlying{};  // Itself, for a stock or a future. Only underlyings have ticks.
     InstrumentKind kind = InstrumentKind::stock;
     std::uint32_t sector = 0;
-    std::uint32_t padding = 0;
+    std::uint32_t on_future = 0;  // For an option: its underlying is a future.
     double multiplier = 1;
     double scan_range = 0;
     Price opening_price;  // Of the underlying.

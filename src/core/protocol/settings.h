@@ -72,9 +72,10 @@ struct Settings {
     Duration leader_timeout = 200ms;
     Duration tick = 500us;  // Nodes batch their messages for this long.
 
-    double price_threshold = 0.02;
+    double price_threshold = 0.0025;
     double market_collar = 0.01;
     Duration price_age_max = 250ms;
+    Duration price_grace = 20ms;  // How long a gateway waits for a shard to look at a move.
 
     AnswerWhen answer_when = AnswerWhen::recorded;
     Duration answer_deadline = 20ms;  // For the two stricter settings.
@@ -112,6 +113,7 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
     visit("price_threshold", settings.price_threshold);
     visit("market_collar", settings.market_collar);
     visit("price_age_max", settings.price_age_max);
+    visit("price_grace", settings.price_grace);
     visit("answer_when", settings.answer_when);
     visit("answer_deadline", settings.answer_deadline);
     visit("unsaved_age_max", settings.unsaved_age_max);

@@ -32,11 +32,21 @@ struct Granted {
     Seat seat = 0;
     Money amount;
 };
-struct Returned {
+// What a gateway's report has changed.
+struct Reported {
     AccountId account{};
     Seat seat = 0;
-    Money amount;
+    Money returned;
+    Money filled;
+    Money debt;  // How far its open orders now are beyond its budget.
 };
+
+// No gateway holds more of the account's slack than its weight's part of this.
+struct SlackLent {
+    AccountId account{};
+    Slack slack;
+};
+
 struct ClosingMoved {
     ClosingKey key;
     Incarnation incarnation{};
@@ -60,6 +70,12 @@ struct HeldFillsBooked {
 struct RunStarted {
     AccountId account{};
 };
+struct RunPrice {
+    InstrumentId underlying{};
+    std::uint32_t padding = 0;
+    Price price;
+};
+
 // Sets the limit and absorbs the fills that the run saw, in one step.
 struct RunCompleted {
     AccountId account{};
@@ -68,6 +84,7 @@ struct RunCompleted {
     std::int64_t snapshot_wall_ns = 0;
     Money limit;
     model::Outcome outcome;
+    std::vector<RunPrice> prices;  // Of each underlying that it saw, ascending.
 };
 // A transfer or a cap has taken effect.
 struct LimitChanged {
@@ -85,8 +102,8 @@ struct Sealed {
 };
 
 using ShardRecord =
-    std::variant<AccountOpened, Joined, Granted, Returned, ClosingMoved, Dropped, RunStarted,
-                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked>;
+    std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
+                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

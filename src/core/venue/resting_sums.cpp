@@ -17,10 +17,13 @@ void RestingSums::add(const DropEvent& resting) {
                                    .instrument = resting.instrument,
                                    .kind = DropKind::resting_sum,
                                    .side = resting.side}});
+        sums_.back().event.set_prices(resting.price, resting.price);
     }
     Sum& sum = sums_[place];
     sum.event.quantity += resting.quantity;
     sum.charge += charge;
+    sum.event.set_prices(std::min(sum.event.lowest_price(), resting.price),
+                         std::max(sum.event.highest_price(), resting.price));
     sum.cost += to_double(resting.price) * resting.quantity;
 }
 

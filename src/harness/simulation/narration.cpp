@@ -9,21 +9,29 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
     const auto amount = [](Total total) { return to_double(total - Total{}); };
     world.host(to).dispatch<BudgetReport>(frame, [&](const BudgetReport& report) {
         for (const Usage& usage : report.usage) {
-            world.narrate("{}: account {} used {:.2f}, returned {:.2f}, wants {:.2f}", link(),
-                          raw(usage.account), amount(usage.used), amount(usage.returned),
-                          usage.wanted);
+            world.narrate(
+                "{}: account {} uses {:.2f}, returned {:.2f}, filled {:.2f}, weight {:.2f}", link(),
+                raw(usage.account), to_double(usage.used), amount(usage.returned),
+                amount(usage.filled), part_of(usage.weight));
+        }
+        for (const Shortage& shortage : report.shortages) {
+            world.narrate("{}: account {} wants {:.2f}", link(), raw(shortage.account),
+                          shortage.cost);
         }
     });
     world.host(to).dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
-        for (const AccountTerms& each : update.terms) {
-            const Reason stop = each.terms.stop;
-            world.narrate("{}: account {} cover {:.2f}%, stop '{}'", link(), raw(each.account),
-                          100 * cover_step * each.terms.cover, name_of(stop));
+        for (const auto& [account, padding, terms] : update.terms) {
+            world.narrate("{}: account {} reach {}, stop '{}'{}", link(), raw(account), terms.reach,
+                          name_of(terms.stop), terms.reduces != 0 ? " unless it reduces" : "");
+        }
+        for (const auto& [account, slack] : update.slacks) {
+            world.narrate("{}: account {} slack up to {:.2f}", link(), raw(account),
+                          slack.step * Slack::steps_max);
         }
         for (const Budget& budget : update.budgets) {
             world.narrate("{}: account {} granted {:.2f}, {} {:.2f}", link(), raw(budget.account),
                           amount(budget.granted), budget.keep >= 0 ? "recall to" : "room",
-                          budget.keep >= 0 ? budget.keep : budget.room);
+                          budget.keep >= 0 ? budget.keep : std::ranges::min(budget.room));
         }
     });
 }

@@ -1,7 +1,7 @@
 #include "operate/export.h"
 
 #include "client/names.h"
-#include "ledger/books.h"
+#include "ledger/books/books.h"
 #include "lookup/aftermath.h"
 #include "operate/journals.h"
 #include "operate/table.h"

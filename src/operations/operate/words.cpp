@@ -76,6 +76,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::duplicate_order: return "It repeated the order before it too many times.";
         case Reason::message_rate: return "The account was sending orders too fast.";
         case Reason::not_permitted: return "The client may not trade this account.";
+        case Reason::would_open: return "It may only close, and the position is smaller or is being closed already.";
         case Reason::no_price: return "There was no price to collar a market order with.";
         case Reason::budget_elsewhere: return "The account had room, but this gateway held too little of it.";
         case Reason::lease_expired: return "The gateway had no lease from the account's shard.";

@@ -29,7 +29,7 @@ struct Setup {
     double tick_step = 0;  // Its tape may be off by this fraction.
     // What the system that wrote it could do. If it did not count by scenario, its books hold the
     // sum of its charges, and a cap is on the limit and not on equity.
-    bool counts_by_scenario = false;
+    bool counts_by_scenario = true;
     bool gateways_ask = false;
 };
 

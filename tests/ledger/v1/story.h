@@ -2,7 +2,7 @@
 // entry.bin, and the books that follow from them to checkpoint.bin.
 #pragma once
 
-#include "ledger/books.h"
+#include "ledger/books/books.h"
 
 namespace headroom::ledger::story {
 

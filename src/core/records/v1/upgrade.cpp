@@ -43,30 +43,13 @@ static headroom::Controls upgrade(const Controls& old) {
             .orders_per_s_max = old.orders_per_s_max};
 }
 
-static model::Sensitivity upgrade(const Sensitivity& old) {
-    return {.underlying = InstrumentId{old.underlying},
-            .sector = old.sector,
-            .price = upgrade(old.price),
-            .value = old.value,
-            .margin = old.margin};
-}
-
-static model::Curve upgrade(const Curve& old) {
-    model::Curve curve{
-        .sensitivity = old.sensitivity, .weight = old.weight, .rounding = old.rounding};
-    std::ranges::transform(old.points, curve.points.begin(), [](const Curve::Point& point) {
-        return model::Curve::Point{point.worst_value, point.least_rise, point.most_rise};
-    });
-    return curve;
-}
-
+// A run with no slack is sound, and stands until the account's next.
 model::Outcome upgrade(const Outcome& old) {
-    return {.equity = upgrade(old.equity),
-            .limit = upgrade(old.limit),
-            .sensitivities = upgrade(old.sensitivities),
-            .closable = upgrade(old.closable),
-            .curves = upgrade(old.curves),
-            .common_values = old.common_values};
+    return {.equity = upgrade(old.equity), .limit = upgrade(old.limit)};
+}
+
+RunPrice upgrade(const Sensitivity& old) {
+    return {.underlying = InstrumentId{old.underlying}, .price = upgrade(old.price)};
 }
 
 headroom::ClosingKey upgrade(const ClosingKey& old) {
@@ -102,8 +85,8 @@ static records::Granted upgrade(const Granted& old) {
     return {.account = AccountId{old.account}, .seat = old.seat, .amount = upgrade(old.amount)};
 }
 
-static records::Returned upgrade(const Returned& old) {
-    return {.account = AccountId{old.account}, .seat = old.seat, .amount = upgrade(old.amount)};
+static records::Reported upgrade(const Returned& old) {
+    return {.account = AccountId{old.account}, .seat = old.seat, .returned = upgrade(old.amount)};
 }
 
 static records::ClosingMoved upgrade(const ClosingMoved& old) {
@@ -125,7 +108,8 @@ static records::RunCompleted upgrade(const RunCompleted& old) {
             .cpu = std::chrono::nanoseconds{old.cpu_ns},
             .snapshot_wall_ns = old.snapshot_wall_ns,
             .limit = upgrade(old.limit),
-            .outcome = upgrade(old.outcome)};
+            .outcome = upgrade(old.outcome),
+            .prices = upgrade(old.outcome.sensitivities)};
 }
 
 static records::LimitChanged upgrade(const LimitChanged& old) {

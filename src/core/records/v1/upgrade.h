@@ -11,6 +11,7 @@ inline headroom::Money upgrade(Money old) { return {old.micros}; }
 inline headroom::Price upgrade(Price old) { return {old.micros}; }
 headroom::Position upgrade(const Position& old);
 headroom::ClosingKey upgrade(const ClosingKey& old);
+RunPrice upgrade(const Sensitivity& old);
 model::Outcome upgrade(const Outcome& old);
 headroom::Command upgrade(const Command& old);
 

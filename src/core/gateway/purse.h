@@ -1,0 +1,50 @@
+// The agent's books for one account.
+#pragma once
+
+#include <memory>
+
+#include "base/serial_map.h"
+#include "gateway/tally.h"
+
+namespace headroom::gateway {
+
+struct alignas(64) Purse {
+    // Every order and release touches this cache line.
+    WideMicros charges = 0;  // Of the open orders, each as if it stood alone.
+    Money used;              // What is off the Board for them. It catches up at each settling.
+    std::unique_ptr<Tally> tally;
+    SerialMap::Place newest = SerialMap::none;  // Its open orders are a list.
+    std::uint32_t orders = 0;
+    float demand = 0;
+    float demand_squares = 0;
+    Money unposted;  // Free, but not on the Board yet.
+    bool touched = false;
+    bool due = false;
+    bool known = false;  // The ledger has heard that this account trades here.
+    bool watched = false;
+    bool recalled = false;
+    bool is_short = false;    // An order was refused since the last report.
+    bool is_pressed = false;  // The ledger wants its use by scenario.
+    bool narrowed = false;    // Its slack has changed since the last report.
+
+    Total granted;
+    Total returned;
+    Total filled;
+    Money free_reported;  // Plus what has been granted since.
+    float unreported_fills = 0;
+    float risen = 0;
+    float keep = -1;  // Recalls that wait for the next settling.
+    Weight weight_keep = whole_weight;
+    Weight weight_granted = 0;
+    bool has_reported_use = false;
+    std::uint8_t pressed_turns = 0;
+
+    [[nodiscard]] Money free() const { return (granted - returned) - used; }
+    [[nodiscard]] bool counts() const { return tally && tally->counts(); }
+    [[nodiscard]] Money stand_alone() const {
+        return {static_cast<std::int64_t>(std::min<WideMicros>(charges, 2 * money_max.micros))};
+    }
+};
+static_assert(sizeof(Purse) == 128);
+
+}  // namespace headroom::gateway

@@ -1,0 +1,47 @@
+// The check's second try, for an order whose whole charge is not free: what it loses in each
+// scenario, against the gaps that the account has there.
+#pragma once
+
+#include "gateway/board.h"
+
+namespace headroom::gateway {
+
+class ScenarioCheck {
+public:
+    explicit ScenarioCheck(const Board& board) : board_(board) {}
+
+    // The other calls are about this order.
+    void begin(const Order& order, Money unit_charge);
+
+    // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt
+    // is in every gap. Empty if it loses where it may not, or if there are no gaps.
+    [[nodiscard]] std::optional<double> cost(bool only_where_lent);
+    // The gaps are as cost() saw them, and so was whatever has been read of the free budget since.
+    [[nodiscard]] bool gaps_stand() const { return line_ == nullptr || line_->is_still(version_); }
+
+    [[nodiscard]] bool loses_in(std::size_t scenario) const {
+        return losses_[(*cells_)[scenario]] > 0;
+    }
+    // The ledger has said that the whole account has less room than this order needs.
+    [[nodiscard]] bool is_beyond_advice() const;
+
+private:
+    struct Known {
+        InstrumentId instrument{};
+        model::Reliefs reliefs;
+    };
+
+    const model::Reliefs& reliefs_of(InstrumentId instrument, Side side);
+
+    const Board& board_;
+    AccountId account_{};
+    const model::CellMap* cells_ = nullptr;
+    const GapLine* line_ = nullptr;
+    std::uint64_t version_ = 0;
+    model::CellLosses losses_{};
+    Gaps gaps_;
+    // An option's take about a microsecond to work out.
+    std::array<Known, 128> known_{};
+};
+
+}  // namespace headroom::gateway

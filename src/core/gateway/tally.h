@@ -1,0 +1,57 @@
+// One account's open orders on this gateway, by scenario, against its part of the account's slack.
+//
+//   used = max over s of (use[s] - weight x slack[s])
+//
+// That one number is all that the budget must cover. What each scenario falls short of it by is its
+// gap: an order that loses only where there are gaps costs nothing more.
+#pragma once
+
+#include "gateway/board.h"
+#include "model/model.h"
+
+namespace headroom::gateway {
+
+class Tally {
+public:
+    // Until it counts, every order is taken to lose its whole charge in every scenario.
+    [[nodiscard]] bool counts() const { return counts_; }
+    void set_counting(bool counts);
+    void add(const model::CellLosses& losses, const model::CellMap& cells);
+    // Clears what rounding has left of orders that have all ended.
+    void clear();
+
+    void set_slack(const Slack& slack) {
+        slack_ = slack;
+        changed_ = true;
+    }
+    [[nodiscard]] Weight weight() const { return weight_; }
+    void add_weight(Weight added) {
+        weight_ += added;
+        changed_ = true;
+    }
+    // Gives up weight beyond `keep` that no open order rests on, and returns how much.
+    Weight shed_weight(Weight keep);
+
+    // `charges` is the sum of the open orders' charges.
+    [[nodiscard]] Money used(Money charges) const;
+    // How much an order with these losses would add to `used`.
+    [[nodiscard]] double cost_of(const model::CellLosses& losses, const model::CellMap& cells,
+                                 Money used) const;
+    [[nodiscard]] Probes use_in(const model::Model& model) const;
+
+    // Whether the gaps have changed since this was last asked.
+    bool needs_publishing() { return std::exchange(changed_, false); }
+    void fill_gaps(Money used, Gaps& gaps) const;
+
+private:
+    [[nodiscard]] double lent_step() const { return part_of(weight_) * slack_.step; }
+
+    double turnover_ = 0;  // The sum of all changes, which bounds the rounding.
+    Weight weight_ = 0;
+    bool counts_ = false;
+    bool changed_ = false;
+    Slack slack_;
+    model::Losses use_{};
+};
+
+}  // namespace headroom::gateway

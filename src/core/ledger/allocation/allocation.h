@@ -1,0 +1,74 @@
+// What a leader has learned of where an account trades, and how it last split its room.
+#pragma once
+
+#include "ledger/allocation/flow.h"
+#include "ledger/allocation/wants.h"
+#include "ledger/books/account_book.h"
+
+namespace headroom::ledger {
+
+struct SeatState {
+    // These two follow from the seat's stake and its last report. With them here, a pass over the
+    // gateways reads one small array.
+    Money free;
+    float used = 0;
+    float keep = -1;              // It goes out as a Budget, and is negative until set.
+    float low = 0;                // With more free than this, a report needs no answer.
+    float orders = 0;             // The account's recent ones here.
+    bool reported : 1 = false;    // `free` is known.
+    bool changed : 1 = false;     // Its budget goes out with the next update.
+    bool knows_room : 1 = false;  // It has the sharp advice.
+    bool watched : 1 = false;     // It reports every change.
+    bool recalling : 1 = false;   // A recall has not been answered yet.
+};
+static_assert(sizeof(SeatState) == 32);
+
+// For a gateway that counts the account by scenario.
+struct ScenarioSeat {
+    Probes open{};
+    Weight granted = 0;  // A total.
+    Weight weight = 0;   // The most that it may hold.
+    Weight keep = whole_weight;
+    bool recalling = false;
+    bool has_slack = false;  // It has been sent the present loan.
+};
+
+// The last split of an account, which stands until something has changed enough.
+struct LastSplit {
+    bool settled = false;  // Nobody was short, and nobody has reported being so.
+    std::uint64_t roster = 0;
+    double spare = 0;
+    double pool = 0;
+};
+
+// Gateways block an order that loses more than they are advised that there is room for.
+struct Advice {
+    std::optional<Probes> plain;  // With no order open.
+    Probes sharp{};               // For those that have refused an order which can't fit.
+    // While any has the sharp advice, all report every change in their use.
+    bool watching = false;
+    Instant released_at;
+    Instant exact_from;
+    Instant watch_until;
+};
+
+struct Allocation {
+    WideMicros free = 0;  // The sum over the seats that have reported.
+    std::array<double, probe_count> open{};
+    std::vector<SeatState> seats;
+    std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
+    bool has_debts = false;
+    Instant refused_at;  // When a gateway was last short.
+    Instant weighed_at;
+    Flow flow;
+    Instant flow_at;
+    Sample unlearned;
+    LastSplit split;
+    Wants wants;
+    Advice advice;
+
+    // The part of `claimed` that is not known to be free.
+    [[nodiscard]] double used_of(double claimed) const { return claimed - to_double(free); }
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,62 @@
+#include "ledger/allocation/flow.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace headroom::ledger {
+namespace {
+
+// Orders are remembered by count, so a quiet account's history lasts and a busy one's is fresh.
+constexpr double places_remembered_orders = 512;
+constexpr double places_remembered_s = 0.05;
+constexpr double sizes_remembered_orders = 2048;
+constexpr double rate_remembered_s = 1;
+
+// Until an account has sent about so many orders, its sizes are taken to have a sigma of one.
+constexpr double prior_orders = 16;
+constexpr double sigma_min = 0.1;
+constexpr double sigma_max = 1.5;
+constexpr double large_deviations = 3.5;
+constexpr double freak_means = 50;
+
+}  // namespace
+
+double Flow::size_at(double deviations) const {
+    return mean * std::exp(sigma * (deviations - sigma / 2));
+}
+
+void Flow::gather(Sample& sample, double orders, double sizes, double squares) const {
+    if (!(orders > 0 && sizes > 0 && squares > 0 && std::isfinite(sizes + squares))) return;
+    // This is the largest order's size if it dwarfs the others, and otherwise less.
+    const double largest = squares / sizes;
+    const double cut = mean > 0 ? std::min(1.0, freak_means * mean / largest) : 1;
+    sample.orders += orders;
+    sample.sizes += sizes * cut;
+    sample.squares += squares * cut * cut;
+    sample.largest = std::max(sample.largest, largest);
+}
+
+double Flow::learn(const Sample& sample, double elapsed_s) {
+    orders_per_s = (orders_per_s * rate_remembered_s + sample.orders) /
+                   (rate_remembered_s + std::min(elapsed_s, rate_remembered_s));
+    if (sample.orders == 0) return 1;
+
+    const double sizes_kept = sizes_remembered_orders / (sizes_remembered_orders + sample.orders);
+    remembered = {remembered.orders * sizes_kept + sample.orders,
+                  remembered.sizes * sizes_kept + sample.sizes,
+                  remembered.squares * sizes_kept + sample.squares,
+                  std::max(remembered.largest * sizes_kept, sample.largest)};
+    mean = remembered.sizes / remembered.orders;
+    const double variance = std::log(remembered.squares / remembered.sizes / mean);
+    const double trust = remembered.orders / (remembered.orders + prior_orders);
+    sigma = std::sqrt(
+        std::clamp(trust * variance + (1 - trust), sigma_min * sigma_min, sigma_max * sigma_max));
+    large = std::max(remembered.largest, size_at(large_deviations));
+
+    const double memory = std::max(places_remembered_orders, orders_per_s * places_remembered_s);
+    const double kept = memory / (memory + sample.orders);
+    orders_seen = (orders_seen + sample.orders) * kept;
+    return kept;
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,86 @@
+// Moves an account's budget between the ledger's pool and the gateways, toward the split policy's
+// targets. Budget always goes through the pool: the giver has returned it before the taker gets it.
+// So does the weight that says how much of the account's slack a gateway may use.
+#pragma once
+
+#include "ledger/account_state.h"
+#include "ledger/allocation/agenda.h"
+#include "ledger/leases/sessions.h"
+#include "ledger/policies.h"
+
+namespace headroom::ledger {
+
+class Leveller {
+public:
+    Leveller(Office& office, Sessions& sessions, const Policies& policies,
+             const model::Model& model)
+        : office_(office), sessions_(sessions), policies_(policies), model_(model) {}
+
+    // Notes which seats can take part. Call it before each batch of level().
+    void begin_round(Instant now);
+
+    // A new session starts from what the gateway has reported, with no recall under way.
+    void on_session(Seat seat, AccountId id, Allocation& allocation);
+    void on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
+                  Allocation& allocation);
+    void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);
+    void on_closing_usage(Seat seat, const ClosingUsage& usage, const Safety& safety);
+    void on_new_slack(AccountId id, Allocation& allocation);
+    static void on_reclaimed(Seat seat, Allocation& allocation);
+
+    // Call it straight after the account's review.
+    void level(Instant now, AccountId id, const Safety& safety, Allocation& allocation);
+    // The next account that must be levelled although nobody has reported on it.
+    std::optional<AccountId> take_due(Instant now);
+
+    // Adds the account's budget to the update, and its slack if the gateway lacks that.
+    void add_budget(Seat seat, AccountId id, AccountState& state, BudgetUpdate& update) const;
+
+private:
+    struct Gap {  // Between a share and its target.
+        int urgency = 0;
+        double amount = 0;
+        std::size_t place = 0;
+
+        friend auto operator<=>(const Gap&, const Gap&) = default;
+    };
+
+    void learn_flow(Instant now, Allocation& allocation);
+    [[nodiscard]] bool split_stands(Instant now, const Allocation& allocation, double pool) const;
+    void split(Instant now, AccountId id, const Fit& fit, Allocation& allocation, double pool);
+    double fill_shares(const Allocation& allocation);
+    void cover_debts(AccountId id, Allocation& allocation);
+    void recall(AccountId id, Allocation& allocation, double amount, bool overdrawn);
+    Money grant(AccountId id, Allocation& allocation, Money pool, double reserve);
+    void level_again(Instant at, AccountId id);
+    void mark_changed(Seat seat, AccountId id, Allocation& allocation);
+
+    // In leveller_weights.cpp.
+    ScenarioSeat& scenario_seat(Seat seat, Allocation& allocation) const;
+    void note_scenario_use(Seat seat, const Usage& usage, bool is_first, Allocation& allocation);
+    void weigh_want(Want& want, const Safety& safety, Allocation& allocation) const;
+    [[nodiscard]] int spare_weight(const Allocation& allocation) const;
+    void aim_weights(const Allocation& allocation);
+    void level_weights(Instant now, AccountId id, const Safety& safety, Allocation& allocation);
+
+    // In leveller_advice.cpp.
+    void advise_plainly(AccountId id, const Safety& safety, Allocation& allocation);
+    void advise_sharply(Instant now, AccountId id, const Safety& safety, Allocation& allocation);
+    void set_watches(AccountId id, Allocation& allocation);
+
+    Office& office_;
+    Sessions& sessions_;
+    const Policies& policies_;
+    const model::Model& model_;
+    std::vector<Seat> seats_;     // The responsive ones.
+    std::size_t expected_ = 0;    // Gateways that have no seat yet, for which room is kept.
+    std::uint64_t roster_ = 0;    // It grows when those two change.
+    std::vector<double> visits_;  // By seat: how often an account has turned up there afresh.
+    std::vector<Share> blank_shares_;
+    std::vector<Share> shares_;  // As seats_, and then the expected.
+    std::vector<double> aims_;   // As seats_: parts of the whole weight.
+    std::vector<Gap> gaps_;
+    Agenda alarms_;
+};
+
+}  // namespace headroom::ledger

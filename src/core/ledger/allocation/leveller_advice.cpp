@@ -1,0 +1,113 @@
+// What the leveller tells gateways besides their budgets: when to block, and when to report.
+//
+// A gateway blocks only an order that loses more, in some probe, than it is advised that there is
+// room for. The plain advice leaves open orders out, and so seldom changes. A gateway that has
+// refused an order which can't fit is given a sharp figure between that order and the room that is
+// left. It then blocks such orders without asking, until the room passes that figure.
+#include "ledger/allocation/leveller.h"
+#include "ledger/tuning.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr Duration watch_for = 1s;
+// Once the room has outgrown the plain advice, the next is so much larger.
+constexpr double plain_lead = 1.25;
+// Sharp advice is wrong from a release until the next reaches the gateway. So it is given only to
+// an account that has had none for so many round trips.
+constexpr int quiet_round_trips = 20;
+
+// An order that can't deepen a deficit has room too.
+double with_deficit(double room, const Safety& safety) {
+    const Room& bound = safety.room;
+    const double most = room + std::max(0.0, -safety.least) + bound.doubt() - bound.drift();
+    return std::max(0.0, most) * (1 + float_error);
+}
+
+}  // namespace
+
+void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& allocation) {
+    Advice& advice = allocation.advice;
+    Probes room{};
+    bool outgrown = false;
+    bool shrunk = false;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        room[probe] = float_above(with_deficit(safety.room.by_run().probes[probe], safety));
+        if (!advice.plain) continue;
+        outgrown = outgrown || room[probe] > (*advice.plain)[probe];
+        shrunk = shrunk || room[probe] * 2 < (*advice.plain)[probe];
+    }
+    const bool is_quiet = allocation.flow.orders_per_s < 1;
+    if (advice.plain && !outgrown && !(shrunk && is_quiet)) return;
+    if (outgrown) {
+        const float lead = (plain_lead - 1) * std::ranges::min(room) +
+                           (is_quiet ? 0 : allocation.flow.large + std::ranges::max(room) / 8);
+        for (float& each : room) each += lead;
+    }
+    advice.plain = room;
+    for (Seat seat = 0; seat < allocation.seats.size(); ++seat) {
+        if (allocation.seats[seat].reported) mark_changed(seat, id, allocation);
+    }
+}
+
+void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
+                              Allocation& allocation) {
+    Advice& advice = allocation.advice;
+    if (!advice.watching && allocation.wants.all().empty()) return;
+    const Flow& flow = allocation.flow;
+    const double spare = safety.fit.capacity - allocation.used_of(safety.fit.claimed);
+    const bool was_watching = advice.watching;
+    const bool is_short = std::ranges::any_of(allocation.wants.all(), [&](const Want& want) {
+        return want.charge > spare * (1 + float_error);
+    });
+    if (is_short || (was_watching && spare < flow.size_at(3))) advice.watch_until = now + watch_for;
+    advice.watching = now < advice.watch_until &&
+                      now - advice.released_at > quiet_round_trips * sessions_.round_trip();
+    if (advice.watching && !was_watching) advice.exact_from = now + 2 * sessions_.round_trip();
+    if (advice.watching && now < advice.exact_from) level_again(advice.exact_from, id);
+
+    const double counted_twice = to_double(office_.books.account(id).counted_twice);
+    Probes left{};
+    bool holds = advice.watching;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double open = std::max(0.0, allocation.open[probe] - counted_twice);
+        const double room = safety.room.by_scenario()[model_.probes[probe]];
+        left[probe] =
+            float_above(with_deficit(room - open * (1 - tuning::overcharge_part), safety));
+        holds = holds && left[probe] <= advice.sharp[probe];
+    }
+    const Probes before = advice.sharp;
+    const Probes plain = advice.plain.value_or(left);
+    if (!holds) advice.sharp = plain;
+    for (const Want& want : allocation.wants.all()) {
+        if (!advice.watching || now < advice.exact_from) break;
+        for (std::size_t probe = 0; probe < probe_count; ++probe) {
+            if (want.losses[probe] <= left[probe] || want.losses[probe] > plain[probe]) continue;
+            if (want.losses[probe] <= advice.sharp[probe]) {
+                advice.sharp[probe] = (left[probe] + want.losses[probe]) / 2;
+            }
+            if (!allocation.seats[want.seat].knows_room) mark_changed(want.seat, id, allocation);
+            allocation.seats[want.seat].knows_room = true;
+        }
+    }
+    for (Seat seat = 0; seat < allocation.seats.size(); ++seat) {
+        SeatState& seated = allocation.seats[seat];
+        if (!seated.knows_room) continue;
+        if (advice.sharp != before) mark_changed(seat, id, allocation);
+        seated.knows_room = advice.sharp != plain;
+    }
+    set_watches(id, allocation);
+}
+
+// While any gateway blocks by the sharp advice, the ledger must hear of every release.
+void Leveller::set_watches(AccountId id, Allocation& allocation) {
+    for (const Seat seat : seats_) {
+        SeatState& seated = allocation.seats[seat];
+        const bool watched = allocation.advice.watching && (seated.watched || seated.used > 0);
+        if (seated.watched == watched) continue;
+        seated.watched = watched;
+        mark_changed(seat, id, allocation);
+    }
+}
+
+}  // namespace headroom::ledger

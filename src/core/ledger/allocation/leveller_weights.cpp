@@ -1,0 +1,167 @@
+// Who may use how much of an account's slack. Weight follows the orders, and a refused one first.
+#include <numeric>
+
+#include "ledger/allocation/leveller.h"
+
+namespace headroom::ledger {
+namespace {
+
+// With few gateways each gets a part for the sake of an order that strays there. With many, such a
+// sliver would fit nothing.
+constexpr double even_part = 0.2;
+constexpr double sliver_part = 1.0 / 128;
+// Weights are looked at this often, and moved unasked only if so much is in the wrong place.
+constexpr Duration weigh_interval = 100ms;
+constexpr double misplaced_part_max = 0.15;
+// Covers a small move in the price before a refused order comes again.
+constexpr double wanted_margin = 1.03;
+
+}  // namespace
+
+ScenarioSeat& Leveller::scenario_seat(Seat seat, Allocation& allocation) const {
+    if (seat >= allocation.scenario_seats.size()) {
+        allocation.scenario_seats.resize(sessions_.all().size());
+    }
+    return allocation.scenario_seats[seat];
+}
+
+// Weights are not saved. No update of an earlier session can reach a gateway any more, so its first
+// report says just what it holds.
+void Leveller::note_scenario_use(Seat seat, const Usage& usage, bool is_first,
+                                 Allocation& allocation) {
+    const bool is_blank = usage.weight_granted == 0 && usage.weight == 0 && usage.open == Probes{};
+    if (is_blank && seat >= allocation.scenario_seats.size()) return;
+    ScenarioSeat& counted = scenario_seat(seat, allocation);
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        allocation.open[probe] += static_cast<double>(usage.open[probe]) - counted.open[probe];
+    }
+    if (is_first) counted = {.granted = usage.weight_granted};
+    counted.open = usage.open;
+    const Weight weight = usage.weight + (counted.granted - usage.weight_granted);
+    if (weight < std::exchange(counted.weight, weight)) allocation.weighed_at = {};
+    if (usage.recalled != 0) counted.recalling = counted.keep != whole_weight;
+}
+
+void Leveller::on_new_slack(AccountId id, Allocation& allocation) {
+    for (Seat seat = 0; seat < allocation.scenario_seats.size(); ++seat) {
+        ScenarioSeat& counted = allocation.scenario_seats[seat];
+        counted.has_slack = false;
+        if (counted.weight != 0) mark_changed(seat, id, allocation);
+    }
+}
+
+// Finds the least weight that makes the order as cheap as any can, going by the probes.
+void Leveller::weigh_want(Want& want, const Safety& safety, Allocation& allocation) const {
+    want.charge = want.cost;
+    if (!safety.loan || safety.loan->lent().empty()) return;
+    const ScenarioSeat& counted = scenario_seat(want.seat, allocation);
+    if (want.weight < 0) want.weight = counted.has_slack ? part_of(counted.weight) : 0;
+    const double used = allocation.seats[want.seat].used;
+    const auto lent_in = [&](std::size_t probe) {
+        return safety.loan->lent()[model_.probes[probe]];
+    };
+    const auto need_in = [&](std::size_t probe) {
+        return want.losses[probe] * wanted_margin +
+               (counted.open == Probes{} ? 0 : counted.open[probe] - used);
+    };
+    const auto cost_at = [&](double weight) {
+        double cost = 0;
+        for (std::size_t probe = 0; probe < probe_count; ++probe) {
+            cost = std::max(cost, need_in(probe) - weight * lent_in(probe));
+        }
+        return cost;
+    };
+    const double least = cost_at(1);
+    const double saved = cost_at(want.weight) - least;
+    if (saved <= 0.1 * want.cost) return;
+    want.charge = std::clamp(want.cost - saved, least / wanted_margin, want.cost);
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        if (lent_in(probe) == 0) continue;
+        const double weight = std::min((need_in(probe) - least) / lent_in(probe), 1.0);
+        want.weight_wanted = std::max(want.weight_wanted, weight);
+    }
+}
+
+// A gateway that this leader has never heard from may hold all that the others don't.
+int Leveller::spare_weight(const Allocation& allocation) const {
+    int spare = whole_weight;
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        if (office_.books.holders()[seat].stage == Stage::vacant) continue;
+        if (seat >= allocation.seats.size() || !allocation.seats[seat].reported) return 0;
+        spare -= allocation.scenario_seats[seat].weight;
+    }
+    return spare;
+}
+
+void Leveller::aim_weights(const Allocation& allocation) {
+    const auto places = static_cast<double>(seats_.size() + expected_);
+    double orders = 0;
+    for (const Seat seat : seats_) orders += allocation.seats[seat].orders;
+    const double by_orders = (1 - even_part) * orders / (orders + 2);
+    const double even =
+        by_orders == 0 || even_part > sliver_part * places ? (1 - by_orders) / places : 0;
+    const double per_order = orders > 0 ? (1 - even * places) / orders : 0;
+    aims_.clear();
+    for (const Seat seat : seats_) {
+        const double aim = even + per_order * allocation.seats[seat].orders;
+        aims_.push_back(even > 0 || aim > sliver_part ? aim : 0);
+    }
+    const auto& wants = allocation.wants.all();
+    const auto want = std::ranges::max_element(wants, {}, &Want::weight_wanted);
+    if (want == wants.end()) return;
+    const auto found = std::ranges::lower_bound(seats_, want->seat);
+    if (found == seats_.end() || *found != want->seat) return;
+    double& wanting = aims_[found - seats_.begin()];
+    if (wanting >= want->weight_wanted) return;
+    const double scale = (1 - want->weight_wanted) / (1 - wanting);
+    for (double& aim : aims_) aim *= scale;
+    wanting = want->weight_wanted;
+}
+
+void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
+                             Allocation& allocation) {
+    if (!safety.loan || safety.loan->lent().empty() || seats_.empty()) return;
+    scenario_seat(sessions_.all().size() - 1, allocation);
+    const auto is_unmet = [&](const Want& want) {
+        return want.weight_wanted > part_of(allocation.scenario_seats[want.seat].weight + 1);
+    };
+    const auto& wants = allocation.wants.all();
+    const auto unmet = std::ranges::find_if(wants, is_unmet);
+    if (unmet == wants.end() && now - allocation.weighed_at < weigh_interval) return;
+    if (safety.fit.is_sure) allocation.weighed_at = now;
+
+    aim_weights(allocation);
+    gaps_.clear();
+    double lacking = 0;
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const Weight weight = allocation.scenario_seats[seats_[place]].weight;
+        const double gap = std::floor(aims_[place] * whole_weight) - weight;
+        const bool is_wanting = unmet != wants.end() && unmet->seat == seats_[place];
+        if (gap > 0 && (is_wanting || gap > 0.25 * weight))
+            gaps_.push_back({is_wanting, gap, place});
+        lacking += std::max(gap, 0.0);
+    }
+    std::ranges::sort(gaps_, std::greater<>());
+    int spare = safety.fit.is_sure ? spare_weight(allocation) : 0;
+    for (const Gap& gap : gaps_) {
+        const int added = std::min(static_cast<int>(gap.amount), spare);
+        if (added <= 0) break;
+        ScenarioSeat& counted = allocation.scenario_seats[seats_[gap.place]];
+        counted.granted += added;
+        counted.weight += added;
+        spare -= added;
+        lacking -= added;
+        mark_changed(seats_[gap.place], id, allocation);
+    }
+    if (lacking - spare <= (unmet != wants.end() ? 0 : misplaced_part_max * whole_weight)) return;
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        ScenarioSeat& counted = allocation.scenario_seats[seats_[place]];
+        const auto keep = static_cast<Weight>(aims_[place] * whole_weight);
+        if (counted.recalling || counted.weight <= keep + keep / 16) continue;
+        counted.keep = keep;
+        counted.recalling = true;
+        mark_changed(seats_[place], id, allocation);
+    }
+}
+
+}  // namespace headroom::ledger

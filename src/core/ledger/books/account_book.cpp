@@ -1,0 +1,126 @@
+#include "ledger/books/account_book.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace headroom::ledger {
+namespace {
+
+auto key_of(const Lot& lot) { return std::tuple(lot.seat, lot.instrument, lot.side); }
+
+}  // namespace
+
+// A run that gave the least limit may have meant any lower one, so no deposit can lift it.
+Money limit_of(const model::Outcome& outcome, Money transfers, Money cap) {
+    const Money least = Money{} - money_max;
+    if (outcome.limit <= least) return least;
+    const Money under_cap = cap == money_max ? money_max : cap - margin_of(outcome);
+    return std::max(least, std::min(outcome.limit + transfers, under_cap));
+}
+
+Price price_in(const records::RunCompleted& run, InstrumentId underlying) {
+    const auto found =
+        std::ranges::lower_bound(run.prices, underlying, {}, &records::RunPrice::underlying);
+    return found != run.prices.end() && found->underlying == underlying ? found->price : Price{};
+}
+
+void AccountBook::set_stake(Seat seat, const Stake& stake) {
+    if (seat >= stakes.size()) stakes.resize(seat + 1);
+    const Stake before = std::exchange(stakes[seat], stake);
+    claimed += (stake.claim() - before.claim()).micros;
+    in_transit += (stake.in_transit() - before.in_transit()).micros;
+    counted_twice += (stake.counted_twice() - before.counted_twice()).micros;
+}
+
+ClosingStake& AccountBook::closing_stake(const ClosingKey& key, Incarnation incarnation) {
+    for (ClosingStake& each : closings) {
+        if (each.key == key && each.incarnation == incarnation) return each;
+    }
+    return closings.emplace_back(ClosingStake{.key = key, .incarnation = incarnation});
+}
+
+std::vector<Position> AccountBook::positions() const {
+    std::vector<Position> held;
+    for (const Holding& each : holdings) {
+        if (each.quantity != 0) held.push_back({each.instrument, 0, each.quantity});
+    }
+    return held;
+}
+
+Quantity AccountBook::position_in(InstrumentId instrument) const {
+    const auto place = std::ranges::lower_bound(holdings, instrument, {}, &Holding::instrument);
+    return place != holdings.end() && place->instrument == instrument ? place->quantity : 0;
+}
+
+Holding& AccountBook::holding(InstrumentId instrument) {
+    const auto place = std::ranges::lower_bound(holdings, instrument, {}, &Holding::instrument);
+    if (place != holdings.end() && place->instrument == instrument) return *place;
+    return *holdings.insert(place, {.instrument = instrument});
+}
+
+void AccountBook::add_resting(const Lot& added) {
+    const auto place = std::ranges::lower_bound(resting, key_of(added), {}, key_of);
+    if (place == resting.end() || key_of(*place) != key_of(added)) {
+        resting.insert(place, added);
+        return;
+    }
+    place->quantity += added.quantity;
+    place->bids += added.bids;
+    place->bid_min = std::min(place->bid_min, added.bid_min);
+    place->bid_max = std::max(place->bid_max, added.bid_max);
+}
+
+// A fill is never at a higher bid than its order, so the bids that stay are never too low.
+void AccountBook::end_resting(const Lot& ended) {
+    const auto place = std::ranges::lower_bound(resting, key_of(ended), {}, key_of);
+    if (place == resting.end() || key_of(*place) != key_of(ended)) return;
+    if (place->quantity <= ended.quantity) {
+        resting.erase(place);
+        return;
+    }
+    place->quantity -= ended.quantity;
+    place->bids -= std::clamp(ended.bid_max, place->bid_min, place->bid_max) *
+                   static_cast<double>(ended.quantity);
+}
+
+void AccountBook::start_run() {
+    ++run_started;
+    snapshot_cash = cash;
+    transfers_since_snapshot = {};
+    proceeds_since_snapshot = 0;
+    for (Holding& each : holdings) each.in_snapshot = each.quantity;
+}
+
+void AccountBook::complete_run(const records::RunCompleted& run, const Reference& reference) {
+    run_completed = run.run;
+    run_wall_ns = run.snapshot_wall_ns;
+    run_cpu = run.cpu;
+    run_cash = snapshot_cash;
+    limit = run.limit;
+    outcome = run.outcome;
+    transfers_since_run = transfers_since_snapshot;
+    proceeds_since_run = proceeds_since_snapshot;
+    std::erase_if(holdings,
+                  [](const Holding& each) { return each.quantity == 0 && each.in_snapshot == 0; });
+    for (Holding& each : holdings) {
+        each.in_run = each.in_snapshot;
+        each.run_price = price_in(run, reference.contract(each.instrument).underlying);
+    }
+}
+
+void AccountBook::adopt(Seat seat, Incarnation incarnation) {
+    if (seat < stakes.size()) set_stake(seat, {});
+    std::erase_if(closings,
+                  [&](const ClosingStake& each) { return each.incarnation == incarnation; });
+    const auto listed =
+        std::equal_range(resting.begin(), resting.end(), Lot{.seat = seat},
+                         [](const Lot& a, const Lot& b) { return a.seat < b.seat; });
+    std::vector<Lot> lots(listed.first, listed.second);
+    resting.erase(listed.first, listed.second);
+    for (Lot& lot : lots) {
+        lot.seat = adopted_seat;
+        add_resting(lot);
+    }
+}
+
+}  // namespace headroom::ledger

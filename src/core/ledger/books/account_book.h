@@ -1,0 +1,118 @@
+// One account's part of a shard's journaled state.
+#pragma once
+
+#include "records/shard_records.h"
+
+namespace headroom::ledger {
+
+using records::Seat;
+
+// What one seat has of the account's room.
+struct Stake {
+    Total granted;
+    Total returned;
+    Money debt;  // How far its open orders were beyond its budget, less what it was granted since.
+    // The same fills at their tokens' charges: as the gateway has reported them, and as booked.
+    Total filled;
+    Total booked;
+
+    [[nodiscard]] Money budget() const { return granted - returned; }
+    // Fills that have left its budget, and not yet reached the books.
+    [[nodiscard]] Money in_transit() const { return std::clamp(filled - booked, {}, cash_max); }
+    [[nodiscard]] Money counted_twice() const { return std::clamp(booked - filled, {}, cash_max); }
+    [[nodiscard]] Money claim() const {
+        return std::clamp(budget() + debt, {}, cash_max) + in_transit();
+    }
+};
+
+// What one incarnation has of the right to close a position.
+struct ClosingStake {
+    ClosingKey key;
+    Incarnation incarnation{};
+    Quantity granted = 0;
+    Quantity returned = 0;
+};
+
+struct Holding {
+    InstrumentId instrument{};
+    std::uint32_t padding = 0;
+    Quantity quantity = 0;
+    Quantity in_snapshot = 0;  // What the run in progress sees,
+    Quantity in_run = 0;       // and what the latest completed one saw,
+    Price run_price;           // with its underlying at this price.
+};
+
+// The seat of orders whose gateway has been reclaimed.
+inline constexpr Seat adopted_seat = UINT32_MAX;
+
+// Open orders of a closed login, in one instrument and side. A bid is a buy's price, or a sale's
+// with its sign turned, so that a higher one always risks more.
+struct Lot {
+    Seat seat = adopted_seat;
+    InstrumentId instrument{};
+    Side side = Side::buy;
+    std::uint8_t padding[7]{};
+    Quantity quantity = 0;
+    double bids = 0;  // Summed over the lots.
+    double bid_min = 0;
+    double bid_max = 0;
+};
+
+enum class Halt : std::uint8_t { none, stop, stop_and_cancel };
+
+struct AccountBook {
+    Money limit;  // Of the latest completed run, after transfers and the cap.
+
+    std::vector<Stake> stakes;  // By seat. A missing one is empty.
+    WideMicros claimed = 0;     // These three are sums over the stakes.
+    WideMicros in_transit = 0;
+    WideMicros counted_twice = 0;
+    Slack slack_lent;
+    std::vector<ClosingStake> closings;
+    std::vector<Lot> resting;  // By seat, instrument and side, ascending.
+
+    std::uint8_t opened = 0;
+    Halt halt = Halt::none;
+    Money cash;  // Within cash_max. The Books keep any more.
+    Money cap = money_max;
+    Money transfers_since_snapshot;
+    Money transfers_since_run;
+    double proceeds_since_snapshot = 0;  // The cash from fills.
+    double proceeds_since_run = 0;
+    std::vector<Holding> holdings;  // By instrument, ascending.
+
+    std::uint64_t run_started = 0;
+    std::uint64_t run_completed = 0;
+    Money snapshot_cash;
+    Money run_cash;
+    std::int64_t run_wall_ns = 0;
+    Duration run_cpu{};
+    model::Outcome outcome;
+
+    [[nodiscard]] Stake stake_of(Seat seat) const {
+        return seat < stakes.size() ? stakes[seat] : Stake{};
+    }
+    void set_stake(Seat seat, const Stake& stake);
+    ClosingStake& closing_stake(const ClosingKey& key, Incarnation incarnation);
+
+    [[nodiscard]] std::vector<Position> positions() const;
+    [[nodiscard]] Quantity position_in(InstrumentId instrument) const;
+    Holding& holding(InstrumentId instrument);
+
+    void add_resting(const Lot& added);
+    void end_resting(const Lot& ended);
+
+    void start_run();
+    void complete_run(const records::RunCompleted& run, const Reference& reference);
+    // Keeps the seat's resting orders, and frees the rest.
+    void adopt(Seat seat, Incarnation incarnation);
+};
+
+inline Money margin_of(const model::Outcome& outcome) { return outcome.equity - outcome.limit; }
+
+// A cap bounds margin and exposure together, as if the account had no more equity than that.
+Money limit_of(const model::Outcome& outcome, Money transfers, Money cap);
+
+Price price_in(const records::RunCompleted& run, InstrumentId underlying);
+
+}  // namespace headroom::ledger

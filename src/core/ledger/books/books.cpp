@@ -1,0 +1,156 @@
+#include "ledger/books/books.h"
+
+#include "base/invariant.h"
+
+namespace headroom::ledger {
+namespace {
+
+// No fill costs more than a quarter of the type's range, so a sum that stops here can't overflow.
+constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
+
+}  // namespace
+
+Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
+    : shard_(shard),
+      shards_(settings.topology.shards),
+      reference_(std::move(founding)),
+      founding_(reference_.extent()) {
+    state_.cursors.resize(settings.topology.exchanges);
+    standing_.controls = settings.controls;
+    make_room_for_accounts();
+}
+
+void Books::make_room_for_accounts() {
+    state_.accounts.resize((reference_.accounts().size() + shards_ - 1 - shard_) / shards_);
+}
+
+AccountBook& Books::edit(AccountId id) {
+    INVARIANT(owns(id));
+    return state_.accounts[place_of(id)];
+}
+
+// Cutting a debt off at the bound would hand the account money when its positions are sold again.
+void Books::add_cash(AccountId id, WideMicros amount) {
+    Money& cash = edit(id).cash;
+    WideMicros total = cash.micros + amount;
+    if (const auto beyond = cash_beyond_.extract(id)) total += beyond.mapped();
+    total = std::clamp(total, -wide_micros_max, wide_micros_max);
+    cash.micros =
+        static_cast<std::int64_t>(std::clamp<WideMicros>(total, -cash_max.micros, cash_max.micros));
+    if (total != cash.micros) cash_beyond_[id] = total - cash.micros;
+}
+
+std::optional<Seat> Books::seat_of(Incarnation incarnation) const {
+    const auto found = seats_.find(incarnation);
+    if (found == seats_.end()) return std::nullopt;
+    return found->second;
+}
+
+bool Books::was_reclaimed(Incarnation incarnation) const {
+    const std::vector<Incarnation>& all = state_.reclaimed;
+    return incarnation != Incarnation{} &&
+           std::find(all.rbegin(), all.rend(), incarnation) != all.rend();
+}
+
+Account Books::opening_of(AccountId id) const {
+    Account account = reference_.account(id);
+    if (const auto found = unopened_.find(id); found != unopened_.end()) {
+        account.positions = found->second;
+    }
+    return account;
+}
+
+void Books::apply(const records::AccountOpened& record) {
+    AccountBook& book = edit(record.account);
+    INVARIANT(!book.opened);
+    book.opened = 1;
+    unopened_.erase(record.account);
+    add_cash(record.account, record.cash.micros);
+    for (const Position& position : record.positions) {
+        book.holding(position.instrument).quantity += position.quantity;
+    }
+}
+
+void Books::apply(const records::Joined& record) {
+    auto& holders = state_.holders;
+    auto place = std::find_if(holders.begin(), holders.end(),
+                              [](const Holder& holder) { return holder.stage == Stage::vacant; });
+    if (place == holders.end()) place = holders.emplace(place);
+    *place = {.incarnation = record.incarnation, .stage = Stage::live};
+    INVARIANT(
+        seats_.emplace(record.incarnation, static_cast<Seat>(place - holders.begin())).second);
+}
+
+// A debt is paid first.
+void Books::apply(const records::Granted& record) {
+    INVARIANT(record.amount > Money{});
+    AccountBook& book = edit(record.account);
+    Stake stake = book.stake_of(record.seat);
+    stake.granted += record.amount;
+    stake.debt = std::max(stake.debt - record.amount, Money{});
+    book.set_stake(record.seat, stake);
+}
+
+void Books::apply(const records::Reported& record) {
+    INVARIANT(record.debt >= Money{});
+    AccountBook& book = edit(record.account);
+    Stake stake = book.stake_of(record.seat);
+    stake.returned += record.returned;
+    stake.filled += record.filled;
+    stake.debt = record.debt;
+    book.set_stake(record.seat, stake);
+}
+
+void Books::apply(const records::SlackLent& record) {
+    edit(record.account).slack_lent = record.slack;
+}
+
+void Books::apply(const records::ClosingMoved& record) {
+    ClosingStake& stake = edit(record.key.account).closing_stake(record.key, record.incarnation);
+    stake.granted += record.granted;
+    stake.returned += record.returned;
+}
+
+void Books::apply(const records::RunStarted& record) {
+    AccountBook& book = edit(record.account);
+    book.start_run();
+    traces_.push_back(make_trace(TraceKind::run_started, record.account, book.run_started));
+}
+
+void Books::apply(const records::RunCompleted& record) {
+    AccountBook& book = edit(record.account);
+    INVARIANT(record.run == book.run_started);
+    book.complete_run(record, reference_);
+    if (record.cpu != Duration{}) ++state_.runs;
+
+    for (const records::RunPrice& each : record.prices) {
+        traces_.push_back(make_trace(TraceKind::run_price, record.account, record.run,
+                                     each.underlying, each.price.micros));
+    }
+    trace_limit(record.account, record.cpu);
+}
+
+void Books::apply(const records::LimitChanged& record) {
+    edit(record.account).limit = record.limit;
+    trace_limit(record.account, {});
+}
+
+void Books::trace_limit(AccountId id, Duration cpu) {
+    const AccountBook& book = account(id);
+    traces_.push_back(make_trace(TraceKind::run_completed, id, book.run_completed,
+                                 book.limit.micros, cpu.count(),
+                                 (book.run_cash + book.transfers_since_run).micros));
+}
+
+void Books::apply(const records::GivenUp& record) {
+    state_.holders[seats_.at(record.incarnation)].stage = Stage::given_up;
+}
+
+void Books::apply(const records::Sealed& record) {
+    Holder& holder = state_.holders[seats_.at(record.incarnation)];
+    INVARIANT(holder.stage == Stage::given_up);
+    holder.stage = Stage::sealed;
+    holder.saved_serial = record.saved_serial;
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,160 @@
+// A shard's journaled state. Every replica gets the same by applying the same records.
+//
+// It decides nothing: what to grant, when a run may complete and who is dead are the leader's
+// choices, and arrive here as records.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "ledger/books/account_book.h"
+#include "ledger/books/command_log.h"
+
+namespace headroom::ledger {
+
+enum class Stage : std::uint8_t { vacant, live, given_up, sealed };
+
+struct Holder {
+    Incarnation incarnation{};
+    std::uint64_t saved_serial = 0;
+    std::uint32_t logins_closed = 0;  // One bit for each exchange.
+    Stage stage = Stage::vacant;
+    std::uint8_t padding[3]{};
+};
+
+// How far an exchange's drop copy has been applied.
+struct DropCursor {
+    std::uint64_t position = 0;
+    std::uint64_t fills_through = 0;         // Every fill id up to here has been booked,
+    std::vector<std::uint64_t> fills_ahead;  // and so have these, ascending.
+
+    // False if the fill was booked before.
+    bool note_fill(std::uint64_t id);
+};
+
+// A fill whose account or instrument is not imported yet.
+struct HeldFill {
+    std::uint64_t exchange = 0;
+    DropEvent event;
+};
+
+// A fill of an incarnation that is forgotten is charged like one with no token, which is safe.
+inline constexpr std::size_t reclaimed_max = 1 << 16;
+
+// What operators have set, apart from what belongs to one account. It follows from the commands.
+struct Standing {
+    Controls controls;
+    bool controls_set = false;  // Until then they are those of the settings.
+    std::vector<InstrumentId> restricted;
+    Halt firm = Halt::none;
+    bool day_closed = false;
+    std::uint32_t day = 1;
+    std::map<std::string, Halt> desks;
+    std::map<std::uint32_t, Halt> gateways;
+};
+
+class Books {
+public:
+    Books(const Settings& settings, std::uint32_t shard, Reference founding);
+
+    // Adds the part of a checkpoint with this number, and says whether it was the last.
+    [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const;
+    // The books must be new.
+    Result<> restore(Bytes checkpoint);
+
+    void apply(const records::AccountOpened& record);
+    void apply(const records::Joined& record);
+    void apply(const records::Granted& record);
+    void apply(const records::Reported& record);
+    void apply(const records::SlackLent& record);
+    void apply(const records::ClosingMoved& record);
+    void apply(const records::Dropped& record);
+    void apply(const records::RunStarted& record);
+    void apply(const records::RunCompleted& record);
+    void apply(const records::LimitChanged& record);
+    void apply(const records::GivenUp& record);
+    void apply(const records::Sealed& record);
+    void apply(const Command& command);
+    void apply(const records::HeldFillsBooked& record);
+
+    // What the records applied since the last call have to tell a history, once they are saved.
+    std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
+
+    // The shard's accounts are numbered by their place in it.
+    [[nodiscard]] std::size_t size() const { return state_.accounts.size(); }
+    [[nodiscard]] std::size_t place_of(AccountId id) const { return raw(id) / shards_; }
+    [[nodiscard]] AccountId account_at(std::size_t place) const {
+        return static_cast<AccountId>(place * shards_ + shard_);
+    }
+    [[nodiscard]] bool owns(AccountId id) const {
+        return raw(id) % shards_ == shard_ && place_of(id) < size();
+    }
+    [[nodiscard]] const AccountBook& account(AccountId id) const {
+        return state_.accounts[place_of(id)];
+    }
+    // The strictest of the account's own halt, its desk's and the firm's.
+    [[nodiscard]] Halt halt_of(AccountId id) const;
+
+    [[nodiscard]] const std::vector<Holder>& holders() const { return state_.holders; }
+    [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
+    [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
+    [[nodiscard]] const DropCursor& cursor(std::uint32_t exchange) const {
+        return state_.cursors[exchange];
+    }
+    [[nodiscard]] bool can_book(const DropEvent& event) const;
+    // An import may yet make it bookable.
+    [[nodiscard]] bool can_hold(const DropEvent& event) const;
+    [[nodiscard]] const std::vector<HeldFill>& held_fills() const { return state_.held_fills; }
+    [[nodiscard]] const std::map<AccountId, std::uint32_t>& held_counts() const {
+        return held_counts_;
+    }
+
+    // Imported accounts have no positions there.
+    [[nodiscard]] const Reference& reference() const { return reference_; }
+    [[nodiscard]] Extent founding() const { return founding_; }
+    // With its opening positions, until it is opened.
+    [[nodiscard]] Account opening_of(AccountId id) const;
+    [[nodiscard]] const Standing& standing() const { return standing_; }
+    [[nodiscard]] const CommandLog& commands() const { return state_.commands; }
+    [[nodiscard]] std::uint64_t fills() const { return state_.fills; }
+    [[nodiscard]] std::uint64_t runs() const { return state_.runs; }
+
+private:
+    struct State {
+        std::vector<AccountBook> accounts;
+        std::vector<Holder> holders;         // By seat.
+        std::vector<Incarnation> reclaimed;  // The latest, oldest first.
+        std::vector<DropCursor> cursors;
+        std::vector<HeldFill> held_fills;
+        CommandLog commands;
+        std::uint64_t fills = 0;
+        std::uint64_t runs = 0;
+    };
+
+    // Each takes a checkpoint without its format byte, and is false if that is damaged.
+    bool restore_current(Bytes bytes);
+    bool restore_v1(Bytes bytes);
+
+    AccountBook& edit(AccountId id);
+    void add_cash(AccountId id, WideMicros amount);
+    void apply_standing(const Command& command);
+    void book(std::uint32_t exchange, const DropEvent& event);
+    void book_trade(std::uint32_t exchange, const DropEvent& event);
+    void close_login(std::uint32_t exchange, Incarnation incarnation);
+    void trace_limit(AccountId id, Duration cpu);
+    void make_room_for_accounts();
+
+    std::uint32_t shard_;
+    std::uint32_t shards_;
+    State state_;
+    std::map<AccountId, WideMicros> cash_beyond_;  // What some accounts have or owe past cash_max.
+    Reference reference_;
+    Extent founding_;
+    std::map<AccountId, std::vector<Position>> unopened_;  // Its own imported accounts.
+    std::map<AccountId, std::uint32_t> held_counts_;
+    Standing standing_;
+    boost::unordered_flat_map<Incarnation, Seat> seats_;
+    std::vector<Trace> traces_;
+};
+
+}  // namespace headroom::ledger

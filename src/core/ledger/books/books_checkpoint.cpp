@@ -1,0 +1,94 @@
+// The books as bytes: the format, the State, and then the rest, as an Appendix.
+#include "ledger/books/books.h"
+#include "records/v1/layout.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr std::uint8_t checkpoint_format = 2;
+constexpr std::size_t accounts_per_part = 32;
+
+template <class Key, class Value>
+using Pairs = std::vector<std::pair<Key, Value>>;
+
+template <class Key, class Value>
+Pairs<Key, Value> pairs_of(const std::map<Key, Value>& map) {
+    return {map.begin(), map.end()};
+}
+
+struct Appendix {
+    Pairs<AccountId, WideMicros> cash_beyond;
+    Additions additions;
+    Pairs<AccountId, std::vector<Position>> unopened;
+    std::vector<Controls> controls;  // One, if an operator has set them.
+    std::vector<InstrumentId> restricted;
+    Halt firm = Halt::none;
+    std::uint8_t day_closed = 0;
+    std::uint32_t day = 0;
+    Pairs<std::string, Halt> desks;
+    Pairs<std::uint32_t, Halt> gateways;
+};
+
+}  // namespace
+
+// The State's first field is the list of accounts.
+bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
+    if (part == 0) wire::put(out, std::pair{checkpoint_format, static_cast<std::uint32_t>(size())});
+    const std::size_t end = std::min(size(), (part + 1) * accounts_per_part);
+    for (std::size_t place = part * accounts_per_part; place < end; ++place) {
+        wire::put(out, state_.accounts[place]);
+    }
+    if (end < size()) return false;
+    boost::pfr::for_each_field(state_, [&](const auto& field, std::size_t number) {
+        if (number != 0) wire::put(out, field);
+    });
+    wire::put(out,
+              Appendix{.cash_beyond = pairs_of(cash_beyond_),
+                       .additions = reference_.since(founding_),
+                       .unopened = pairs_of(unopened_),
+                       .controls = std::vector(standing_.controls_set ? 1 : 0, standing_.controls),
+                       .restricted = standing_.restricted,
+                       .firm = standing_.firm,
+                       .day_closed = standing_.day_closed,
+                       .day = standing_.day,
+                       .desks = pairs_of(standing_.desks),
+                       .gateways = pairs_of(standing_.gateways)});
+    return true;
+}
+
+bool Books::restore_current(Bytes bytes) {
+    Appendix rest;
+    if (!wire::take(bytes, state_) || !wire::take(bytes, rest) || !bytes.empty()) return false;
+    cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
+    unopened_ = {rest.unopened.begin(), rest.unopened.end()};
+    standing_ = {.controls = rest.controls.empty() ? standing_.controls : rest.controls.front(),
+                 .controls_set = !rest.controls.empty(),
+                 .restricted = rest.restricted,
+                 .firm = rest.firm,
+                 .day_closed = rest.day_closed != 0,
+                 .day = rest.day,
+                 .desks = {rest.desks.begin(), rest.desks.end()},
+                 .gateways = {rest.gateways.begin(), rest.gateways.end()}};
+    return rest.additions.first == founding_ && reference_.add(rest.additions).has_value();
+}
+
+Result<> Books::restore(Bytes checkpoint) {
+    std::uint8_t format = 0;
+    if (!wire::take(checkpoint, format)) return {};
+    if (format != checkpoint_format && format != records::v1::format) {
+        return failure("a checkpoint has format {}, which this release can't read", format);
+    }
+    if (!(format == checkpoint_format ? restore_current(checkpoint) : restore_v1(checkpoint))) {
+        return failure("a checkpoint of shard {} is damaged, or is from other reference files",
+                       shard_);
+    }
+    for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
+        if (state_.holders[seat].stage != Stage::vacant) {
+            seats_[state_.holders[seat].incarnation] = seat;
+        }
+    }
+    for (const HeldFill& fill : state_.held_fills) ++held_counts_[fill.event.account];
+    return {};
+}
+
+}  // namespace headroom::ledger

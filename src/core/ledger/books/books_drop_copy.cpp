@@ -1,0 +1,131 @@
+// How the books take in what exchanges report: fills, and the orders of closed logins.
+#include "ledger/books/books.h"
+
+namespace headroom::ledger {
+namespace {
+
+// A long double holds all of Money's range exactly, so only a fractional multiplier is rounded.
+WideMicros cost_of(Quantity quantity, Price price, double multiplier) {
+    const long double micros = static_cast<long double>(quantity) * price.micros * multiplier;
+    if (std::abs(micros) <= cash_max.micros) return std::llround(micros);
+    return static_cast<WideMicros>(micros);
+}
+
+}  // namespace
+
+bool DropCursor::note_fill(std::uint64_t id) {
+    const auto place = std::lower_bound(fills_ahead.begin(), fills_ahead.end(), id);
+    if (id <= fills_through || (place != fills_ahead.end() && *place == id)) return false;
+    fills_ahead.insert(place, id);
+    auto next = fills_ahead.begin();
+    for (; next != fills_ahead.end() && *next == fills_through + 1; ++next) ++fills_through;
+    fills_ahead.erase(fills_ahead.begin(), next);
+    return true;
+}
+
+bool Books::can_book(const DropEvent& event) const {
+    return owns(event.account) && raw(event.instrument) < reference_.instruments().size() &&
+           event.quantity > 0 && event.token.unit_charge >= Money{};
+}
+
+bool Books::can_hold(const DropEvent& event) const {
+    return event.kind == DropKind::fill && raw(event.account) % shards_ == shard_ &&
+           event.quantity > 0;
+}
+
+void Books::apply(const records::Dropped& record) {
+    DropCursor& cursor = state_.cursors.at(record.exchange);
+    cursor.position += record.events.size();
+    for (const DropEvent& event : record.events) {
+        if (closes_login(event.kind)) {
+            close_login(record.exchange, event.token.incarnation);
+            continue;
+        }
+        if (event.kind == DropKind::fill && !cursor.note_fill(event.id)) continue;
+        if (event.kind != DropKind::unsaved && can_book(event)) {
+            book(record.exchange, event);
+        } else if (record.holds_fills != 0 && can_hold(event)) {
+            HeldFill& held = state_.held_fills.emplace_back(HeldFill{record.exchange, event});
+            held.event.token = {};
+            ++held_counts_[event.account];
+        }
+    }
+}
+
+void Books::apply(const records::HeldFillsBooked& record) {
+    auto charge = record.unit_charges.begin();
+    for (HeldFill& fill : std::exchange(state_.held_fills, {})) {
+        if (charge == record.unit_charges.end() || !can_book(fill.event)) {
+            state_.held_fills.push_back(fill);
+            continue;
+        }
+        fill.event.token.unit_charge = *charge++;
+        book(static_cast<std::uint32_t>(fill.exchange), fill.event);
+        if (--held_counts_.at(fill.event.account) == 0) held_counts_.erase(fill.event.account);
+    }
+}
+
+// Once an exchange has listed a login's orders, every later event there ends one of them.
+void Books::book(std::uint32_t exchange, const DropEvent& event) {
+    AccountBook& book = edit(event.account);
+    const Incarnation incarnation = event.token.incarnation;
+    const std::optional<Seat> seat = seat_of(incarnation);
+    const bool is_listed = seat ? (state_.holders[*seat].logins_closed >> exchange & 1) != 0
+                                : incarnation != Incarnation{};
+    if (event.kind == DropKind::resting && is_listed) return;  // It was in a sum.
+    const bool is_sum = event.kind == DropKind::resting_sum;
+    const auto bid_of = [&](Price price) { return sign_of(event.side) * to_double(price); };
+    const double low = bid_of(is_sum ? event.lowest_price() : event.price);
+    const double high = bid_of(is_sum ? event.highest_price() : event.price);
+    const Lot lot{.seat = seat.value_or(adopted_seat),
+                  .instrument = event.instrument,
+                  .side = event.side,
+                  .quantity = event.quantity,
+                  .bids = bid_of(event.price) * event.quantity,
+                  .bid_min = std::min(low, high),
+                  .bid_max = std::max(low, high)};
+    if (is_sum || event.kind == DropKind::resting) return book.add_resting(lot);
+    if (is_listed) book.end_resting(lot);
+    if (event.kind == DropKind::fill) book_trade(exchange, event);
+}
+
+void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
+    AccountBook& book = edit(event.account);
+    const Quantity quantity = signed_quantity(event.side, event.quantity);
+    book.holding(event.instrument).quantity += quantity;
+    const double multiplier = reference_.contract(event.instrument).multiplier;
+    const WideMicros cost = cost_of(quantity, event.price, multiplier);
+    add_cash(event.account, -cost);
+    book.proceeds_since_snapshot -= to_double(cost);
+    book.proceeds_since_run -= to_double(cost);
+    const Money charge = times(event.token.unit_charge, event.quantity).value_or(money_max);
+    if (const std::optional<Seat> seat = seat_of(event.token.incarnation)) {
+        Stake stake = book.stake_of(*seat);
+        stake.booked += charge;
+        book.set_stake(*seat, stake);
+    }
+    ++state_.fills;
+    const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};
+    traces_.push_back(make_trace(TraceKind::fill_saved, event.account, exchange, event.id,
+                                 book.run_started, own_charge.micros));
+}
+
+// Once every exchange has listed the incarnation's orders, all that it spent is known.
+void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
+    const std::optional<Seat> seat = seat_of(incarnation);
+    if (!seat) return;
+    Holder& holder = state_.holders[*seat];
+    holder.logins_closed |= 1U << exchange;
+    if (static_cast<std::size_t>(std::popcount(holder.logins_closed)) < state_.cursors.size()) {
+        return;
+    }
+    for (AccountBook& book : state_.accounts) book.adopt(*seat, incarnation);
+    holder = {};
+    seats_.erase(incarnation);
+    auto& reclaimed = state_.reclaimed;
+    reclaimed.push_back(incarnation);
+    if (reclaimed.size() > reclaimed_max) reclaimed.erase(reclaimed.begin());
+    traces_.push_back(make_trace(TraceKind::reclaimed, shard_, incarnation));
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,51 @@
+#include "ledger/books/command_log.h"
+
+#include <boost/crc.hpp>
+
+namespace headroom::ledger {
+
+// A person who repeats a command does so at another time, and may word it differently.
+std::uint64_t meaning_of(const Command& command) {
+    Buffer bytes{raw(command.kind), raw(command.scope), command.flag};
+    wire::put(bytes, command.target);
+    wire::put(bytes, command.desk);
+    wire::put(bytes, command.amount.micros);
+    boost::crc_optimal<64, 0x42f0e1eba9ea3693> crc;
+    crc.process_bytes(bytes.data(), bytes.size());
+    return crc.checksum();
+}
+
+void CommandLog::add(const Command& command) {
+    std::vector<Command>& kept = names_one_account(command) ? for_one : for_all;
+    kept.push_back(head_of(command, span.count++));
+    if (kept.size() > commands_kept_max) {
+        const std::uint64_t next = kept.front().number + 1;
+        span.all_from = std::max(span.all_from, next);
+        if (&kept == &for_all) span.shared_from = next;
+        kept.erase(kept.begin());
+    }
+    ids.push_back({command.id, meaning_of(command)});
+    if (ids.size() > command_ids_max) {
+        ids.erase(ids.begin());
+        ++span.ids_from;
+    }
+}
+
+std::optional<std::uint64_t> CommandLog::find(std::uint64_t id) const {
+    const auto recent = std::ranges::find(ids.rbegin(), ids.rend(), id, &Id::id);
+    if (recent != ids.rend()) return recent->meaning;
+    const auto kept = std::ranges::find(for_all, id, &Command::id);
+    return kept == for_all.end() ? std::nullopt : std::optional(meaning_of(*kept));
+}
+
+std::vector<Command> CommandLog::kept_from(std::uint64_t number) const {
+    const auto part_of = [&](const std::vector<Command>& kept) {
+        return std::span(std::ranges::lower_bound(kept, number, {}, &Command::number), kept.end());
+    };
+    std::vector<Command> merged;
+    std::ranges::merge(part_of(for_all), part_of(for_one), std::back_inserter(merged), {},
+                       &Command::number, &Command::number);
+    return merged;
+}
+
+}  // namespace headroom::ledger

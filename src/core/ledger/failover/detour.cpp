@@ -1,0 +1,21 @@
+#include "ledger/failover/detour.h"
+
+namespace headroom::ledger {
+
+void Detour::on_message(NodeId from, Frame frame) {
+    host_.dispatch<DetouredConfirm>(frame, [&](const DetouredConfirm& detoured) {
+        if (detoured.exchange >= exchanges_ || detoured.confirm.shard >= shards_max) {
+            return host_.reject_frame();
+        }
+        leaders_[detoured.confirm.shard] = from;
+        host_.send({Role::exchange, detoured.exchange}, detoured.confirm);
+        host_.send(from, DetourTaken{detoured.confirm.shard});
+    });
+    host_.dispatch<DropBatch>(frame, [&](DropBatch& batch) {
+        const auto leader = leaders_.find(batch.shard);
+        if (leader == leaders_.end()) return;
+        host_.send(leader->second, DetouredBatch{batch.shard, from.index, std::move(batch)});
+    });
+}
+
+}  // namespace headroom::ledger

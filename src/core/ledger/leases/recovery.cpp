@@ -1,0 +1,78 @@
+#include "ledger/leases/recovery.h"
+
+#include "records/codec.h"
+
+namespace headroom::ledger {
+namespace {
+constexpr Duration ask_again_after = 100ms;
+}
+
+bool Recovery::on_message(Instant now, NodeId from, Frame frame) {
+    return std::any_of(cases_.begin(), cases_.end(), [&](auto& each) {
+        return each.second.sealer && each.second.sealer->on_message(now, from, frame);
+    });
+}
+
+void Recovery::on_proven_dead(Incarnation incarnation) {
+    const auto seat = office_.books.seat_of(incarnation);
+    if (seat && office_.books.holders()[*seat].stage == Stage::live) {
+        give_up(*seat, "it has a successor");
+    }
+}
+
+void Recovery::give_up(Seat seat, std::string_view why) {
+    const Incarnation incarnation = office_.books.holders()[seat].incarnation;
+    office_.host.log(Severity::warning,
+                     fmt::format("shard {} gives up incarnation {:016x} of gateway {}: {}",
+                                 office_.shard, raw(incarnation), gateway_of(incarnation), why));
+    sessions_.end(seat);
+    office_.commit(records::GivenUp{incarnation});
+}
+
+void Recovery::on_tick(Instant now, bool can_judge) {
+    std::erase_if(cases_, [&](const auto& each) { return !office_.books.seat_of(each.first); });
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        const Holder& holder = office_.books.holders()[seat];
+        if (holder.stage == Stage::given_up || holder.stage == Stage::sealed) {
+            advance(now, holder);
+        } else if (holder.stage == Stage::live && can_judge &&
+                   now >= sessions_.all()[seat].lease_until) {
+            give_up(seat, "its lease has run out");
+        }
+    }
+}
+
+void Recovery::advance(Instant now, const Holder& holder) {
+    Case& open = cases_.try_emplace(holder.incarnation, Case{office_.appended()}).first->second;
+    if (!office_.is_saved(open.given_up_by)) return;
+    if (holder.stage == Stage::given_up) {
+        if (!open.sealer) {
+            open.sealer = journal::make_sealer(office_.host, office_.settings, holder.incarnation);
+        }
+        open.sealer->on_tick(now);
+        if (!open.sealer->done()) return;
+        // With no entry, or one that can't be read, the exchanges list all that they know.
+        const auto header = records::read_header(open.sealer->last_entry());
+        office_.commit(records::Sealed{holder.incarnation, header ? header->last_serial : 0});
+        open.sealer.reset();
+    }
+    if (now - open.asked_at < ask_again_after) return;
+    open.asked_at = now;
+    for (std::uint32_t exchange = 0; exchange < office_.settings.topology.exchanges; ++exchange) {
+        if ((holder.logins_closed >> exchange & 1) != 0) continue;
+        const CloseLogin close{.shard = office_.shard,
+                               .login = holder.incarnation,
+                               .saved_serial = holder.saved_serial};
+        office_.send({Role::exchange, exchange}, SumLogin{close});
+        office_.send({Role::exchange, exchange}, close);
+    }
+}
+
+HolderState Recovery::state_of(Instant now, Seat seat) const {
+    const Stage stage = office_.books.holders()[seat].stage;
+    if (stage == Stage::given_up) return HolderState::sealing;
+    if (stage == Stage::sealed) return HolderState::closing_logins;
+    return now < sessions_.all()[seat].lease_until ? HolderState::leased : HolderState::expired;
+}
+
+}  // namespace headroom::ledger

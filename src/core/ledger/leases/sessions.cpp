@@ -1,0 +1,164 @@
+#include "ledger/leases/sessions.h"
+
+namespace headroom::ledger {
+
+Sessions::Sessions(Office& office, Instant now)
+    : office_(office),
+      silence_max_(office.settings.lease_renewal * 5 / 2),
+      round_trip_(3 * office.settings.tick) {
+    for (const Holder& holder : office.books.holders()) {
+        Session& session = sessions_.emplace_back();
+        session.incarnation = holder.incarnation;
+        if (holder.stage != Stage::live) continue;
+        session.heard_at = now;
+        session.lease_until = now + office.settings.lease_term + office.settings.lease_margin;
+        invite({Role::gateway, gateway_of(holder.incarnation)}, holder.incarnation, 0);
+    }
+}
+
+bool Sessions::is_dead(Incarnation incarnation) const {
+    const auto seat = office_.books.seat_of(incarnation);
+    return seat ? office_.books.holders()[*seat].stage != Stage::live
+                : office_.books.was_reclaimed(incarnation);
+}
+
+void Sessions::invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session) {
+    office_.send(to, Invitation{.shard = office_.shard,
+                                .incarnation = incarnation,
+                                .epoch = office_.epoch,
+                                .broken_session = broken_session,
+                                .dead = is_dead(incarnation)});
+}
+
+void Sessions::on_probe(NodeId from, const LeaderProbe& probe) {
+    const auto seat = office_.books.seat_of(probe.incarnation);
+    const bool broken = seat && !sessions_[*seat].open;
+    invite(from, probe.incarnation, broken ? sessions_[*seat].number : 0);
+}
+
+Seat Sessions::seat_for(Instant now, Incarnation incarnation) {
+    if (const auto seat = office_.books.seat_of(incarnation)) return *seat;
+    office_.commit(records::Joined{incarnation});
+    const Seat seat = office_.books.seat_of(incarnation).value_or(0);
+    sessions_.resize(office_.books.holders().size());
+    sessions_[seat] = {.incarnation = incarnation, .joined_now = true, .heard_at = now};
+    return seat;
+}
+
+std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetReport& report) {
+    // The books forget reclaimed incarnations in the end, but each knows that it had a seat.
+    if (report.seated != 0 && !office_.books.seat_of(report.incarnation)) {
+        office_.send(from, Invitation{.shard = office_.shard,
+                                      .incarnation = report.incarnation,
+                                      .epoch = office_.epoch,
+                                      .broken_session = report.session,
+                                      .dead = 1});
+        return std::nullopt;
+    }
+    if (is_dead(report.incarnation) ||
+        (report.sequence != 0 && !office_.books.seat_of(report.incarnation))) {
+        invite(from, report.incarnation, report.session);
+        return std::nullopt;
+    }
+    const Seat seat = seat_for(now, report.incarnation);
+    Session& session = sessions_[seat];
+    if (report.session < session.number) return std::nullopt;
+    if (report.session > session.number && report.sequence == 0) {
+        session.gateway = from;
+        session.number = report.session;
+        session.open = session.owes_everything = true;
+        session.reports = session.updates = session.updates_left = 0;
+        session.renewed_request = {};
+        session.told = office_.books.founding();
+        session.unconfirmed.clear();
+    }
+    if (!session.open || report.session != session.number || report.sequence != session.reports) {
+        session.open = false;
+        invite(from, report.incarnation, report.session);
+        return std::nullopt;
+    }
+    ++session.reports;
+    session.heard_at = now;
+    confirm(now, session, report.applied);
+    if (report.lease_request != Instant{}) renew(now, session, report.lease_request);
+    return seat;
+}
+
+void Sessions::confirm(Instant now, Session& session, std::uint64_t applied) {
+    auto& unconfirmed = session.unconfirmed;
+    for (; !unconfirmed.empty() && unconfirmed.front().sequence < applied;
+         unconfirmed.pop_front()) {
+        const Session::Sent& sent = unconfirmed.front();
+        // Only such an update is confirmed at once, and so measures the round trip.
+        if (sent.is_awaited) round_trip_ += (now - sent.at - round_trip_) / 64;
+        session.confirmed_version = std::max(session.confirmed_version, sent.version);
+    }
+}
+
+// A gateway that we hear, but that doesn't hear us, would otherwise hold up recalls for ever.
+void Sessions::renew(Instant now, Session& session, Instant request) {
+    session.owes_answer = true;
+    if (is_deaf(now, session)) return;
+    session.lease_until = now + office_.settings.lease_term + office_.settings.lease_margin;
+    session.renewed_request = request;
+    office_.require_entry();
+}
+
+void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
+    update.shard = office_.shard;
+    update.incarnation = session.incarnation;
+    update.session = session.number;
+    update.sequence = session.updates++;
+    update.journal_index = office_.appended();
+    update.lease_renewed = std::exchange(session.renewed_request, Instant{});
+    if (update.lease_renewed != Instant{}) {
+        office_.trace(make_trace(TraceKind::lease_renewed, office_.shard, session.incarnation,
+                                 nanos(update.lease_renewed)));
+    }
+    office_.send(session.gateway, update);
+    session.unconfirmed.push_back(
+        {update.sequence, version_, update.confirm != 0, update.journal_index, now});
+    if (update.confirm != 0) session.awaited_updates = session.updates;
+    session.sent_at = now;
+    session.guarded = update.guarded;
+    session.owes_answer = session.owes_everything = false;
+}
+
+// A slow journal must not make every gateway look deaf.
+void Sessions::note_departures(Instant now, Session& session) const {
+    const std::uint64_t first = session.updates - session.unconfirmed.size();
+    std::uint64_t& next = session.updates_left;
+    for (next = std::max(next, first); next < session.updates; ++next) {
+        Session::Sent& sent = session.unconfirmed[next - first];
+        if (!office_.is_saved(sent.rests_on)) return;
+        sent.left_at = now;
+    }
+}
+
+void Sessions::on_tick(Instant now) {
+    confirmed_ = confirmed_by_connected_ = confirmed_by_all_ = version_;
+    for (Session& session : sessions_) {
+        const std::uint64_t applied = session.updates - session.unconfirmed.size();
+        if (session.open && !session.owes_everything && applied >= session.awaited_updates) {
+            session.confirmed_version = version_;
+        }
+        if (session.incarnation != Incarnation{}) {
+            confirmed_by_all_ = std::min(confirmed_by_all_, session.confirmed_version);
+        }
+        if (now >= session.lease_until) {
+            session.open = false;
+            continue;
+        }
+        note_departures(now, session);
+        confirmed_ = std::min(confirmed_, session.confirmed_version);
+        if (now - session.heard_at > silence_max_ || is_deaf(now, session)) continue;
+        confirmed_by_connected_ = std::min(confirmed_by_connected_, session.confirmed_version);
+    }
+}
+
+void Sessions::end(Seat seat) {
+    sessions_[seat].open = false;
+    sessions_[seat].lease_until = {};
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,103 @@
+// The leader's end of its sessions with gateways: order of messages, leases, and confirmations.
+//
+// All that gateways must agree on (stops, slack, rules) goes out in numbered versions. A
+// version is confirmed once every gateway has applied it or outlived its lease.
+#pragma once
+
+#include "ledger/office.h"
+
+namespace headroom::ledger {
+
+struct Session {
+    struct Sent {
+        std::uint64_t sequence = 0;
+        std::uint64_t version = 0;
+        bool is_awaited = false;
+        journal::Index rests_on = 0;
+        Instant at;
+        Instant left_at = Instant::max();  // It leaves only once what it rests on is saved.
+    };
+
+    Incarnation incarnation{};
+    NodeId gateway;
+    std::uint64_t number = 0;
+    bool joined_now = false;
+    bool open = false;
+    bool owes_everything = false;  // Its first update has not been sent.
+    bool owes_answer = false;
+    std::uint64_t reports = 0;
+    std::uint64_t updates = 0;
+    std::deque<Sent> unconfirmed;
+    std::uint64_t updates_left = 0;
+    std::uint64_t confirmed_version = 0;
+    std::uint64_t awaited_updates = 0;  // Once it has applied so many, no version is news to it.
+    Instant heard_at;
+    Instant sent_at;
+    FeedPlace guarded;  // What it was last told.
+    Instant lease_until;
+    Instant renewed_request;
+    std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
+    Extent told;                         // How much of the reference data its updates have carried.
+    std::vector<AccountId> changed_budgets;
+    std::vector<ClosingGrant> closings;
+};
+
+class Sessions {
+public:
+    // Every gateway is taken to have just renewed its lease with the last leader.
+    Sessions(Office& office, Instant now);
+
+    void on_probe(NodeId from, const LeaderProbe& probe);
+    // The seat, if the report is the next of a session. One with sequence zero starts a session,
+    // and may take a new seat.
+    std::optional<Seat> on_report(Instant now, NodeId from, const BudgetReport& report);
+    // Ends sessions whose lease has run out, and works out what is confirmed.
+    void on_tick(Instant now);
+    void end(Seat seat);
+
+    // Numbers the update and sends it.
+    void send(Instant now, Session& session, BudgetUpdate& update);
+    // What changes now goes out under next_version().
+    [[nodiscard]] std::uint64_t next_version() const { return version_ + 1; }
+    void publish_version() { ++version_; }
+    [[nodiscard]] std::uint64_t confirmed_version() const { return confirmed_; }
+    // The same without the gateways that are cut off. Their leases are no longer renewed, so they
+    // stop within a term.
+    [[nodiscard]] std::uint64_t confirmed_by_connected() const { return confirmed_by_connected_; }
+
+    // And with those whose lease has ended, but whose open orders are not known yet.
+    [[nodiscard]] std::uint64_t confirmed_by_all() const { return confirmed_by_all_; }
+    [[nodiscard]] Duration silence_max() const { return silence_max_; }
+
+    // It answers, so budget can be moved to and from it.
+    [[nodiscard]] bool is_responsive(Instant now, const Session& session) const {
+        return session.open && now - session.heard_at < silence_max_;
+    }
+    // It has left an update unconfirmed for so long that it seems not to hear us.
+    [[nodiscard]] bool is_deaf(Instant now, const Session& session) const {
+        return !session.unconfirmed.empty() &&
+               session.unconfirmed.front().left_at < now - silence_max_;
+    }
+    [[nodiscard]] Duration round_trip() const { return round_trip_; }
+    [[nodiscard]] std::vector<Session>& all() { return sessions_; }
+    [[nodiscard]] const std::vector<Session>& all() const { return sessions_; }
+
+private:
+    bool is_dead(Incarnation incarnation) const;
+    void invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session);
+    Seat seat_for(Instant now, Incarnation incarnation);
+    void confirm(Instant now, Session& session, std::uint64_t applied);
+    void note_departures(Instant now, Session& session) const;
+    void renew(Instant now, Session& session, Instant request);
+
+    Office& office_;
+    const Duration silence_max_;
+    std::vector<Session> sessions_;  // By seat.
+    std::uint64_t version_ = 0;
+    std::uint64_t confirmed_ = 0;
+    std::uint64_t confirmed_by_connected_ = 0;
+    std::uint64_t confirmed_by_all_ = 0;
+    Duration round_trip_;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,269 @@
+#include "ledger/limits/limits.h"
+
+#include "ledger/tuning.h"
+
+namespace headroom::ledger {
+
+using namespace tuning;
+
+double Limits::Case::left(SlackLoan::Capacity capacity) const {
+    return std::min(capacity.all - safety.room.drift(), to_double(money_max)) - claimed;
+}
+
+// An order that can't deepen the account's own deficit has room. A move that all scenarios share
+// changes nothing about that, but the drift can't tell which part is shared.
+double Limits::Case::left_where_lent(SlackLoan::Capacity capacity) const {
+    const Room& room = safety.room;
+    const double drift = own_deficit() > 0 ? std::max(room.drift(), room.doubt()) : room.drift();
+    return capacity.where_lent + own_deficit() - drift - claimed;
+}
+
+double Limits::Case::spare() const {
+    return safety.least - safety.room.drift() - allocation.used_of(claimed);
+}
+
+void Limits::begin_round() { holdings_left_ = holdings_valued_per_call; }
+
+void Limits::on_run(records::RunCompleted run, Safety& safety) {
+    safety.pending_run = std::move(run);
+}
+
+void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
+    const Books& books = office_.books;
+    const double charge = to_double(event.token.unit_charge) * event.quantity;
+    if (!books.account(event.account).resting.empty()) safety.room.add_doubt(charge);
+    if (event.kind != DropKind::fill) return;
+    safety.needs_valuing = safety.needs_valuing || safety.room.is_cut();
+    if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
+    safety.needs_summing = true;
+    if (!books.seat_of(event.token.incarnation)) {
+        if (event.token.incarnation == Incarnation{}) safety.reckoned_at = now;
+        return;
+    }
+    if (now >= safety.just_booked_until) {
+        safety.just_booked = 0;
+        safety.just_booked_until = now + fill_report_round_trips * sessions_.round_trip();
+    }
+    safety.just_booked += charge;
+}
+
+void Limits::on_usage(const Usage& usage, Safety& safety) const {
+    if (usage.risen > 0) safety.risen_in_transit += usage.risen;
+    if (office_.books.account(usage.account).in_transit == 0) safety.risen_in_transit = 0;
+}
+
+bool Limits::is_waiting(Instant now, const Safety& safety) {
+    const bool is_unsure = !safety.fit.is_open && safety.terms.stop == Reason::none;
+    const bool may_cancel = safety.deficit_since != Instant{} && now - safety.deficit_since < 50ms;
+    return safety.step == Step::frozen || is_unsure || may_cancel ||
+           (safety.loan && !safety.loan->is_confirmed());
+}
+
+double Limits::claimed_of(const AccountBook& book, const Safety& safety) const {
+    const double risen = book.in_transit == 0 ? 0 : safety.risen_in_transit;
+    return to_double(book.claimed) + risen + blind_spots_.of(book).rise;
+}
+
+void Limits::look(Case& each) const {
+    Safety& safety = each.safety;
+    if (std::exchange(safety.looked_at_odometer, marks_.odometer()) == marks_.odometer()) {
+        if (safety.slide_max == 0) return;
+    }
+    const double before = safety.room.drift();
+    safety.room.look(marks_);
+    const double elapsed_s = seconds_in(each.now - std::exchange(safety.looked_at, each.now));
+    const double slides = elapsed_s / seconds_in(slide_time);
+    safety.slide =
+        safety.slide / (1 + slides) + (safety.room.drift() - before) / std::max(1.0, slides);
+    safety.slide_max /= 1 + elapsed_s / seconds_in(cushion_memory);
+    safety.slide_max = std::max(safety.slide, safety.slide_max > 1e-3 ? safety.slide_max : 0);
+}
+
+void Limits::value(Case& each) {
+    Safety& safety = each.safety;
+    const auto& pending = safety.pending_run;
+    safety.room.value({office_.books.reference(), each.book, pending ? &*pending : nullptr,
+                       office_.settings.price_threshold},
+                      marks_);
+    holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
+    safety.valued_at = each.now;
+    safety.valued_least = model::least(safety.room.by_scenario());
+    safety.needs_valuing = false;
+    safety.needs_summing = true;
+}
+
+bool Limits::is_worth_valuing(const Case& each) const {
+    const Safety& safety = each.safety;
+    const Room& room = safety.room;
+    if ((room.doubt() == 0 && !room.has_new_fills()) || holdings_left_ <= 0) return false;
+    const double left = each.left(safety.capacities.now) + each.excused;
+    const bool would_stop = safety.terms.stop == Reason::none
+                                ? left < 0
+                                : each.left_where_lent(safety.capacities.now) < 0;
+    if (would_stop) return true;
+    const Duration age = each.now - safety.valued_at;
+    if (age < valuation_rest_per_holding * room.holdings()) return false;
+    return age > valuation_age_max || (left < 0 && room.has_new_fills()) ||
+           room.doubt() > doubt_part_max * std::abs(each.spare());
+}
+
+void Limits::sum_up(Case& each) const {
+    Safety& safety = each.safety;
+    if (!std::exchange(safety.needs_summing, false)) return;
+    const model::Losses& room = safety.room.by_scenario();
+    safety.least = model::least(room);
+    const SlackLoan::Capacity plain{safety.least, HUGE_VAL};
+    safety.capacities = safety.loan
+                            ? safety.loan->capacities(room, each.book.slack_lent, safety.lagging)
+                            : SlackLoan::Capacities{plain, plain};
+}
+
+void Limits::review(Instant now, AccountId id, AccountState& state) {
+    const AccountBook& book = office_.books.account(id);
+    Safety& safety = state.safety;
+    if (book.run_completed == 0 && !safety.pending_run) return;
+    Case each{now, id, book, safety, state.allocation, claimed_of(book, safety)};
+    if (now < safety.just_booked_until) {
+        each.excused = std::min(safety.just_booked, to_double(book.counted_twice));
+    }
+    if (safety.stop_version == 0) safety.reckoned_at = now;
+    look(each);
+    if (safety.needs_valuing) value(each);
+    follow_loan(each);
+    sum_up(each);
+    if ((safety.least < 0 && safety.room.has_new_fills()) || is_worth_valuing(each)) {
+        value(each);
+        sum_up(each);
+    }
+    settle_limit(each);
+    if (safety.step == Step::in_force) lend(each);
+    watch_deficit(each);
+    set_stop(each);
+    set_fit(each);
+}
+
+// The room already rests on the new limit, and nothing is granted from it until the books do.
+void Limits::settle_limit(Case& each) {
+    const AccountBook& book = each.book;
+    Safety& safety = each.safety;
+    auto& run = safety.pending_run;
+    const Money limit = run ? limit_of(run->outcome, book.transfers_since_snapshot, book.cap)
+                            : limit_of(book.outcome, book.transfers_since_run, book.cap);
+    if (!run && limit == book.limit) {
+        safety.step = Step::in_force;
+        return;
+    }
+    const bool holds_nothing = book.claimed == 0 && book.slack_lent.empty();
+    const bool fits =
+        holds_nothing || (!run && limit > book.limit) || each.left(safety.capacities.sure) >= 0;
+    const bool is_shut = safety.terms.stop != Reason::none && safety.terms.reduces == 0;
+    if (!fits && !(is_shut && safety.stop_version != 0 &&
+                   safety.stop_version <= sessions_.confirmed_version())) {
+        safety.step = Step::frozen;
+        return;
+    }
+    if (run) {
+        run->limit = limit;
+        office_.commit(*std::exchange(run, std::nullopt));
+    } else {
+        office_.commit(records::LimitChanged{.account = each.id, .limit = limit});
+    }
+    safety.step = Step::in_force;
+    safety.reckoned_at = each.now;
+}
+
+// A stop comes only once the claims are beyond the room on the kindest view, since a new loan and a
+// gateway's report of a fill are as quick as a stop would be. It ends only on the strictest.
+Terms Limits::stop_of(const Case& each) const {
+    const Safety& safety = each.safety;
+    const Terms& before = safety.terms;
+    if (office_.books.halt_of(each.id) != Halt::none) return {.stop = Reason::kill_switch};
+    // Nothing tells how much room a fill in an unknown instrument takes.
+    if (safety.step == Step::frozen || office_.books.held_counts().contains(each.id)) {
+        return {.stop = Reason::recalled};
+    }
+
+    const auto& [now, sure] = safety.capacities;
+    const bool was_open = before.stop == Reason::none;
+    if (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0) {
+        return {.stop = Reason::none};
+    }
+    const bool reduces = was_open || before.reduces != 0
+                             ? each.left_where_lent(now) + each.excused >= 0
+                             : each.left_where_lent(sure) >= 0;
+    const bool moved = safety.room.largest_move() > 0 || safety.room.drift() > 0;
+    Terms terms{.stop = moved ? Reason::price_move : Reason::recalled, .reduces = reduces};
+    if (const auto full = full_scenario(each)) {
+        terms.stop = safety.deficit_since != Instant{} ? Reason::deficit : Reason::no_headroom;
+        terms.full_in = *full;
+    }
+    return terms;
+}
+
+void Limits::set_stop(Case& each) {
+    Safety& safety = each.safety;
+    Terms terms = stop_of(each);
+    terms.reach = safety.terms.reach;
+    if (terms == safety.terms && safety.stop_version != 0) return;
+    safety.terms = terms;
+    safety.stop_version = sessions_.next_version();
+    safety.terms_changed = has_new_stops = true;
+}
+
+void Limits::set_fit(Case& each) const {
+    Safety& safety = each.safety;
+    Fit& fit = safety.fit;
+    const SlackLoan::Capacity sure = safety.capacities.sure;
+    const bool is_stopped = safety.terms.stop != Reason::none;
+    fit.claimed = each.claimed;
+    fit.capacity = each.left(sure) + each.claimed;
+    fit.is_open = !is_stopped && each.left(sure) >= 0;
+    fit.is_sure = fit.is_open ||
+                  (is_stopped && safety.step == Step::in_force && each.left_where_lent(sure) >= 0);
+
+    // An old loan that is about to be confirmed away is no reason for a recall.
+    const double used = each.allocation.used_of(each.claimed);
+    const double spare = std::max(0.0, each.left(safety.capacities.now) + each.claimed - used);
+    const double large = each.allocation.flow.large;
+    const double ample =
+        large > 0 ? ample_orders * large * office_.settings.topology.gateways : spare;
+    fit.cushion = std::min(cushion_slides * safety.slide_max, cushion_part_max * spare);
+    fit.ceiling = used + std::min(spare - fit.cushion, std::max(ample, ample_part_min * spare));
+    if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
+}
+
+// Any order that gateways have approved may be in the worst mover, so their claims stretch too.
+double Limits::set_reach(Instant now, AccountId id, Safety& safety) {
+    const AccountBook& book = office_.books.account(id);
+    if (safety.stop_version == 0) return -1;
+    const Allocation none;
+    const Case each{now, id, book, safety, none, claimed_of(book, safety)};
+    const bool is_open = safety.terms.stop == Reason::none;
+    const double lent = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
+    const bool trades = is_open || (safety.terms.reduces != 0 && lent > 0);
+    const double left = !trades   ? 0
+                        : is_open ? each.left(safety.capacities.now)
+                                  : each.left_where_lent(safety.capacities.now);
+    const double gross = growth_between_looks * (safety.room.gross() + blind_spots_.of(book).held);
+    const double at_stake = gross + each.claimed + (is_open ? 0 : lent) + 1e-9;
+    const double reach = std::max(0.0, left - safety.room.let_pass()) / at_stake;
+
+    float& told = safety.terms.reach;
+    const float fitting =
+        std::exp2(std::floor(std::log2(std::min<float>(reach / reach_spare, reach_max))));
+    const float next = fitting >= reach_min ? fitting : 0;
+    const bool may_grow =
+        next > told && (now - safety.reach_set_at > reach_rest || safety.terms_changed);
+    if (trades && (may_grow || told * std::sqrt(reach_spare) > reach)) {
+        safety.terms_changed = std::exchange(told, next) != next || safety.terms_changed;
+        safety.reach_set_at = now;
+    }
+    if (std::exchange(safety.terms_changed, false)) {
+        changed_terms.push_back({.account = id, .terms = safety.terms});
+    }
+    if (!trades) return marks_.odometer() + stretch_between_looks_stopped;
+    const double unlooked = std::max(0.0, reach - told) * at_stake / (gross + 1e-9);
+    return marks_.odometer() + std::min(unlooked, stretch_between_looks_max);
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,92 @@
+// Keeps each account's limit, slack and terms in step with its runs, fills, operators and prices.
+//
+// In every scenario in which a gateway could approve an order, this must hold:
+//
+//   budgets and debts + fills on their way + slack that is lent  <=  room
+//
+// Nothing is granted, and no stop is lifted, unless it is sure to. A fill can't break it, since its
+// gateway gives up at least what it costs. Prices can, and the account is then stopped at once. A
+// new limit goes into the books only when it holds, or when every gateway is frozen.
+#pragma once
+
+#include "ledger/account_state.h"
+#include "ledger/prices/blind_spots.h"
+
+namespace headroom::ledger {
+
+class Limits {
+public:
+    Limits(Office& office, const Sessions& sessions, Marks& marks, const BlindSpots& blind_spots)
+        : office_(office), sessions_(sessions), marks_(marks), blind_spots_(blind_spots) {}
+
+    // Valuations that nothing depends on stop once a round has done its share.
+    void begin_round();
+
+    static void on_run(records::RunCompleted run, Safety& safety);
+    // The account's cash, cap or adopted orders have changed in some way other than a fill.
+    static void on_book_changed(Safety& safety) { safety.needs_valuing = true; }
+    void on_booked(Instant now, const DropEvent& event, Safety& safety);
+    void on_usage(const Usage& usage, Safety& safety) const;
+
+    void review(Instant now, AccountId id, AccountState& state);
+    // Call it after a review and the grants that followed. Returns the reading of the odometer past
+    // which the account needs another.
+    double set_reach(Instant now, AccountId id, Safety& safety);
+
+    // Whether the account needs another review soon, even if nothing is reported.
+    [[nodiscard]] static bool is_waiting(Instant now, const Safety& safety);
+
+    // These grow until the caller clears them.
+    std::vector<AccountTerms> changed_terms;
+    std::vector<AccountCancel> cancels;
+    bool has_new_stops = false;
+    bool has_new_slack = false;  // For the account that was reviewed last.
+
+private:
+    // One account under review.
+    struct Case {
+        Instant now;
+        AccountId id{};
+        const AccountBook& book;
+        Safety& safety;
+        const Allocation& allocation;
+        double claimed = 0;
+        double excused = 0;  // The part of that which is about to be reported as counted twice.
+
+        [[nodiscard]] double own_deficit() const { return std::max(0.0, -safety.least); }
+        // What is left beside these claims: in every scenario, and where slack is lent.
+        [[nodiscard]] double left(SlackLoan::Capacity capacity) const;
+        [[nodiscard]] double left_where_lent(SlackLoan::Capacity capacity) const;
+        [[nodiscard]] double spare() const;
+    };
+
+    [[nodiscard]] double claimed_of(const AccountBook& book, const Safety& safety) const;
+    void look(Case& each) const;
+    void value(Case& each);
+    [[nodiscard]] bool is_worth_valuing(const Case& each) const;
+    void sum_up(Case& each) const;
+    void settle_limit(Case& each);
+    void set_stop(Case& each);
+    [[nodiscard]] Terms stop_of(const Case& each) const;
+    void set_fit(Case& each) const;
+
+    // In limits_slack.cpp.
+    void follow_loan(Case& each);
+    void lend(Case& each);
+    [[nodiscard]] bool needs_slack(const Case& each, double within_orders) const;
+    [[nodiscard]] bool is_worth_lending(const Case& each) const;
+    [[nodiscard]] double lagging_weight(const Case& each) const;
+    void book_loan(const Case& each);
+
+    // In limits_deficit.cpp.
+    void watch_deficit(Case& each);
+    [[nodiscard]] std::optional<std::uint8_t> full_scenario(const Case& each) const;
+
+    Office& office_;
+    const Sessions& sessions_;
+    Marks& marks_;
+    const BlindSpots& blind_spots_;
+    std::ptrdiff_t holdings_left_ = 0;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,76 @@
+// When an account is known to be full, or in deficit.
+//
+// Gateways' maxima add up to more than the account really uses, so they can stop it but prove
+// nothing. The proof is in the probes, where their uses add up exactly.
+#include "ledger/limits/limits.h"
+#include "ledger/tuning.h"
+
+namespace headroom::ledger {
+
+using namespace tuning;
+
+std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
+    const Safety& safety = each.safety;
+    const model::Losses& room = safety.room.by_scenario();
+    const double doubt = safety.room.doubt() - safety.room.drift();
+    const bool in_deficit = safety.deficit_since != Instant{};
+    std::optional<std::uint8_t> fullest;
+    double least = in_deficit ? HUGE_VAL : 0;
+    const auto consider = [&](std::uint8_t scenario, double open) {
+        const double left = room[scenario] + doubt - open;
+        // A tie goes to the scenario that gateways have been told of.
+        const double edge = scenario == safety.terms.full_in ? 0.01 * std::abs(left) + 1e-6 : 0;
+        if (left - edge >= least) return;
+        least = left - edge;
+        fullest = scenario;
+    };
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double open = each.allocation.open[probe] - to_double(each.book.counted_twice);
+        consider(marks_.model.probes[probe], std::max(0.0, open) * (1 - overcharge_part));
+    }
+    if (safety.least < 0) {
+        consider(safety.terms.full_in, 0);
+        consider(static_cast<std::uint8_t>(std::ranges::min_element(room) - room.begin()), 0);
+    }
+    return least < 0 || in_deficit ? fullest : std::nullopt;
+}
+
+// Prices alone only stop an account. It takes a run, an operator or a bust to find a deficit.
+void Limits::watch_deficit(Case& each) {
+    Safety& safety = each.safety;
+    if (safety.step == Step::frozen) return;
+    const Instant now = each.now;
+    const Room::ByRun& by_run = safety.room.by_run();
+    double excess = std::min(-by_run.least, -safety.least);
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double open = each.allocation.open[probe] - to_double(each.book.counted_twice);
+        excess = std::max(excess, std::max(0.0, open) - by_run.probes[probe]);
+    }
+    if (excess <= 0 || each.left(safety.capacities.sure) >= 0) {
+        safety.deficit_since = {};
+        return;
+    }
+    const Account& account = office_.books.reference().account(each.id);
+    if (safety.deficit_since == Instant{}) {
+        if (now - safety.reckoned_at > office_.settings.lease_term / 2) return;
+        safety.deficit_since = now;
+        if (now - std::exchange(safety.alerted_at, now) > 1s) {
+            office_.host.log(Severity::alert, fmt::format("account {} is in deficit by {:.2f}",
+                                                          account.name, excess));
+        }
+    }
+    // Orders that don't deepen it, such as those that close a position, are left alone.
+    const double deepened = excess + std::min(0.0, by_run.least_without_adopted);
+    const bool is_doubtful = safety.room.largest_move() > doubtful_move;
+    const Duration wait =
+        is_doubtful ? doubtful_deficit_wait : deficit_round_trips * sessions_.round_trip();
+    if (!account.cancel_on_deficit || deepened < 1e-3 || now - safety.deficit_since < wait ||
+        now - safety.cancelled_at < cancel_again_after) {
+        return;
+    }
+    safety.cancelled_at = now;
+    cancels.push_back(
+        {.account = each.id, .charge = std::min(money_above(deepened), money_max - Money{1})});
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,125 @@
+// When slack is lent, and how much.
+#include "ledger/limits/limits.h"
+#include "ledger/tuning.h"
+
+namespace headroom::ledger {
+
+using namespace tuning;
+
+static bool was_refused(Instant now, const Allocation& allocation) {
+    return allocation.refused_at != Instant{} && now - allocation.refused_at < slack_after_refusal;
+}
+
+// A gateway that this leader has never heard from may hold all the weight that the others don't.
+double Limits::lagging_weight(const Case& each) const {
+    const std::uint64_t settled = each.safety.loan->settled_version();
+    if (settled <= sessions_.confirmed_by_all()) return 0;
+    const Allocation& allocation = each.allocation;
+    double lagging = 0;
+    double known = 0;
+    bool any_unknown = false;
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        if (office_.books.holders()[seat].stage == Stage::vacant) continue;
+        any_unknown =
+            any_unknown || seat >= allocation.seats.size() || !allocation.seats[seat].reported;
+        if (seat >= allocation.scenario_seats.size()) continue;
+        const double weight = part_of(allocation.scenario_seats[seat].weight);
+        known += weight;
+        if (sessions_.all()[seat].confirmed_version < settled) lagging += weight;
+    }
+    return std::min(1.0, lagging + (any_unknown ? 1 - known : 0));
+}
+
+void Limits::book_loan(const Case& each) {
+    const Slack slack = each.safety.loan->to_book(each.book.slack_lent, each.safety.lagging == 0);
+    if (slack != each.book.slack_lent) office_.commit(records::SlackLent{each.id, slack});
+}
+
+void Limits::follow_loan(Case& each) {
+    Safety& safety = each.safety;
+    if (!safety.loan) {
+        if (each.book.slack_lent.empty()) return;
+        safety.loan = std::make_unique<SlackLoan>(each.book.slack_lent);
+        safety.needs_summing = true;
+    }
+    const bool confirmed = safety.loan->confirm(sessions_.confirmed_by_connected());
+    if (!confirmed && safety.lagging == 0) return;
+    const double lagging = lagging_weight(each);
+    if (std::exchange(safety.lagging, lagging) == lagging && !confirmed) return;
+    book_loan(each);
+    safety.needs_summing = true;
+}
+
+bool Limits::needs_slack(const Case& each, double within_orders) const {
+    const Allocation& allocation = each.allocation;
+    const std::size_t stakes = office_.books.size() * office_.settings.topology.gateways;
+    return stakes <= slack_blind_stakes_max || was_refused(each.now, allocation) ||
+           (allocation.flow.orders_per_s > 0.1 &&
+            each.spare() < within_orders * allocation.flow.large);
+}
+
+bool Limits::is_worth_lending(const Case& each) const {
+    if (!needs_slack(each, slack_within_orders)) return false;
+    const model::Losses& room = each.safety.room.by_scenario();
+    const double slack = model::most_of([&](std::size_t s) { return room[s]; }) - each.safety.least;
+    return slack > 1e-3 &&
+           (was_refused(each.now, each.allocation) || slack > slack_part_min * each.spare());
+}
+
+void Limits::lend(Case& each) {
+    Safety& safety = each.safety;
+    const Room& room = safety.room;
+    const SlackLoan::Capacity capacity = safety.capacities.now;
+    const Duration age = each.now - safety.lent_at;
+    const double unlent = safety.least - room.drift() - each.claimed;
+
+    // The loan is in the way if it takes much of the money's room, or no longer fits by itself.
+    const double taken = safety.least - capacity.all;
+    const bool in_the_way =
+        taken > std::max(each.spare() / 16, 0.0) || (unlent >= 0 && each.left(capacity) < 0);
+    const bool must =
+        safety.loan && (unlent >= 0 ? in_the_way : each.left_where_lent(capacity) < 0);
+    const bool is_asked = !each.allocation.wants.all().empty();
+    if (!must && age < (is_asked ? sessions_.round_trip() : slack_rest)) return;
+    if (!must && ((safety.loan && !safety.loan->is_confirmed()) || !is_worth_lending(each))) return;
+
+    double kept = std::max(safety.slack_kept, slack_kept_min);
+    if (must && age < slack_rest) kept = std::min(4 * kept, slack_kept_max);
+    if (age > slack_calm) kept = std::max(kept / 4, slack_kept_min);
+
+    const double drift =
+        each.own_deficit() > 0 ? std::max(room.drift(), room.doubt()) : room.drift();
+    const double level = std::max(safety.least, each.claimed + drift - each.own_deficit());
+    const model::Losses& by_scenario = room.by_scenario();
+    if (!must && safety.loan) {
+        const Slack& lent = safety.loan->lent();
+        const double gain = model::most_of(
+            [&](std::size_t s) { return (by_scenario[s] - level) * (1 - 1.5 * kept) - lent[s]; });
+        const double lent_max = lent.step * Slack::steps_max;
+        if (gain <= (is_asked ? 0.01 : 0.2) * lent_max) return;
+    }
+
+    // Keeping back what open orders rest on would turn them into debts.
+    safety.slack_kept = kept;
+    bool is_leant_on = false;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double above = by_scenario[marks_.model.probes[probe]] - level;
+        const double leant = each.allocation.open[probe] - each.allocation.used_of(each.claimed);
+        if (above <= 0 || leant <= 0) continue;
+        is_leant_on = true;
+        kept = std::min(kept, std::max(1 - leant / above, 0.0) / 2 + 1e-4);
+    }
+    // A loan that is in the way and no longer needed just ends.
+    if (must && !is_leant_on && !needs_slack(each, 2 * slack_within_orders)) kept = 1;
+    if (!safety.loan) safety.loan = std::make_unique<SlackLoan>(Slack{});
+    safety.lent_at = each.now;
+    if (!safety.loan->lend(by_scenario, level, kept, each.book.slack_lent, safety.lagging,
+                           sessions_.next_version())) {
+        return;
+    }
+    book_loan(each);
+    safety.needs_summing = has_new_slack = true;
+    sum_up(each);
+}
+
+}  // namespace headroom::ledger

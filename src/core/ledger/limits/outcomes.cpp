@@ -1,0 +1,39 @@
+#include "ledger/limits/outcomes.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr Money least = Money{} - money_max;
+
+}  // namespace
+
+Result<> check_outcome(const model::Outcome& outcome) {
+    if (outcome.limit < least || outcome.limit > outcome.equity || outcome.equity > money_max) {
+        return failure("its limit or equity is out of range");
+    }
+    if (!outcome.slack.empty() && outcome.slack.size() != scenarios_max) {
+        return failure("it has slack for {} scenarios, not {}", outcome.slack.size(),
+                       scenarios_max);
+    }
+    const auto is_amount = [](float slack) { return slack >= 0 && slack <= to_double(cash_max); };
+    if (!std::ranges::all_of(outcome.slack, is_amount)) return failure("a slack is out of range");
+    return {};
+}
+
+bool add_prices(const model::Portfolio& portfolio, records::RunCompleted& run) {
+    using records::RunPrice;
+    for (const model::Holding& holding : portfolio.holdings) {
+        run.prices.push_back({holding.contract.underlying, 0, holding.underlying_price});
+    }
+    std::ranges::sort(run.prices, {}, &RunPrice::underlying);
+    const auto is_same = [](const RunPrice& a, const RunPrice& b) {
+        return a.underlying == b.underlying;
+    };
+    run.prices.erase(std::unique(run.prices.begin(), run.prices.end(), is_same), run.prices.end());
+    if (run.prices.size() <= run_prices_max) return true;
+    run.prices.clear();
+    run.outcome = {.limit = least};
+    return false;
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,215 @@
+#include "ledger/limits/runs.h"
+
+#include "ledger/limits/outcomes.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr std::size_t openings_per_call = 32;
+constexpr std::size_t opened_holdings_per_call = 1000;
+// The leader answers nobody during an opening run, and this many take about half of its timeout.
+constexpr std::size_t opened_holdings_max = 2000;
+constexpr Duration worker_silence_max = 500ms;
+// Several times the longest run and its wait in the worker's queue.
+constexpr Duration run_time_max = 15s;
+constexpr double first_run_cost_s = 0.3;
+// While any run is overdue, one job in so many goes to the oldest, so that no account starves.
+constexpr std::uint64_t overdue_one_in = 4;
+
+}  // namespace
+
+model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices) {
+    office_.commit(records::RunStarted{id});
+    const AccountBook& book = office_.books.account(id);
+    model::Portfolio portfolio{.cash = book.cash};
+    for (const Position& position : book.positions()) {
+        const Contract& contract = office_.books.reference().contract(position.instrument);
+        const Price price =
+            prices.empty() ? contract.opening_price : prices[raw(contract.underlying)];
+        portfolio.holdings.push_back({.instrument = position.instrument,
+                                      .quantity = position.quantity,
+                                      .underlying_price = price,
+                                      .contract = contract});
+    }
+    return portfolio;
+}
+
+// The opening run stands for the overnight batch, and is the only one that uses the shared tables.
+void Runs::open(Instant now, AccountId id) {
+    const Reference& reference = office_.books.reference();
+    const AccountBook& book = office_.books.account(id);
+    if (!book.opened) {
+        Account account = office_.books.opening_of(id);
+        const Money cash = model::opening_cash(reference, account);
+        std::ranges::sort(account.positions, {}, &Position::instrument);
+        office_.commit(records::AccountOpened{id, cash, account.positions});
+        office_.append_if_large(now);
+    }
+    if (book.holdings.size() > opened_holdings_max) return;  // A worker does its first run.
+    const model::Portfolio portfolio = take_snapshot(id, {});
+    complete(now, portfolio,
+             {.account = id,
+              .run = book.run_started,
+              .snapshot_wall_ns = office_.host.wall_ns(),
+              .outcome = budgets_.marks().model.opening_run(portfolio)});
+}
+
+void Runs::complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run) {
+    if (!add_prices(portfolio, run)) {
+        office_.host.log(Severity::alert,
+                         fmt::format("account {} holds too many underlyings, and is stopped",
+                                     office_.books.reference().account(run.account).name));
+    }
+    budgets_.on_run(now, std::move(run));
+}
+
+bool Runs::on_tick(Instant now) {
+    std::erase_if(heard_at_,
+                  [&](const auto& each) { return now - each.second > worker_silence_max; });
+    for (auto& [id, job] : jobs_) {
+        if (!heard_at_.contains(job.worker)) {
+            give_up_on(job, Progress::lost);
+        } else if (now - job.sent_at > run_time_max) {
+            give_up_on(job, Progress::slow);
+        }
+    }
+    std::size_t holdings = 0;
+    for (std::size_t left = openings_per_call;
+         left > 0 && holdings < opened_holdings_per_call && !opened(); ++next_to_open_) {
+        const AccountId id = office_.books.account_at(next_to_open_);
+        if (office_.books.account(id).run_completed != 0) continue;
+        open(now, id);
+        holdings += office_.books.account(id).holdings.size();
+        --left;
+    }
+    return !opened();
+}
+
+// The account takes its place among the others again. Until it is chosen, a late result counts.
+void Runs::give_up_on(Job& job, Progress progress) {
+    job.progress = std::max(job.progress, progress);
+}
+
+RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
+    const AccountBook& book = office_.books.account(id);
+    const auto& [safety, allocation] = budgets_.state(id);
+    const double open = allocation.used_of(safety.fit.claimed);
+    const double filled = to_double(book.limit) - safety.room.by_run().least_without_adopted;
+    return {.flow = allocation.flow,
+            .open = std::max(0.0, open),
+            .spare = safety.least - open,
+            .unabsorbed = std::max(0.0, filled),
+            .withheld = std::max(0.0, safety.room.prospect() - safety.least),
+            .shocked = safety.is_shocked(office_.settings.price_threshold),
+            .changed = book.cash != book.run_cash,
+            .age_s = std::abs(seconds_in(Duration{wall_ns - book.run_wall_ns})),
+            .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)};
+}
+
+std::vector<AccountId> Runs::choose(std::size_t count) {
+    struct Ranked {
+        double priority = 0;
+        double age_s = 0;
+        AccountId id{};
+    };
+    const Books& books = office_.books;
+    const std::int64_t wall_ns = office_.host.wall_ns();
+    std::vector<Ranked> ranked;
+    ranked.reserve(books.size());
+    for (std::size_t place = 0; place < books.size(); ++place) {
+        const AccountId id = books.account_at(place);
+        const auto job = jobs_.find(id);
+        const bool is_running = job != jobs_.end() && job->second.progress == Progress::running;
+        if (is_running || budgets_.state(id).safety.pending_run || books.account(id).opened == 0) {
+            continue;
+        }
+        const RunCandidate each = candidate(id, wall_ns);
+        const bool is_first = books.account(id).run_completed == 0;
+        ranked.push_back({is_first ? HUGE_VAL : policies_.run_priority(each), each.age_s, id});
+    }
+    std::vector<AccountId> chosen;
+    while (chosen.size() < count && !ranked.empty()) {
+        auto next = std::ranges::max_element(ranked, {}, &Ranked::priority);
+        if (chosen_++ % overdue_one_in == 0) {
+            const auto oldest = std::ranges::max_element(ranked, {}, &Ranked::age_s);
+            if (oldest->age_s > seconds_in(office_.settings.run_age_max)) next = oldest;
+        }
+        chosen.push_back(next->id);
+        ranked.erase(next);
+    }
+    return chosen;
+}
+
+// A slow job goes to a second worker with the same snapshot, and whichever answers first counts.
+// A new snapshot would void the first, so if all workers were slow no run would ever complete.
+void Runs::start(Instant now, AccountId id, NodeId worker, std::span<const Price> market) {
+    Job& job = jobs_[id];
+    if (job.progress != Progress::slow) {
+        job.request = {.job = office_.host.random(),
+                       .shard = office_.shard,
+                       .portfolio = wire::encode(take_snapshot(id, market))};
+        job.run = office_.books.account(id).run_started;
+        job.wall_ns = office_.host.wall_ns();
+    }
+    job.worker = worker;
+    job.sent_at = now;
+    job.progress = Progress::running;
+    office_.host.send(worker, job.request);
+}
+
+// Each free slot is offered to one shard. If all took it, their snapshots would age in its queue.
+std::size_t Runs::slots_offered(Instant now, NodeId worker, const WorkerStatus& status) {
+    std::size_t load = status.jobs.size();
+    for (auto& [id, job] : jobs_) {
+        if (job.worker != worker || job.progress == Progress::lost ||
+            std::ranges::find(status.jobs, job.request.job) != status.jobs.end()) {
+            continue;
+        }
+        if (now - job.sent_at > worker_silence_max) {
+            give_up_on(job, Progress::lost);
+        } else {
+            ++load;
+        }
+    }
+    if (load >= status.slots) return 0;
+    const std::uint32_t shards = office_.settings.topology.shards;
+    const std::size_t first = (office_.shard + shards - status.turn % shards) % shards;
+    return (status.slots - load + shards - 1 - first) / shards;
+}
+
+void Runs::on_status(Instant now, NodeId worker, const WorkerStatus& status,
+                     std::span<const Price> market) {
+    heard_at_[worker] = now;
+    const std::size_t offered = slots_offered(now, worker, status);
+    if (offered == 0 || !opened() || market.empty()) return;
+    for (const AccountId id : choose(offered)) start(now, id, worker, market);
+}
+
+// A result for any snapshot but the account's latest is dropped, or it would absorb unseen fills.
+void Runs::on_reply(Instant now, const RunReply& reply) {
+    const auto found = std::ranges::find(jobs_, reply.job,
+                                         [](const auto& each) { return each.second.request.job; });
+    if (found == jobs_.end()) return;
+    auto outcome = wire::decode<model::Outcome>(reply.outcome);
+    const AccountId id = found->first;
+    const auto portfolio = wire::decode<model::Portfolio>(found->second.request.portfolio);
+    const Result<> valid =
+        outcome && portfolio ? check_outcome(*outcome) : failure("it is malformed");
+    if (!valid) {
+        office_.host.log(Severity::alert,
+                         fmt::format("a risk worker's result for account {} is refused: {}",
+                                     office_.books.reference().account(id).name, valid.error()));
+        return give_up_on(found->second, Progress::lost);
+    }
+    const Job job = std::move(found->second);
+    jobs_.erase(found);
+    office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
+    complete(now, *portfolio,
+             {.account = id,
+              .run = job.run,
+              .cpu = std::clamp<Duration>(reply.cpu, 1ns, 1h),
+              .snapshot_wall_ns = job.wall_ns,
+              .outcome = std::move(*outcome)});
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,54 @@
+// Gives accounts their opening runs, and keeps the risk workers busy with the most useful ones.
+#pragma once
+
+#include "ledger/budgets.h"
+#include "protocol/risk.h"
+
+namespace headroom::ledger {
+
+class Runs {
+public:
+    Runs(Office& office, Budgets& budgets, const Policies& policies)
+        : office_(office), budgets_(budgets), policies_(policies) {}
+
+    // `market` is empty if the node's prices are stale.
+    void on_status(Instant now, NodeId worker, const WorkerStatus& status,
+                   std::span<const Price> market);
+    void on_reply(Instant now, const RunReply& reply);
+    // True while accounts are still waiting for their opening run.
+    bool on_tick(Instant now);
+
+    [[nodiscard]] bool opened() const { return next_to_open_ == office_.books.size(); }
+    [[nodiscard]] std::size_t workers() const { return heard_at_.size(); }
+
+private:
+    enum class Progress : std::uint8_t { running, slow, lost };
+    struct Job {
+        std::uint64_t run = 0;
+        std::int64_t wall_ns = 0;
+        RunRequest request;
+        NodeId worker;
+        Instant sent_at;
+        Progress progress = Progress::running;
+    };
+
+    void open(Instant now, AccountId id);
+    void complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run);
+    // With no prices given, at the opening prices.
+    model::Portfolio take_snapshot(AccountId id, std::span<const Price> prices);
+    static void give_up_on(Job& job, Progress progress);
+    [[nodiscard]] std::size_t slots_offered(Instant now, NodeId worker, const WorkerStatus& status);
+    [[nodiscard]] RunCandidate candidate(AccountId id, std::int64_t wall_ns) const;
+    [[nodiscard]] std::vector<AccountId> choose(std::size_t count);
+    void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
+
+    Office& office_;
+    Budgets& budgets_;
+    const Policies& policies_;
+    std::size_t next_to_open_ = 0;
+    std::uint64_t chosen_ = 0;
+    std::map<AccountId, Job> jobs_;
+    std::map<NodeId, Instant> heard_at_;
+};
+
+}  // namespace headroom::ledger

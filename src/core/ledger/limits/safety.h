@@ -1,0 +1,72 @@
+// What decides whether an account may trade, and how much may be granted.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "ledger/limits/slack_loan.h"
+#include "ledger/prices/room.h"
+
+namespace headroom::ledger {
+
+// A new limit that doesn't cover what gateways hold takes two steps.
+enum class Step : std::uint8_t {
+    in_force,  // The books have the latest limit that is known.
+    frozen,    // They don't. It goes in once what is held fits it, or no gateway can approve.
+};
+
+// How what gateways hold compares with the room, as of the last review.
+struct Fit {
+    double claimed = 0;   // All budgets and debts, and fills that are on their way.
+    double capacity = 0;  // What they may come to, beside any slack that may be out.
+    double ceiling = 0;   // How much of that is worth leasing.
+    double cushion = 0;
+    // `claimed` fits in each scenario in which a gateway could approve. Nothing is granted
+    // otherwise.
+    bool is_sure = false;
+    bool is_open = false;  // That is every scenario.
+};
+
+struct Safety {
+    Room room;
+    std::unique_ptr<SlackLoan> loan;  // Once any slack is lent.
+    Terms terms;
+    std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
+    bool terms_changed = false;
+    Step step = Step::in_force;
+    std::optional<records::RunCompleted> pending_run;
+    Fit fit;
+
+    bool needs_valuing = true;  // The room may be too high.
+    bool needs_summing = true;  // The three below are out of date.
+    double least = 0;
+    SlackLoan::Capacities capacities;
+    double lagging = 0;
+    Instant valued_at;
+    double valued_least = 0;  // Before the fills since.
+
+    // What fills that have not reached the books held above their tokens' charges.
+    double risen_in_transit = 0;
+    // Fills that were booked a moment ago, and that their gateways may still be counting.
+    double just_booked = 0;
+    Instant just_booked_until;
+
+    double slide = 0;  // What prices have cost lately.
+    double slide_max = 0;
+    Instant looked_at;
+    double looked_at_odometer = 0;
+    Instant reach_set_at;
+    double slack_kept = 0;
+    Instant lent_at;
+
+    Instant reckoned_at;  // When a run, an operator or a fill with no token last changed the room.
+    Instant deficit_since;
+    Instant alerted_at;
+    Instant cancelled_at;
+
+    [[nodiscard]] bool is_shocked(double threshold) const {
+        return room.largest_move() > threshold;
+    }
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,218 @@
+#include "ledger/prices/room.h"
+
+#include "prices/client.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr model::Cell still = model::cell_of({});
+
+// About how much the value changes when the underlying moves by all of its price.
+double at_risk_of(const model::CellLosses& values, const Contract& contract) {
+    constexpr model::Cell down = model::cell_of({-1, 0});
+    constexpr model::Cell up = model::cell_of({1, 0});
+    return std::abs(values[up] - values[down]) * model::price_level_max / (2 * contract.scan_range);
+}
+
+}  // namespace
+
+// A stock or a future is linear at every price. An option never moves faster than its units do.
+void Room::watch(const Contract& contract, double lots, bool margin_counts, const Marks& marks) {
+    const model::Underlyings& underlyings = marks.underlyings();
+    const Marks::Slot slot = underlyings.slot_of(contract.underlying);
+    const double units = std::abs(lots) * contract.multiplier;
+    const float against = float_above(units * (1 + contract.scan_range));
+    double with = contract.is_option() ? 0 : units * (contract.scan_range - 1);
+    if (margin_counts) with = contract.is_option() ? against : units * contract.scan_range;
+    const bool gains_on_rise = (lots > 0) != (contract.kind == InstrumentKind::put);
+    watched_.push_back({slot, underlyings.snapshot()[slot],
+                        gains_on_rise ? against : float_above(with),
+                        gains_on_rise ? float_above(with) : against});
+    gross_ += against * underlyings.stride(slot);
+}
+
+void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
+                    model::Losses& use) {
+    const Marks::Slot slot = marks.underlyings().slot_of(id);
+    model::CellLosses losses{};
+    marks.values.at_least(id, contract, marks.price(slot), lots, losses);
+    at_risk_ += at_risk_of(losses, contract);
+    size_ += std::abs(losses[still]);
+    for (double& loss : losses) loss = -loss;
+    losses.set_worst();
+    model::add(use, losses, marks.underlyings().cells(slot));
+    watch(contract, lots, false, marks);
+}
+
+// Only the lots' prices in all are kept, with the least and the most eager. An order's loss is
+// convex in its price, so the worst is that they are all at those two.
+void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use) {
+    const Contract& contract = basis.reference.contract(lot.instrument);
+    const Marks::Slot slot = marks.underlyings().slot_of(lot.instrument);
+    const double sign = sign_of(lot.side);
+    model::CellLosses values{};
+    model::value_by_cell(contract, marks.price(slot), sign, values);
+    const auto lots = static_cast<double>(lot.quantity);
+    const double span = lot.bid_max - lot.bid_min;
+    const double eager =
+        span > 0 ? std::clamp((lot.bids / lots - lot.bid_min) / span, 0.0, 1.0) : 1;
+    const double eager_cost = std::max(values[still], lot.bid_max * contract.multiplier);
+    const double passive_cost = std::max(values[still], lot.bid_min * contract.multiplier);
+    model::CellLosses losses{};
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        losses[cell] = lots * (eager * std::max(0.0, eager_cost - values[cell]) +
+                               (1 - eager) * std::max(0.0, passive_cost - values[cell]));
+    }
+    losses.set_worst();
+    model::add(use, losses, marks.underlyings().cells(slot));
+    watch(contract, sign * lots, true, marks);
+}
+
+Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
+    const AccountBook& book = basis.book;
+    const std::uint64_t run = basis.pending ? basis.pending->run : book.run_completed;
+    if (std::exchange(run_options_of_, run) != run) run_options_.clear();
+    Moved moved;
+    std::size_t option = 0;
+    for (const Holding& holding : book.holdings) {
+        const auto lots = static_cast<double>(basis.pending ? holding.in_snapshot : holding.in_run);
+        if (lots == 0) continue;
+        const Contract& contract = basis.reference.contract(holding.instrument);
+        const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
+        const Price then =
+            basis.pending ? price_in(*basis.pending, contract.underlying) : holding.run_price;
+        watch(contract, lots, book.cap < money_max, marks);
+        if (contract.is_option() && option++ == run_options_.size()) {
+            model::value_by_cell(contract, then, lots, run_options_.emplace_back());
+        }
+        if (then == marks.price(slot)) continue;
+        largest_move_ = std::max(largest_move_, model::move_between(then, marks.price(slot)));
+        model::CellLosses losses{};
+        if (contract.is_option()) {
+            losses = run_options_[option - 1];
+        } else {
+            model::value_by_cell(contract, then, lots, losses);
+        }
+        model::CellLosses values{};
+        marks.values.at_least(holding.instrument, contract, marks.price(slot), lots, values);
+        at_risk_ += at_risk_of(values, contract);
+        size_ += std::abs(values[still]) + std::abs(losses[still]);
+        for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses[cell] -= values[cell];
+        losses.set_worst();
+        model::add(moved.losses, losses, marks.underlyings().cells(slot));
+        moved.equity += losses[still];
+    }
+    return moved;
+}
+
+// There are two rooms, the run's and the one at present prices, and an order must fit both. Where
+// one is in deficit it may use what can't deepen that deficit, but not what only the other's
+// allows.
+void Room::take_costs(const model::Losses& costs, double unsure) {
+    const double run_deficit = std::max(0.0, -by_run_.least);
+    const double deficit_now = std::max(0.0, unsure - prospect_);
+    const double deficit = std::max(run_deficit, deficit_now);
+    is_cut_ = deficit > 0;
+    model::for_scenarios([&](std::size_t scenario) {
+        const double by_run = room_[scenario] + run_deficit;
+        const double now = room_[scenario] - costs[scenario] - unsure + deficit_now;
+        room_[scenario] = (by_run < now ? by_run : now) - deficit;
+    });
+}
+
+void Room::value(const Basis& basis, Marks& marks) {
+    const AccountBook& book = basis.book;
+    const model::Outcome& outcome = basis.pending ? basis.pending->outcome : book.outcome;
+    const Money transfers =
+        basis.pending ? book.transfers_since_snapshot : book.transfers_since_run;
+    const double limit = to_double(limit_of(outcome, transfers, book.cap));
+    const double proceeds = basis.pending ? book.proceeds_since_snapshot : book.proceeds_since_run;
+    watched_.clear();
+    is_cut_ = false;
+    drift_ = doubt_ = unseen_ = gross_ = at_risk_ = largest_move_ = 0;
+    size_ = std::abs(limit) + std::abs(proceeds);
+
+    Moved moved = value_moves(basis, marks);
+    held_ = watched_.size();
+    model::Losses use{};
+    for (const Holding& holding : book.holdings) {
+        const Quantity seen = basis.pending ? holding.in_snapshot : holding.in_run;
+        if (holding.quantity == seen) continue;
+        add_lots(holding.instrument, basis.reference.contract(holding.instrument),
+                 static_cast<double>(holding.quantity - seen), marks, use);
+    }
+    room_.fill(limit + proceeds - 4e-15 * size_);
+    for (std::size_t scenario = 0; scenario < outcome.slack.size(); ++scenario) {
+        room_[scenario] += outcome.slack[scenario];
+    }
+    const auto take_use = [&] {
+        model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= use[scenario]; });
+        use = {};
+        return model::least(room_);
+    };
+    by_run_.least = by_run_.least_without_adopted = take_use();
+    for (const Lot& lot : book.resting) {
+        if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use);
+    }
+    if (!book.resting.empty()) by_run_.least = take_use();
+    valued_ = watched_.size();
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        by_run_.probes[probe] = room_[marks.model.probes[probe]];
+    }
+
+    // Under a cap, equity above it takes a loss first, and a gain buys no room.
+    const double over_cap =
+        book.cap == money_max ? -HUGE_VAL : to_double(outcome.equity + transfers - book.cap);
+    const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
+    const bool counts = largest_move_ > basis.threshold - prices::conflation || valued_ > held_;
+    model::Losses& costs = moved.losses;
+    model::for_scenarios([&](std::size_t scenario) { costs[scenario] -= spared; });
+    prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
+    let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
+    if (counts && largest_move_ > 0) take_costs(costs, at_risk_ * prices::conflation);
+    // Nobody can refuse a fill, so an account may hold more than these sums can count.
+    if (!(size_ < 8 * to_double(money_max))) {
+        by_run_ = {-to_double(money_max), -to_double(money_max)};
+        by_run_.probes.fill(by_run_.least);
+        room_.fill(by_run_.least);
+    }
+}
+
+void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& marks) {
+    const Contract& contract = reference.contract(fill.instrument);
+    const auto lots = static_cast<double>(signed_quantity(fill.side, fill.quantity));
+    const double cost = lots * contract.multiplier * to_double(fill.price);
+    model::Losses use;
+    use.fill(cost + 4e-15 * std::abs(cost));
+    add_lots(fill.instrument, contract, lots, marks, use);
+    model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= use[scenario]; });
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        by_run_.probes[probe] -= use[marks.model.probes[probe]];
+    }
+    // With a fill, any move counts. And a model of few scenarios nets only in a valuation.
+    if (watched_.size() == valued_ + 1) look(marks);
+    if (marks.model.probes.front() == marks.model.probes.back()) unseen_ += 2 * std::abs(use[0]);
+}
+
+Room::Drift Room::drift_of(std::span<const Watched> watched, const Marks& marks) {
+    const float* prices = marks.underlyings().snapshot().data();
+    Drift drift;
+    for (const Watched& each : watched) {
+        const float move = prices[each.slot] - each.price;
+        const float size = std::abs(move);
+        drift.loss += size * (move < 0 ? each.fall : each.rise);
+        drift.doubt += size * (each.fall + each.rise);
+    }
+    return drift;
+}
+
+// A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.
+void Room::look(const Marks& marks) {
+    const Drift held = drift_of(std::span(watched_).first(held_), marks);
+    const Drift rest = drift_of(std::span(watched_).subspan(held_), marks);
+    const double passed = held.doubt > 0 || has_new_fills() ? let_pass_ : 0;
+    drift_ = std::max(0.0, held.loss + passed) + rest.loss;
+    doubt_ = held.doubt + rest.doubt + passed + std::max(0.0, -held.loss);
+}
+
+}  // namespace headroom::ledger

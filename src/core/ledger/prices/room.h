@@ -1,0 +1,108 @@
+// How much an account's gateways may hold between them, in each scenario.
+//
+//   room[s] = limit + slack[s] - unabsorbed fills[s] - adopted orders[s] - what prices have cost[s]
+//
+// The first two come from a completed run and nothing else, and prices can only take room away. A
+// valuation visits every holding in every scenario, which is too slow for each tick. So it also
+// notes each holding's worst slopes, and look() sums those into a bound that holds for any move.
+// The bound decides only when to value again: no account is held back by its pessimism.
+#pragma once
+
+#include "ledger/books/account_book.h"
+#include "ledger/prices/marks.h"
+
+namespace headroom::ledger {
+
+// The run that a room rests on: the account's latest completed one, or one that is about to be.
+struct Basis {
+    const Reference& reference;
+    const AccountBook& book;
+    const records::RunCompleted* pending = nullptr;
+    double threshold = 0;
+};
+
+class Room {
+public:
+    // The same without what prices have cost. It is what a deficit is judged by.
+    struct ByRun {
+        double least = 0;
+        double least_without_adopted = 0;
+        std::array<double, probe_count> probes{};
+    };
+
+    void value(const Basis& basis, Marks& marks);
+    void add_fill(const Reference& reference, const DropEvent& fill, Marks& marks);
+    // Adopted orders of about this charge have ended.
+    void add_doubt(double amount) { unseen_ += amount; }
+    void look(const Marks& marks);
+
+    // As of the valuation and the fills since.
+    [[nodiscard]] const model::Losses& by_scenario() const { return room_; }
+    [[nodiscard]] const ByRun& by_run() const { return by_run_; }
+    // About the least room that a new run would find.
+    [[nodiscard]] double prospect() const { return prospect_; }
+
+    // Since then prices have taken no more than this from any scenario,
+    [[nodiscard]] double drift() const { return drift_; }
+    // and a new valuation could find no more than about this on top.
+    [[nodiscard]] double doubt() const { return doubt_ + unseen_; }
+    // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
+    [[nodiscard]] bool is_cut() const { return is_cut_; }
+    [[nodiscard]] bool has_new_fills() const { return watched_.size() > valued_; }
+
+    // The most that a stretch of one in every price could cost.
+    [[nodiscard]] double gross() const { return gross_; }
+    // What prices had cost at the valuation, and was let pass as they were inside the threshold.
+    [[nodiscard]] double let_pass() const { return let_pass_; }
+    [[nodiscard]] double largest_move() const { return largest_move_; }
+    [[nodiscard]] std::size_t holdings() const { return watched_.size(); }
+
+private:
+    // What one holding loses, at most, for each unit that its underlying falls or rises.
+    struct Watched {
+        Marks::Slot slot = 0;
+        float price = 0;
+        float fall = 0;
+        float rise = 0;
+    };
+
+    struct Moved {
+        model::Losses losses{};
+        double equity = 0;
+    };
+
+    struct Drift {
+        double loss = 0;
+        double doubt = 0;
+    };
+
+    void watch(const Contract& contract, double lots, bool margin_counts, const Marks& marks);
+    Moved value_moves(const Basis& basis, Marks& marks);
+    void take_costs(const model::Losses& costs, double unsure);
+    void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
+                  model::Losses& use);
+    void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use);
+    [[nodiscard]] static Drift drift_of(std::span<const Watched> watched, const Marks& marks);
+
+    model::Losses room_{};
+    ByRun by_run_;
+    std::vector<Watched> watched_;  // The run's holdings, then the rest, then new fills.
+    std::size_t held_ = 0;
+    std::size_t valued_ = 0;
+    double drift_ = 0;
+    double doubt_ = 0;
+    double unseen_ = 0;
+    double gross_ = 0;
+    double at_risk_ = 0;  // What a move of every price by all of itself is worth, about.
+    double size_ = 0;     // Of the numbers that were added, which bounds the rounding.
+    double let_pass_ = 0;
+    double largest_move_ = 0;
+    double prospect_ = 0;
+    bool is_cut_ = false;
+
+    // The run's options at the run's prices, in the order of the holdings.
+    std::vector<model::CellLosses> run_options_;
+    std::uint64_t run_options_of_ = 0;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,87 @@
+// The constants behind the ledger's judgement calls. None of them can make an answer wrong: a poor
+// value costs orders or CPU. Those of the split are in allocation/split_policy.cpp, with its
+// theory.
+#pragma once
+
+#include "base/units.h"
+
+namespace headroom::ledger::tuning {
+
+// The work of one call is bounded, so that renewals and fills never wait long behind it.
+inline constexpr std::size_t levels_per_call = 192;
+inline constexpr std::size_t turns_per_call = 64;
+inline constexpr std::size_t first_updates_per_call = 4;
+inline constexpr std::ptrdiff_t holdings_valued_per_call = 16384;
+
+// Every account has its turn this often, whatever happens to it.
+inline constexpr Duration turn_interval = 500ms;
+// However quiet an account is, it waits no longer than this behind busier ones.
+inline constexpr double wait_s_max = 0.05;
+
+// Prices are looked at no more often than this.
+inline constexpr Duration look_interval = 1ms;
+// Gateways are told so at least so many times in each `price_grace`.
+inline constexpr int words_per_grace = 4;
+// A look that stops one account in so many is a storm.
+inline constexpr std::size_t stormy_one_in = 50;
+// Even a roomy account is looked at when the worst movers' stretches add up to this. Up to there,
+// prices grow by less than `growth_between_looks`.
+inline constexpr double stretch_between_looks_max = 0.5;
+inline constexpr double growth_between_looks = 1.3;
+// An account that is stopped anyway can wait for this much.
+inline constexpr double stretch_between_looks_stopped = 0.03;
+
+// A room is valued again once its bound may be off by this part of the spare, but unless a stop
+// depends on it, no sooner than this for each holding, and at the latest after `valuation_age_max`.
+inline constexpr double doubt_part_max = 0.125;
+inline constexpr Duration valuation_rest_per_holding = 1us;
+inline constexpr Duration valuation_age_max = 1s;
+
+// What is kept back from leasing, so that a recall is through before prices force a stop: so many
+// times the account's worst recent loss in `slide_time`, and at most this part of its spare.
+inline constexpr double cushion_slides = 2;
+inline constexpr double cushion_part_max = 0.5;
+inline constexpr Duration slide_time = 10ms;
+inline constexpr Duration cushion_memory = 300ms;
+
+// Budget is ample if every gateway can hold so many of the account's largest orders. Of a spare
+// that is larger, at least this part is leased. The rest gives the account its reach.
+inline constexpr double ample_orders = 4;
+inline constexpr double ample_part_min = 0.6;
+
+// A reach is a power of two in this range, with this much to spare, so that it seldom changes.
+inline constexpr float reach_min = 1.0F / 64;
+inline constexpr float reach_max = 4;
+inline constexpr double reach_spare = 1.5;
+inline constexpr Duration reach_rest = 250ms;
+
+// Slack is lent if it is at least this part of the spare, and the spare is less than so many large
+// orders. A shard with no more than so many accounts times gateways lends before it sees any order.
+inline constexpr double slack_part_min = 0.25;
+inline constexpr double slack_within_orders = 16;
+inline constexpr std::size_t slack_blind_stakes_max = 8192;
+inline constexpr Duration slack_after_refusal = 5s;
+// This part of the slack is kept back, so that small changes need no new loan. It grows fourfold
+// each time that one forces a new loan within `slack_rest`, and shrinks after `slack_calm`.
+inline constexpr double slack_kept_min = 0.01;
+inline constexpr double slack_kept_max = 0.16;
+inline constexpr Duration slack_rest = 100ms;
+inline constexpr Duration slack_calm = 1s;
+
+// A fill is counted twice until its gateway reports it. For so many round trips that stops nothing.
+inline constexpr int fill_report_round_trips = 6;
+
+// A deficit cancels nothing until gateways have had so many round trips to report their use.
+inline constexpr int deficit_round_trips = 3;
+inline constexpr Duration cancel_again_after = 100ms;
+// A deficit from a run that prices have left by this much may be a bad print's. It stops the
+// account at once, but cancels nothing unless it lasts.
+inline constexpr double doubtful_move = 0.02;
+inline constexpr Duration doubtful_deficit_wait = 5s;
+
+// Gateways charge up to this part too much, so only the rest of their use proves an account full.
+inline constexpr double overcharge_part = 0.02;
+
+static_assert(slack_kept_min < slack_kept_max && cushion_part_max < 1 && reach_spare > 1);
+
+}  // namespace headroom::ledger::tuning

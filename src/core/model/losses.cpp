@@ -1,0 +1,50 @@
+#include "model/losses.h"
+
+#include <algorithm>
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+namespace headroom::model {
+namespace {
+
+#ifdef __x86_64__
+// All 32 cells fit in four registers, so eight scenarios cost two permutes and no gather.
+[[gnu::target("avx512f")]] void add_by_permutes(Losses& sum, const CellLosses& losses,
+                                                const CellMap& map) {
+    const __m512d first = _mm512_load_pd(&losses[0]);
+    const __m512d second = _mm512_load_pd(&losses[8]);
+    const __m512d third = _mm512_load_pd(&losses[16]);
+    const __m512d fourth = _mm512_load_pd(&losses[24]);
+    const __m512i upper_bit = _mm512_set1_epi64(16);
+    for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 8) {
+        const __m512i cells = _mm512_maskz_cvtepu8_epi64(0xff, _mm_loadu_si64(&map[scenario]));
+        const __m512d added = _mm512_mask_blend_pd(_mm512_test_epi64_mask(cells, upper_bit),
+                                                   _mm512_permutex2var_pd(first, cells, second),
+                                                   _mm512_permutex2var_pd(third, cells, fourth));
+        _mm512_store_pd(&sum[scenario], _mm512_add_pd(_mm512_load_pd(&sum[scenario]), added));
+    }
+}
+#endif
+
+}  // namespace
+
+void CellLosses::set_worst() {
+    std::fill(begin() + worst_cell, end(), *std::max_element(begin(), begin() + cell_count));
+}
+
+void add(Losses& sum, const CellLosses& losses, const CellMap& map) {
+#ifdef __x86_64__
+    if (has_avx512) return add_by_permutes(sum, losses, map);
+#endif
+    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+        sum[scenario] += losses[map[scenario]];
+    }
+}
+
+double least(const Losses& values) {
+    return -most_of([&](std::size_t scenario) { return -values[scenario]; });
+}
+
+}  // namespace headroom::model

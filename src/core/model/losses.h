@@ -1,0 +1,80 @@
+// Losses by scenario, and the few vector operations that gateways and ledgers do on them.
+//
+// In any scenario an underlying is in one of a few cells. So an order or a holding is priced once
+// for each cell, and a table of 256 bytes for its underlying spreads that over the scenarios.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "model/pricing.h"
+#include "protocol/slack.h"
+
+namespace headroom::model {
+
+// For a scenario that stands for many: the instrument loses there what it does in its worst cell.
+inline constexpr Cell worst_cell = cell_count;
+inline constexpr std::size_t cells_max = 32;
+
+struct alignas(64) CellMap : std::array<Cell, scenarios_max> {};
+struct alignas(64) Losses : std::array<double, scenarios_max> {};
+
+struct alignas(64) CellLosses : std::array<double, cells_max> {
+    // Call it once the ordinary cells are set.
+    void set_worst();
+};
+
+void add(Losses& sum, const CellLosses& losses, const CellMap& map);
+
+double least(const Losses& values);
+
+// Runs `work` on the widest vector instructions that this processor has. Its loops should be plain.
+#ifdef __x86_64__
+inline const bool has_avx512 = (__builtin_cpu_init(), __builtin_cpu_supports("avx512bw") != 0);
+
+template <class Work>
+[[gnu::target("avx512f,avx512bw,avx512dq,avx512vl"), gnu::flatten]] auto on_avx512(Work& work) {
+    return work();
+}
+#endif
+
+template <class Work>
+auto vectorised(Work work) {
+#ifdef __x86_64__
+    if (has_avx512) return on_avx512(work);
+#endif
+    return work();
+}
+
+// The largest of value(s). Separate maxima are what lets a compiler use vectors for it.
+template <class Value>
+auto most_of(Value value) {
+    return vectorised([&] {
+        using Number = decltype(value(0));
+        constexpr std::size_t width = 64 / sizeof(Number);
+        std::array<Number, scenarios_max> all;
+        for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+            all[scenario] = value(scenario);
+        }
+        const auto fold = [&](std::size_t half) {
+            for (std::size_t lane = 0; lane < half; ++lane) {
+                all[lane] = all[lane] > all[lane + half] ? all[lane] : all[lane + half];
+            }
+        };
+        fold(128), fold(64), fold(32), fold(16);
+        if constexpr (width < 16) fold(8);
+        return *std::max_element(all.begin(), all.begin() + width);
+    });
+}
+
+// Calls step(s) for every scenario.
+template <class Step>
+void for_scenarios(Step step) {
+    vectorised([&] {
+#pragma GCC ivdep
+        for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) step(scenario);
+    });
+}
+
+}  // namespace headroom::model

@@ -1,0 +1,60 @@
+// The underlyings in a dense table: their scenario cells, and how far their prices have moved.
+//
+// Moves of unlike names are compared by their stretch: the most that a move can add to any order in
+// the name, as a part of its charge. A move of one scan range stretches by a little over one.
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "model/model.h"
+
+namespace headroom::model {
+
+class Underlyings {
+public:
+    using Slot = std::uint32_t;
+    using Snapshot = std::vector<float>;  // Prices, by slot.
+
+    explicit Underlyings(const Model& model) : model_(model) {}
+
+    // Takes in the instruments that it doesn't have yet.
+    void extend(const Reference& reference, std::span<const Price> prices);
+
+    // Returns the largest stretch of these moves.
+    double move(std::span<const Price> prices, std::span<const InstrumentId> changed);
+
+    // The largest stretch from those prices to the present ones.
+    [[nodiscard]] double stretch_since(const Snapshot& earlier) const;
+    [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
+
+    [[nodiscard]] bool is_underlying(InstrumentId id) const {
+        return raw(id) < slots_.size() && is_underlying_[raw(id)];
+    }
+    // For any instrument.
+    [[nodiscard]] Slot slot_of(InstrumentId id) const { return slots_[raw(id)]; }
+    [[nodiscard]] std::size_t instruments() const { return slots_.size(); }
+
+    // It never moves.
+    [[nodiscard]] const CellMap& cells(Slot slot) const { return cells_[slot]; }
+
+    // How far the price goes in a stretch of one.
+    [[nodiscard]] double stride(Slot slot) const {
+        return std::max(std::abs(prices_[slot]), floors_[slot]) / stalenesses_[slot];
+    }
+
+private:
+    [[nodiscard]] float stretch(std::size_t slot, float from) const;
+
+    const Model& model_;
+    std::vector<Slot> slots_;  // These two are by instrument id, and the rest by slot.
+    std::vector<bool> is_underlying_;
+    std::deque<CellMap> cells_;
+    Snapshot prices_;
+    std::vector<float> floors_;
+    std::vector<float> stalenesses_;
+    std::vector<float> far_factors_;  // For the part of a move beyond staleness_move_max.
+};
+
+}  // namespace headroom::model
