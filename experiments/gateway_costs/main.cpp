@@ -2,7 +2,7 @@
 #include <random>
 
 #include "base/invariant.h"
-#include "gateway/remarker.h"
+#include "gateway/open_orders.h"
 #include "records/codec.h"
 #include "rivals.h"
 #include "workload/generator.h"
@@ -103,19 +103,18 @@ void time_quotes(const workload::Generator& generator) {
     fmt::print("a shock: {} new quotes in {:.1f} ms\n", requoted.size(), ns / 1e6);
 }
 
-// After a fall of 5%.
-void time_sweep(const Reference& reference, const Orders& orders) {
-    Board board({}, reference.accounts().size(), reference.instruments().size());
+// Every open order after a fall of 5%, and again after the rise back.
+void time_remarking(const Reference& reference, const Orders& orders) {
+    Board board({}, model::stand_in, reference.accounts().size(), reference.instruments().size());
+    PriceGuard guard(board, Settings{}.price_grace);
+    const std::vector<Price> prices = reference.opening_prices();
+    guard.extend(reference, prices);
     Purses purses(board);
     Closings closings(board);
-    OpenOrders open(purses, closings, orders.size());
-    model::QuoteBook quotes;
-    std::vector<InstrumentId> ids;
-    const std::vector<Price> prices = reference.opening_prices();
-    quotes.extend(reference, prices, ids);
+    OpenOrders open(purses, closings, guard, orders.size());
     for (const auto& order : orders) {
         if (order.price == market_price) continue;
-        const Money unit = quotes.unit_charge(order.instrument, order.side, order.price);
+        const Money unit = guard.quotes().unit_charge(order.instrument, order.side, order.price);
         open.add(open.size() + 1, {.price = order.price,
                                    .unit_charge = unit,
                                    .charge = unit,
@@ -124,15 +123,19 @@ void time_sweep(const Reference& reference, const Orders& orders) {
                                    .quantity = 1,
                                    .side = order.side});
     }
+    std::vector<InstrumentId> ids;
+    std::vector<Price> fallen;
     for (std::uint32_t id = 0; id < prices.size(); ++id) {
-        quotes.move(InstrumentId{id}, price_near(0.95 * to_double(prices[id])), ids);
+        ids.push_back(InstrumentId{id});
+        fallen.push_back(price_near(0.95 * to_double(prices[id])));
     }
-    Remarker remarker(board.accounts.size());
     const double ns = time_of([&] {
-        remarker.start();
-        while (!remarker.step(open, quotes)) continue;
+        for (const auto& moved : {fallen, prices}) {
+            guard.on_prices(moved, ids, {});
+            open.claims().on_quotes(guard.requoted());
+        }
     });
-    fmt::print("a sweep: {:.1f} ns an order\n", ns / static_cast<double>(open.size()));
+    fmt::print("re-marking: {:.1f} ns an order\n", ns / 2 / static_cast<double>(open.size()));
 }
 
 }  // namespace
@@ -146,7 +149,7 @@ int main() {
     generator.orders(0, [&](std::uint32_t, const auto& order) { orders.push_back(order); });
     gateway::time_journal(orders);
     gateway::time_quotes(generator);
-    gateway::time_sweep(generator.reference(), orders);
+    gateway::time_remarking(generator.reference(), orders);
 
     const gateway::Endings endings = gateway::draw_endings();
     gateway::time_table<HashedSerials>("hash map", endings);

@@ -4,8 +4,10 @@
 #include <ctime>
 
 #include "base/wire.h"
+#include "model/cell_values.h"
 #include "model/charge.h"
 #include "model/market.h"
+#include "model/model.h"
 
 namespace headroom::model {
 namespace {
@@ -34,33 +36,31 @@ void time_tables(Market& market) {
     const double limits = cpu_seconds([&] {
         for (const Portfolio& each : portfolios) limit_from_tables(each);
     });
-    double underlyings = 0;
     double bytes = 0;
-    for (const Outcome& each : outcomes) {
-        underlyings += static_cast<double>(each.sensitivities.size());
-        bytes += static_cast<double>(wire::encode(each).size());
-    }
-    fmt::print("12,000 opening runs, {:.1f} underlyings and {:.0f} bytes each: {:.2f} s\n",
-               underlyings / 12e3, bytes / 12e3, opening);
+    for (const Outcome& each : outcomes) bytes += static_cast<double>(wire::encode(each).size());
+    fmt::print("12,000 opening runs, {:.0f} bytes each: {:.2f} s\n", bytes / 12e3, opening);
     fmt::print("limit_from_tables: {:.1f} us\n", limits / 12e3 * 1e6);
 }
 
-// One shard's accounts, over and over, as in a re-base.
-void time_bounds(Market& market, const Style& style) {
-    std::vector<Outcome> outcomes(4000);
-    double underlyings = 0;
-    for (Outcome& outcome : outcomes) {
-        outcome = run_from_tables(market.portfolio(style, 25));
-        underlyings += static_cast<double>(outcome.sensitivities.size());
-    }
-    std::vector<Price> prices = market.prices;
-    for (Price& price : prices) price = moved(price, market.between(-0.06, -0.04));
+// What a ledger does for each holding when it values a room after a small move.
+void time_values(Market& market, bool options) {
+    std::vector<Contract> contracts(1000);
+    for (Contract& contract : contracts) contract = market.contract(options);
+    const CellMap cells = stand_in.cells_of({}, 0);
+    CellValues values;
+    Losses sum{};
     const double seconds = cpu_seconds([&] {
-        for (int round = 0; round < 100; ++round) {
-            for (const Outcome& each : outcomes) bound_at(each, prices, 0.02);
+        for (int round = 0; round < 1000; ++round) {
+            for (std::uint32_t id = 0; id < contracts.size(); ++id) {
+                const Price price = moved(contracts[id].opening_price, round * 1e-6);
+                CellLosses losses{};
+                values.at_least(InstrumentId{id}, contracts[id], price, 1, losses);
+                add(sum, losses, cells);
+            }
         }
     });
-    fmt::print("bound_at, {}: {:.1f} ns an underlying\n", style.name, seconds / underlyings * 1e7);
+    fmt::print("{} in every scenario: {:.0f} ns\n", options ? "an option" : "a stock or future",
+               seconds * 1e3);
 }
 
 void time_quotes(Market& market, bool options) {
@@ -98,7 +98,8 @@ int main() {
     using namespace headroom::model;
     Market market(1, 5000, false);
     time_tables(market);
-    for (const Style& style : {styles[2], mixed, styles[4]}) time_bounds(market, style);
+    time_values(market, false);
+    time_values(market, true);
     time_quotes(market, false);
     time_quotes(market, true);
     for (const std::size_t size : {0, 1, 10, 25, 100, 250, 500, 5000}) {

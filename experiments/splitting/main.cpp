@@ -19,17 +19,15 @@ struct Row {
     double retried = 0;
     double retries_passed = 0;
     double entries = 0;   // Of budget messages, both ways.
-    double stranded = 0;  // Sums over orders: the part of the room that their gateway held,
-    double cover = 0;     // and its cover.
+    double stranded = 0;  // Summed over orders: the part of the room that their gateway held.
 
     void add(const Row& other) {
         for (Tally Row::*tally :
              {&Row::real, &Row::ideal, &Row::oracle_by_count, &Row::oracle_by_charge}) {
             this->*tally += other.*tally;
         }
-        for (double Row::*sum :
-             {&Row::blocked_valid, &Row::stopped_valid, &Row::retried, &Row::retries_passed,
-              &Row::entries, &Row::stranded, &Row::cover}) {
+        for (double Row::*sum : {&Row::blocked_valid, &Row::stopped_valid, &Row::retried,
+                                 &Row::retries_passed, &Row::entries, &Row::stranded}) {
             this->*sum += other.*sum;
         }
     }
@@ -86,9 +84,9 @@ public:
     void print() {
         fmt::print(
             "{:18} {:>7} {:>6} |{:>7} {:>6} {:>6} |{:>7} {:>6} {:>6} |{:>7} {:>7} {:>7} "
-            "{:>6} {:>6} {}\n",
+            "{:>6} {}\n",
             "class", "orders", "ideal", "denied", "count", "charge", "oracle", "count", "charge",
-            "blocked", "stopped", "entries", "strand", "cover", "retries");
+            "blocked", "stopped", "entries", "strand", "retries");
         std::vector<Row> rows(traffic_.classes.size());
         Row at_limit;
         Row with_room;
@@ -164,7 +162,6 @@ private:
         row.retried += is_retry && has_room;
         row.retries_passed += is_retry && approved;
         row.stranded += room > Money{} ? std::min(1.0, to_double(held) / to_double(room)) : 0;
-        row.cover += line.terms.load().cover * cover_step;
     }
 
     // Denials are per million orders that had room, and yields are against the ideal checker.
@@ -174,13 +171,13 @@ private:
         const auto ppm = [](double count, const Tally& of) { return count / of.had_room * 1e6; };
         fmt::print(
             "{:18} {:7.0f} {:6.4f} |{:7.0f} {:6.4f} {:6.4f} |{:7.0f} {:6.4f} {:6.4f} "
-            "|{:7.0f} {:7.0f} {:7.3f} {:6.3f} {:6.3f} {}\n",
+            "|{:7.0f} {:7.0f} {:7.3f} {:6.3f} {}\n",
             name, real.orders, row.ideal.approved / real.orders, ppm(real.denied_valid, real),
             real.approved / row.ideal.approved, real.approved_charge / row.ideal.approved_charge,
             ppm(oracle.denied_valid, oracle), oracle.approved / row.ideal.approved,
             row.oracle_by_charge.approved_charge / row.ideal.approved_charge,
             ppm(row.blocked_valid, real), ppm(row.stopped_valid, real), row.entries / real.orders,
-            row.stranded / real.orders, row.cover / real.orders,
+            row.stranded / real.orders,
             row.retried > 0 ? fmt::format("{}/{}", row.retries_passed, row.retried) : "");
     }
 

@@ -1,7 +1,6 @@
-// Compares answers to a price shock, and orders of risk runs, on simulated time.
+// Measures a price shock, and compares orders of risk runs, on simulated time.
 #include <CLI/CLI.hpp>
 
-#include "rivals.h"
 #include "trial.h"
 
 namespace headroom::storms {
@@ -66,18 +65,15 @@ void print_timeline(const audit::Findings& found) {
     fmt::print("\n");
 }
 
+// The order of runs that lost: the account that has waited longest since its last.
+double first_come(const ledger::RunCandidate& candidate) { return candidate.age_s; }
+
 int run(int count, char** words) {
-    const std::map<std::string, decltype(ledger::Policies::choose_cover)> covers{
-        {"bounds", ledger::cover_from_bounds},
-        {"revoke", revoke_all},
-        {"keep-50", keep_flat_part<50>},
-        {"keep-10", keep_flat_part<10>}};
     const std::map<std::string, decltype(ledger::Policies::run_priority)> schedules{
         {"need", ledger::best_policies.run_priority}, {"first-come", first_come}};
     Trial trial{.recipe = {.seconds = 4.5, .orders_per_s = 300'000, .gateways = 12}};
     std::string kind = "shock";
     std::string shape = "market";
-    std::string cover = "bounds";
     std::string schedule = "need";
     int round_trip_us = 400;
     int tick_us = 500;
@@ -86,7 +82,6 @@ int run(int count, char** words) {
     CLI::App app("Plays a workload through the shipped nodes on simulated time");
     app.add_option("--workload", kind)->check(CLI::IsMember(workload::kinds_by_name()));
     app.add_option("--shape", shape)->check(CLI::IsMember(workload::shock_shapes_by_name()));
-    app.add_option("--cover", cover)->check(CLI::IsMember(covers));
     app.add_option("--schedule", schedule)->check(CLI::IsMember(schedules));
     app.add_option("--fall", trial.recipe.shock_fall);
     app.add_option("--jitter", trial.jitter)->check(CLI::Range(0.0, 0.01));
@@ -105,7 +100,6 @@ int run(int count, char** words) {
 
     trial.recipe.kind = workload::kinds_by_name().at(kind);
     trial.recipe.shock_shape = workload::shock_shapes_by_name().at(shape);
-    trial.policies.choose_cover = covers.at(cover);
     trial.policies.run_priority = schedules.at(schedule);
     trial.round_trip = round_trip_us * 1us;
     trial.tick = tick_us * 1us;

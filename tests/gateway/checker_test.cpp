@@ -16,7 +16,7 @@ TEST(Check, SpendsItsBudgetAndRecordsBeforeAnswering) {
     EXPECT_EQ(desk.free(), dollars(1500) - first.charge);
     EXPECT_EQ(desk.ring.at(first.token.serial - 1).charge, first.charge);
     EXPECT_EQ(desk.reason_for(desk.order(100)), Reason::budget_elsewhere);
-    desk.line().room = 500;
+    desk.advise(500);
     EXPECT_EQ(desk.check(desk.order(100)).verdict, Verdict::block);
 }
 
@@ -56,7 +56,8 @@ TEST(Check, EveryGuardRefusesAndPutsTheDebitBack) {
     EXPECT_EQ(reason_after([](Desk& desk) { desk.board.incarnation = Incarnation{8}; }),
               Reason::stale_connection);
     EXPECT_EQ(reason_after([](Desk& desk) {
-                  desk.guard.on_prices(std::array{price_near(97.9)}, std::array{Desk::stock});
+                  desk.move_to(97.5);
+                  desk.wait(Desk::grace);
               }),
               Reason::price_move);
 }
@@ -74,45 +75,70 @@ TEST(Check, WithoutALeaseNoRuleBlocksSinceItMayHaveBeenLifted) {
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::lease_expired);
 }
 
-TEST(Check, NewReferencePricesLiftThePriceGuard) {
+TEST(Check, TheShardsWordLiftsThePriceGuard) {
     Desk desk;
     desk.fund(5000);
-    const std::array prices{price_near(95)};
-    desk.guard.on_prices(prices, std::array{Desk::stock});
-    desk.guard.begin_rebase(0, std::array{ReferencePrice{Desk::stock, 0, prices[0]}}, Lean::none,
-                            prices);
+    desk.move_to(95);
+    desk.wait(Desk::grace);
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
-    desk.guard.end_rebase(0);
+    desk.guard.on_guarded(0, desk.place);
+    desk.wait(1ms);
     // The buy at 100 now also locks in a loss of 5.
     EXPECT_NEAR(to_double(desk.check(desk.order(1)).charge), 14.5, 0.4);
+}
+
+TEST(Check, WithNoWordAMoveWithinTheAccountsReachStopsNothing) {
+    for (const double price : {97.8, 102.2}) {
+        Desk desk;
+        desk.fund(5000);
+        desk.move_to(price);
+        desk.wait(10 * Desk::grace);
+        EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
+    }
+}
+
+TEST(Check, AWordFromAnotherLifeOfTheFeedOrAboutAnEarlierPriceLiftsNothing) {
+    for (const FeedPlace word : {FeedPlace{2, 100}, FeedPlace{1, 1}}) {
+        Desk desk;
+        desk.fund(5000);
+        desk.move_to(99.9);
+        desk.move_to(95);
+        desk.guard.on_guarded(0, word);
+        desk.wait(Desk::grace);
+        EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
+    }
+}
+
+TEST(Check, AnAgentThatIsHeldUpIsTakenToBeMissingAMove) {
+    Desk desk;
+    desk.fund(5000);
+    desk.board.watched_until = desk.now - 50ms;
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
+    desk.now += 20ms;
+    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
 }
 
 TEST(Check, APauseDuringAFallDoesNotLeaveTheOldCharge) {
     Desk desk;
     desk.fund(5000);
-    desk.during_check = [&] {
-        const std::array prices{price_near(95)};
-        desk.guard.on_prices(prices, std::array{Desk::stock});
-        desk.guard.begin_rebase(0, std::array{ReferencePrice{Desk::stock, 0, prices[0]}},
-                                Lean::none, prices);
-        desk.guard.end_rebase(0);
-    };
+    desk.during_check = [&] { desk.move_to(95); };
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
     EXPECT_EQ(desk.free(), dollars(5000));
 }
 
-// As the agent does, this stops the account before it clears the breach. No moment allows an order.
-TEST(Check, OldTermsAreNeverJudgedByNewReferencePrices) {
+// As the agent does, this stops the account before it takes the shard's word. No moment allows an
+// order.
+TEST(Check, OldTermsAreNeverJudgedByANewWord) {
     Desk desk;
     desk.fund(1e9);
-    auto& breached = desk.board.shards[0].breached[8];
-    breached = 1;
+    auto& unguarded = desk.board.shards[0].unguarded;
+    unguarded = 1;
     const std::jthread agent([&](const std::stop_token& stop) {
-        for (Terms terms = desk.line().terms; !stop.stop_requested(); terms.groups += 2) {
+        for (const Terms terms = desk.line().terms; !stop.stop_requested();) {
             desk.line().terms = terms;
             desk.line().terms = Terms{.stop = Reason::price_move};
-            breached = 0;
-            breached = 1;
+            unguarded = 0;
+            unguarded = 1;
         }
     });
     for (int count = 0; count < 1'000'000; ++count) {
@@ -162,26 +188,30 @@ TEST(Check, AFeedThatQuotesAnOptionStopsNothing) {
                         .volatility = 0.3};
     const InstrumentId option = desk.reference.add(Instrument{"CALL", "tools", call}).value();
     desk.guard.extend(desk.reference, desk.reference.opening_prices());
-    desk.line().terms = Terms{.groups = 3, .cover = 8, .stop = Reason::none};
-    desk.guard.on_prices(std::array{price_near(100), price_near(3)}, std::array{option});
+    desk.guard.on_prices(std::array{price_near(100), price_near(3)}, std::array{option}, {1, 1});
+    desk.wait(Desk::grace);
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
 }
 
-TEST(Check, ALeaningCoverIsNarrowTheOtherWay) {
-    const auto reason_at = [](double price, Lean lean) {
-        Desk desk;
-        desk.fund(5000);
-        const std::array prices{price_near(price)};
-        desk.guard.on_prices(prices, std::array{Desk::stock});
-        desk.guard.begin_rebase(0, {}, lean, prices);
-        desk.guard.end_rebase(0);
-        return desk.reason_for(desk.order(1));
+TEST(Check, AReduceOnlyOrderNeedsBothItsChargeAndTheRightToClose) {
+    Desk desk;
+    const auto reason_for = [&](Quantity quantity) {
+        Order sale = desk.order(quantity);
+        sale.side = Side::sell;
+        sale.closes = true;
+        return desk.reason_for(sale);
     };
-    EXPECT_EQ(reason_at(101.5, Lean::none), Reason::none);
-    EXPECT_EQ(reason_at(101.5, Lean::up), Reason::none);
-    EXPECT_EQ(reason_at(101.5, Lean::down), Reason::price_move);
-    EXPECT_EQ(reason_at(100.9, Lean::down), Reason::none);
-    EXPECT_EQ(reason_at(98.5, Lean::up), Reason::price_move);
+    const ClosingSlot all{.quantity = 5, .side = 1, .exhausted = 1, .in_use = 1};
+    desk.line().closing = all;
+    EXPECT_EQ(reason_for(5), Reason::budget_elsewhere);
+    desk.fund(5000);
+    EXPECT_EQ(reason_for(6), Reason::would_open);
+    desk.line().closing = ClosingSlot{};
+    EXPECT_EQ(reason_for(5), Reason::budget_elsewhere);
+    EXPECT_EQ(desk.free(), dollars(5000));
+    desk.line().closing = all;
+    EXPECT_EQ(reason_for(5), Reason::none);
+    EXPECT_EQ(reason_for(1), Reason::would_open);
 }
 
 TEST(Check, ARepeatedIdGetsItsFirstAnswerAndNoSecondCharge) {

@@ -23,7 +23,7 @@ struct Collar : testing::Test {
         desk.guard.extend(desk.reference, desk.reference.opening_prices());
     }
     double value_after_move_to(double price, InstrumentId instrument = option) {
-        desk.guard.on_prices(std::array{price_near(price)}, std::array{Desk::stock});
+        desk.move_to(price);
         return model::value_of(desk.reference.contract(instrument), price_near(price));
     }
     Order order(Side side, Price price, InstrumentId instrument = option) {
@@ -69,19 +69,6 @@ TEST_P(OptionCollar, APriceCollarPassesTheValueAndBlocksOnlyBeyondItsWidth) {
             EXPECT_EQ(reason_at(0.051), Reason::price_collar);
         }
     }
-}
-
-TEST_P(OptionCollar, AClosingOrderAtTheValueMayPassUncharged) {
-    desk.line().free_micros = 0;
-    desk.line().closing = ClosingSlot{.quantity = 5, .instrument = 1, .side = 1, .in_use = 1};
-    const double value = value_after_move_to(100.3);
-    const auto reason_at = [&](double price) {
-        Order sale = order(Side::sell, price_near(price));
-        sale.closes = true;
-        return desk.reason_for(sale);
-    };
-    EXPECT_EQ(reason_at(value), Reason::none);
-    EXPECT_EQ(reason_at(0.98 * value), Reason::budget_elsewhere);
 }
 
 INSTANTIATE_TEST_SUITE_P(, OptionCollar,

@@ -12,6 +12,7 @@ struct Desk : Listener {
     static constexpr AccountId account{0};
     static constexpr InstrumentId stock{0};
     static constexpr Incarnation life{7};
+    static constexpr Duration grace = 20ms;
 
     explicit Desk(AnswerWhen when = AnswerWhen::recorded, std::uint32_t ring_records = 1024)
         : settings{.topology = {.shards = 1}, .answer_when = when, .answers_remembered = 8},
@@ -24,8 +25,8 @@ struct Desk : Listener {
         board.account_count = 1;
         board.incarnation = life;
         board.instruments[0].restricted = 0;
-        board.prices_until = board.shards[0].lease_until = now + 1s;
-        line().terms = Terms{.groups = 1, .cover = 8, .stop = Reason::none};
+        board.prices_until = board.watched_until = board.shards[0].lease_until = now + 1s;
+        line().terms = Terms{.reach = 0.25, .stop = Reason::none};
         checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
             if (during_check) std::exchange(during_check, {})();
             return now;
@@ -42,6 +43,18 @@ struct Desk : Listener {
                 .instrument = stock,
                 .quantity = quantity,
                 .price = price_near(price)};
+    }
+    void move_to(double price) {
+        ++place.sequence;
+        guard.on_prices(std::array{price_near(price)}, std::array{stock}, place);
+    }
+    // The agent has its turn each millisecond.
+    void wait(Duration time) {
+        for (const Instant end = now + time; now < end;) guard.on_tick(now += 1ms);
+    }
+    // The ledger's word that the whole account has no more room than this.
+    void advise(float room) {
+        for (auto& probe : board.scenario_lines[0].room) probe = room;
     }
     Answer check(const Order& order) { return checker->check(order); }
     Reason reason_for(const Order& order) { return check(order).reason; }
@@ -60,8 +73,9 @@ struct Desk : Listener {
     std::vector<Line> memory;
     Ring ring;
     Reference reference;
-    Board board{settings.topology, 2, 2};
-    PriceGuard guard{board};
+    Board board{settings.topology, model::stand_in, 2, 2};
+    PriceGuard guard{board, grace};
+    FeedPlace place{.life = 1};
     ReportQueue reports{16};
     std::unique_ptr<Checker> checker;
     Connection connection;

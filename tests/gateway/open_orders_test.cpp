@@ -5,13 +5,15 @@
 #include <thread>
 
 #include "desk.h"
-#include "gateway/remarker.h"
 
 namespace headroom::gateway {
 namespace {
 
 struct Books : testing::Test {
-    Books() { purses.on_budget({.account = Desk::account, .granted = granted()}); }
+    Books() {
+        purses.on_budget({.account = Desk::account, .granted = granted()});
+        purses.settle();
+    }
     static Total granted() { return Total{} += dollars(100'000); }
 
     Token approve(const Order& order) {
@@ -33,12 +35,16 @@ struct Books : testing::Test {
     void report(Token token, ReportKind kind, std::int32_t quantity = 0) {
         orders.on_report({.token = token, .quantity = quantity, .kind = kind});
     }
-    std::int64_t used() { return (dollars(100'000) - purses.free(Desk::account)).micros; }
+    // By open orders and fills.
+    std::int64_t used() {
+        purses.settle();
+        return (dollars(100'000) - purses[Desk::account].free()).micros;
+    }
 
     Desk desk;
     Purses purses{desk.board};
     Closings closings{desk.board};
-    OpenOrders orders{purses, closings, 4};
+    OpenOrders orders{purses, closings, desk.guard, 4};
 };
 
 TEST_F(Books, ACancelFreesOnlyTheUnfilledPartAndOnlyOnce) {
@@ -51,14 +57,15 @@ TEST_F(Books, ACancelFreesOnlyTheUnfilledPartAndOnlyOnce) {
     EXPECT_EQ(orders.size(), 0U);
 }
 
-TEST_F(Books, APendingAmendHoldsTheLargerOfEachAndFillsKeepTheirOwnCharge) {
+TEST_F(Books, APendingAmendHoldsTheLargerOfEachAndFillsAreReportedAtTheirOwnCharge) {
     const Token old = approve(desk.order(10));
     const Token dearer = amend(old, 10, 6, 103);
     EXPECT_EQ(used(), 10 * dearer.unit_charge.micros);
     report(old, ReportKind::fill, 2);
     report(dearer, ReportKind::amended);
-    EXPECT_EQ(used(), 2 * old.unit_charge.micros + 4 * dearer.unit_charge.micros);
+    EXPECT_EQ(used(), 6 * dearer.unit_charge.micros);
     report(dearer, ReportKind::fill, 4);
+    EXPECT_EQ(purses[Desk::account].filled - Total{}, 2 * old.unit_charge + 4 * dearer.unit_charge);
     EXPECT_EQ(orders.size(), 0U);
 }
 
@@ -89,17 +96,18 @@ TEST_F(Books, AnAmendThatMisstatesTheOldOrderIsNotTaken) {
 }
 
 TEST_F(Books, TheRisesOfAMillionOrdersAddUp) {
-    constexpr std::uint64_t count = 1'000'000;
+    constexpr std::int64_t count = 1'000'000;
     const Token token = approve(desk.order(1));
     for (std::uint64_t serial = 2; serial <= count; ++serial) orders.add(serial, desk.ring.at(0));
-    desk.guard.on_prices(std::array{price_near(98.8)}, std::array{Desk::stock});
-    const Money needed = desk.guard.quotes().unit_charge(Desk::stock, Side::buy, price_near(100));
-
-    Remarker remarker(1);
-    remarker.start();
-    while (!remarker.step(orders, desk.guard.quotes())) continue;
-    const double rise = count * to_double(needed - token.unit_charge);
-    EXPECT_NEAR(remarker.rises().at(0).amount, rise, float_error * rise);
+    for (const double price : {98.8, 100.0}) {
+        desk.move_to(price);
+        orders.claims().on_quotes(desk.guard.requoted());
+        const Money needed =
+            std::max(token.unit_charge,
+                     desk.guard.quotes().unit_charge(Desk::stock, Side::buy, price_near(100)));
+        EXPECT_GE(used(), count * needed.micros);
+        EXPECT_LE(used(), count * (needed.micros + needed.micros / 32));
+    }
 }
 
 // Whatever the interleaving, what was spent and what was handed back never exceed the grant.
@@ -111,7 +119,9 @@ TEST(Recall, NeverHandsBackMoneyThatACheckSpends) {
     std::thread agent([&] {
         while (!done) {
             purses.on_budget({.account = Desk::account, .granted = granted += dollars(25)});
+            purses.settle();
             purses.on_budget({.account = Desk::account, .keep = 0, .granted = granted});
+            purses.settle();
         }
     });
     Money spent;
@@ -121,11 +131,9 @@ TEST(Recall, NeverHandsBackMoneyThatACheckSpends) {
     }
     done = true;
     agent.join();
-    std::vector<Usage> usage;
-    purses.take_usage(0, usage);
-    const Total returned = usage.empty() ? Total{} : usage[0].returned;
+    const Total returned = purses[Desk::account].returned;
     EXPECT_GE(desk.free(), Money{});
-    EXPECT_EQ(granted - returned, spent + desk.free());
+    EXPECT_EQ(granted - returned, spent + desk.free() + purses[Desk::account].unposted);
 }
 
 TEST_F(Books, FillsFarBeyondTheirOrdersNeverWrapIntoFreeBudget) {
@@ -170,15 +178,17 @@ TEST_F(Books, AFillOfAForgottenOrderIsNotPassedOver) {
     EXPECT_TRUE(orders.on_report({.token = tokens[1], .quantity = 1}));
 }
 
-TEST_F(Books, ALateFillTakesBackTheClosableQuantityThatItsCancelReturned) {
+// The ledger takes fills off the position by itself, so the right to close comes back either way.
+TEST_F(Books, ClosableQuantityComesBackOnceHoweverItsOrderEnds) {
     orders.add(1, {.quantity = 10, .side = Side::sell, .closes = true});
+    report({Desk::life, 1}, ReportKind::fill, 3);
     report({Desk::life, 1}, ReportKind::cancelled);
     report({Desk::life, 1}, ReportKind::fill, 4);
     std::vector<ClosingUsage> usage;
     closings.take_usage(0, usage);
     ASSERT_EQ(usage.size(), 1U);
     EXPECT_EQ(usage[0].key.side, Side::sell);
-    EXPECT_EQ(usage[0].returned, 6);
+    EXPECT_EQ(usage[0].returned, 10);
 }
 
 }  // namespace

@@ -151,7 +151,9 @@ TEST_F(Caller, AFillAfterItsCancelIsNotSpentAgain) {
     run_for(50ms);
     if (const auto answer = checker().submit(order(tight, 100), 100ms)) last = *answer;
     for (int turn = 0; turn < 200; ++turn, run_for(1ms)) checker().poll(*this);
-    EXPECT_EQ(last.reason, Reason::no_headroom);
+    // The fill is in no drop copy yet. It holds its room, but does not prove the account full.
+    EXPECT_EQ(last.reason, Reason::budget_elsewhere);
+    EXPECT_GT(cluster->tool().accounts(1).value().front().row.exposure, money_below(1200));
 }
 
 TEST_F(Caller, AFillThatCannotBeChargedEndsTheIncarnation) {

@@ -35,17 +35,28 @@ struct Shard : testing::Test {
     }
     void drop(DropKind kind, std::int32_t quantity, std::uint64_t id = 0,
               std::uint32_t exchange = 0) {
-        books.apply(
-            Dropped{exchange, {{.token = token, .id = id, .quantity = quantity, .kind = kind}}});
+        books.apply(Dropped{exchange,
+                            {{.token = token,
+                              .price = price_near(100),
+                              .id = id,
+                              .quantity = quantity,
+                              .kind = kind}}});
     }
     const AccountBook& book() { return books.account(account); }
+    Money claimed() { return {static_cast<std::int64_t>(book().claimed)}; }
+    Quantity unabsorbed() { return book().holdings.at(0).quantity - book().holdings.at(0).in_run; }
+    Quantity adopted() {
+        Quantity sum = 0;
+        for (const Lot& lot : book().resting) sum += lot.seat == adopted_seat ? lot.quantity : 0;
+        return sum;
+    }
 
     Books books = new_books();
 };
 
 TEST_F(Shard, AFillCountsOnceInWhateverOrderItComes) {
     for (const std::uint64_t id : {2, 1, 2, 4, 1, 3, 4}) drop(DropKind::fill, 1, id);
-    EXPECT_EQ(book().positions.at(0).quantity, 4);
+    EXPECT_EQ(book().positions().at(0).quantity, 4);
     EXPECT_TRUE(books.cursor(0).fills_ahead.empty());
 }
 
@@ -53,10 +64,23 @@ TEST_F(Shard, ARunAbsorbsOnlyTheFillsThatItSaw) {
     drop(DropKind::fill, 5, 1);
     books.apply(RunStarted{account});
     drop(DropKind::fill, 7, 2);
-    EXPECT_EQ(book().held(), Money{600});
+    EXPECT_EQ(unabsorbed(), 12);
+    EXPECT_DOUBLE_EQ(book().proceeds_since_run, -1200);
     complete_run();
-    EXPECT_EQ(book().held(), Money{550});
-    EXPECT_EQ(book().unabsorbed, Money{70});
+    EXPECT_EQ(unabsorbed(), 7);
+    EXPECT_DOUBLE_EQ(book().proceeds_since_run, -700);
+}
+
+TEST_F(Shard, AFillIsClaimedUntilItIsBothReportedAndBooked) {
+    const Reported five_lots{.account = account, .returned = Money{50}, .filled = Money{50}};
+    books.apply(five_lots);
+    EXPECT_EQ(claimed(), Money{600});
+    drop(DropKind::fill, 5, 1);
+    EXPECT_EQ(claimed(), Money{550});
+    drop(DropKind::fill, 5, 2);
+    EXPECT_EQ(claimed(), Money{550});
+    books.apply(five_lots);
+    EXPECT_EQ(claimed(), Money{500});
 }
 
 TEST_F(Shard, DeadBudgetIsHeldUntilEveryExchangeHasAnswered) {
@@ -64,28 +88,27 @@ TEST_F(Shard, DeadBudgetIsHeldUntilEveryExchangeHasAnswered) {
     drop(DropKind::resting, 20);
     drop(DropKind::login_closed, 0);
     drop(DropKind::fill, 3, 2);
-    EXPECT_EQ(book().held(), Money{600});
+    EXPECT_EQ(claimed(), Money{600});
     drop(DropKind::login_closed, 0, 0, 1);
     EXPECT_TRUE(books.was_reclaimed(life));
-    EXPECT_EQ(book().held(), Money{250});
+    EXPECT_EQ(claimed(), Money{});
+    EXPECT_EQ(adopted(), 17);
     drop(DropKind::released, 17);
-    EXPECT_EQ(book().held(), Money{80});
-    books.apply(RunStarted{account});
-    complete_run();
-    EXPECT_EQ(book().held(), Money{});
+    EXPECT_EQ(adopted(), 0);
+    EXPECT_EQ(unabsorbed(), 8);
 }
 
 TEST_F(Shard, SumsFreeDeadBudgetAndTheListAfterThemAddsNothing) {
     for (const std::uint32_t exchange : {0, 1}) {
         drop(DropKind::resting_sum, 20, 0, exchange);
         drop(DropKind::sums_ended, 0, 0, exchange);
-        EXPECT_EQ(book().held(), Money{exchange == 0 ? 600 : 400});
+        EXPECT_EQ(claimed(), Money{exchange == 0 ? 600 : 0});
         drop(DropKind::resting, 20, 0, exchange);
         drop(DropKind::login_closed, 0, 0, exchange);
     }
-    EXPECT_EQ(book().held(), Money{400});
+    EXPECT_EQ(adopted(), 40);
     for (const std::uint32_t exchange : {0, 1}) drop(DropKind::released, 20, 0, exchange);
-    EXPECT_EQ(book().held(), Money{});
+    EXPECT_EQ(adopted(), 0);
 }
 
 TEST_F(Shard, ACheckpointGivesTheSameBooks) {
@@ -120,7 +143,7 @@ TEST_F(Shard, AFillThatComesBeforeItsImportIsHeldAndBookedOnce) {
     homeless.id = 2;
     homeless.account = AccountId{1};
     books.apply(Dropped{0, {homeless, early, early}});
-    EXPECT_TRUE(book().positions.empty());
+    EXPECT_TRUE(book().positions().empty());
     EXPECT_EQ(books.held_counts(), (std::map{std::pair{account, 1U}, {AccountId{1}, 1U}}));
 
     Books copy = new_books();
@@ -129,15 +152,15 @@ TEST_F(Shard, AFillThatComesBeforeItsImportIsHeldAndBookedOnce) {
     books.apply(import_of("NOVA"));
     books.apply(HeldFillsBooked{{Money{2}}});
     books.apply(Dropped{0, {early}});
-    EXPECT_EQ(book().positions.at(0).quantity, 30);
+    EXPECT_EQ(book().positions().at(0).quantity, 30);
     EXPECT_EQ(book().cash, money_below(-150));
-    EXPECT_EQ(book().held(), Money{660});
+    EXPECT_EQ(unabsorbed(), 30);
     EXPECT_FALSE(books.held_counts().contains(account));
 
     books.apply(
         Command{.kind = CommandKind::add_accounts, .accounts = {{.name = "B", .desk = "D"}}});
     books.apply(HeldFillsBooked{{Money{2}}});
-    EXPECT_EQ(books.account(AccountId{1}).positions.at(0).quantity, 30);
+    EXPECT_EQ(books.account(AccountId{1}).positions().at(0).quantity, 30);
     EXPECT_TRUE(books.held_fills().empty());
 }
 
@@ -177,10 +200,6 @@ TEST_F(Shard, ACheckpointStopsGrowingWithCommandsAndDeadGateways) {
     EXPECT_EQ(log.kept_from(0).size(), 2 * commands_kept_max);
     EXPECT_EQ(log.kept_from(0).front().number, log.span.all_from);
     EXPECT_TRUE(books.was_reclaimed(Incarnation{next - 1}));
-}
-
-TEST_F(Shard, AGrantBeyondTheLimitStopsTheProcess) {
-    EXPECT_DEATH(books.apply(Granted{account, 0, Money{401}}), "broken invariant");
 }
 
 }  // namespace

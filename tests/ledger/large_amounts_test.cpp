@@ -2,9 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "checkpoint.h"
-
-#include "ledger/account_state.h"
-#include "ledger/books/books.h"
+#include "valuer.h"
 
 namespace headroom::ledger {
 namespace {
@@ -62,35 +60,26 @@ TEST_F(LargeAmounts, OneFillIsBookedAtItsWholeCost) {
     EXPECT_EQ(book().cash, Money{7});
 }
 
-TEST_F(LargeAmounts, ChargesStayAboveEveryLimitUntilARunHasSeenThem) {
-    for (int restart = 0; restart < 6; ++restart) {
-        books.apply(RunStarted{account});
-        fill(5, Side::buy, 1, money_max);
-        ASSERT_GT(book().held(), money_max);
-        ASSERT_GT(book().unabsorbed, money_max);
-    }
-    complete_run();
-    EXPECT_GT(book().held(), money_max);
+TEST_F(LargeAmounts, FillsBeyondCountingLeaveNoRoom) {
     books.apply(RunStarted{account});
     complete_run();
-    EXPECT_EQ(book().held(), Money{});
-    EXPECT_EQ(book().unabsorbed, Money{});
+    for (int count = 0; count < 30; ++count) {
+        fill(1, Side::buy, 1e6);
+        ASSERT_LT(model::least(Valuer(books).room().by_scenario()), -9e11);
+    }
 }
 
 // A gateway's debt stops at cash_max, but an account can have one at every gateway.
 TEST_F(LargeAmounts, DebtsAtManyGatewaysNeverAddUpToRoom) {
-    const Money debt = Money{} - cash_max;
-    AccountState state;
-    state.free += Money{5};
-    fill(5, Side::buy, 1, money_max);
-    for (int gateway = 0; gateway < 60; ++gateway) {
-        state.free += debt;
-        ASSERT_LT(state.free, Money{});
-        ASSERT_GT(state.exposure(book()), money_max);
-        ASSERT_GT(state.known_exposure(book()), money_max);
+    for (Seat seat = 0; seat < 60; ++seat) {
+        books.apply(
+            Reported{.account = account, .seat = seat, .filled = cash_max, .debt = cash_max});
+        ASSERT_GT(book().claimed, WideMicros{cash_max.micros} * (seat + 1));
     }
-    for (int gateway = 0; gateway < 60; ++gateway) state.free -= debt;
-    EXPECT_EQ(state.free, Money{5});
+    for (Seat seat = 0; seat < 60; ++seat) {
+        books.apply(Reported{.account = account, .seat = seat, .filled = Money{} - cash_max});
+    }
+    EXPECT_EQ(book().claimed, 0);
 }
 
 TEST_F(LargeAmounts, ARunCountsADebtBeyondTheLargestLimit) {

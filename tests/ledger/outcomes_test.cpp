@@ -26,7 +26,7 @@ TEST(Outcomes, WhatTheModelGivesIsAccepted) {
     for (const Quantity shares : {Quantity{-70}, Quantity{1}, Quantity{1} << 60}) {
         for (const double price : {-37.0, 0.0, 1e-6, 100.0, 9e11}) {
             const model::Portfolio portfolio = portfolio_of(shares, price);
-            const Result<> valid = check_outcome(portfolio, model::run_from_tables(portfolio));
+            const Result<> valid = check_outcome(model::run_from_tables(portfolio));
             EXPECT_TRUE(valid) << shares << " at " << price << ": " << valid.error();
         }
     }
@@ -37,40 +37,33 @@ TEST(Outcomes, WhatNoRunCouldGiveIsRefused) {
         [](Outcome& outcome) { outcome.limit = {INT64_MIN}; },
         [](Outcome& outcome) { outcome.limit = outcome.equity + Money{1}; },
         [](Outcome& outcome) { outcome.limit = outcome.equity = {INT64_MAX}; },
-        [](Outcome& outcome) { outcome.sensitivities[0].underlying = InstrumentId{1U << 30}; },
-        [](Outcome& outcome) { outcome.sensitivities[0].price = {}; },
-        [](Outcome& outcome) { outcome.sensitivities[0].value = NAN; },
-        [](Outcome& outcome) { outcome.sensitivities.push_back(outcome.sensitivities[0]); },
-        [](Outcome& outcome) { outcome = {.equity = outcome.equity, .limit = outcome.limit}; },
-        [](Outcome& outcome) { outcome.curves[0].sensitivity = 2; },
-        [](Outcome& outcome) { outcome.curves[0].points[3].worst_value = INFINITY; },
-        [](Outcome& outcome) {
-            outcome.closable = {{InstrumentId{1}, 0, 1}};
-        },
-        [](Outcome& outcome) {
-            outcome.closable = {{InstrumentId{0}, 0, 71}};
-        },
-        [](Outcome& outcome) {
-            outcome.closable = {{InstrumentId{0}, 0, -1}};
-        }};
+        [](Outcome& outcome) { outcome.slack.pop_back(); },
+        [](Outcome& outcome) { outcome.slack.push_back(0); },
+        [](Outcome& outcome) { outcome.slack[3] = -1; },
+        [](Outcome& outcome) { outcome.slack[3] = NAN; },
+        [](Outcome& outcome) { outcome.slack[3] = INFINITY; }};
     const model::Portfolio portfolio = portfolio_of(70, 100);
     for (std::size_t number = 0; number < damages.size(); ++number) {
         Outcome outcome = model::run_from_tables(portfolio);
         damages[number](outcome);
-        EXPECT_FALSE(check_outcome(portfolio, outcome)) << number;
+        EXPECT_FALSE(check_outcome(outcome)) << number;
     }
 }
 
-TEST(Outcomes, OneTooLargeForARecordLosesClosablePartsAndThenItsLimit) {
-    Outcome outcome{.limit = Money{5}, .closable = std::vector<Position>(600'000)};
-    EXPECT_TRUE(fit_to_record(outcome));
-    EXPECT_LE(wire::encode(outcome).size(), outcome_bytes_max);
-    EXPECT_GT(outcome.closable.size(), 250'000U);
-    EXPECT_EQ(outcome.limit, Money{5});
-    outcome.curves.resize(40'000);
-    EXPECT_FALSE(fit_to_record(outcome));
-    EXPECT_LE(wire::encode(outcome).size(), outcome_bytes_max);
-    EXPECT_EQ(outcome.limit, Money{} - money_max);
+TEST(Outcomes, OneTooLargeForARecordLosesItsLimit) {
+    model::Portfolio portfolio;
+    for (std::uint32_t id = 0; id <= run_prices_max; ++id) {
+        portfolio.holdings.push_back({.contract = {.underlying = InstrumentId{id}}});
+    }
+    records::RunCompleted run{.outcome = {.limit = Money{5}}};
+    EXPECT_FALSE(add_prices(portfolio, run));
+    EXPECT_EQ(run.outcome.limit, Money{} - money_max);
+
+    portfolio.holdings.back() = portfolio.holdings.front();
+    run = {.outcome = {.limit = Money{5}}};
+    EXPECT_TRUE(add_prices(portfolio, run));
+    EXPECT_EQ(run.outcome.limit, Money{5});
+    EXPECT_LE(wire::encode(run).size(), journal::entry_bytes_max);
 }
 
 }  // namespace

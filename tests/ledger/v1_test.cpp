@@ -4,6 +4,7 @@
 
 #include "checkpoint.h"
 #include "v1/story.h"
+#include "valuer.h"
 
 namespace headroom::ledger {
 namespace {
@@ -17,6 +18,16 @@ Books told_today() {
     Books books = story::new_books();
     story::tell([&](const auto& record) { books.apply(record); });
     return books;
+}
+
+Buffer without_stakes(const AccountBook& book) {
+    Buffer bytes;
+    const auto put = [&](const auto&... fields) { (wire::put(bytes, fields), ...); };
+    put(book.limit, book.closings, book.resting, book.opened, book.halt, book.cash, book.cap,
+        book.transfers_since_snapshot, book.transfers_since_run, book.holdings, book.run_started,
+        book.run_completed, book.snapshot_cash, book.run_cash, book.run_wall_ns, book.run_cpu,
+        book.outcome);
+    return bytes;
 }
 
 TEST(Version1, AnEntryGivesTheRecordsThatWereWritten) {
@@ -33,11 +44,46 @@ TEST(Version1, ACheckpointGivesTheBooksThatWereWritten) {
     ASSERT_EQ(stored("checkpoint.bin").at(0), 1);
     Books books = story::new_books();
     ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
-    EXPECT_EQ(checkpoint_of(books), checkpoint_of(told_today()));
-    EXPECT_EQ(books.account(AccountId{0}).positions.at(0).quantity, 8);
+    // Version 1 kept what a seat holds, where today's books keep the totals behind that.
+    const Books expected = told_today();
+    ASSERT_EQ(books.size(), expected.size());
+    EXPECT_EQ(books.account({}).claimed, WideMicros{550});
+    for (const AccountId id : {AccountId{0}, AccountId{1}}) {
+        EXPECT_EQ(without_stakes(books.account(id)), without_stakes(expected.account(id)));
+    }
+    EXPECT_EQ(wire::encode(books.holders()), wire::encode(expected.holders()));
+    EXPECT_EQ(wire::encode(books.commands().kept_from(0)),
+              wire::encode(expected.commands().kept_from(0)));
+    EXPECT_EQ(wire::encode(books.cursor(1)), wire::encode(expected.cursor(1)));
+    EXPECT_EQ(books.fills(), expected.fills());
+    EXPECT_EQ(books.account(AccountId{0}).positions().at(0).quantity, 8);
     EXPECT_EQ(books.halt_of(AccountId{1}), Halt::stop_and_cancel);
     EXPECT_EQ(books.seat_of(Incarnation{7}), 0U);
     EXPECT_TRUE(books.was_reclaimed(Incarnation{8}));
+}
+
+// It kept no quantities for its runs, so they are worked out from the fills since, closing or not.
+TEST(Version1, ACheckpointGivesWhatEachRunSawAndTheSameRoom) {
+    Books books = story::new_books();
+    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    const AccountBook& book = books.account({});
+    ASSERT_EQ(book.holdings.size(), 1U);
+    EXPECT_EQ(book.holdings[0].in_run, 20);
+    EXPECT_EQ(book.holdings[0].in_snapshot, 12);
+    EXPECT_EQ(book.holdings[0].quantity, 8);
+    EXPECT_EQ(book.holdings[0].run_price, price_near(101));
+    EXPECT_DOUBLE_EQ(book.proceeds_since_run, 3000);
+    EXPECT_DOUBLE_EQ(book.proceeds_since_snapshot, 1000);
+
+    const Books expected = told_today();
+    for (const double price : {101.0, 90.0, 115.0}) {
+        std::array valuers{Valuer(books), Valuer(expected)};
+        for (Valuer& valuer : valuers) valuer.set({}, price_near(price));
+        const model::Losses room = valuers[0].room().by_scenario();
+        const model::Losses wanted = valuers[1].room().by_scenario();
+        EXPECT_LT(model::most_of([&](std::size_t s) { return std::abs(room[s] - wanted[s]); }),
+                  1e-6);
+    }
 }
 
 TEST(Version1, WhatIsCutShortOrFromALaterReleaseIsRefused) {

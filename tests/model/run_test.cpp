@@ -3,7 +3,9 @@
 #include <numeric>
 
 #include "base/wire.h"
+#include "model/cell_values.h"
 #include "model/market.h"
+#include "model/model.h"
 #include "model/pricing.h"
 #include "model/scenarios.h"
 
@@ -41,8 +43,7 @@ TEST(Run, OneStockNeedsItsScanRange) {
 TEST(Run, AnEmptyPortfolioMaySpendItsCash) {
     const Outcome outcome = run_from_tables({Money{5}, {stock(1, 0, 10)}});
     EXPECT_EQ(outcome.limit, Money{5});
-    EXPECT_TRUE(outcome.sensitivities.empty());
-    EXPECT_TRUE(outcome.closable.empty());
+    EXPECT_EQ(outcome.slack, std::vector<float>(scenarios_max));
 }
 
 TEST(Run, OptionsArePricedByBlacksFormula) {
@@ -115,47 +116,45 @@ TEST(Run, WhatCannotBeCountedGetsTheLeastLimit) {
     for (const Holding& holding : {stock(0, INT64_MAX, 9e12), nonsense}) {
         const Outcome outcome = run_from_tables({money_max, {holding}});
         EXPECT_EQ(outcome.limit, Money{} - money_max);
-        EXPECT_TRUE(outcome.closable.empty());
-        EXPECT_EQ(bound_at(outcome, {&holding.underlying_price, 1}, 0), Money{} - money_max);
+        EXPECT_TRUE(outcome.slack.empty());
     }
 }
 
-TEST(Closable, NoCombinationOrPartRaisesMargin) {
-    for (std::uint64_t seed = 0; seed < 1500; ++seed) {
+// The bound of model.h. For this model it is also exact, apart from the slack's rounding.
+TEST(Run, SlackTellsTheMarginAfterAnyTrade) {
+    for (std::uint64_t seed = 0; seed < 3000; ++seed) {
         Market market(seed, 12, true);
         const Portfolio before = market.portfolio(styles[seed % styles.size()], 1 + seed % 13);
         const Outcome outcome = run_from_tables(before);
-        for (int trial = 0; trial < 20; ++trial) {
-            Portfolio after = before;
-            for (const Position& closable : outcome.closable) {
-                Holding& held =
-                    *std::ranges::find(after.holdings, closable.instrument, &Holding::instrument);
-                ASSERT_GT(closable.quantity * held.quantity, 0) << seed;
-                ASSERT_LE(std::abs(closable.quantity), std::abs(held.quantity)) << seed;
-                const double part = std::clamp(market.between(-2, 3), 0.0, 1.0);
-                held.quantity -= std::llround(part * static_cast<double>(closable.quantity));
-            }
-            ASSERT_LE(margin_of(after), to_double(outcome.equity - outcome.limit) + 2e-6) << seed;
+        Portfolio after = before;
+        Losses added{};
+        for (Holding& held : after.holdings) {
+            const Quantity traded =
+                std::llround(market.between(-2, 1) * static_cast<double>(held.quantity));
+            held.quantity += traded;
+            CellLosses values{};
+            value_by_cell(held.contract, held.underlying_price, -static_cast<double>(traded),
+                          values);
+            const double now = values[cell_of({})];
+            for (double& value : values) value -= now;
+            add(added, values, stand_in.cells_of(held.contract.underlying, held.contract.sector));
         }
+        const double bound =
+            margin_of(before) + most_of([&](std::size_t s) { return added[s] - outcome.slack[s]; });
+        ASSERT_LE(margin_of(after), bound + 2e-6) << seed;
+        ASSERT_GE(margin_of(after), bound - 2e-6 - 1e-6 * std::ranges::max(outcome.slack)) << seed;
     }
 }
 
-TEST(Closable, AllOfAOneSidedPortfolioIs) {
-    for (std::uint64_t seed = 0; seed < 200; ++seed) {
-        const Portfolio portfolio = Market(seed, 500, false).portfolio(styles[seed % 2], 1 + seed);
-        const Outcome outcome = run_from_tables(portfolio);
-        ASSERT_EQ(outcome.closable.size(), portfolio.holdings.size()) << seed;
-        for (std::size_t index = 0; index < outcome.closable.size(); ++index) {
-            ASSERT_EQ(outcome.closable[index].quantity, portfolio.holdings[index].quantity) << seed;
-        }
+TEST(Run, AFuturesRiskStopsShrinkingAtHalfItsOpeningPrice) {
+    Holding future = stock(0, 10, 0);
+    future.contract.kind = InstrumentKind::future;
+    future.contract.opening_price = price_near(40);
+    for (const auto& [price, margin] :
+         {std::pair{30, 36}, {20, 24}, {0, 24}, {-5, 24}, {-50, 60}}) {
+        future.underlying_price = price_near(price);
+        EXPECT_NEAR(margin_of({{}, {future}}), margin, 2e-6) << price;
     }
-}
-
-TEST(Closable, AProtectivePutIsNot) {
-    const Outcome outcome =
-        run_from_tables({{}, {stock(0, 100, 100), option(InstrumentKind::put, 1)}});
-    ASSERT_EQ(outcome.closable.size(), 1);
-    EXPECT_EQ(outcome.closable[0].instrument, InstrumentId{0});
 }
 
 }  // namespace

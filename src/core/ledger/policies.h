@@ -13,6 +13,7 @@ namespace headroom::ledger {
 // One gateway's part in the split of one account.
 struct Share {
     double free = 0;
+    double spent = 0;       // By its open orders.
     double weight = 0;      // The account's recent orders here.
     double popularity = 0;  // The chance that an account which tries a new gateway tries this one.
     double wanted = 0;      // An order that it had to refuse, and that is expected again.

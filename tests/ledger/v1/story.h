@@ -1,5 +1,6 @@
 // Records of every kind, with no field left at zero that need not be. Release 4b40c14 wrote them to
-// entry.bin, and the books that follow from them to checkpoint.bin.
+// entry.bin, and the books that follow from them to checkpoint.bin. Its run also had a grid of
+// values and closable quantities, which nothing uses now.
 #pragma once
 
 #include "ledger/books/books.h"
@@ -75,12 +76,8 @@ void tell(Visitor&& visit) {
                        .cpu = 5ms,
                        .snapshot_wall_ns = 42,
                        .limit = Money{1000},
-                       .outcome = {.equity = Money{3000},
-                                   .limit = Money{1000},
-                                   .sensitivities = {{.sector = 1, .price = price_near(101)}},
-                                   .closable = {{.instrument = call, .quantity = 15}},
-                                   .curves = {{.weight = 2, .points = {{{1, 2, 3}}}}},
-                                   .common_values = {4, 5}}});
+                       .outcome = {.equity = Money{3000}, .limit = Money{1000}},
+                       .prices = {{.price = price_near(101)}}});
     visit(Command{.id = 6, .kind = CommandKind::cap_limit, .amount = Money{9000}});
     visit(Command{.id = 7, .kind = CommandKind::transfer, .amount = Money{-100}});
     visit(LimitChanged{.account = a, .limit = Money{900}});
@@ -88,7 +85,7 @@ void tell(Visitor&& visit) {
     visit(Joined{dead});
     visit(Granted{a, 0, Money{600}});
     visit(Granted{a, 1, Money{200}});
-    visit(Returned{a, 0, Money{50}});
+    visit(Reported{a, 0, Money{50}});
     visit(ClosingMoved{{a, call, Side::sell}, live, 9, 1});
     visit(Dropped{1, {event(DropKind::fill, live, 1, 10), event(DropKind::fill, live, 3, 0)}, 0});
     visit(RunStarted{a});

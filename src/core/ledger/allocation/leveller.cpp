@@ -168,6 +168,7 @@ double Leveller::fill_shares(const Allocation& allocation) {
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const SeatState& seated = allocation.seats[seats_[place]];
         Share& share = shares_[place];
+        share.spent = seated.used;
         share.weight = seated.orders;
         all_free += share.free = to_double(seated.free);
     }

@@ -1,3 +1,0 @@
-add_executable(experiment_shock_bounds main.cpp)
-target_include_directories(experiment_shock_bounds PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(experiment_shock_bounds PRIVATE hr_model)
