@@ -19,6 +19,21 @@ constexpr std::size_t events_per_record_max = 4096;
 
 }  // namespace
 
+// These positions are saved already. If the first word waited for the new leader's own records, a
+// slow journal would make every exchange seem silent, and the leader hand over.
+DropCopies::DropCopies(Office& office, Budgets& budgets, std::uint32_t node, Instant now)
+    : office_(office),
+      budgets_(budgets),
+      node_(node),
+      streams_(office.settings.topology.exchanges, {.heard_at = now, .via = node}) {
+    for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
+        office.host.send({Role::exchange, exchange},
+                         DropConfirm{.shard = office.shard,
+                                     .epoch = office.epoch,
+                                     .saved = office.books.cursor(exchange).position});
+    }
+}
+
 void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch) {
     const Books& books = office_.books;
     if (exchange >= streams_.size()) return;

@@ -7,11 +7,7 @@ namespace headroom::ledger {
 
 class DropCopies {
 public:
-    DropCopies(Office& office, Budgets& budgets, std::uint32_t node, Instant now)
-        : office_(office),
-          budgets_(budgets),
-          node_(node),
-          streams_(office.settings.topology.exchanges, {.heard_at = now, .via = node}) {}
+    DropCopies(Office& office, Budgets& budgets, std::uint32_t node, Instant now);
 
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
     void on_detour_taken(Instant now) { standby_heard_at_ = now; }
