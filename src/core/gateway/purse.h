@@ -37,6 +37,7 @@ struct alignas(64) Purse {
     Weight weight_keep = whole_weight;
     Weight weight_granted = 0;
     bool has_reported_use = false;
+    bool has_new_use = false;  // Its tally has changed since the last report.
     std::uint8_t pressed_turns = 0;
 
     [[nodiscard]] Money free() const { return (granted - returned) - used; }

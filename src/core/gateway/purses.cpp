@@ -164,6 +164,7 @@ void Purses::settle(AccountId account, Purse& purse) {
         purse.recalled = true;
     }
     const bool has_new_gaps = tally != nullptr && tally->needs_publishing();
+    purse.has_new_use = purse.has_new_use || has_new_gaps;
     const Money used = tally != nullptr ? tally->used(purse.stand_alone()) : purse.stand_alone();
     purse.unposted += std::exchange(purse.used, used) - used;
     if (has_new_gaps) {
@@ -179,7 +180,8 @@ void Purses::settle(AccountId account, Purse& purse) {
         purse.recalled = true;
     }
     const bool is_new = purse.orders != 0 && !std::exchange(purse.known, true);
-    const bool by_scenario = purse.counts() && (purse.watched || purse.narrowed);
+    const bool by_scenario =
+        purse.counts() && ((purse.watched && purse.has_new_use) || purse.narrowed);
     if (is_new || purse.is_short || purse.recalled || has_news(purse) ||
         (by_scenario && (purse.charges != 0 || purse.has_reported_use))) {
         make_due(account);
@@ -219,7 +221,7 @@ void Purses::refresh_in_turn(Instant now) {
         post(AccountId{index}, purse);
         if (purse.counts()) relax(AccountId{index}, purse);
         if (purse.free() != purse.free_reported || purse.unreported_fills > 0 ||
-            purse.has_reported_use) {
+            (purse.has_new_use && purse.has_reported_use)) {
             make_due(AccountId{index});
         }
     }
@@ -243,6 +245,7 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
     }
     purse.free_reported = free;
     purse.unreported_fills = 0;
+    purse.has_new_use = false;
     purse.has_reported_use = purse.counts() && purse.charges != 0;
     return {.account = account,
             .orders = std::exchange(purse.orders, 0),
