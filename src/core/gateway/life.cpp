@@ -143,8 +143,12 @@ void Life::publish_routes(Instant now) {
     publish(board.unreachable, unreachable);
     publish(board.foreign_cancels_full, router_.any_full());
     if (began_at_ == Instant{}) began_at_ = now;
-    if (unreachable == 0 || now - began_at_ > first_answer_wait)
+    // A first lease may turn out to have been asked for before an exchange's clock was known.
+    const auto is_leased = [&](const ShardLink& link) { return now < link.lease_until(); };
+    if ((unreachable == 0 && std::ranges::all_of(links_, is_leased)) ||
+        now - began_at_ > first_answer_wait) {
         publish(board.exchanges_tried, true);
+    }
 }
 
 bool Life::read_ring(Instant now) {
