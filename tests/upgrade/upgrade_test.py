@@ -19,6 +19,12 @@ from rig import Cluster, lines_of, wait_for
 
 PROGRAM = Path(sys.argv.pop(1)).resolve()
 ROUNDS = ("1", "2")  # Before the checkpoints, and after.
+ACME, BOLT = 100 * 0.12, 40 * 0.15  # The margin on one share.
+# Of unabsorbed fills and resting orders. The old runs kept no slack, so until the next one a sale
+# of a holding counts in full.
+USE = {"FRESH2": 50 * ACME, "WIDE0": 11 * ACME, "WIDE1": 14 * ACME, "UNSAVED": 11 * BOLT,
+       "FIX1": 9 * BOLT, "FIX2": (9 + 7) * BOLT,
+       "RESTING1": 30 * BOLT + 400 * ACME, "RESTING2": 30 * BOLT + 400 * ACME}
 
 
 def charge_of(told):
@@ -104,8 +110,12 @@ class Release4b40c14(unittest.TestCase):
             now = self.cluster.account(name)
             self.assertEqual((now["desk"], now["cash"]), (then["desk"], then["cash"]), name)
             self.assertEqual("killed" in now["flags"], "killed" in then["flags"], name)
-            for figure in ("limit", "unabsorbed") + ("exposure",) * (name != "UNSAVED"):
-                self.assertAlmostEqual(now[figure], then[figure], 4, f"{figure} of {name}")
+            self.assertAlmostEqual(now["limit"], then["limit"], 4, name)
+            for figure in ("unabsorbed", "exposure"):
+                self.assertAlmostEqual(now[figure], USE.get(name, 0), 3, f"{figure} of {name}")
+            if name != "UNSAVED" and not name.startswith("RESTING"):  # Charges were rounded up.
+                self.assertAlmostEqual(now["exposure"], then["exposure"], msg=name,
+                                       delta=0.02 * then["exposure"])
             if "positions" in then:
                 self.assertEqual(holdings(now), holdings(then), name)
         for n in ROUNDS:
@@ -117,7 +127,6 @@ class Release4b40c14(unittest.TestCase):
             bought = sum(row["account"] == name for row in self.facts["fills"])
             held = holdings(self.cluster.account(name))
             self.assertEqual((held.pop("ACME"), len(held), set(held.values())), (bought, 6000, {1}))
-        self.assertGreater(self.cluster.account("FRESH2")["unabsorbed"], 600)
 
     def check_records(self):
         self.assert_rows_kept(self.facts["fills"], self.cluster.export("fills"))
@@ -130,15 +139,16 @@ class Release4b40c14(unittest.TestCase):
     def check_resting_orders(self):
         for n in ROUNDS:
             name, orders = f"RESTING{n}", self.facts["resting"][n]
-            self.assertAlmostEqual(self.cluster.account(name)["exposure"],
-                                   charge_of(orders["ordinary"]), 4)
+            self.assertNotIn("deficit", self.cluster.account(name)["flags"])
             for kind, quantity in (("ordinary", 30), ("closes", 400)):
                 told = self.cluster.run(f"order status {orders[kind]['order']} {name}")
                 self.assertIn(f"0 filled, {quantity} resting", told)
-            # Of 500 shares, the resting order has taken 400.
-            told = self.cluster.attempt(f"order sell {name} ACME 101 --price 101 --closes "
-                                        "--patience-ms 1000").stdout
-            self.assertRegex(lines_of(told)["answer"], "no_headroom|budget_elsewhere")
+            self.assertNotIn("approve", self.close_too_much(name))
+
+    def close_too_much(self, name):
+        """Of 500 shares, the resting order has taken 400."""
+        return lines_of(self.cluster.attempt(f"order sell {name} ACME 101 --price 101 --closes "
+                                             "--patience-ms 1000").stdout)["answer"]
 
     def check_unsaved_approvals(self):
         rests, never_left = (self.facts["unsaved"][fate] for fate in ("rests", "never left"))
@@ -146,7 +156,6 @@ class Release4b40c14(unittest.TestCase):
                 for row in self.cluster.export("approvals") if row["account"] == "UNSAVED"}
         self.assertEqual(rows, {rests["token"]: ("BOLT", "11", charge_of(rests), "ring"),
                                 never_left["token"]: ("ACME", "13", charge_of(never_left), "ring")})
-        self.assertAlmostEqual(self.cluster.account("UNSAVED")["exposure"], charge_of(rests), 4)
 
     def check_rules(self):
         rules = self.cluster.get("/api/v1/overview")["rules"]
@@ -187,6 +196,8 @@ class Release4b40c14(unittest.TestCase):
         cluster.up()
         for n in ROUNDS:
             name = f"RESTING{n}"
+            wait_for("the slack", lambda: abs(cluster.account(name)["exposure"] - 30 * BOLT) < 20)
+            self.assertIn("would_open", self.close_too_much(name))
             for told in self.facts["resting"][n].values():
                 cluster.run(f"order cancel {told['token']} {name}")
             wait_for("the cancels", lambda: cluster.account(name)["exposure"] == 0)

@@ -34,6 +34,7 @@ struct Outcome {
     // For each scenario, how much less the portfolio loses there than its margin. It has
     // scenarios_max entries, or none if there is no slack to tell of.
     std::vector<float> slack;
+    std::uint8_t slack_unknown = 0;  // A version 1 record, which kept none, is all there is.
 };
 
 // The value of one unit, before the multiplier.

@@ -46,7 +46,9 @@ void Limits::watch_deficit(Case& each) {
         const double open = each.allocation.open[probe] - to_double(each.book.counted_twice);
         excess = std::max(excess, std::max(0.0, open) - by_run.probes[probe]);
     }
-    if (excess <= 0 || each.left(safety.capacities.sure) >= 0) {
+    // Without the slack, a resting sale of a holding would look like one.
+    const bool is_provable = each.book.outcome.slack_unknown == 0 || each.book.limit < Money{};
+    if (excess <= 0 || !is_provable || each.left(safety.capacities.sure) >= 0) {
         safety.deficit_since = {};
         return;
     }
@@ -64,8 +66,8 @@ void Limits::watch_deficit(Case& each) {
     const bool is_doubtful = safety.room.largest_move() > doubtful_move;
     const Duration wait =
         is_doubtful ? doubtful_deficit_wait : deficit_round_trips * sessions_.round_trip();
-    if (!account.cancel_on_deficit || deepened < 1e-3 || now - safety.deficit_since < wait ||
-        now - safety.cancelled_at < cancel_again_after) {
+    if (!account.cancel_on_deficit || each.book.outcome.slack_unknown != 0 || deepened < 1e-3 ||
+        now - safety.deficit_since < wait || now - safety.cancelled_at < cancel_again_after) {
         return;
     }
     safety.cancelled_at = now;

@@ -124,7 +124,10 @@ std::vector<AccountId> Runs::choose(std::size_t count) {
             continue;
         }
         const RunCandidate each = candidate(id, wall_ns);
-        const bool is_first = books.account(id).run_completed == 0;
+        const auto& [safety, allocation] = budgets_.state(id);
+        const bool is_short = !safety.fit.is_open || allocation.refused_at != Instant{};
+        const bool is_first = books.account(id).run_completed == 0 ||
+                              (books.account(id).outcome.slack_unknown != 0 && is_short);
         ranked.push_back({is_first ? HUGE_VAL : policies_.run_priority(each), each.age_s, id});
     }
     std::vector<AccountId> chosen;

@@ -45,7 +45,7 @@ static headroom::Controls upgrade(const Controls& old) {
 
 // A run with no slack is sound, and stands until the account's next.
 model::Outcome upgrade(const Outcome& old) {
-    return {.equity = upgrade(old.equity), .limit = upgrade(old.limit)};
+    return {.equity = upgrade(old.equity), .limit = upgrade(old.limit), .slack_unknown = 1};
 }
 
 RunPrice upgrade(const Sensitivity& old) {
