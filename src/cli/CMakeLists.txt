@@ -2,9 +2,9 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(headroom ${sources})
 # It runs now, for the linters, and again at every build.
 set(write_version ${CMAKE_COMMAND} -Dsource=${PROJECT_SOURCE_DIR} -Drelease=${PROJECT_VERSION}
-    -Dheader=${CMAKE_CURRENT_BINARY_DIR}/version.h -P ${PROJECT_SOURCE_DIR}/cmake/version.cmake)
+    -Dheader=${CMAKE_CURRENT_BINARY_DIR}/cli/version.h -P ${PROJECT_SOURCE_DIR}/cmake/version.cmake)
 execute_process(COMMAND ${write_version})
-add_custom_target(headroom_version COMMAND ${write_version} BYPRODUCTS version.h)
+add_custom_target(headroom_version COMMAND ${write_version} BYPRODUCTS cli/version.h)
 add_dependencies(headroom headroom_version)
 target_include_directories(headroom PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(headroom PRIVATE

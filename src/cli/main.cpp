@@ -1,8 +1,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/version.h"
 #include "runtime/handshake.h"
-#include "version.h"
 
 namespace headroom::cli {
 
