@@ -1,4 +1,5 @@
 // What the cluster does about dead, paused and cut-off nodes. All times are simulated.
+#include "protocol/exchange.h"
 #include "scenario.h"
 
 namespace headroom::sim {

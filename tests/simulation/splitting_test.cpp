@@ -50,16 +50,16 @@ TEST_F(Splitting, ASmallReleaseElsewhereLiftsTheBlock) {
     const Ticket* small = insist(0, order(tight, 2), 200ms);
     ASSERT_TRUE(small);
     ASSERT_TRUE(insist(0, order(tight, 50), 200ms));
-    // The largest order that fits now.
+    // The largest order that fits now. Charges are rounded up, so a single lot more may fit too.
     const Money unit = small->answer.value_or(Answer{}).token.unit_charge;
     const Quantity fits = detail(tight).row.limit.micros / unit.micros - 52;
-    ask(1, order(tight, fits + 1));
+    ask(1, order(tight, fits + 2));
     world().run_for(100ms);
-    ASSERT_EQ(reason(1, order(tight, fits + 1)), Reason::no_headroom);
+    ASSERT_EQ(reason(1, order(tight, fits + 2)), Reason::no_headroom);
 
     cluster().gateway(0).cancel(small->answer.value_or(Answer{}).token);
     world().run_for(100ms);
-    EXPECT_EQ(reason(1, order(tight, fits + 1), 200ms), Reason::none);
+    EXPECT_EQ(reason(1, order(tight, fits + 2), 200ms), Reason::none);
 }
 
 TEST_F(Splitting, AnUnreportedReleaseDoesNotBlockAPatientOrder) {

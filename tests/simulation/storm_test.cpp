@@ -41,6 +41,7 @@ TEST_F(Storm, AGatewayThatHasLostTheLedgerStopsByItself) {
         world().cut({Role::ledger, index}, gateway_node(0));
     cluster().record(Fault::cut, gateway_node(0));
     move(alfa, 0.95);
+    world().run_for(blueprint.settings.price_grace);
     EXPECT_EQ(reason(0, order(geared, 1)), Reason::price_move);
     cluster().apply(Fault::heal, gateway_node(0));
 }
