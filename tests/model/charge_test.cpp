@@ -31,14 +31,9 @@ double worst_loss(const Contract& contract, Price underlying_price, Side side, P
     return -to_double(limit_from_tables(portfolio));
 }
 
-// Mostly at one end of the range, where a mistake would show.
-double up_to(Market& market, double most) {
-    return most * std::clamp(market.between(-2, 2), -1.0, 1.0);
-}
-
 Price true_price(Market& market, const Contract& contract) {
-    const Price seen = moved(contract.opening_price, up_to(market, quote_band(contract)));
-    return moved(seen, up_to(market, prices::conflation));
+    const Price seen = moved(contract.opening_price, market.up_to(quote_band(contract)));
+    return moved(seen, market.up_to(prices::conflation));
 }
 
 Price order_price(Market& market, const Contract& contract) {
@@ -92,7 +87,7 @@ TEST(Charge, GoesStaleNoFasterThanStated) {
         const Side side = market.chance(0.5) ? Side::buy : Side::sell;
         const Price price = order_price(market, contract);
         const Price then = true_price(market, contract);
-        const Price now = moved(then, up_to(market, market.between(0, 1) * staleness_move_max));
+        const Price now = moved(then, market.up_to(market.between(0, 1) * staleness_move_max));
         const double charge = charge_of(contract, contract.opening_price, side, price);
         ASSERT_LE(worst_loss(contract, now, side, price),
                   charge * (1 + staleness(contract) * move_between(then, now)) + rounding)

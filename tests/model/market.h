@@ -43,6 +43,9 @@ public:
     }
     bool chance(double probability) { return between(0, 1) < probability; }
 
+    // Mostly at one end of the range, where a mistake would show.
+    double up_to(double most) { return most * std::clamp(between(-2, 2), -1.0, 1.0); }
+
     Contract contract(bool option) {
         Contract made = linear_[random_() % linear_.size()];
         if (!option) return made;

@@ -31,7 +31,8 @@ double least(const Losses& values);
 
 // Runs `work` on the widest vector instructions that this processor has. Its loops should be plain.
 #ifdef __x86_64__
-inline const bool has_avx512 = (__builtin_cpu_init(), __builtin_cpu_supports("avx512bw") != 0);
+// Only tests change it.
+inline bool has_avx512 = (__builtin_cpu_init(), __builtin_cpu_supports("avx512bw") != 0);
 
 template <class Work>
 [[gnu::target("avx512f,avx512bw,avx512dq,avx512vl"), gnu::flatten]] auto on_avx512(Work& work) {

@@ -24,10 +24,15 @@ void Underlyings::extend(const Reference& reference, std::span<const Price> pric
     }
 }
 
+// An option's charge allows for a move by a part of the price itself, even below a future's floor.
+// But it is never under its least part of the range at the floor.
 float Underlyings::stretch(std::size_t slot, float from) const {
-    const float move = std::abs(prices_[slot] - from) / std::max(std::abs(from), floors_[slot]);
+    const float distance = std::abs(prices_[slot] - from);
+    const float move = distance / std::max(std::abs(from), 1e-6F);
     const float beyond = std::max(move - static_cast<float>(staleness_move_max), 0.0F);
-    return stalenesses_[slot] * (move + far_factors_[slot] * beyond);
+    const float at_most =
+        (1 + far_factors_[slot]) * distance / std::max(std::abs(from), floors_[slot]);
+    return stalenesses_[slot] * std::min(move + far_factors_[slot] * beyond, at_most);
 }
 
 double Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {

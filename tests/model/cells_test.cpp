@@ -1,0 +1,135 @@
+// What gateways and ledgers take an order or a holding to lose, against the pricer itself.
+#include <gtest/gtest.h>
+
+#include "model/cell_values.h"
+#include "model/charge.h"
+#include "model/listing.h"
+#include "model/underlyings.h"
+#include "prices/client.h"
+
+namespace headroom::model {
+namespace {
+
+constexpr double rounding = 4e-6;
+
+// One order in a seeded instrument, charged by a quote for a price that may be anywhere.
+struct Charged {
+    explicit Charged(std::uint64_t seed) : listing(seed, 2, 4) {
+        if (listing.chance(0.7)) quoted_at = listing.jump(contract.underlying, quoted_at);
+        const double through = listing.chance(0.5) ? 0 : listing.between(-0.1, 0.1);
+        price = price_near(value_of(contract, quoted_at) * (1 + through));
+        charge =
+            unit_charge(quote_for(contract, quoted_at).of(side), contract.multiplier, side, price);
+    }
+
+    Price true_price() {
+        const Price seen = moved(quoted_at, listing.up_to(quote_band(contract)));
+        return moved(seen, listing.up_to(prices::conflation));
+    }
+    [[nodiscard]] double loss_in(int cell, Price underlying, Price filled_at) const {
+        const double value = Pricer(contract, underlying, shock_of(cell)).at().value;
+        return sign_of(side) * (to_double(filled_at) - value) * contract.multiplier;
+    }
+    [[nodiscard]] double worst_loss(Price underlying) const {
+        double worst = 0;
+        for (int cell = 0; cell < cell_count; ++cell) {
+            worst = std::max(worst, loss_in(cell, underlying, price));
+        }
+        return worst;
+    }
+
+    Listing listing;
+    InstrumentId id = listing.any();
+    Contract contract = listing.reference.contract(id);
+    Side side = listing.side();
+    Price quoted_at = contract.opening_price;
+    Price price;
+    Money charge;
+};
+
+TEST(Reliefs, LeaveEnoughInEveryCellAnywhereInTheBand) {
+    for (std::uint64_t seed = 0; seed < 60'000; ++seed) {
+        Charged order(seed);
+        const Price centre = moved(order.quoted_at, order.listing.between(-0.011, 0.011));
+        Reliefs reliefs = reliefs_for(order.contract, centre, order.side);
+        if (!reliefs.go_with(order.quoted_at)) {
+            reliefs = reliefs_for(order.contract, order.quoted_at, order.side);
+        }
+        CellLosses losses;
+        reliefs.losses(order.charge, 1, losses);
+        ASSERT_EQ(losses[worst_cell], to_double(order.charge)) << seed;
+
+        // A passive order fills only once the market has come to it, so it locks in no gain.
+        const Price now = order.true_price();
+        for (int cell = 0; cell < cell_count; ++cell) {
+            const double locked_gain = std::max(0.0, -order.loss_in(cell_of({}), now, order.price));
+            ASSERT_LE(order.loss_in(cell, now, order.price) + locked_gain, losses[cell] + rounding)
+                << seed << " in cell " << cell;
+        }
+    }
+}
+
+TEST(Reliefs, AStockLosesNextToNothingWhereItGains) {
+    const Contract stock{.scan_range = 0.12, .opening_price = price_near(100)};
+    for (const Side side : {Side::buy, Side::sell}) {
+        const Price price = stock.opening_price;
+        const Money charge = unit_charge(quote_for(stock, price).of(side), 1, side, price);
+        CellLosses losses;
+        reliefs_for(stock, price, side).losses(charge, 1, losses);
+        for (int cell = 0; cell < cell_count; ++cell) {
+            const double loss = -3.0 * sign_of(side) * shock_of(cell).price_level;
+            EXPECT_NEAR(losses[cell], std::max(loss, 0.0), loss < 0 ? 0 : 0.5);
+        }
+    }
+}
+
+TEST(Stretch, BoundsTheRiseOfAnyOrderInAnyMove) {
+    for (std::uint64_t seed = 0; seed < 150'000; ++seed) {
+        Charged order(seed);
+        const InstrumentId underlying = order.contract.underlying;
+        std::vector<Price> prices = order.listing.reference.opening_prices();
+        prices[raw(underlying)] = order.true_price();
+        Underlyings underlyings(stand_in);
+        underlyings.extend(order.listing.reference, prices);
+        const Underlyings::Snapshot before = underlyings.snapshot();
+        const double stride = underlyings.stride(underlyings.slot_of(underlying));
+
+        const Price then = prices[raw(underlying)];
+        const Price now = prices[raw(underlying)] = order.listing.jump(underlying, then);
+        const double stretch = underlyings.move(prices, std::array{underlying});
+        ASSERT_EQ(stretch, underlyings.stretch_since(before)) << seed;
+        ASSERT_LE(order.worst_loss(now),
+                  to_double(order.charge) * (1 + stretch) * (1 + 1e-6) + rounding)
+            << seed;
+        const double distance = std::abs(to_double(now) - to_double(then));
+        ASSERT_LE(distance, stride * stretch * 1.0001 + 1e-6 * std::abs(to_double(then))) << seed;
+    }
+}
+
+TEST(CellValues, AreNeverTooHighAndAreClose) {
+    for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+        Listing listing(seed, 2, 4);
+        const InstrumentId id = listing.any();
+        const Contract& contract = listing.reference.contract(id);
+        CellValues kept;
+        Price price = contract.opening_price;
+        for (int step = 0; step < 20; ++step) {
+            price = listing.chance(0.7) ? moved(price, listing.up_to(0.005))
+                                        : listing.jump(contract.underlying, price);
+            const double units = sign_of(listing.side());
+            CellLosses values{};
+            kept.at_least(id, contract, price, units / contract.multiplier, values);
+            const double size = std::abs(to_double(price));
+            for (int cell = 0; cell < cell_count; ++cell) {
+                const double exact = units * Pricer(contract, price, shock_of(cell)).at().value;
+                ASSERT_LE(values[cell], exact + 1e-9) << seed;
+                ASSERT_GE(values[cell],
+                          exact - 0.01 * size * (1 + 3 * contract.scan_range) - rounding)
+                    << seed;
+            }
+        }
+    }
+}
+
+}  // namespace
+}  // namespace headroom::model
