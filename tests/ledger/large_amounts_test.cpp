@@ -69,6 +69,13 @@ TEST_F(LargeAmounts, FillsBeyondCountingLeaveNoRoom) {
     }
 }
 
+TEST_F(LargeAmounts, NoGainLiftsARunThatGaveTheLeastLimit) {
+    books.apply(RunStarted{account});
+    books.apply(RunCompleted{.run = 1, .outcome = {.limit = Money{} - money_max}});
+    fill(2, Side::sell, 1e6);
+    EXPECT_LT(model::least(Valuer(books).room().by_scenario()), -9e11);
+}
+
 // A gateway's debt stops at cash_max, but an account can have one at every gateway.
 TEST_F(LargeAmounts, DebtsAtManyGatewaysNeverAddUpToRoom) {
     for (Seat seat = 0; seat < 60; ++seat) {

@@ -14,6 +14,12 @@ double at_risk_of(const model::CellLosses& values, const Contract& contract) {
     return std::abs(values[up] - values[down]) * model::price_level_max / (2 * contract.scan_range);
 }
 
+// Exactly. A cap turns a lower bound on equity into too much room.
+double worth_of(const Contract& contract, double lots, const Marks& marks) {
+    const Price price = marks.price(marks.underlyings().slot_of(contract.underlying));
+    return lots * contract.multiplier * model::value_of(contract, price);
+}
+
 }  // namespace
 
 // A stock or a future is linear at every price. An option never moves faster than its units do.
@@ -41,7 +47,7 @@ void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Mark
     for (double& loss : losses) loss = -loss;
     losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
-    watch(contract, lots, false, marks);
+    watch(contract, lots, is_capped_, marks);
 }
 
 // Only the lots' prices in all are kept, with the least and the most eager. An order's loss is
@@ -81,7 +87,7 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
         const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
         const Price then =
             basis.pending ? price_in(*basis.pending, contract.underlying) : holding.run_price;
-        watch(contract, lots, book.cap < money_max, marks);
+        watch(contract, lots, is_capped_, marks);
         if (contract.is_option() && option++ == run_options_.size()) {
             model::value_by_cell(contract, then, lots, run_options_.emplace_back());
         }
@@ -97,10 +103,10 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
         marks.values.at_least(holding.instrument, contract, marks.price(slot), lots, values);
         at_risk_ += at_risk_of(values, contract);
         size_ += std::abs(values[still]) + std::abs(losses[still]);
+        if (is_capped_) moved.equity += losses[still] - worth_of(contract, lots, marks);
         for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses[cell] -= values[cell];
         losses.set_worst();
         model::add(moved.losses, losses, marks.underlyings().cells(slot));
-        moved.equity += losses[still];
     }
     return moved;
 }
@@ -129,19 +135,28 @@ void Room::value(const Basis& basis, Marks& marks) {
     const double proceeds = basis.pending ? book.proceeds_since_snapshot : book.proceeds_since_run;
     watched_.clear();
     is_cut_ = false;
+    is_capped_ = book.cap < money_max;
     drift_ = doubt_ = unseen_ = gross_ = at_risk_ = largest_move_ = 0;
     size_ = std::abs(limit) + std::abs(proceeds);
 
     Moved moved = value_moves(basis, marks);
     held_ = watched_.size();
     model::Losses use{};
+    double gain = proceeds;  // On the fills. Only a cap needs it.
     for (const Holding& holding : book.holdings) {
         const Quantity seen = basis.pending ? holding.in_snapshot : holding.in_run;
         if (holding.quantity == seen) continue;
-        add_lots(holding.instrument, basis.reference.contract(holding.instrument),
-                 static_cast<double>(holding.quantity - seen), marks, use);
+        const Contract& contract = basis.reference.contract(holding.instrument);
+        const auto lots = static_cast<double>(holding.quantity - seen);
+        add_lots(holding.instrument, contract, lots, marks, use);
+        if (is_capped_) gain += worth_of(contract, lots, marks);
     }
-    room_.fill(limit + proceeds - 4e-15 * size_);
+    // Under a cap, equity above it takes a loss first, and a gain buys no room.
+    const double run_over_cap =
+        is_capped_ ? to_double(outcome.equity + transfers - book.cap) : -HUGE_VAL;
+    const double over_cap = run_over_cap + std::max(gain, 0.0);
+    const double unearned = std::max(over_cap, 0.0) - std::max(run_over_cap, 0.0);
+    room_.fill(limit + proceeds - unearned - 4e-15 * size_);
     for (std::size_t scenario = 0; scenario < outcome.slack.size(); ++scenario) {
         room_[scenario] += outcome.slack[scenario];
     }
@@ -160,9 +175,6 @@ void Room::value(const Basis& basis, Marks& marks) {
         by_run_.probes[probe] = room_[marks.model.probes[probe]];
     }
 
-    // Under a cap, equity above it takes a loss first, and a gain buys no room.
-    const double over_cap =
-        book.cap == money_max ? -HUGE_VAL : to_double(outcome.equity + transfers - book.cap);
     const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
     const bool counts = largest_move_ > basis.threshold - prices::conflation || valued_ > held_;
     model::Losses& costs = moved.losses;
@@ -170,8 +182,8 @@ void Room::value(const Basis& basis, Marks& marks) {
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
     if (counts && largest_move_ > 0) take_costs(costs, at_risk_ * prices::conflation);
-    // Nobody can refuse a fill, so an account may hold more than these sums can count.
-    if (!(size_ < 8 * to_double(money_max))) {
+    // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
+    if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) {
         by_run_ = {-to_double(money_max), -to_double(money_max)};
         by_run_.probes.fill(by_run_.least);
         room_.fill(by_run_.least);
@@ -185,7 +197,9 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
     model::Losses use;
     use.fill(cost + 4e-15 * std::abs(cost));
     add_lots(fill.instrument, contract, lots, marks, use);
-    model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= use[scenario]; });
+    const double unearned = is_capped_ ? std::max(worth_of(contract, lots, marks) - cost, 0.0) : 0;
+    unseen_ += unearned;
+    model::for_scenarios([&](std::size_t s) { room_[s] -= use[s] += unearned; });
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         by_run_.probes[probe] -= use[marks.model.probes[probe]];
     }

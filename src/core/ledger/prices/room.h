@@ -99,6 +99,7 @@ private:
     double largest_move_ = 0;
     double prospect_ = 0;
     bool is_cut_ = false;
+    bool is_capped_ = false;
 
     // The run's options at the run's prices, in the order of the holdings.
     std::vector<model::CellLosses> run_options_;

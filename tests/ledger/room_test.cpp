@@ -1,0 +1,286 @@
+// A room, and the bound on how far it has drifted, against new runs of the full model.
+#include <gtest/gtest.h>
+
+#include "ledger/limits/outcomes.h"
+#include "model/listing.h"
+#include "model/models.h"
+#include "model/widths.h"
+#include "valuer.h"
+
+namespace headroom::ledger {
+namespace {
+
+using model::Losses;
+
+constexpr std::uint32_t underlyings = 4;
+constexpr Incarnation dead{7};
+
+// One account's books, through a seeded run, fills, adopted orders and price moves.
+class Story {
+public:
+    Story(std::uint64_t seed, const model::Model& model = model::stand_in)
+        : dice(seed, underlyings, seed % 3 * 3), model_(model) {
+        std::vector<Position> positions;
+        for (int count = 0; count < static_cast<int>(seed % 7); ++count) {
+            const InstrumentId id = dice.any();
+            positions.push_back({id, 0, signed_quantity(dice.side(), lots_of(id))});
+        }
+        if (dice.chance(0.5)) move();
+        books_.apply(records::AccountOpened{{}, {}, positions});
+        const model::Outcome unfunded = model_.opening_run(portfolio());
+        const double margin = to_double(margin_of(unfunded)) + size_;
+        transfer(money_below(margin * dice.between(-0.3, 3)) - unfunded.limit);
+        if (dice.chance(0.3)) {
+            const Money cap = money_below(margin * dice.between(0.5, 5));
+            books_.apply(Command{.kind = CommandKind::cap_limit, .amount = cap});
+        }
+        run();
+    }
+
+    void run() {
+        books_.apply(records::RunStarted{});
+        records::RunCompleted run{.run = book().run_started,
+                                  .outcome = model_.opening_run(portfolio())};
+        EXPECT_TRUE(add_prices(portfolio(), run));
+        books_.apply(run);
+    }
+    void transfer(Money amount) {
+        books_.apply(Command{.kind = CommandKind::transfer, .amount = amount});
+    }
+
+    void move() {
+        const double common = dice.between(-0.1, 0.1);
+        const double kind = dice.between(0, 1);
+        for (std::uint32_t each = 0; each < underlyings; ++each) {
+            const InstrumentId id{each};
+            const Price from = valuer_.prices()[each];
+            if (kind < 0.6 && dice.chance(0.5)) valuer_.set(id, dice.jump(id, from));
+            if (kind >= 0.6) valuer_.set(id, model::moved(from, kind < 0.8 ? common : common / 50));
+        }
+    }
+
+    DropEvent fill() {
+        DropEvent event = trade(DropKind::fill);
+        event.id = books_.fills() + 1;
+        if (const Quantity held = book().position_in(event.instrument);
+            held != 0 && dice.chance(0.3)) {
+            event.side = held > 0 ? Side::sell : Side::buy;
+            event.quantity =
+                static_cast<std::int32_t>(std::min(std::abs(held), order_quantity_max));
+        }
+        books_.apply(records::Dropped{0, {event}});
+        return event;
+    }
+
+    // A gateway dies with these orders open.
+    void adopt(int count) {
+        books_.apply(records::Joined{dead});
+        for (; count > 0; --count) {
+            DropEvent& order = adopted_.emplace_back(trade(DropKind::resting));
+            order.token.incarnation = dead;
+        }
+        books_.apply(records::Dropped{0, adopted_});
+        books_.apply(records::Dropped{0, {{.token = {dead}, .kind = DropKind::login_closed}}});
+    }
+
+    void value(double threshold = 0) {
+        room.value({dice.reference, book(), nullptr, threshold}, valuer_.marks);
+    }
+    void add(const DropEvent& fill) { room.add_fill(dice.reference, fill, valuer_.marks); }
+    void look() { room.look(valuer_.marks); }
+
+    // What a new run would leave, with every adopted order filled wherever it loses.
+    [[nodiscard]] Losses true_room() const {
+        Losses left = room_of(model_.opening_run(portfolio()), book().cap);
+        for (const DropEvent& order : adopted_) {
+            const model::Holding filled =
+                holding(order.instrument, signed_quantity(order.side, order.quantity));
+            const double value = model::value_of(filled.contract, filled.underlying_price);
+            const double cost =
+                std::max(units_of(filled) * value, units_of(filled) * to_double(order.price));
+            const Losses added = room_of(model_.opening_run({money_below(-cost), {filled}}));
+            for (std::size_t s = 0; s < scenarios_max; ++s) left[s] += std::min(added[s], 0.0);
+        }
+        return left;
+    }
+
+    // The same by the latest run, with the fills since then at present prices.
+    [[nodiscard]] Losses room_by_run() const {
+        model::Portfolio fills{book().cash - book().run_cash - book().transfers_since_run};
+        for (const Holding& each : book().holdings) {
+            fills.holdings.push_back(holding(each.instrument, each.quantity - each.in_run));
+        }
+        Losses left = room_of(book().outcome, book().cap, book().transfers_since_run);
+        const Losses added = room_of(model_.opening_run(fills));
+        for (std::size_t s = 0; s < scenarios_max; ++s) left[s] += added[s];
+        return left;
+    }
+
+    // Of all that is or was held or ordered. Roundings are a part of this.
+    [[nodiscard]] double notional() const {
+        double sum = 0;
+        const auto add = [&](InstrumentId id, Quantity lots, Price also) {
+            const model::Holding held = holding(id, lots);
+            const double price =
+                std::max({std::abs(to_double(held.underlying_price)), std::abs(to_double(also)),
+                          model::price_floor(held.contract), held.contract.strike});
+            sum += std::abs(units_of(held)) * price;
+        };
+        for (const Holding& each : book().holdings) {
+            add(each.instrument, each.in_run, each.run_price);
+            add(each.instrument, each.quantity - each.in_run, {});
+        }
+        for (const DropEvent& order : adopted_) add(order.instrument, order.quantity, order.price);
+        return sum;
+    }
+
+    [[nodiscard]] const AccountBook& book() const { return books_.account({}); }
+
+    model::Listing dice;
+    Room room;
+
+private:
+    static Losses room_of(const model::Outcome& outcome, Money cap = money_max,
+                          Money transfers = {}) {
+        Losses room;
+        room.fill(to_double(limit_of(outcome, transfers, cap)));
+        for (std::size_t s = 0; s < outcome.slack.size(); ++s) room[s] += outcome.slack[s];
+        return room;
+    }
+
+    Books new_books() {
+        EXPECT_TRUE(dice.reference.add(Account{.name = "A", .desk = "D"}));
+        return {Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, dice.reference};
+    }
+
+    std::int32_t lots_of(InstrumentId id) {
+        const Contract& contract = dice.reference.contract(id);
+        const double lot = std::abs(to_double(contract.opening_price)) * contract.multiplier;
+        return static_cast<std::int32_t>(std::ceil(size_ * dice.between(0.1, 10) / lot));
+    }
+
+    DropEvent trade(DropKind kind) {
+        const InstrumentId id = dice.any();
+        const model::Holding held = holding(id, 1);
+        const double value = model::value_of(held.contract, held.underlying_price);
+        return {.price = price_near(value * (dice.chance(0.5) ? 1 : dice.between(0.9, 1.1))),
+                .instrument = id,
+                .quantity = lots_of(id),
+                .kind = kind,
+                .side = dice.side()};
+    }
+
+    [[nodiscard]] model::Holding holding(InstrumentId id, Quantity quantity) const {
+        const Contract& contract = dice.reference.contract(id);
+        return {id, 0, quantity, valuer_.prices()[raw(contract.underlying)], contract};
+    }
+    [[nodiscard]] model::Portfolio portfolio() const {
+        model::Portfolio made{book().cash};
+        for (const Position& each : book().positions()) {
+            made.holdings.push_back(holding(each.instrument, each.quantity));
+        }
+        return made;
+    }
+
+    const model::Model& model_;
+    const double size_ = dice.chance(0.2) ? 5e7 : 1e4;  // A bad print takes the first to 1e11.
+    Books books_ = new_books();
+    Valuer valuer_{books_, model_};
+    std::vector<DropEvent> adopted_;
+};
+
+// The most by which one room is above another.
+double excess(const Losses& room, const Losses& over) {
+    return model::most_of([&](std::size_t s) { return room[s] - over[s]; });
+}
+
+// Slacks and watched prices are floats.
+double rounding(const Story& story) { return 1e-4 + 5e-7 * story.notional(); }
+
+void trade_and_move(Story& story) {
+    for (int step = 0; step < 4; ++step) {
+        if (story.dice.chance(0.4)) story.fill();
+        if (story.dice.chance(0.4)) story.move();
+    }
+    if (story.dice.chance(0.2)) story.transfer(money_below(story.dice.between(-5e3, 5e3)));
+}
+
+class Rooms : public testing::TestWithParam<const model::Model*> {};
+
+TEST_P(Rooms, AreNeverAboveTheTrueRoomOrTheRunsInAnyScenario) {
+    for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+        Story story(seed, *GetParam());
+        if (seed % 4 == 0) story.adopt(6);
+        for (int round = 0; round < 3; ++round) {
+            trade_and_move(story);
+            story.value();
+            ASSERT_LE(excess(story.room.by_scenario(), story.true_room()), rounding(story)) << seed;
+            ASSERT_LE(excess(story.room.by_scenario(), story.room_by_run()), rounding(story))
+                << seed;
+            if (story.dice.chance(0.3)) story.run();
+        }
+    }
+}
+
+// Inside the threshold a room rests on its run alone, but then any further move counts in full.
+TEST_P(Rooms, LessTheirDriftAreSoundAfterAnyMovesAndFills) {
+    for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+        Story story(seed, *GetParam());
+        if (seed % 4 == 0) story.adopt(6);
+        trade_and_move(story);
+        story.value(seed % 2 == 0 ? 0 : Settings{}.price_threshold);
+        double allowed = rounding(story);
+        for (int step = 0; step < 5; ++step) {
+            if (!story.room.is_cut() && story.dice.chance(0.4)) {
+                story.add(story.fill());
+            } else {
+                story.move();
+            }
+            story.look();
+            allowed = std::max(allowed, rounding(story));
+            const bool is_let_pass = story.room.doubt() == 0 && !story.room.has_new_fills();
+            const double drift = story.room.drift() + (is_let_pass ? story.room.let_pass() : 0);
+            ASSERT_LE(excess(story.room.by_scenario(), story.true_room()), drift + allowed) << seed;
+        }
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Rooms, testing::Values(&model::stand_in, &model::by_squares),
+                         [](const auto& each) {
+                             return each.index == 0 ? "StandIn" : "BySquares";
+                         });
+
+TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
+    int checked = 0;
+    for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+        Story story(seed);
+        trade_and_move(story);
+        story.value();
+        if (story.room.is_cut() || story.book().cap != money_max) continue;
+        Losses wanted = story.true_room();
+        const Losses by_run = story.room_by_run();
+        for (std::size_t s = 0; s < scenarios_max; ++s) wanted[s] = std::min(wanted[s], by_run[s]);
+        ASSERT_LE(excess(wanted, story.room.by_scenario()), 1e-4 + 4.1e-4 * story.notional())
+            << seed;
+        ++checked;
+    }
+    EXPECT_GT(checked, 2000);
+}
+
+TEST(Room, IsTheSameOnEitherWidthOfVector) {
+    for (std::uint64_t seed = 0; seed < 500; ++seed) {
+        std::vector<Losses> rooms;
+        model::on_each_width([&] {
+            Story story(seed);
+            story.adopt(3);
+            trade_and_move(story);
+            story.value();
+            story.add(story.fill());
+            rooms.push_back(story.room.by_scenario());
+        });
+        ASSERT_EQ(rooms.front(), rooms.back()) << seed;
+    }
+}
+
+}  // namespace
+}  // namespace headroom::ledger
