@@ -139,10 +139,29 @@ void Claims::prefetch_list(InstrumentId instrument, Side side) const {
     prefetch_to_read(lists_.data() + std::min(index_of(instrument, side), lists_.size()));
 }
 
+void Claims::prefetch_opening(AccountId account, InstrumentId instrument, Side side) const {
+    if (index_of(instrument, side) >= lists_.size()) return;
+    const List& list = lists_[index_of(instrument, side)];
+    prefetch_to_read(list.entries.data() + list.entries.size());
+    prefetch_to_read(&prices_.quotes().quote(instrument));
+    const Purse& purse = purses_[account];
+    if (purse.newest != SerialMap::none) prefetch_to_read(&orders_[purse.newest].newer);
+    prefetch_tally(purse, list);
+}
+
+void Claims::prefetch_tally(const Purse& purse, const List& list) {
+    if (!purse.counting) return;
+    prefetch_to_read(list.reliefs.get());
+    prefetch_to_read(purse.tally.get());
+}
+
 void Claims::prefetch_entry(const OpenOrder& order) const {
     const std::vector<Entry>& entries = lists_[index_of(order.instrument, order.side)].entries;
     prefetch_to_read(entries.data() + order.entry);
     prefetch_to_read(&entries.back());
+    if (order.older != SerialMap::none) prefetch_to_read(&orders_[order.older].newer);
+    if (order.newer != SerialMap::none) prefetch_to_read(&orders_[order.newer].older);
+    prefetch_tally(purses_[order.account], lists_[index_of(order.instrument, order.side)]);
 }
 
 }  // namespace headroom::gateway

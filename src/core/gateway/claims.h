@@ -42,6 +42,8 @@ public:
     [[nodiscard]] Money unit_held(const OpenOrder& order) const { return entry_of(order).held; }
 
     void prefetch_list(InstrumentId instrument, Side side) const;
+    // Once prefetch_list() and the account's purse have come.
+    void prefetch_opening(AccountId account, InstrumentId instrument, Side side) const;
     void prefetch_entry(const OpenOrder& order) const;
 
 private:
@@ -65,6 +67,7 @@ private:
     [[nodiscard]] const Entry& entry_of(const OpenOrder& order) const {
         return lists_[index_of(order.instrument, order.side)].entries[order.entry];
     }
+    static void prefetch_tally(const Purse& purse, const List& list);
     List& list_of(InstrumentId instrument, Side side);
     const model::Reliefs& reliefs_of(InstrumentId instrument, Side side);
     void fill_in(Entry& entry, const OpenOrder& order, const Claim& claim) const;

@@ -165,12 +165,20 @@ void Life::read_records(Instant now, std::uint64_t count_max) {
     recorder_.set_clocks(now, around_.host.wall_ns());
     const std::uint64_t end = next_position_ + count;
     // Nothing beyond the head is fetched, as that would take lines from the check thread.
-    for (std::uint64_t fetched = next_position_; next_position_ < end;) {
+    // A turn is a few dozen records on a cold cache, so each stage starts as far ahead as it can.
+    std::uint64_t fetched = next_position_;
+    std::uint64_t located = next_position_;
+    for (std::uint64_t readied = next_position_; next_position_ < end;) {
         while (fetched < std::min(end, next_position_ + records_ahead)) ring.prefetch(fetched++);
-        if (next_position_ + purses_ahead < end) {
-            const RingRecord& ahead = ring.at(next_position_ + purses_ahead);
+        for (; located < std::min(end, next_position_ + 2 * purses_ahead); ++located) {
+            const RingRecord& ahead = ring.at(located);
             purses_.prefetch(ahead.account);
             orders_.claims().prefetch_list(ahead.instrument, ahead.side);
+        }
+        for (; readied < std::min(end, next_position_ + purses_ahead); ++readied) {
+            const RingRecord& ahead = ring.at(readied);
+            if (!ahead.approves() || ahead.incarnation != incarnation_) continue;
+            orders_.claims().prefetch_opening(ahead.account, ahead.instrument, ahead.side);
         }
         const RingRecord& record = ring.at(next_position_);
         const std::uint64_t serial = ++next_position_;

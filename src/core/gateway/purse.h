@@ -22,9 +22,9 @@ struct alignas(64) Purse {
     bool due = false;
     bool known = false;  // The ledger has heard that this account trades here.
     bool watched = false;
-    bool recalled = false;
     bool is_short = false;    // An order was refused since the last report.
     bool is_pressed = false;  // The ledger wants its use by scenario.
+    bool counting = false;  // As its tally does. Here it costs no cache miss.
     bool narrowed = false;    // Its slack has changed since the last report.
 
     Total granted;
@@ -36,12 +36,13 @@ struct alignas(64) Purse {
     float keep = -1;  // Recalls that wait for the next settling.
     Weight weight_keep = whole_weight;
     Weight weight_granted = 0;
+    bool recalled = false;
     bool has_reported_use = false;
     bool has_new_use = false;  // Its tally has changed since the last report.
     std::uint8_t pressed_turns = 0;
 
     [[nodiscard]] Money free() const { return (granted - returned) - used; }
-    [[nodiscard]] bool counts() const { return tally && tally->counts(); }
+    [[nodiscard]] bool counts() const { return counting; }
     [[nodiscard]] Money stand_alone() const {
         return {static_cast<std::int64_t>(std::min<WideMicros>(charges, 2 * money_max.micros))};
     }

@@ -9,7 +9,9 @@ constexpr Duration turn_min = 250ms;
 constexpr Duration turn_max = 1s;
 constexpr std::uint32_t batches_per_turn = 20;
 
-// An account is counted by scenario for at least so many turns.
+// An account is counted by scenario once its charges are so many times what is free, and then for at
+// least so many turns.
+constexpr int pressed_times_free = 6;
 constexpr std::uint8_t turns_pressed = 3;
 
 // Posting takes the account's cache line from the check thread, so a release of less than this part
@@ -35,6 +37,11 @@ Tally& Purses::tally_of(AccountId account) {
     Purse& purse = touch(account);
     if (!purse.tally) purse.tally = std::make_unique<Tally>();
     return *purse.tally;
+}
+
+void Purses::set_counting(AccountId account, bool counting) {
+    tally_of(account).set_counting(counting);
+    purses_[raw(account)].counting = counting;
 }
 
 void Purses::make_due(AccountId account) {
@@ -123,10 +130,10 @@ void Purses::take_pressed(std::vector<AccountId>& pressed) {
         if (is_pressed) purse.pressed_turns = turns_pressed;
         if (purse.counts()) continue;
         const Money budget = purse.granted - purse.returned;
-        const bool recalled = purse.keep >= 0 && to_double(purse.stand_alone()) > purse.keep;
-        if (!is_pressed && !recalled && purse.charges * 3 <= WideMicros{budget.micros} * 2)
-            continue;
-        tally_of(account).set_counting(true);
+        const bool recalled = purse.keep >= 0 && to_double(purse.stand_alone()) > pressed_times_free * purse.keep;
+        const bool is_full = purse.charges > pressed_times_free * (budget.micros - purse.charges);
+        if (!is_pressed && !recalled && !is_full) continue;
+        set_counting(account, true);
         purse.pressed_turns = turns_pressed;
         pressed.push_back(account);
     }
@@ -205,9 +212,9 @@ void Purses::settle() {
 
 void Purses::relax(AccountId account, Purse& purse) {
     if (purse.pressed_turns > 0) --purse.pressed_turns;
-    const bool is_roomy = purse.charges * 3 <= (purse.granted - purse.returned).micros;
+    const bool is_roomy = purse.charges * 3 <= WideMicros{(purse.granted - purse.returned).micros} * 2;
     if (purse.pressed_turns == 0 && is_roomy && !purse.watched)
-        tally_of(account).set_counting(false);
+        set_counting(account, false);
 }
 
 void Purses::refresh_in_turn(Instant now) {

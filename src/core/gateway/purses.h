@@ -59,6 +59,7 @@ public:
 
 private:
     Tally& tally_of(AccountId account);
+    void set_counting(AccountId account, bool counting);
     void settle(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
     void post(AccountId account, Purse& purse);

@@ -99,7 +99,8 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
     limits_.on_booked(now, event, safety);
     Look& look = looks_[office_.books.place_of(event.account)];
     const double charge = to_double(event.token.unit_charge) * event.quantity;
-    look.odometer -= 2 * charge / (look.gross + 1e-9);
+    look.fills_left -= static_cast<float>(2 * charge);
+    if (look.fills_left < 0) look = {};
     const bool is_reported = office_.books.seat_of(event.token.incarnation).has_value();
     if (!is_reported && (safety.terms.stop != Reason::none || event.kind == DropKind::fill)) {
         touch(now, event.account);
@@ -131,9 +132,10 @@ void Budgets::review(Instant now, AccountId id) {
 
 void Budgets::finish_review(Instant now, AccountId id) {
     Safety& safety = edit(id).safety;
-    const double odometer = limits_.set_reach(now, id, safety);
-    looks_[office_.books.place_of(id)] = {Limits::is_waiting(now, safety) ? -1 : odometer,
-                                          safety.room.gross()};
+    const Limits::Leeway leeway = limits_.set_reach(now, id, safety);
+    looks_[office_.books.place_of(id)] = {
+        Limits::is_waiting(now, safety) ? -1 : Marks::class_for(leeway.stretch),
+        static_cast<float>(leeway.fills)};
     office_.append_if_large(now);
 }
 
@@ -150,9 +152,10 @@ void Budgets::level(Instant now, AccountId id) {
 void Budgets::follow_prices(Instant now) {
     if (now < look_due_) return;
     look_due_ = now + look_interval;
+    const int due_class = marks_.take_due_class();
     std::size_t stopped = 0;
     for (std::size_t place = 0; place < looks_.size(); ++place) {
-        if (marks_.odometer() <= looks_[place].odometer) continue;
+        if (looks_[place].after_class > due_class) continue;
         const AccountId id = office_.books.account_at(place);
         const auto& [safety, allocation] = states_[place];
         const Fit before = safety.fit;

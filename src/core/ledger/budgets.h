@@ -47,8 +47,8 @@ public:
 private:
     // When an account needs its next look at prices.
     struct Look {
-        double odometer = -1;
-        double gross = 0;
+        int after_class = -1;  // Of Marks, or at once.
+        float fills_left = 0;
     };
 
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }

@@ -24,12 +24,14 @@ inline constexpr Duration look_interval = 1ms;
 inline constexpr int words_per_grace = 4;
 // A look that stops one account in so many is a storm.
 inline constexpr std::size_t stormy_one_in = 50;
-// Even a roomy account is looked at when the worst movers' stretches add up to this. Up to there,
-// prices grow by less than `growth_between_looks`.
+// Even a roomy account is looked at when some price has stretched this far. Up to there, prices
+// grow by less than `growth_between_looks`.
 inline constexpr double stretch_between_looks_max = 0.5;
 inline constexpr double growth_between_looks = 1.3;
 // An account that is stopped anyway can wait for this much.
-inline constexpr double stretch_between_looks_stopped = 0.03;
+inline constexpr double stretch_between_looks_stopped = 0.07;
+// This part of what an account can lose before its next look is set aside for its fills.
+inline constexpr double leeway_for_fills = 0.2;
 
 // A room is valued again once its bound may be off by this part of the spare, but unless a stop
 // depends on it, no sooner than this for each holding, and at the latest after `valuation_age_max`.

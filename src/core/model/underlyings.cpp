@@ -1,5 +1,7 @@
 #include "model/underlyings.h"
 
+#include <bit>
+
 #include "model/charge.h"
 
 namespace headroom::model {
@@ -26,32 +28,29 @@ void Underlyings::extend(const Reference& reference, std::span<const Price> pric
 
 // An option's charge allows for a move by a part of the price itself, even below a future's floor.
 // But it is never under its least part of the range at the floor.
-float Underlyings::stretch(std::size_t slot, float from) const {
-    const float distance = std::abs(prices_[slot] - from);
-    const float move = distance / std::max(std::abs(from), 1e-6F);
-    const float beyond = std::max(move - static_cast<float>(staleness_move_max), 0.0F);
-    const float at_most =
-        (1 + far_factors_[slot]) * distance / std::max(std::abs(from), floors_[slot]);
-    return stalenesses_[slot] * std::min(move + far_factors_[slot] * beyond, at_most);
-}
-
-double Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
-    float largest = 0;
+void Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId id : changed) {
-        if (!is_underlying(id)) continue;
-        const Slot slot = slots_[raw(id)];
-        const auto price = static_cast<float>(to_double(prices[raw(id)]));
-        largest = std::max(largest, stretch(slot, std::exchange(prices_[slot], price)));
+        if (is_underlying(id)) prices_[slot_of(id)] = static_cast<float>(to_double(prices[raw(id)]));
     }
-    return largest;
 }
 
 double Underlyings::stretch_since(const Snapshot& earlier) const {
-    float largest = 0;
-    for (std::size_t slot = 0; slot < earlier.size(); ++slot) {
-        largest = std::max(largest, stretch(slot, earlier[slot]));
-    }
-    return largest;
+    return vectorised([&] {
+        const auto stretch_of = [&](std::size_t slot) {
+            const float size = std::abs(earlier[slot]);
+            const float move =
+                std::abs(prices_[slot] - earlier[slot]) / (size > floors_[slot] ? size : floors_[slot]);
+            const float beyond = move - static_cast<float>(staleness_move_max);
+            return stalenesses_[slot] * (move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2);
+        };
+        // Floats that are not negative are in the same order as their bits, whose maximum a
+        // compiler may take in any order.
+        std::int32_t largest = 0;
+        for (std::size_t slot = 0; slot < earlier.size(); ++slot) {
+            largest = std::max(largest, std::bit_cast<std::int32_t>(stretch_of(slot)));
+        }
+        return std::bit_cast<float>(largest);
+    });
 }
 
 }  // namespace headroom::model

@@ -22,8 +22,7 @@ public:
     // Takes in the instruments that it doesn't have yet.
     void extend(const Reference& reference, std::span<const Price> prices);
 
-    // Returns the largest stretch of these moves.
-    double move(std::span<const Price> prices, std::span<const InstrumentId> changed);
+    void move(std::span<const Price> prices, std::span<const InstrumentId> changed);
 
     // The largest stretch from those prices to the present ones.
     [[nodiscard]] double stretch_since(const Snapshot& earlier) const;
@@ -45,8 +44,6 @@ public:
     }
 
 private:
-    [[nodiscard]] float stretch(std::size_t slot, float from) const;
-
     const Model& model_;
     std::vector<Slot> slots_;  // These two are by instrument id, and the rest by slot.
     std::vector<bool> is_underlying_;

@@ -66,11 +66,12 @@ double Limits::claimed_of(const AccountBook& book, const Safety& safety) const {
 
 void Limits::look(Case& each) const {
     Safety& safety = each.safety;
-    if (std::exchange(safety.looked_at_odometer, marks_.odometer()) == marks_.odometer()) {
-        if (safety.slide_max == 0) return;
-    }
     const double before = safety.room.drift();
-    safety.room.look(marks_);
+    if (std::exchange(safety.looked_at_version, marks_.version()) != marks_.version()) {
+        safety.room.look(marks_);
+    } else if (safety.slide_max == 0) {
+        return;
+    }
     const double elapsed_s = seconds_in(each.now - std::exchange(safety.looked_at, each.now));
     const double slides = elapsed_s / seconds_in(slide_time);
     safety.slide =
@@ -233,10 +234,10 @@ void Limits::set_fit(Case& each) const {
 }
 
 // Any order that gateways have approved may be in the worst mover, so their claims stretch too.
-double Limits::set_reach(Instant now, AccountId id, Safety& safety) {
+Limits::Leeway Limits::set_reach(Instant now, AccountId id, Safety& safety) {
     const AccountBook& book = office_.books.account(id);
-    if (safety.stop_version == 0) return -1;
-    const Allocation none;
+    if (safety.stop_version == 0) return {};
+    static const Allocation none;
     const Case each{now, id, book, safety, none, claimed_of(book, safety)};
     const bool is_open = safety.terms.stop == Reason::none;
     const double lent = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
@@ -261,9 +262,9 @@ double Limits::set_reach(Instant now, AccountId id, Safety& safety) {
     if (std::exchange(safety.terms_changed, false)) {
         changed_terms.push_back({.account = id, .terms = safety.terms});
     }
-    if (!trades) return marks_.odometer() + stretch_between_looks_stopped;
-    const double unlooked = std::max(0.0, reach - told) * at_stake / (gross + 1e-9);
-    return marks_.odometer() + std::min(unlooked, stretch_between_looks_max);
+    if (!trades) return {stretch_between_looks_stopped, 0};
+    const double unlooked = std::max(0.0, reach - told) * at_stake;
+    return {(1 - leeway_for_fills) * unlooked / (gross + 1e-9), leeway_for_fills * unlooked};
 }
 
 }  // namespace headroom::ledger

@@ -29,9 +29,13 @@ public:
     void on_usage(const Usage& usage, Safety& safety) const;
 
     void review(Instant now, AccountId id, AccountState& state);
-    // Call it after a review and the grants that followed. Returns the reading of the odometer past
-    // which the account needs another.
-    double set_reach(Instant now, AccountId id, Safety& safety);
+    // What may happen to an account before it needs another review.
+    struct Leeway {
+        double stretch = 0;
+        double fills = 0;  // In money.
+    };
+    // Call it after a review and the grants that followed.
+    Leeway set_reach(Instant now, AccountId id, Safety& safety);
 
     // Whether the account needs another review soon, even if nothing is reported.
     [[nodiscard]] static bool is_waiting(Instant now, const Safety& safety);

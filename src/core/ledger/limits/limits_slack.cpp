@@ -80,7 +80,10 @@ void Limits::lend(Case& each) {
     const bool must =
         safety.loan && (unlent >= 0 ? in_the_way : each.left_where_lent(capacity) < 0);
     const bool is_asked = !each.allocation.wants.all().empty();
-    if (!must && age < (is_asked ? sessions_.round_trip() : slack_rest)) return;
+    if (!must && each.now - safety.considered_at < (is_asked ? sessions_.round_trip() : slack_rest)) {
+        return;
+    }
+    safety.considered_at = each.now;
     if (!must && ((safety.loan && !safety.loan->is_confirmed()) || !is_worth_lending(each))) return;
 
     double kept = std::max(safety.slack_kept, slack_kept_min);

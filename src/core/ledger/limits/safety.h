@@ -28,7 +28,6 @@ struct Fit {
 };
 
 struct Safety {
-    Room room;
     std::unique_ptr<SlackLoan> loan;  // Once any slack is lent.
     Terms terms;
     std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
@@ -54,15 +53,18 @@ struct Safety {
     double slide = 0;  // What prices have cost lately.
     double slide_max = 0;
     Instant looked_at;
-    double looked_at_odometer = 0;
+    std::uint64_t looked_at_version = 0;
     Instant reach_set_at;
     double slack_kept = 0;
     Instant lent_at;
+    Instant considered_at;  // For a larger loan.
 
     Instant reckoned_at;  // When a run, an operator or a fill with no token last changed the room.
     Instant deficit_since;
     Instant alerted_at;
     Instant cancelled_at;
+
+    Room room;
 
     [[nodiscard]] bool is_shocked(double threshold) const {
         return room.largest_move() > threshold;

@@ -26,7 +26,7 @@ bool BlindSpots::on_tick(Instant now, bool exchanges_heard) {
         gateways_.push_back({seat, older_});
         grew = true;
     }
-    if (std::exchange(odometer_, marks_.odometer()) == odometer_ && !grew) return false;
+    if (std::exchange(version_, marks_.version()) == marks_.version() && !grew) return false;
 
     // Those that fell silent together are neighbours, and share their snapshot.
     const Spot* last = nullptr;

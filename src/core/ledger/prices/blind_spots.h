@@ -41,7 +41,7 @@ private:
     Snapshot older_;  // From before the last word of anything that is found silent now.
     Snapshot newer_;
     Instant newer_at_;
-    double odometer_ = 0;
+    std::uint64_t version_ = 0;
     std::vector<Spot> gateways_;
     Spot exchanges_;
 };

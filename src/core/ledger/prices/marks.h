@@ -1,4 +1,8 @@
-// The prices at which a leader values accounts, and a cheap measure of how far they have moved.
+// The prices at which a leader values accounts, and a cheap test of which accounts need a look.
+//
+// Each account is in a class, by how far any price may stretch before it could matter to it. Each
+// class keeps the prices of its last look. Prices wander far more than they travel, so this calls
+// for a small part of the looks that a sum of each tick's worst move would.
 #pragma once
 
 #include "model/cell_values.h"
@@ -21,8 +25,14 @@ public:
     [[nodiscard]] Price price(Slot slot) const { return prices_[slot]; }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
-    // The sum of each move's largest stretch. No price has stretched further between two readings.
-    [[nodiscard]] double odometer() const { return odometer_; }
+    // It grows whenever a price changes.
+    [[nodiscard]] std::uint64_t version() const { return version_; }
+
+    // Class 0 is due at any change, and each later one can wait for twice the stretch of the last.
+    static constexpr int classes = 8;
+    [[nodiscard]] static int class_for(double stretch);
+    // All classes up to this one are due now, if any.
+    [[nodiscard]] int take_due_class();
 
     const model::Model& model;
     model::CellValues values;
@@ -31,7 +41,9 @@ private:
     model::Underlyings underlyings_;
     std::vector<Price> prices_;  // By slot.
     FeedPlace place_;
-    double odometer_ = 0;
+    std::uint64_t version_ = 0;
+    std::uint64_t looked_at_version_ = 0;
+    std::array<model::Underlyings::Snapshot, classes> looked_at_;
 };
 
 }  // namespace headroom::ledger

@@ -6,6 +6,8 @@ namespace headroom::ledger {
 namespace {
 
 constexpr model::Cell still = model::cell_of({});
+// More than a sum of floats can be off by, as a part of its terms' sizes.
+constexpr double float_rounding = 1e-3;
 
 // About how much the value changes when the underlying moves by all of its price.
 double at_risk_of(const model::CellLosses& values, const Contract& contract) {
@@ -210,14 +212,30 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
 
 Room::Drift Room::drift_of(std::span<const Watched> watched, const Marks& marks) {
     const float* prices = marks.underlyings().snapshot().data();
-    Drift drift;
-    for (const Watched& each : watched) {
-        const float move = prices[each.slot] - each.price;
-        const float size = std::abs(move);
-        drift.loss += size * (move < 0 ? each.fall : each.rise);
-        drift.doubt += size * (each.fall + each.rise);
-    }
-    return drift;
+    return model::vectorised([&] {
+        constexpr std::size_t width = 16;
+        std::array<float, width> losses{};
+        std::array<float, width> sizes{};
+        std::array<float, width> doubts{};
+        const auto add = [&](std::size_t lane, const Watched& each) {
+            const float move = prices[each.slot] - each.price;
+            const float size = std::abs(move);
+            const float loss = (size - move) / 2 * each.fall + (size + move) / 2 * each.rise;
+            losses[lane] += loss;
+            sizes[lane] += std::abs(loss);
+            doubts[lane] += size * (each.fall + each.rise);
+        };
+        for (; watched.size() >= width; watched = watched.subspan(width)) {
+            for (std::size_t lane = 0; lane < width; ++lane) add(lane, watched[lane]);
+        }
+        for (std::size_t lane = 0; lane < watched.size(); ++lane) add(lane, watched[lane]);
+        Drift drift;
+        for (std::size_t lane = 0; lane < width; ++lane) {
+            drift.loss += losses[lane] + float_rounding * sizes[lane];
+            drift.doubt += doubts[lane];
+        }
+        return drift;
+    });
 }
 
 // A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.

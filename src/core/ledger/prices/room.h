@@ -84,7 +84,6 @@ private:
     void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use);
     [[nodiscard]] static Drift drift_of(std::span<const Watched> watched, const Marks& marks);
 
-    model::Losses room_{};
     ByRun by_run_;
     std::vector<Watched> watched_;  // The run's holdings, then the rest, then new fills.
     std::size_t held_ = 0;
@@ -104,6 +103,8 @@ private:
     // The run's options at the run's prices, in the order of the holdings.
     std::vector<model::CellLosses> run_options_;
     std::uint64_t run_options_of_ = 0;
+
+    model::Losses room_{};
 };
 
 }  // namespace headroom::ledger
