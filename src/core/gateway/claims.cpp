@@ -3,59 +3,86 @@
 namespace headroom::gateway {
 namespace {
 
-// An order that has risen gets this part more, so that a slide doesn't visit it at every quote. It
-// comes down again once it holds twice this part too much.
-constexpr std::int64_t spare_one_in = 64;
+// An order that is marked again gets this part of its scan range on top, so that a slide doesn't
+// ring its alarm at every tick. An account with room to spare can afford more.
+constexpr double spare_if_counted = 0.03;
+constexpr double spare_if_roomy = 0.12;
 
 }  // namespace
 
-Claims::List& Claims::list_of(InstrumentId instrument, Side side) {
-    if (index_of(instrument, side) >= lists_.size()) {
-        lists_.resize(2 * prices_.underlyings().instruments());
-    }
-    return lists_[index_of(instrument, side)];
-}
-
 const model::Reliefs& Claims::reliefs_of(InstrumentId instrument, Side side) {
-    auto& reliefs = list_of(instrument, side).reliefs;
-    if (!reliefs) reliefs = std::make_unique<model::Reliefs>(prices_.reliefs(instrument, side));
-    return *reliefs;
+    model::Reliefs& reliefs = reliefs_[2 * raw(instrument) + raw(side)];
+    const Price at = prices_.quoted(instrument).at;
+    if (!reliefs.go_with(at)) reliefs = model::reliefs_for(prices_.contract(instrument), at, side);
+    return reliefs;
 }
 
 void Claims::losses_of(InstrumentId instrument, Side side, Money unit_charge, double lots,
                        model::CellLosses& losses) {
-    reliefs_of(instrument, side).losses(unit_charge, lots, losses);
+    prices_.requote(instrument);
+    const Contract& contract = prices_.contract(instrument);
+    if (contract.is_option()) return reliefs_of(instrument, side).losses(unit_charge, lots, losses);
+    model::reliefs_for(contract, prices_.quoted(instrument).at, side)
+        .losses(unit_charge, lots, losses);
 }
 
-void Claims::tally(InstrumentId instrument, Side side, const Entry& entry, int times) {
+void Claims::losses_of(const OpenOrder& order, double times, model::CellLosses& losses) {
+    if (order.is_option) {
+        reliefs_of(order.instrument, order.side).losses(order.held, times * order.lots, losses);
+    } else {
+        model::linear_losses(order.side, order.held, order.scanned, times * order.lots, losses);
+    }
+}
+
+Alarms::Range Claims::mark(OpenOrder& order, Money least, double spare) {
+    const Contract& contract = prices_.contract(order.instrument);
+    order.is_option = contract.is_option();
+    if (order.is_option) {
+        prices_.requote(order.instrument);
+        const model::Quoted& quoted = prices_.quoted(order.instrument);
+        order.held =
+            std::max(least, model::unit_charge(quoted.quote.of(order.side), contract.multiplier,
+                                               order.side, order.price));
+        return quoted.band;
+    }
+    const model::LinearHold hold =
+        model::linear_hold(contract, prices_.underlyings().snapshot()[order.slot], order.side,
+                           order.price, least, spare);
+    order.held = hold.unit_charge;
+    order.scanned = hold.scanned;
+    return {hold.low, hold.high};
+}
+
+void Claims::hold(const OpenOrder& order, int times) {
+    Purse& purse = purses_.touch(order.account);
+    purse.charges += WideMicros{order.held.micros} * order.lots * times;
+    if (!purse.counts()) return;
     model::CellLosses losses;
-    losses_of(instrument, side, entry.held, static_cast<double>(times) * entry.lots, losses);
-    purses_.touch(entry.account).tally->add(losses, prices_.cells(instrument));
+    losses_of(order, times, losses);
+    purse.tally->add(losses, prices_.underlyings().cells(order.slot));
 }
 
-void Claims::hold(InstrumentId instrument, Side side, const Entry& entry, int times) {
-    Purse& purse = purses_.touch(entry.account);
-    purse.charges += WideMicros{entry.held.micros} * entry.lots * times;
-    if (purse.counts()) tally(instrument, side, entry, times);
-}
-
-void Claims::fill_in(Entry& entry, const OpenOrder& order, const Claim& claim) const {
-    const Money needed = prices_.quotes().unit_charge(order.instrument, order.side, claim.price);
-    entry.price = claim.price;
-    entry.held = std::max(needed, claim.unit_charge);
-    entry.lots = static_cast<std::int32_t>(claim.lots);
-    entry.risen = float_below(static_cast<double>((entry.held - claim.unit_charge).micros));
+// `lost` is what `before` lost, with its sign turned, if the account counts by scenario.
+void Claims::replace(const OpenOrder& before, const model::CellLosses& lost,
+                     const OpenOrder& order) {
+    Purse& purse = purses_.touch(order.account);
+    purse.charges +=
+        WideMicros{order.held.micros} * order.lots - WideMicros{before.held.micros} * before.lots;
+    if (!purse.counts()) return;
+    model::CellLosses losses;
+    losses_of(order, 1, losses);
+    for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses[cell] += lost[cell];
+    purse.tally->add(losses, prices_.underlyings().cells(order.slot));
 }
 
 void Claims::open(Place place, const Claim& claim) {
     OpenOrder& order = orders_[place];
-    std::vector<Entry>& entries = list_of(order.instrument, order.side).entries;
-    order.entry = static_cast<std::uint32_t>(entries.size());
-    Entry& entry = entries.emplace_back();
-    entry.account = order.account;
-    entry.place = place;
-    fill_in(entry, order, claim);
-    hold(order.instrument, order.side, entry, 1);
+    order.price = claim.price;
+    order.lots = static_cast<std::int32_t>(claim.lots);
+    order.slot = prices_.underlyings().slot_of(order.instrument);
+    if (order.slot >= alarms_.size()) alarms_.resize(prices_.underlyings().snapshot().size());
+    order.alarm = alarms_.add(order.slot, place, mark(order, claim.unit_charge, 0));
+    hold(order, 1);
 
     order.older = std::exchange(purses_.touch(order.account).newest, place);
     order.newer = SerialMap::none;
@@ -63,20 +90,20 @@ void Claims::open(Place place, const Claim& claim) {
 }
 
 void Claims::change(Place place, const Claim& claim) {
-    const OpenOrder& order = orders_[place];
-    Entry& entry = list_of(order.instrument, order.side).entries[order.entry];
-    hold(order.instrument, order.side, entry, -1);
-    fill_in(entry, order, claim);
-    hold(order.instrument, order.side, entry, 1);
+    OpenOrder& order = orders_[place];
+    const OpenOrder before = order;
+    model::CellLosses lost;
+    if (purses_[order.account].counts()) losses_of(before, -1, lost);
+    order.price = claim.price;
+    order.lots = static_cast<std::int32_t>(claim.lots);
+    alarms_.set(order.slot, order.alarm, mark(order, claim.unit_charge, 0));
+    replace(before, lost, order);
 }
 
 void Claims::close(Place place) {
     const OpenOrder& order = orders_[place];
-    std::vector<Entry>& entries = list_of(order.instrument, order.side).entries;
-    hold(order.instrument, order.side, entries[order.entry], -1);
-    orders_[entries.back().place].entry = order.entry;
-    entries[order.entry] = entries.back();
-    entries.pop_back();
+    hold(order, -1);
+    alarms_.remove(order.slot, order.alarm);
 
     if (order.older != SerialMap::none) orders_[order.older].newer = order.newer;
     Place& pointer = order.newer == SerialMap::none ? purses_.touch(order.account).newest
@@ -84,84 +111,70 @@ void Claims::close(Place place) {
     pointer = order.older;
 }
 
+// A pending amend's larger charge is not kept here, so such an order only rises.
+Money Claims::least_of(const OpenOrder& order) {
+    return order.amending ? order.held : order.unit_charge;
+}
+
 void Claims::count(AccountId account) {
     for (Place place = purses_[account].newest; place != SerialMap::none;) {
-        const OpenOrder& order = orders_[place];
-        tally(order.instrument, order.side, entry_of(order), 1);
+        OpenOrder& order = orders_[place];
+        const OpenOrder before = order;
+        if (order.held > order.unit_charge) {
+            alarms_.set(order.slot, order.alarm, mark(order, least_of(order), spare_if_counted));
+        }
+        replace(before, {}, order);
         place = order.older;
     }
 }
 
-// An order leaves a tally with the reliefs that it came with, so all go out and come back.
-void Claims::reshape(InstrumentId instrument, Side side) {
-    List& list = list_of(instrument, side);
-    const auto tally_all = [&](int times) {
-        for (const Entry& entry : list.entries) {
-            if (purses_[entry.account].counts()) tally(instrument, side, entry, times);
-        }
-    };
-    tally_all(-1);
-    list.reliefs.reset();
-    tally_all(1);
-}
-
-void Claims::remark(InstrumentId instrument, Side side) {
-    const model::SideQuote quote = prices_.quotes().quote(instrument).of(side);
-    const double multiplier = prices_.quotes().multiplier(instrument);
-    for (Entry& entry : list_of(instrument, side).entries) {
-        const Money needed = model::unit_charge(quote, multiplier, side, entry.price);
-        const Money spare{needed.micros / spare_one_in};
-        const bool too_much = entry.risen > 0 && entry.held > needed + 2 * spare;
-        if (needed <= entry.held && !too_much) continue;
-        const Money least = entry.held - Money{static_cast<std::int64_t>(entry.risen)};
-        hold(instrument, side, entry, -1);
-        entry.held = std::max(least, std::min(needed + spare, money_max));
-        entry.risen = float_below(static_cast<double>((entry.held - least).micros));
-        hold(instrument, side, entry, 1);
+// Every loss is read before any option is quoted again, as its orders share their reliefs.
+void Claims::on_prices(std::span<const InstrumentId> moved) {
+    const model::Underlyings& underlyings = prices_.underlyings();
+    for (const InstrumentId underlying : moved) {
+        if (!underlyings.is_underlying(underlying)) continue;
+        const std::uint32_t slot = underlyings.slot_of(underlying);
+        if (slot < alarms_.size()) alarms_.ring(slot, underlyings.snapshot()[slot], rung_);
     }
-}
-
-void Claims::on_quotes(std::span<const InstrumentId> requoted) {
-    for (const InstrumentId instrument : requoted) prefetch_list(instrument, Side::buy);
-    for (const InstrumentId instrument : requoted) {
-        if (index_of(instrument, Side::sell) >= lists_.size()) continue;
-        for (const Side side : {Side::buy, Side::sell}) {
-            const List& list = lists_[index_of(instrument, side)];
-            if (list.reliefs && !list.reliefs->go_with(prices_.quotes().quoted_at(instrument))) {
-                reshape(instrument, side);
-            }
-            if (!list.entries.empty()) remark(instrument, side);
+    for (const Place place : rung_) prefetch_to_write(&orders_[place]);
+    for (const Place place : rung_) purses_.prefetch(orders_[place].account);
+    for (const Place place : rung_) {
+        if (purses_[orders_[place].account].counts()) {
+            losses_of(orders_[place], -1, rung_losses_.emplace_back());
         }
     }
+    auto lost = rung_losses_.begin();
+    for (const Place place : rung_) {
+        OpenOrder& order = orders_[place];
+        const OpenOrder before = order;
+        const bool counts = purses_[order.account].counts();
+        alarms_.set(order.slot, order.alarm,
+                    mark(order, least_of(order), counts ? spare_if_counted : spare_if_roomy));
+        replace(before, counts ? *lost++ : model::CellLosses{}, order);
+    }
+    rung_.clear();
+    rung_losses_.clear();
 }
 
-void Claims::prefetch_list(InstrumentId instrument, Side side) const {
-    prefetch_to_read(lists_.data() + std::min(index_of(instrument, side), lists_.size()));
-}
+void Claims::prefetch_to_open(InstrumentId instrument) const { prices_.prefetch(instrument); }
 
-void Claims::prefetch_opening(AccountId account, InstrumentId instrument, Side side) const {
-    if (index_of(instrument, side) >= lists_.size()) return;
-    const List& list = lists_[index_of(instrument, side)];
-    prefetch_to_read(list.entries.data() + list.entries.size());
-    prefetch_to_read(&prices_.quotes().quote(instrument));
+void Claims::prefetch_to_open(AccountId account, InstrumentId instrument) const {
+    alarms_.prefetch_list(prices_.underlyings().slot_of(instrument));
     const Purse& purse = purses_[account];
-    if (purse.newest != SerialMap::none) prefetch_to_read(&orders_[purse.newest].newer);
-    prefetch_tally(purse, list);
+    if (purse.newest != SerialMap::none) prefetch_to_write(&orders_[purse.newest]);
+    if (purse.counts()) prefetch_to_read(purse.tally.get());
 }
 
-void Claims::prefetch_tally(const Purse& purse, const List& list) {
-    if (!purse.counting) return;
-    prefetch_to_read(list.reliefs.get());
-    prefetch_to_read(purse.tally.get());
-}
-
-void Claims::prefetch_entry(const OpenOrder& order) const {
-    const std::vector<Entry>& entries = lists_[index_of(order.instrument, order.side)].entries;
-    prefetch_to_read(entries.data() + order.entry);
-    prefetch_to_read(&entries.back());
-    if (order.older != SerialMap::none) prefetch_to_read(&orders_[order.older].newer);
-    if (order.newer != SerialMap::none) prefetch_to_read(&orders_[order.newer].older);
-    prefetch_tally(purses_[order.account], lists_[index_of(order.instrument, order.side)]);
+void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
+    if (stage == 0) {
+        purses_.prefetch(order.account);
+        alarms_.prefetch_list(order.slot);
+        if (order.older != SerialMap::none) prefetch_to_write(&orders_[order.older]);
+        if (order.newer != SerialMap::none) prefetch_to_write(&orders_[order.newer]);
+        return;
+    }
+    alarms_.prefetch_alarm(order.slot, order.alarm);
+    if (purses_[order.account].counts()) prefetch_to_read(purses_[order.account].tally.get());
 }
 
 }  // namespace headroom::gateway

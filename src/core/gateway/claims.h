@@ -1,12 +1,15 @@
 // What each open order holds of its account's budget, kept up to date as prices move.
 //
-// A buy at 100 that was charged 12 needs 16.4 once the price is 95. Orders are listed by
-// instrument, so a new quote visits only its own, and the rise comes out of this gateway's budget
-// at once. An order never holds less than its token says, since an amend is charged only for the
+// A buy at 100 that was charged 12 needs 16.4 once the price is 95. So each order's hold is good
+// for a range of prices, and is marked again, out of this gateway's budget, when the price leaves
+// that. An order never holds less than its token says, since an amend is charged only for the
 // difference.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "base/slab.h"
+#include "gateway/alarms.h"
 #include "gateway/open_order.h"
 #include "gateway/price_guard.h"
 #include "gateway/purses.h"
@@ -23,14 +26,14 @@ public:
         Quantity lots = 0;
     };
 
-    Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices)
+    Claims(Slab<OpenOrder>& orders, Purses& purses, PriceGuard& prices)
         : orders_(orders), purses_(purses), prices_(prices) {}
 
     void open(Place place, const Claim& claim);
     void change(Place place, const Claim& claim);
     void close(Place place);
 
-    void on_quotes(std::span<const InstrumentId> requoted);
+    void on_prices(std::span<const InstrumentId> moved);
     // Adds the account's orders to its tally, which has just begun to count.
     void count(AccountId account);
 
@@ -38,48 +41,28 @@ public:
     void losses_of(InstrumentId instrument, Side side, Money unit_charge, double lots,
                    model::CellLosses& losses);
 
-    [[nodiscard]] Price price(const OpenOrder& order) const { return entry_of(order).price; }
-    [[nodiscard]] Money unit_held(const OpenOrder& order) const { return entry_of(order).held; }
-
-    void prefetch_list(InstrumentId instrument, Side side) const;
-    // Once prefetch_list() and the account's purse have come.
-    void prefetch_opening(AccountId account, InstrumentId instrument, Side side) const;
-    void prefetch_entry(const OpenOrder& order) const;
+    // Each in two stages, of which the second needs what the first has fetched.
+    void prefetch_to_open(InstrumentId instrument) const;
+    void prefetch_to_open(AccountId account, InstrumentId instrument) const;
+    void prefetch_to_close(const OpenOrder& order, int stage) const;
 
 private:
-    struct Entry {
-        Price price;
-        Money held;  // For one lot.
-        AccountId account{};
-        std::int32_t lots = 0;
-        Place place = 0;
-        float risen = 0;  // No more than `held` is above the token's charge.
-    };
-    static_assert(sizeof(Entry) == 32);
-
-    // One side of one instrument.
-    struct List {
-        std::vector<Entry> entries;
-        std::unique_ptr<model::Reliefs> reliefs;  // Once an account here counts by scenario.
-    };
-
-    static std::size_t index_of(InstrumentId id, Side side) { return 2 * raw(id) + raw(side); }
-    [[nodiscard]] const Entry& entry_of(const OpenOrder& order) const {
-        return lists_[index_of(order.instrument, order.side)].entries[order.entry];
-    }
-    static void prefetch_tally(const Purse& purse, const List& list);
-    List& list_of(InstrumentId instrument, Side side);
     const model::Reliefs& reliefs_of(InstrumentId instrument, Side side);
-    void fill_in(Entry& entry, const OpenOrder& order, const Claim& claim) const;
-    void hold(InstrumentId instrument, Side side, const Entry& entry, int times);
-    void tally(InstrumentId instrument, Side side, const Entry& entry, int times);
-    void remark(InstrumentId instrument, Side side);
-    void reshape(InstrumentId instrument, Side side);
+    void losses_of(const OpenOrder& order, double times, model::CellLosses& losses);
+    Alarms::Range mark(OpenOrder& order, Money least, double spare);
+    void hold(const OpenOrder& order, int times);
+    void replace(const OpenOrder& before, const model::CellLosses& lost, const OpenOrder& order);
+    [[nodiscard]] static Money least_of(const OpenOrder& order);
 
     Slab<OpenOrder>& orders_;
     Purses& purses_;
-    const PriceGuard& prices_;
-    std::vector<List> lists_;
+    PriceGuard& prices_;
+    Alarms alarms_;
+    // Of options that accounts which count by scenario have traded, by instrument and side. All of
+    // an option's open orders rest on its present quote, and are marked again together.
+    boost::unordered_flat_map<std::uint32_t, model::Reliefs> reliefs_;
+    std::vector<Place> rung_;
+    std::vector<model::CellLosses> rung_losses_;
 };
 
 }  // namespace headroom::gateway

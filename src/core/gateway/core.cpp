@@ -48,7 +48,7 @@ Instant Core::on_tick(Instant now) {
         life_.reset();
         life_ = begin_life();
     }
-    life_->on_quotes(market_.guard().requoted());
+    life_->on_prices(market_.moved());
     const bool behind = life_->read_ring(now);
     life_->settle();
     if (behind || now >= flush_due_) {

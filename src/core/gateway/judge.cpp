@@ -57,6 +57,15 @@ bool is_well_formed(const Order& order) {
 
 }  // namespace
 
+model::SideQuote Judge::quote_of(const Order& order) {
+    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    if (!instrument.is_option) return instrument.quotes[raw(order.side)].load(relaxed);
+    model::Quoted& quoted = option_quotes_[raw(order.instrument)];
+    quoted.follow(board_.values.contract(order.instrument),
+                  board_.values.underlying_price(order.instrument));
+    return quoted.quote.of(order.side);
+}
+
 Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     if (raw(order.account) >= board_.account_count.load(acquire)) return Reason::unknown_account;
     if (raw(order.instrument) >= board_.instrument_count.load(acquire)) {
@@ -65,7 +74,7 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     if (!is_well_formed(order)) return Reason::invalid_order;
     AccountLine& line = board_.accounts[raw(order.account)];
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
-    const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
+    const model::SideQuote quote = quote_of(order);
     priced_by_ = quote;
 
     answer.worst_price = order.price;
@@ -90,6 +99,8 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
 // A mark is on the order's safe side of the value. It stands in for it where that costs less than
 // half of the collar, as for stocks and futures, which spares them two cache lines.
 double Judge::market_value(const Order& order) const {
+    if (board_.instruments[raw(order.instrument)].is_option)
+        return board_.values.of(order.instrument);
     const auto& quotes = board_.instruments[raw(order.instrument)].quotes;
     const double band =
         quotes[raw(Side::sell)].load(relaxed).mark - quotes[raw(Side::buy)].load(relaxed).mark;
@@ -175,7 +186,10 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
                                 Terms terms) {
     if (terms.stop == Reason::kill_switch) return terms.stop;
     const bool is_stopped = terms.stop != Reason::none;
-    by_scenario_.begin(order, answer.token.unit_charge);
+    by_scenario_.begin(order, answer.token.unit_charge,
+                       board_.instruments[raw(order.instrument)].is_option
+                           ? option_quotes_[raw(order.instrument)].at
+                           : board_.values.underlying_price(order.instrument));
     const std::int64_t charge = answer.charge.micros;
     for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);
@@ -221,9 +235,9 @@ bool Judge::is_out_of_reach(const AccountLine& line, Terms terms, const Answer& 
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.
-bool Judge::is_undercharged(const Order& order, const Answer& answer) const {
+bool Judge::is_undercharged(const Order& order, const Answer& answer) {
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
-    const model::SideQuote quote = instrument.quotes[raw(order.side)].load(relaxed);
+    const model::SideQuote quote = quote_of(order);
     if (quote.mark == priced_by_.mark && quote.loss == priced_by_.loss) return false;
     const Money needed =
         model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "gateway/scenario_check.h"
+#include "model/quote_cache.h"
 
 namespace headroom::gateway {
 
@@ -16,6 +17,7 @@ public:
           clock_(clock),
           market_collar_(settings.market_collar),
           topology_(settings.topology),
+          option_quotes_(board.instruments.size()),
           by_scenario_(board) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
@@ -27,6 +29,7 @@ public:
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
 
 private:
+    model::SideQuote quote_of(const Order& order);
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
     Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
@@ -38,13 +41,14 @@ private:
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
     [[nodiscard]] bool is_out_of_reach(const AccountLine& line, Terms terms,
                                        const Answer& answer) const;
-    [[nodiscard]] bool is_undercharged(const Order& order, const Answer& answer) const;
+    [[nodiscard]] bool is_undercharged(const Order& order, const Answer& answer);
 
     Board& board_;
     const Clock& clock_;
     double market_collar_;
     model::SideQuote priced_by_;
     Topology topology_;
+    model::QuoteCache option_quotes_;
     ScenarioCheck by_scenario_;
 };
 

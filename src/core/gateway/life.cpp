@@ -173,12 +173,12 @@ void Life::read_records(Instant now, std::uint64_t count_max) {
         for (; located < std::min(end, next_position_ + 2 * purses_ahead); ++located) {
             const RingRecord& ahead = ring.at(located);
             purses_.prefetch(ahead.account);
-            orders_.claims().prefetch_list(ahead.instrument, ahead.side);
+            orders_.claims().prefetch_to_open(ahead.instrument);
         }
         for (; readied < std::min(end, next_position_ + purses_ahead); ++readied) {
             const RingRecord& ahead = ring.at(readied);
             if (!ahead.approves() || ahead.incarnation != incarnation_) continue;
-            orders_.claims().prefetch_opening(ahead.account, ahead.instrument, ahead.side);
+            orders_.claims().prefetch_to_open(ahead.account, ahead.instrument);
         }
         const RingRecord& record = ring.at(next_position_);
         const std::uint64_t serial = ++next_position_;

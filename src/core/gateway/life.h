@@ -36,7 +36,7 @@ public:
     void on_message(Instant now, NodeId from, Frame frame);
     // Ends a turn. True if the ring may hold more than the turn could take.
     bool read_ring(Instant now);
-    void on_quotes(std::span<const InstrumentId> requoted) { orders_.claims().on_quotes(requoted); }
+    void on_prices(std::span<const InstrumentId> moved) { orders_.claims().on_prices(moved); }
     // Brings the Board up to all that has happened. It must come before flush().
     void settle();
     void flush(Instant now);

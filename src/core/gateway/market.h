@@ -20,6 +20,8 @@ public:
     void on_tick(Instant now);
     void apply(std::uint32_t shard, const Rules& rules);
 
+    // The underlyings whose prices the last on_tick() changed.
+    [[nodiscard]] std::span<const InstrumentId> moved() const { return changed_; }
     [[nodiscard]] PriceGuard& guard() { return guard_; }
     [[nodiscard]] std::span<const Price> prices() const { return client_.prices(); }
     // From any thread.

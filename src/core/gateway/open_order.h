@@ -6,24 +6,30 @@
 namespace headroom::gateway {
 
 // There are millions, so it has nothing that only a pending amend needs, and not its own serial.
-struct OpenOrder {
+struct alignas(64) OpenOrder {
     Money unit_charge;  // Its token's.
     AccountId account{};
-    InstrumentId instrument : 29 {};
+    InstrumentId instrument : 28 {};
     Side side : 1 = Side::buy;
     bool amending : 1 = false;
     bool closes : 1 = false;  // Its open quantity holds as much of the right to close.
+    bool is_option : 1 = false;
     std::int32_t quantity = 0;
     std::int32_t filled = 0;
 
-    // These belong to Claims: its place in its instrument's list, and the account's next orders.
-    std::uint32_t entry = 0;
-    SerialMap::Place older = SerialMap::none;
+    // The rest belongs to Claims.
+    Price price;
+    Money held;  // For one lot.
+    std::int32_t lots = 0;
+    float scanned = 0;        // The part of `held` that a stock or future loses by its scan range.
+    std::uint32_t slot = 0;   // Its underlying's,
+    std::uint32_t alarm = 0;  // and its place among that one's alarms.
+    SerialMap::Place older = SerialMap::none;  // The account's orders are a list.
     SerialMap::Place newer = SerialMap::none;
 
     [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }
     [[nodiscard]] ClosingKey key() const { return {account, instrument, side}; }
 };
-static_assert(sizeof(OpenOrder) == 40);
+static_assert(sizeof(OpenOrder) == 64);
 
 }  // namespace headroom::gateway

@@ -46,7 +46,7 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     by_serial_.add(serial, place);
     amends_.emplace(place, Amend{.replaces = approval.related,
                                  .serial = serial,
-                                 .old_price = claims_.price(order),
+                                 .old_price = order.price,
                                  .price = approval.price,
                                  .unit_charge = approval.unit_charge,
                                  .quantity = approval.quantity,
@@ -64,7 +64,7 @@ void OpenOrders::add_unfitting_amend(std::uint64_t serial, const RingRecord& app
 void OpenOrders::reclaim(Place place) {
     const OpenOrder& order = places_[place];
     if (!order.amending) {
-        return claims_.change(place, {claims_.price(order), order.unit_charge, order.open()});
+        return claims_.change(place, {order.price, order.unit_charge, order.open()});
     }
     const Amend& amend = amends_.at(place);
     const auto [low, high] = std::minmax(amend.old_price, amend.price);
@@ -109,7 +109,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
 void OpenOrders::on_fill(Place place, Quantity quantity) {
     OpenOrder& order = places_[place];
     purses_.on_fill(order.account, cost_of(order.unit_charge, quantity),
-                    cost_of(claims_.unit_held(order), quantity));
+                    cost_of(order.held, quantity));
     const Quantity within = std::min(quantity, order.open());
     order.filled += static_cast<std::int32_t>(within);
     if (order.open() != 0) reclaim(place);
@@ -186,13 +186,10 @@ void OpenOrders::prefetch(std::span<const Report> reports) const {
         if (place == SerialMap::none) continue;
         orders.push_back(&places_[place]);
         prefetch_to_write(orders.back());
-        prefetch_to_write(&orders.back()->newer);
     }
-    for (const OpenOrder* order : orders) {
-        purses_.prefetch(order->account);
-        claims_.prefetch_list(order->instrument, order->side);
+    for (const int stage : {0, 1}) {
+        for (const OpenOrder* order : orders) claims_.prefetch_to_close(*order, stage);
     }
-    for (const OpenOrder* order : orders) claims_.prefetch_entry(*order);
 }
 
 }  // namespace headroom::gateway

@@ -22,7 +22,7 @@ public:
     static constexpr std::size_t prefetch_reports_max = 64;
 
     // Memory for `expected` orders is taken at once. Half as many are remembered after their end.
-    OpenOrders(Purses& purses, Closings& closings, const PriceGuard& prices, std::size_t expected)
+    OpenOrders(Purses& purses, Closings& closings, PriceGuard& prices, std::size_t expected)
         : purses_(purses),
           closings_(closings),
           places_(expected),

@@ -9,15 +9,18 @@ constexpr int moments_per_grace = 4;
 }  // namespace
 
 void PriceGuard::extend(const Reference& reference, std::span<const Price> prices) {
-    requoted_.clear();
-    quotes_.extend(reference, prices, requoted_);
+    const std::size_t known = underlyings_.instruments();
     underlyings_.extend(reference, prices);
-    for (const InstrumentId id : requoted_) {
-        board_.instruments[raw(id)].multiplier = reference.contract(id).multiplier;
+    for (std::size_t index = known; index < underlyings_.instruments(); ++index) {
+        const auto id = static_cast<InstrumentId>(index);
         const Contract& contract = reference.contract(id);
+        board_.instruments[index].multiplier = contract.multiplier;
+        board_.instruments[index].is_option = contract.is_option();
         board_.values.add(id, contract, prices[raw(contract.underlying)], cells(id));
+        if (contract.is_option()) continue;
+        requote(id);
+        publish_quote(id);
     }
-    publish_quotes();
     board_.instrument_count.store(static_cast<std::uint32_t>(underlyings_.instruments()));
     for (Shard& shard : shards_) {
         if (!shard.after.prices.empty()) continue;
@@ -27,16 +30,16 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
 
 void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                            FeedPlace place) {
-    requoted_.clear();
     if (changed.empty()) return;
     moved_at_ = place;
     underlyings_.move(prices, changed);
     for (const InstrumentId underlying : changed) {
         if (!underlyings_.is_underlying(underlying)) continue;
         board_.values.set_price(underlying, prices[raw(underlying)]);
-        quotes_.move(underlying, prices[raw(underlying)], requoted_);
+        if (quotes_[raw(underlying)].follow(contract(underlying), prices[raw(underlying)])) {
+            publish_quote(underlying);
+        }
     }
-    publish_quotes();
 }
 
 float PriceGuard::unguarded(Instant now, Shard& shard) {
@@ -69,13 +72,10 @@ void PriceGuard::on_tick(Instant now) {
     }
 }
 
-void PriceGuard::publish_quotes() {
-    for (const InstrumentId id : requoted_) {
-        board_.values.set_quoted_at(id, quotes_.quoted_at(id));
-        auto& cells = board_.instruments[raw(id)].quotes;
-        cells[raw(Side::buy)].store(quotes_.quote(id).buy, std::memory_order_relaxed);
-        cells[raw(Side::sell)].store(quotes_.quote(id).sell, std::memory_order_relaxed);
-    }
+void PriceGuard::publish_quote(InstrumentId id) {
+    auto& cells = board_.instruments[raw(id)].quotes;
+    cells[raw(Side::buy)].store(quoted(id).quote.buy, std::memory_order_relaxed);
+    cells[raw(Side::sell)].store(quoted(id).quote.sell, std::memory_order_relaxed);
 }
 
 }  // namespace headroom::gateway

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "gateway/board.h"
-#include "model/quote_book.h"
+#include "model/quote_cache.h"
 #include "model/underlyings.h"
 
 namespace headroom::gateway {
@@ -15,7 +15,11 @@ namespace headroom::gateway {
 class PriceGuard {
 public:
     PriceGuard(Board& board, Duration grace)
-        : board_(board), grace_(grace), underlyings_(board.model), shards_(board.shards.size()) {}
+        : board_(board),
+          grace_(grace),
+          quotes_(board.instruments.size()),
+          underlyings_(board.model),
+          shards_(board.shards.size()) {}
 
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);
@@ -26,16 +30,24 @@ public:
     void on_guarded(std::uint32_t shard, FeedPlace place) { shards_[shard].guarded = place; }
     void on_tick(Instant now);
 
-    // The instruments whose quotes the last on_prices() changed.
-    [[nodiscard]] std::span<const InstrumentId> requoted() const { return requoted_; }
+    // An option's quote stays as it is, whatever prices do, until this is called.
+    void requote(InstrumentId id) {
+        quotes_[raw(id)].follow(contract(id), board_.values.underlying_price(id));
+    }
+    [[nodiscard]] const model::Quoted& quoted(InstrumentId id) const { return quotes_[raw(id)]; }
+    [[nodiscard]] const Contract& contract(InstrumentId id) const {
+        return board_.values.contract(id);
+    }
+    // The id need not be valid.
+    void prefetch(InstrumentId id) const {
+        if (raw(id) >= underlyings_.instruments()) return;
+        prefetch_to_read(&contract(id));
+        underlyings_.prefetch(id);
+    }
 
-    [[nodiscard]] const model::QuoteBook& quotes() const { return quotes_; }
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] const model::CellMap& cells(InstrumentId id) const {
         return underlyings_.cells(underlyings_.slot_of(id));
-    }
-    [[nodiscard]] model::Reliefs reliefs(InstrumentId id, Side side) const {
-        return model::reliefs_for(board_.values.contract(id), quotes_.quoted_at(id), side);
     }
 
 private:
@@ -53,15 +65,14 @@ private:
     };
 
     [[nodiscard]] float unguarded(Instant now, Shard& shard);
-    void publish_quotes();
+    void publish_quote(InstrumentId id);
 
     Board& board_;
     const Duration grace_;
-    model::QuoteBook quotes_;
+    model::QuoteCache quotes_;
     model::Underlyings underlyings_;
     FeedPlace moved_at_;  // The place of the last change of a price.
     std::vector<Shard> shards_;
-    std::vector<InstrumentId> requoted_;
 };
 
 }  // namespace headroom::gateway

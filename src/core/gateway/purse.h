@@ -24,9 +24,10 @@ struct alignas(64) Purse {
     bool watched = false;
     bool is_short = false;    // An order was refused since the last report.
     bool is_pressed = false;  // The ledger wants its use by scenario.
-    bool counting = false;  // As its tally does. Here it costs no cache miss.
+    bool counting = false;    // As its tally does. Here it costs no cache miss.
     bool narrowed = false;    // Its slack has changed since the last report.
 
+    Money settled;  // `used`, as of the last settling.
     Total granted;
     Total returned;
     Total filled;
@@ -37,6 +38,7 @@ struct alignas(64) Purse {
     Weight weight_keep = whole_weight;
     Weight weight_granted = 0;
     bool recalled = false;
+    bool is_asked = false;  // It was pressed just before this settling.
     bool has_reported_use = false;
     bool has_new_use = false;  // Its tally has changed since the last report.
     std::uint8_t pressed_turns = 0;

@@ -9,10 +9,13 @@ constexpr Duration turn_min = 250ms;
 constexpr Duration turn_max = 1s;
 constexpr std::uint32_t batches_per_turn = 20;
 
-// An account is counted by scenario once its charges are so many times what is free, and then for at
-// least so many turns.
+// An account is counted by scenario once its charges are so many times what is free, and then for
+// at least so many turns.
 constexpr int pressed_times_free = 6;
 constexpr std::uint8_t turns_pressed = 3;
+
+// A tally is worked out again once that could free this part of what is free.
+constexpr double loose_part = 0.25;
 
 // Posting takes the account's cache line from the check thread, so a release of less than this part
 // of what is free waits.
@@ -64,6 +67,7 @@ void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
     const double cost =
         purse.tally ? purse.tally->cost_of(losses, cells, purse.used) : losses[model::worst_cell];
     post(account, purse);
+    if (purse.counts()) purse.is_pressed = true;
     // It may have been refused for another reason, or the budget may have come since.
     const bool is_stopped = board_.accounts[raw(account)].terms.load().stop != Reason::none;
     if (!is_stopped && cost <= to_double(purse.free())) return;
@@ -128,9 +132,11 @@ void Purses::take_pressed(std::vector<AccountId>& pressed) {
         Purse& purse = purses_[raw(account)];
         const bool is_pressed = std::exchange(purse.is_pressed, false);
         if (is_pressed) purse.pressed_turns = turns_pressed;
+        purse.is_asked = is_pressed;
         if (purse.counts()) continue;
         const Money budget = purse.granted - purse.returned;
-        const bool recalled = purse.keep >= 0 && to_double(purse.stand_alone()) > pressed_times_free * purse.keep;
+        const bool recalled =
+            purse.keep >= 0 && to_double(purse.stand_alone()) > pressed_times_free * purse.keep;
         const bool is_full = purse.charges > pressed_times_free * (budget.micros - purse.charges);
         if (!is_pressed && !recalled && !is_full) continue;
         set_counting(account, true);
@@ -163,6 +169,12 @@ bool Purses::has_news(const Purse& purse) {
     return purse.orders >= 64 && purse.demand > 256 * band;
 }
 
+bool Purses::is_worth_working_out(const Purse& purse) {
+    const double loose = purse.tally->loose();
+    const bool is_asked = purse.is_asked || purse.watched || purse.keep >= 0 || purse.due;
+    return loose > (is_asked ? 0 : std::max(0.0, loose_part * to_double(purse.free())));
+}
+
 void Purses::settle(AccountId account, Purse& purse) {
     Tally* tally = purse.tally.get();
     if (tally != nullptr && purse.charges == 0) tally->clear();
@@ -170,9 +182,15 @@ void Purses::settle(AccountId account, Purse& purse) {
         if (tally != nullptr && tally->shed_weight(keep) != 0) purse.narrowed = true;
         purse.recalled = true;
     }
-    const bool has_new_gaps = tally != nullptr && tally->needs_publishing();
-    purse.has_new_use = purse.has_new_use || has_new_gaps;
-    const Money used = tally != nullptr ? tally->used(purse.stand_alone()) : purse.stand_alone();
+    const bool has_new_gaps = tally != nullptr && is_worth_working_out(purse);
+    Money used = purse.stand_alone();
+    if (has_new_gaps) {
+        used = tally->used(used);
+        tally->on_worked_out();
+    } else if (purse.counts()) {
+        used = std::min(purse.settled + money_above(tally->take_growth()), 2 * money_max);
+    }
+    purse.settled = used;
     purse.unposted += std::exchange(purse.used, used) - used;
     if (has_new_gaps) {
         Gaps gaps;
@@ -212,9 +230,9 @@ void Purses::settle() {
 
 void Purses::relax(AccountId account, Purse& purse) {
     if (purse.pressed_turns > 0) --purse.pressed_turns;
-    const bool is_roomy = purse.charges * 3 <= WideMicros{(purse.granted - purse.returned).micros} * 2;
-    if (purse.pressed_turns == 0 && is_roomy && !purse.watched)
-        set_counting(account, false);
+    const bool is_roomy =
+        purse.charges * 3 <= WideMicros{(purse.granted - purse.returned).micros} * 2;
+    if (purse.pressed_turns == 0 && is_roomy && !purse.watched) set_counting(account, false);
 }
 
 void Purses::refresh_in_turn(Instant now) {
@@ -225,6 +243,10 @@ void Purses::refresh_in_turn(Instant now) {
     batch_ = (batch_ + 1) % batches_per_turn;
     for (std::uint32_t index = batch_; index < accounts; index += batches_per_turn) {
         Purse& purse = purses_[index];
+        if (purse.counts() && purse.tally->loose() > 0) {
+            make_due(AccountId{index});
+            settle(AccountId{index}, purse);
+        }
         post(AccountId{index}, purse);
         if (purse.counts()) relax(AccountId{index}, purse);
         if (purse.free() != purse.free_reported || purse.unreported_fills > 0 ||

@@ -63,6 +63,7 @@ private:
     void settle(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
     void post(AccountId account, Purse& purse);
+    [[nodiscard]] static bool is_worth_working_out(const Purse& purse);
     [[nodiscard]] static bool has_news(const Purse& purse);
     Money take_from_board(AccountId account, Money keep);
     Usage usage_of(AccountId account, Purse& purse);

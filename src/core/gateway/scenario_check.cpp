@@ -2,8 +2,8 @@
 
 namespace headroom::gateway {
 
-const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side side) {
-    const Price quoted_at = board_.values.quoted_at(instrument);
+const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side side,
+                                                Price quoted_at) {
     Known& known = known_[(2 * raw(instrument) + raw(side)) % known_.size()];
     if (known.instrument != instrument || !known.reliefs.go_with(quoted_at)) {
         known = {instrument,
@@ -13,12 +13,12 @@ const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side si
 }
 
 // A pending amend holds the larger quantity at the larger unit charge, as either may fill.
-void ScenarioCheck::begin(const Order& order, Money unit_charge) {
+void ScenarioCheck::begin(const Order& order, Money unit_charge, Price quoted_at) {
     account_ = order.account;
     line_ = board_.scenario_lines[raw(account_)].gaps.load(std::memory_order_acquire);
     if (line_ != nullptr) line_->prefetch();
     cells_ = &board_.values.cells(order.instrument);
-    const model::Reliefs& reliefs = reliefs_of(order.instrument, order.side);
+    const model::Reliefs& reliefs = reliefs_of(order.instrument, order.side, quoted_at);
     const Replaced& old = order.replaces;
     if (old.token.serial == 0) {
         return reliefs.losses(unit_charge, static_cast<double>(order.quantity), losses_);

@@ -10,8 +10,8 @@ class ScenarioCheck {
 public:
     explicit ScenarioCheck(const Board& board) : board_(board) {}
 
-    // The other calls are about this order.
-    void begin(const Order& order, Money unit_charge);
+    // The other calls are about this order, whose quote was made for that price of its underlying.
+    void begin(const Order& order, Money unit_charge, Price quoted_at);
 
     // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt
     // is in every gap. Empty if it loses where it may not, or if there are no gaps.
@@ -31,7 +31,7 @@ private:
         model::Reliefs reliefs;
     };
 
-    const model::Reliefs& reliefs_of(InstrumentId instrument, Side side);
+    const model::Reliefs& reliefs_of(InstrumentId instrument, Side side, Price quoted_at);
 
     const Board& board_;
     AccountId account_{};

@@ -4,18 +4,22 @@ namespace headroom::gateway {
 
 void Tally::set_counting(bool counts) {
     counts_ = counts;
-    changed_ = true;
+    loose_ = HUGE_VAL;
     clear();
 }
 
 void Tally::clear() {
-    if (std::exchange(turnover_, 0) != 0) use_.fill(0);
+    if (std::exchange(turnover_, 0) == 0) return;
+    use_.fill(0);
+    loose_ = HUGE_VAL;
 }
 
 void Tally::add(const model::CellLosses& losses, const model::CellMap& cells) {
     model::add(use_, losses, cells);
-    changed_ = true;
-    turnover_ += std::abs(losses[model::worst_cell]);
+    const auto [least, most] = model::range_of(losses);
+    growth_ += std::max(most, 0.0);
+    loose_ += std::max(most, 0.0) - std::min(least, 0.0);
+    turnover_ += most - least + std::abs(most);
 }
 
 Money Tally::used(Money charges) const {
@@ -40,7 +44,7 @@ Weight Tally::shed_weight(Weight keep) {
         needed = per_step > 1e-6 ? std::ceil(per_step / slack_.step * whole_weight) : 0;
     }
     const auto kept = static_cast<Weight>(std::clamp<double>(needed, keep, weight_));
-    changed_ = true;
+    loose_ = HUGE_VAL;
     return std::exchange(weight_, kept) - kept;
 }
 

@@ -22,15 +22,21 @@ public:
 
     void set_slack(const Slack& slack) {
         slack_ = slack;
-        changed_ = true;
+        loose_ = HUGE_VAL;
     }
     [[nodiscard]] Weight weight() const { return weight_; }
     void add_weight(Weight added) {
         weight_ += added;
-        changed_ = true;
+        loose_ = HUGE_VAL;
     }
     // Gives up weight beyond `keep` that no open order rests on, and returns how much.
     Weight shed_weight(Weight keep);
+
+    // Working out `used` and the gaps reads every scenario. Until that is done again, the old gaps
+    // stay good with `used` higher by this much, and it could be lower by at most loose().
+    double take_growth() { return std::exchange(growth_, 0); }
+    [[nodiscard]] double loose() const { return loose_; }
+    void on_worked_out() { growth_ = loose_ = 0; }
 
     // `charges` is the sum of the open orders' charges.
     [[nodiscard]] Money used(Money charges) const;
@@ -39,17 +45,16 @@ public:
                                  Money used) const;
     [[nodiscard]] Probes use_in(const model::Model& model) const;
 
-    // Whether the gaps have changed since this was last asked.
-    bool needs_publishing() { return std::exchange(changed_, false); }
     void fill_gaps(Money used, Gaps& gaps) const;
 
 private:
     [[nodiscard]] double lent_step() const { return part_of(weight_) * slack_.step; }
 
+    double growth_ = 0;
+    double loose_ = HUGE_VAL;
     double turnover_ = 0;  // The sum of all changes, which bounds the rounding.
     Weight weight_ = 0;
     bool counts_ = false;
-    bool changed_ = false;
     Slack slack_;
     model::Losses use_{};
 };

@@ -62,6 +62,17 @@ double least_loss(const Contract& contract, Price price) {
 // A stock's reliefs hardly change with its price, so they are made to last.
 constexpr double linear_relief_band = 0.01;
 
+// By side and cell: how many scan ranges less than its worst a stock or future loses there.
+constexpr auto spared_parts = [] {
+    std::array<std::array<float, cells_max>, 2> parts{};
+    for (int cell = 0; cell < cell_count; ++cell) {
+        const float move = static_cast<float>(shock_of(cell).price_level) / price_level_max;
+        parts[raw(Side::buy)][cell] = 1 + move;
+        parts[raw(Side::sell)][cell] = 1 - move;
+    }
+    return parts;
+}();
+
 }  // namespace
 
 double quote_band(const Contract& contract) {
@@ -92,9 +103,8 @@ Reliefs reliefs_for(const Contract& contract, Price underlying_price, Side side)
         reliefs.reach = linear_relief_band;
         const double lowest = to_double(underlying_price) * (1 - 1.5 * linear_relief_band);
         const double range = scan_size(contract, lowest) * contract.multiplier;
-        for (int cell = 0; cell < cell_count; ++cell) {
-            const double gain = sign_of(side) * shock_of(cell).price_level / price_level_max;
-            reliefs.by_cell[cell] = float_below(range * (1 + gain));
+        for (std::size_t cell = 0; cell < cells_max; ++cell) {
+            reliefs.by_cell[cell] = static_cast<float>(range) * spared_parts[raw(side) & 1][cell];
         }
         return reliefs;
     }
@@ -112,6 +122,47 @@ Reliefs reliefs_for(const Contract& contract, Price underlying_price, Side side)
         reliefs.by_cell[cell] = float_below(std::max(0.0, worst - loss) * contract.multiplier);
     }
     return reliefs;
+}
+
+// Prices are turned so that a fall is the order's way of losing. It needs its scan range, which
+// grows with the price's size, and whatever the price has fallen below its limit.
+LinearHold linear_hold(const Contract& contract, float price, Side side, Price limit, Money least,
+                       double spare) {
+    const double sign = sign_of(side);
+    const double scan = contract.scan_range;
+    const double at = sign * price;
+    const double bid = sign * to_double(limit);
+    const double scanned = scan_size(contract, at);
+    const double unsure = std::abs(at) * (prices::conflation + 0x1p-22);
+    const double needed = scanned + std::max(0.0, bid - at);
+    const Money fair =
+        money_above((needed + (1 + scan) * unsure + spare * scanned) * contract.multiplier);
+    LinearHold hold{std::max(least, fair), float_below(0.99 * scanned * contract.multiplier)};
+
+    // The size may grow until its scan range has taken all that is left.
+    const double left = to_double(hold.unit_charge) / contract.multiplier - needed;
+    const double size_max = (scanned + left) / scan;
+    const double edge = std::min(at, bid);
+    const double beside_growth = (left + scanned - scan_size(contract, edge)) / (1 + scan);
+    const double through = edge - (edge >= left ? left : beside_growth);
+    const double low = std::min(std::max(through, -size_max) + unsure, at);
+    // One that has risen comes down again after a like move back.
+    const double back = fair > least && at < bid ? at + 2 * left : size_max;
+    const double high = std::max(std::min(back, size_max) - unsure, at);
+    hold.low = static_cast<float>(side == Side::buy ? low : -high);
+    hold.high = static_cast<float>(side == Side::buy ? high : -low);
+    return hold;
+}
+
+void linear_losses(Side side, Money unit_charge, float scanned, double lots, CellLosses& losses) {
+    const double charge = to_double(unit_charge);
+    const auto& parts = spared_parts[raw(side) & 1];
+    vectorised([&] {
+        for (std::size_t cell = 0; cell < cells_max; ++cell) {
+            const double loss = charge - static_cast<double>(scanned) * parts[cell];
+            losses[cell] = lots * (loss > 0 ? loss : 0);
+        }
+    });
 }
 
 double staleness(const Contract& contract) {

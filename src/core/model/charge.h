@@ -57,6 +57,21 @@ struct Reliefs {
 
 Reliefs reliefs_for(const Contract& contract, Price underlying_price, Side side);
 
+// What an open order in a stock or a future must hold while its price stays within a range.
+struct LinearHold {
+    Money unit_charge;
+    float scanned = 0;  // The part of that which it loses by its scan range, and no more.
+    float low = 0;
+    float high = 0;
+};
+
+// It is at least `least`, and has the part `spare` of the scan range on top of what it needs now.
+LinearHold linear_hold(const Contract& contract, float price, Side side, Price limit, Money least,
+                       double spare);
+
+// As Reliefs::losses(), for such a hold.
+void linear_losses(Side side, Money unit_charge, float scanned, double lots, CellLosses& losses);
+
 // No lot is charged less than this part of its underlying's scan range.
 inline constexpr double least_loss_part = 0.01;
 

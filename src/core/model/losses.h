@@ -27,6 +27,9 @@ struct alignas(64) CellLosses : std::array<double, cells_max> {
 
 void add(Losses& sum, const CellLosses& losses, const CellMap& map);
 
+// The least and the most.
+std::pair<double, double> range_of(const CellLosses& losses);
+
 double least(const Losses& values);
 
 // Runs `work` on the widest vector instructions that this processor has. Its loops should be plain.

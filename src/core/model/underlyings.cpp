@@ -30,7 +30,8 @@ void Underlyings::extend(const Reference& reference, std::span<const Price> pric
 // But it is never under its least part of the range at the floor.
 void Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId id : changed) {
-        if (is_underlying(id)) prices_[slot_of(id)] = static_cast<float>(to_double(prices[raw(id)]));
+        if (is_underlying(id))
+            prices_[slot_of(id)] = static_cast<float>(to_double(prices[raw(id)]));
     }
 }
 
@@ -38,10 +39,11 @@ double Underlyings::stretch_since(const Snapshot& earlier) const {
     return vectorised([&] {
         const auto stretch_of = [&](std::size_t slot) {
             const float size = std::abs(earlier[slot]);
-            const float move =
-                std::abs(prices_[slot] - earlier[slot]) / (size > floors_[slot] ? size : floors_[slot]);
+            const float move = std::abs(prices_[slot] - earlier[slot]) /
+                               (size > floors_[slot] ? size : floors_[slot]);
             const float beyond = move - static_cast<float>(staleness_move_max);
-            return stalenesses_[slot] * (move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2);
+            return stalenesses_[slot] *
+                   (move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2);
         };
         // Floats that are not negative are in the same order as their bits, whose maximum a
         // compiler may take in any order.

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "model/model.h"
 
 namespace headroom::model {
@@ -34,6 +35,8 @@ public:
     // For any instrument.
     [[nodiscard]] Slot slot_of(InstrumentId id) const { return slots_[raw(id)]; }
     [[nodiscard]] std::size_t instruments() const { return slots_.size(); }
+
+    void prefetch(InstrumentId id) const { prefetch_to_read(&slots_[raw(id)]); }
 
     // It never moves.
     [[nodiscard]] const CellMap& cells(Slot slot) const { return cells_[slot]; }

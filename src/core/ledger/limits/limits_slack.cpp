@@ -80,7 +80,8 @@ void Limits::lend(Case& each) {
     const bool must =
         safety.loan && (unlent >= 0 ? in_the_way : each.left_where_lent(capacity) < 0);
     const bool is_asked = !each.allocation.wants.all().empty();
-    if (!must && each.now - safety.considered_at < (is_asked ? sessions_.round_trip() : slack_rest)) {
+    if (!must &&
+        each.now - safety.considered_at < (is_asked ? sessions_.round_trip() : slack_rest)) {
         return;
     }
     safety.considered_at = each.now;

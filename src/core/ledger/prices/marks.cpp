@@ -25,7 +25,8 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
 
 int Marks::class_for(double stretch) {
     if (!(stretch > 0)) return 0;
-    return std::clamp(classes - 1 + std::ilogb(stretch / tuning::stretch_between_looks_max), 0, classes - 1);
+    return std::clamp(classes - 1 + std::ilogb(stretch / tuning::stretch_between_looks_max), 0,
+                      classes - 1);
 }
 
 // An account may have had its own last look at any prices since its class had. So the class is due
