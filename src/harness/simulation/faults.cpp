@@ -19,6 +19,7 @@ Faults::Faults(Cluster& cluster)
                              &Faults::lose_disk,
                              &Faults::corrupt_disk,
                              &Faults::pause,
+                             &Faults::freeze,
                              &Faults::isolate,
                              &Faults::cut_partly,
                              &Faults::cut_partly,
@@ -131,6 +132,21 @@ void Faults::pause(Duration length) {
     repair_later(*node, length, [this, node] { cluster_.apply(Fault::resume, *node); });
 }
 
+// On waking it approves on a lease that is over, which it can't know and the audit won't allow. So
+// its clients stay away for a term, and what it had approved before is put to the test. The tests
+// named Frozen send it orders as it wakes.
+void Faults::freeze(Duration length) {
+    const auto node = claim({Role::gateway});
+    if (!node) return;
+    Terminal& terminal = cluster_.gateway(node->index);
+    if (terminal.has_waiting_orders()) return;
+    const Settings& settings = cluster_.settings();
+    cluster_.record(Fault::pause, *node, "(with its clock)");
+    terminal.keep_clients_away(length + settings.lease_term + settings.lease_margin);
+    world_.freeze(*node);
+    repair_later(*node, length, [this, node] { cluster_.apply(Fault::resume, *node); });
+}
+
 void Faults::isolate(Duration length) {
     const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::ledger, Role::keeper,
                              Role::risk, Role::prices, Role::exchange});
@@ -159,7 +175,8 @@ void Faults::cut_partly(Duration length) {
 }
 
 void Faults::stall_links(Duration length) {
-    const auto node = claim({Role::gateway, Role::ledger, Role::keeper, Role::risk});
+    const auto node =
+        claim({Role::gateway, Role::ledger, Role::keeper, Role::risk, Role::exchange});
     if (!node) return;
     cluster_.record(Fault::cut, *node, "(stalled links)");
     for (const NodeId peer : world_.nodes()) {

@@ -32,6 +32,7 @@ private:
     void lose_disk(Duration length);
     void corrupt_disk(Duration length);
     void pause(Duration length);
+    void freeze(Duration length);
     void isolate(Duration length);
     void cut_partly(Duration length);
     void stall_links(Duration length);

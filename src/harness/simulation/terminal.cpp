@@ -60,6 +60,7 @@ public:
     }
 
     OrderId next_id() { return {connection_, ++sequence_}; }
+    [[nodiscard]] bool has_waiting() const { return !waiting_.empty(); }
     gateway::Core& core() { return core_; }
 
 private:
@@ -124,6 +125,8 @@ bool Terminal::ready() const {
     return world_.running(id_) && process_->core().board().ready(world_.clock(id_));
 }
 
+bool Terminal::has_waiting_orders() const { return process_ != nullptr && process_->has_waiting(); }
+
 bool Terminal::could_approve(Incarnation incarnation, std::uint32_t shard) const {
     return checking() && this->incarnation() == incarnation &&
            world_.clock(id_) < process_->core().board().shards[shard].lease_until.load();
@@ -134,6 +137,7 @@ Incarnation Terminal::incarnation() const {
 }
 
 bool Terminal::checking() const {
+    if (world_.now() < clients_away_until_) return false;
     return process_ != nullptr && (agent_only_pause_ || world_.running(id_));
 }
 

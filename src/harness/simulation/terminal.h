@@ -31,8 +31,11 @@ public:
     void lose_machine();
     // While set, pausing the node stops only the agent, and checks go on.
     void set_agent_only_pause(bool set) { agent_only_pause_ = set; }
+    // For so long, orders are refused on the client's side.
+    void keep_clients_away(Duration time) { clients_away_until_ = world_.now() + time; }
 
     [[nodiscard]] bool ready() const;
+    [[nodiscard]] bool has_waiting_orders() const;
     // Whether the lease would let an order pass, were one sent now.
     [[nodiscard]] bool could_approve(Incarnation incarnation, std::uint32_t shard) const;
     [[nodiscard]] Incarnation incarnation() const;  // Zero while it is down.
@@ -62,6 +65,7 @@ private:
     struct Memory;
     std::unique_ptr<Memory> memory_;
     Process* process_ = nullptr;
+    Duration clients_away_until_{};
     bool agent_only_pause_ = false;
 };
 
