@@ -265,8 +265,9 @@ void Faults::disturb_fills(Duration length) {
     ++injected_;
     world_.narrate("FAULT misbehaving fills on {}", node_name(*node));
     const venue::Mischief mischief{0.3, 0.3, 0.2, 0.1, random_.spread(1ms, 300ms)};
-    cluster_.tool().control(node->index,
-                            {.action = ExchangeAction::set_mischief, .mischief = mischief});
+    cluster_.tool().control(node->index, {.action = ExchangeAction::set_mischief,
+                                          .mischief = mischief,
+                                          .overtrading = {0.05, 0.05}});
 }
 
 // Most often the worst that the lease margin allows: slow gateways and fast ledgers.
