@@ -1,7 +1,7 @@
 // Scarce budget, closing orders, retries and operators' commands, across gateways.
 #include <gmock/gmock.h>
 
-#include "ledger/command_log.h"
+#include "ledger/books/command_log.h"
 #include "scenario.h"
 #include "simulation/late_import.h"
 #include "venue/script.h"
