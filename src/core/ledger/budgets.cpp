@@ -132,7 +132,7 @@ void Budgets::review(Instant now, AccountId id) {
 
 void Budgets::finish_review(Instant now, AccountId id) {
     Safety& safety = edit(id).safety;
-    const Limits::Leeway leeway = limits_.set_reach(now, id, safety);
+    const Limits::Leeway leeway = limits_.set_reach(now, id, edit(id));
     looks_[office_.books.place_of(id)] = {
         Limits::is_waiting(now, safety) ? -1 : Marks::class_for(leeway.stretch),
         static_cast<float>(leeway.fills)};

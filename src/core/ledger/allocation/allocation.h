@@ -67,6 +67,11 @@ struct Allocation {
     Wants wants;
     Advice advice;
 
+    // Empty until the gateway has reported to this leader.
+    [[nodiscard]] std::optional<double> weight_of(Seat seat) const {
+        if (seat >= seats.size() || !seats[seat].reported) return std::nullopt;
+        return seat < scenario_seats.size() ? part_of(scenario_seats[seat].weight) : 0;
+    }
     // The part of `claimed` that is not known to be free.
     [[nodiscard]] double used_of(double claimed) const { return claimed - to_double(free); }
 };

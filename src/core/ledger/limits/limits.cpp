@@ -59,9 +59,9 @@ bool Limits::is_waiting(Instant now, const Safety& safety) {
            (safety.loan && !safety.loan->is_confirmed());
 }
 
-double Limits::claimed_of(const AccountBook& book, const Safety& safety) const {
-    const double risen = book.in_transit == 0 ? 0 : safety.risen_in_transit;
-    return to_double(book.claimed) + risen + blind_spots_.of(book).rise;
+double Limits::claimed_of(const AccountBook& book, const AccountState& state) const {
+    const double risen = book.in_transit == 0 ? 0 : state.safety.risen_in_transit;
+    return to_double(book.claimed) + risen + blind_spots_.of(book, state.allocation).rise;
 }
 
 void Limits::look(Case& each) const {
@@ -123,7 +123,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state) {
     const AccountBook& book = office_.books.account(id);
     Safety& safety = state.safety;
     if (book.run_completed == 0 && !safety.pending_run) return;
-    Case each{now, id, book, safety, state.allocation, claimed_of(book, safety)};
+    Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
     if (now < safety.just_booked_until) {
         each.excused = std::min(safety.just_booked, to_double(book.counted_twice));
     }
@@ -234,18 +234,19 @@ void Limits::set_fit(Case& each) const {
 }
 
 // Any order that gateways have approved may be in the worst mover, so their claims stretch too.
-Limits::Leeway Limits::set_reach(Instant now, AccountId id, Safety& safety) {
+Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state) {
+    Safety& safety = state.safety;
     const AccountBook& book = office_.books.account(id);
     if (safety.stop_version == 0) return {};
-    static const Allocation none;
-    const Case each{now, id, book, safety, none, claimed_of(book, safety)};
+    const Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
     const bool is_open = safety.terms.stop == Reason::none;
     const double lent = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
     const bool trades = is_open || (safety.terms.reduces != 0 && lent > 0);
     const double left = !trades   ? 0
                         : is_open ? each.left(safety.capacities.now)
                                   : each.left_where_lent(safety.capacities.now);
-    const double gross = growth_between_looks * (safety.room.gross() + blind_spots_.of(book).held);
+    const double gross =
+        growth_between_looks * (safety.room.gross() + blind_spots_.of(book, state.allocation).held);
     const double at_stake = gross + each.claimed + (is_open ? 0 : lent) + 1e-9;
     const double reach = std::max(0.0, left - safety.room.let_pass()) / at_stake;
 

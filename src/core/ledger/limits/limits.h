@@ -35,7 +35,7 @@ public:
         double fills = 0;  // In money.
     };
     // Call it after a review and the grants that followed.
-    Leeway set_reach(Instant now, AccountId id, Safety& safety);
+    Leeway set_reach(Instant now, AccountId id, AccountState& state);
 
     // Whether the account needs another review soon, even if nothing is reported.
     [[nodiscard]] static bool is_waiting(Instant now, const Safety& safety);
@@ -64,7 +64,7 @@ private:
         [[nodiscard]] double spare() const;
     };
 
-    [[nodiscard]] double claimed_of(const AccountBook& book, const Safety& safety) const;
+    [[nodiscard]] double claimed_of(const AccountBook& book, const AccountState& state) const;
     void look(Case& each) const;
     void value(Case& each);
     [[nodiscard]] bool is_worth_valuing(const Case& each) const;

@@ -39,13 +39,20 @@ bool BlindSpots::on_tick(Instant now, bool exchanges_heard) {
     return grew;
 }
 
-BlindSpots::Unseen BlindSpots::of(const AccountBook& book) const {
+BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& allocation) const {
     Unseen unseen;
     const auto add = [&](const Spot& spot, double held) {
         unseen.held += held;
         if (held > 0) unseen.rise += held * spot.stretch;
     };
-    for (const Spot& spot : gateways_) add(spot, to_double(book.stake_of(spot.seat).claim()));
+    // One that this leader has never heard from may hold all of the weight.
+    double weight_left = 1;
+    for (const Spot& spot : gateways_) {
+        const double weight = std::min(allocation.weight_of(spot.seat).value_or(1), weight_left);
+        weight_left -= weight;
+        add(spot, to_double(book.stake_of(spot.seat).claim()) +
+                      weight * book.slack_lent.step * Slack::steps_max);
+    }
     if (exchanges_.since) add(exchanges_, to_double(book.in_transit));
     return unseen;
 }

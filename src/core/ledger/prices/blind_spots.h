@@ -1,12 +1,13 @@
 // Allows for open orders and fills that the leader can't see.
 //
 // A gateway re-marks its own orders and reports a debt at once. One that has fallen silent doesn't,
-// and nobody knows what it holds. So all of its budget is taken to be in the worst mover since it
-// was last heard. The same goes for fills on their way from an exchange that is silent.
+// and nobody knows what it holds. So all its budget and slack are taken to be in the worst mover
+// since it was last heard. The same goes for fills on their way from an exchange that is silent.
 #pragma once
 
 #include <memory>
 
+#include "ledger/allocation/allocation.h"
 #include "ledger/leases/sessions.h"
 #include "ledger/prices/marks.h"
 
@@ -24,7 +25,7 @@ public:
         double held = 0;
         double rise = 0;
     };
-    [[nodiscard]] Unseen of(const AccountBook& book) const;
+    [[nodiscard]] Unseen of(const AccountBook& book, const Allocation& allocation) const;
 
 private:
     using Snapshot = std::shared_ptr<const model::Underlyings::Snapshot>;
