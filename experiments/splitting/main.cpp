@@ -2,9 +2,11 @@
 //
 //   experiment_splitting hot|cold|full|tenth|peak [POLICY [NETWORK_ROUND_TRIP_US|busy [SEED]]]
 //
+// The model has one scenario, so that charges add up and only the split decides what is denied.
 // Everything but the ledger's CPU time is on simulated time, and repeats exactly.
 #include "base/invariant.h"
 #include "journal/messages.h"
+#include "model/models.h"
 #include "rig.h"
 #include "rivals.h"
 #include "score.h"
@@ -213,6 +215,7 @@ int main(int count, char** words) {
         return 2;
     }
     ledger::Policies policies = ledger::best_policies;
+    policies.model = &model::adding_charges;
     policies.split = split->second;
     const bool busy = word(3, "") == "busy";
     Trial trial(traffic, policies, busy ? 1ms : std::stoll(word(3, "100")) * 1us);

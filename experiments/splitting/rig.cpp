@@ -3,6 +3,7 @@
 #include "base/invariant.h"
 #include "journal/keeper.h"
 #include "ledger/node.h"
+#include "model/models.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "simulation/disk_node.h"
@@ -97,8 +98,9 @@ void Rig::add_centre(const Traffic& traffic, const ledger::Policies& policies) {
     world_->add({Role::prices, 0}, [&](Host& host) { return prices::make_relay(host, settings_); });
     world_->add({Role::risk, 0}, [&](Host& host) {
         const int slowdown = traffic.run_slowdown;
-        return risk::make_worker(
-            host, settings_, risk::make_simulated_executor(1, 100ms * slowdown, 2ms * slowdown));
+        return risk::make_worker(host, settings_,
+                                 risk::make_simulated_executor(1, 100ms * slowdown, 2ms * slowdown,
+                                                               model::adding_charges));
     });
     for (std::uint32_t index = 0; index < 3; ++index) {
         add_with_disk({Role::keeper, index}, disks_[index], [&](Host& host, journal::Disk& disk) {
@@ -121,7 +123,8 @@ void Rig::add_gateway(const Reference& reference, std::uint32_t index) {
     world_->add(id, [&](Host& host) {
         auto core = std::make_unique<gateway::Core>(
             host, settings_, reference, *ring, [this, id] { return world_->clock(id); },
-            gateway::CoreOptions{.index = index, .deliver_reports = false});
+            gateway::CoreOptions{
+                .index = index, .deliver_reports = false, .model = &model::adding_charges});
         terminal.core = core.get();
         return core;
     });

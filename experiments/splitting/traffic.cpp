@@ -56,6 +56,7 @@ workload::Weights draw_spread(Dice& dice, Spread spread) {
     return {shares.begin(), shares.end()};
 }
 
+// All are buys, since the ledger would net opposite fills and the checkers that score it do not.
 void add_orders(Dice& dice, const Habit& habit, AccountId account, double seconds,
                 std::vector<Arrival>& arrivals) {
     const double life_s = habit.demand * habit.limit / habit.orders_per_s;
@@ -68,7 +69,7 @@ void add_orders(Dice& dice, const Habit& habit, AccountId account, double second
               .venue_data = venue::fill_after(life_us, dice.chance(habit.fill_chance) ? lots : 0),
               .account = account,
               .quantity = lots,
-              .side = dice.chance(0.5) ? Side::buy : Side::sell},
+              .side = Side::buy},
              gateway});
     };
     workload::Weights spread = draw_spread(dice, habit.spread);

@@ -127,21 +127,23 @@ TEST(Check, APauseDuringAFallDoesNotLeaveTheOldCharge) {
 }
 
 // As the agent does, this stops the account before it takes the shard's word. No moment allows an
-// order.
+// order. It starts afresh only after any check that saw that word has ended.
 TEST(Check, OldTermsAreNeverJudgedByANewWord) {
     Desk desk;
     desk.fund(1e9);
     auto& unguarded = desk.board.shards[0].unguarded;
     unguarded = 1;
+    std::atomic<int> checks = 0;
     const std::jthread agent([&](const std::stop_token& stop) {
         for (const Terms terms = desk.line().terms; !stop.stop_requested();) {
             desk.line().terms = terms;
             desk.line().terms = Terms{.stop = Reason::price_move};
             unguarded = 0;
             unguarded = 1;
+            for (const int seen = checks; checks == seen && !stop.stop_requested();) continue;
         }
     });
-    for (int count = 0; count < 1'000'000; ++count) {
+    for (; checks < 1'000'000; ++checks) {
         ASSERT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
         desk.ring.set_tail(desk.ring.head());
     }
@@ -181,13 +183,7 @@ TEST(Check, FailedAttemptsToConnectUseUpNoNumbers) {
 TEST(Check, AFeedThatQuotesAnOptionStopsNothing) {
     Desk desk;
     desk.fund(5000);
-    const Contract call{.kind = InstrumentKind::call,
-                        .scan_range = 0.1,
-                        .strike = 100,
-                        .expiry_days = 30,
-                        .volatility = 0.3};
-    const InstrumentId option = desk.reference.add(Instrument{"CALL", "tools", call}).value();
-    desk.guard.extend(desk.reference, desk.reference.opening_prices());
+    const InstrumentId option = desk.list_call();
     desk.guard.on_prices(std::array{price_near(100), price_near(3)}, std::array{option}, {1, 1});
     desk.wait(Desk::grace);
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);

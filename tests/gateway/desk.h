@@ -44,6 +44,17 @@ struct Desk : Listener {
                 .quantity = quantity,
                 .price = price_near(price)};
     }
+    InstrumentId list_call() {
+        const Contract call{.kind = InstrumentKind::call,
+                            .scan_range = 0.1,
+                            .strike = 100,
+                            .expiry_days = 30,
+                            .volatility = 0.3};
+        const InstrumentId id = reference.add(Instrument{"CALL", "tools", call}).value();
+        guard.extend(reference, reference.opening_prices());
+        board.instruments[raw(id)].restricted = 0;
+        return id;
+    }
     void move_to(double price) {
         ++place.sequence;
         guard.on_prices(std::array{price_near(price)}, std::array{stock}, place);

@@ -47,7 +47,7 @@ long page_faults() {
 
 // An approval, a repeat, an amend, a refusal, a block, a wait, a cancel and a poll.
 bool trade(Desk& desk, Listener& listener) {
-    desk.fund(30);
+    desk.fund(40);
     const Order order = desk.order(1);
     const Answer answer = desk.check(order);
     Order amend = desk.order(2);
@@ -64,16 +64,34 @@ bool trade(Desk& desk, Listener& listener) {
     return as_expected;
 }
 
+// With no money free, orders in a stock and an option pass on their gaps, each at a new quote.
+bool trade_by_scenario(Desk& desk) {
+    desk.move_to(desk.place.sequence % 2 == 0 ? 103 : 100);
+    const std::int64_t free = desk.line().free_micros.exchange(0);
+    Order option = desk.order(1, 3);
+    option.instrument = InstrumentId{1};
+    const bool as_expected = desk.reason_for(option) == Reason::none &&
+                             desk.reason_for(desk.order(1)) == Reason::none &&
+                             desk.free() < Money{};
+    desk.line().free_micros = free;
+    return as_expected;
+}
+
 [[noreturn]] void trade_in_silence() {
     Desk desk(AnswerWhen::recorded, 1 << 16);
     Listener listener;
     desk.board.shards[0].duplicates_max = 5;
-    for (int count = 0; count < 256; ++count) trade(desk, listener);  // Brings the code itself in.
+    desk.list_call();
+    Gaps gaps;
+    gaps.fill(1000);
+    desk.board.gap_line(Desk::account).publish(gaps, [] {});
+    const auto round = [&] { return trade(desk, listener) && trade_by_scenario(desk); };
+    for (int count = 0; count < 256; ++count) round();  // Brings the code itself in.
     forbid_system_calls();
     const long faults_before = page_faults();
     allocations = 0;
     for (int count = 0; count < 50'000; ++count) {
-        if (!trade(desk, listener)) _exit(1);
+        if (!round()) _exit(1);
     }
     if (allocations != 0) _exit(2);
     _exit(page_faults() == faults_before ? 0 : 3);

@@ -26,7 +26,7 @@ Buffer without_stakes(const AccountBook& book) {
     put(book.limit, book.closings, book.resting, book.opened, book.halt, book.cash, book.cap,
         book.transfers_since_snapshot, book.transfers_since_run, book.holdings, book.run_started,
         book.run_completed, book.snapshot_cash, book.run_cash, book.run_wall_ns, book.run_cpu,
-        book.outcome);
+        book.outcome.equity, book.outcome.limit);
     return bytes;
 }
 

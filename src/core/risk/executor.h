@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "model/run.h"
+#include "model/model.h"
 
 namespace headroom::risk {
 
@@ -31,8 +31,9 @@ public:
 std::unique_ptr<Executor> make_thread_executor(std::uint32_t threads);
 
 // For the simulator and functional tests: no thread and no clock. A run takes `base`, and
-// `per_holding` more for each holding, and its numbers come from model::run_from_tables.
+// `per_holding` more for each holding, and its numbers come from the model's opening run.
 std::unique_ptr<Executor> make_simulated_executor(std::uint32_t slots, Duration base = 200ms,
-                                                  Duration per_holding = 4ms);
+                                                  Duration per_holding = 4ms,
+                                                  const model::Model& model = model::stand_in);
 
 }  // namespace headroom::risk

@@ -10,15 +10,16 @@ constexpr std::ptrdiff_t costly_holdings_max = 200;
 
 class SimulatedExecutor final : public Executor {
 public:
-    SimulatedExecutor(std::uint32_t slots, Duration base, Duration per_holding)
-        : slots_(slots), base_(base), per_holding_(per_holding) {}
+    SimulatedExecutor(std::uint32_t slots, Duration base, Duration per_holding,
+                      const model::Model& model)
+        : slots_(slots), base_(base), per_holding_(per_holding), model_(model) {}
 
     [[nodiscard]] std::uint32_t slots() const override { return slots_; }
 
     void start(Instant now, std::uint64_t ticket, model::Portfolio portfolio) override {
         const Duration cpu =
             base_ + per_holding_ * std::min(std::ssize(portfolio.holdings), costly_holdings_max);
-        by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, model::run_from_tables(portfolio)});
+        by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, model_.opening_run(portfolio)});
     }
 
     std::vector<FinishedRun> take_finished(Instant now) override {
@@ -37,14 +38,15 @@ private:
     std::uint32_t slots_;
     Duration base_;
     Duration per_holding_;
+    const model::Model& model_;
     std::multimap<Instant, FinishedRun> by_end_;
 };
 
 }  // namespace
 
 std::unique_ptr<Executor> make_simulated_executor(std::uint32_t slots, Duration base,
-                                                  Duration per_holding) {
-    return std::make_unique<SimulatedExecutor>(slots, base, per_holding);
+                                                  Duration per_holding, const model::Model& model) {
+    return std::make_unique<SimulatedExecutor>(slots, base, per_holding, model);
 }
 
 }  // namespace headroom::risk

@@ -144,8 +144,8 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);
     for (std::uint32_t index = 0; index < topology.gateways; ++index) {
-        Terminal& terminal =
-            terminals_.emplace_back(*world_, recorder_, settings(), founding(), index);
+        Terminal& terminal = terminals_.emplace_back(*world_, recorder_, settings(), founding(),
+                                                     *blueprint_.policies.model, index);
         world_->add({Role::gateway, index},
                     [&terminal](Host& host) { return terminal.boot(host); });
     }
@@ -163,7 +163,8 @@ void Cluster::add_risk_worker(std::uint32_t index) {
     world_->add({Role::risk, index}, [this](Host& host) {
         return risk::make_worker(
             host, settings(),
-            risk::make_simulated_executor(1, blueprint_.run_time, blueprint_.run_time_per_holding));
+            risk::make_simulated_executor(1, blueprint_.run_time, blueprint_.run_time_per_holding,
+                                          *blueprint_.policies.model));
     });
 }
 

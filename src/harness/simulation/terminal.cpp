@@ -30,7 +30,8 @@ public:
         : terminal_(terminal),
           world_(terminal.world_),
           core_(host, terminal.settings_, terminal.firm_, terminal.memory_->ring(),
-                [this] { return world_.clock(terminal_.id_); }, {.index = terminal.id_.index}),
+                [this] { return world_.clock(terminal_.id_); },
+                {.index = terminal.id_.index, .model = &terminal.model_}),
           log_(terminal.recorder_, terminal.id_.index) {
         terminal_.process_ = this;
         connect();
@@ -104,11 +105,12 @@ private:
 };
 
 Terminal::Terminal(World& world, history::Recorder& recorder, const Settings& settings,
-                   const Reference& firm, std::uint32_t index)
+                   const Reference& firm, const model::Model& model, std::uint32_t index)
     : world_(world),
       recorder_(recorder),
       settings_(settings),
       firm_(firm),
+      model_(model),
       id_{Role::gateway, index},
       stand_in_(recorder, index) {}
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "history/client_log.h"
+#include "model/model.h"
 #include "world/world.h"
 
 namespace headroom::sim {
@@ -23,7 +24,7 @@ struct Ticket {
 class Terminal {
 public:
     Terminal(World& world, history::Recorder& recorder, const Settings& settings,
-             const Reference& firm, std::uint32_t index);
+             const Reference& firm, const model::Model& model, std::uint32_t index);
     ~Terminal();
 
     // A new process. It finds the last one's ring, unless the machine was lost in between.
@@ -59,6 +60,7 @@ private:
     history::Recorder& recorder_;
     const Settings& settings_;
     const Reference& firm_;
+    const model::Model& model_;
     NodeId id_;
     history::ClientLog stand_in_;
     std::deque<Ticket> tickets_;

@@ -76,7 +76,7 @@ void tell(Visitor&& visit) {
                        .cpu = 5ms,
                        .snapshot_wall_ns = 42,
                        .limit = Money{1000},
-                       .outcome = {.equity = Money{3000}, .limit = Money{1000}},
+                       .outcome = {.equity = Money{3000}, .limit = Money{1000}, .slack_unknown = 1},
                        .prices = {{.price = price_near(101)}}});
     visit(Command{.id = 6, .kind = CommandKind::cap_limit, .amount = Money{9000}});
     visit(Command{.id = 7, .kind = CommandKind::transfer, .amount = Money{-100}});
