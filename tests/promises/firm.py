@@ -1,18 +1,23 @@
 """The firm under test. It is simple enough that its limits can be worked out by hand.
 
-Every account holds one stock or none, so its margin is quantity x price x scan range
-(docs/risk-model.md), and prices take two values: before the shock and after it. Money is in
-millionths, and times are in seconds.
+Every account trades one stock, and one also trades a put on it. Both stocks have the same price,
+which changes only in a few gaps. Money is in millionths, and times are in seconds.
 """
 
 from dataclasses import dataclass
 from decimal import Decimal
 
 UNIT = 1_000_000
-SYMBOLS = ("AAA", "BBB")
+STOCKS = ("AAA", "BBB")
+PUT = "AAA-PUT"  # Its place in the list puts it on its stock's exchange.
+SYMBOLS = (*STOCKS, PUT)
 OPENING_PRICE = 20_000 * UNIT
 SHOCKED_PRICE = 19_000 * UNIT
+RISEN_PRICE = 21_000 * UNIT
 SCAN_RANGE_PERCENT = 10
+PUT_STRIKE = 20_000 * UNIT
+PUT_VOLATILITY = 0.3
+PUT_EXPIRY_DAYS = 90
 
 GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 
@@ -22,6 +27,7 @@ LEASE_MARGIN_S = 0.05
 LEASE_RENEWAL_S = 0.1
 PRICE_AGE_MAX_S = 0.25
 FILL_DEADLINE_S = 2.0
+ORDER_EXPIRY_S = LEASE_TERM_S / 2
 RECLAIM_DEADLINE_S = LEASE_TERM_S + 1
 ANSWER_DEADLINE_NS = 50_000
 
@@ -31,7 +37,7 @@ SLOW_SYNC_S = 0.1
 # The reasons of headroom/types.h, each in the order of its numbers: from 1, and from 64.
 BLOCKS = ("unknown_account", "unknown_instrument", "invalid_order", "no_headroom", "deficit",
           "kill_switch", "restricted", "order_too_large", "price_collar", "duplicate_order",
-          "message_rate", "not_permitted", "no_price")
+          "message_rate", "not_permitted", "no_price", "would_open")
 REFUSALS = ("budget_elsewhere", "lease_expired", "prices_stale", "price_move", "recalled",
             "journal_behind", "too_many_orders", "stale_connection", "id_too_old",
             "deadline_passed", "gateway_down", "exchange_unreachable", "no_adapter")
@@ -61,7 +67,7 @@ class Account:
 
 def _accounts(kind, count, equity, position=0):
     return [
-        Account(f"{kind}-{index}", kind, SYMBOLS[index % 2], equity * UNIT, position)
+        Account(f"{kind}-{index}", kind, STOCKS[index % 2], equity * UNIT, position)
         for index in range(count)
     ]
 
@@ -72,9 +78,12 @@ ACCOUNTS = {
         _accounts("cash", 3, 250_000)  # Tight, never filled; money is taken out and put back.
         + _accounts("long", 3, 1_000_000, 200)  # Tight, filled, and hurt by the shock.
         + _accounts("roomy", 3, 10_000_000_000)  # Often filled; one on each shard.
-        + _accounts("closing", 1, -200_000, 150)  # Always in deficit: it can only close.
+        + _accounts("closing", 1, -200_000, 150)  # Always in deficit: its orders are reduce-only.
         + _accounts("deficit", 1, 200_000)  # A withdrawal puts it in deficit for good.
         + _accounts("halted", 1, 100_000_000)  # The kill switch's target, on a desk of its own.
+        + _accounts("flipping", 2, 250_000, 60)  # Tight and often filled, from long to short.
+        + _accounts("hedged", 1, 250_000, 100)  # The same, in a stock and its put.
+        + _accounts("sunk", 1, -100_000, 60)  # Always in deficit, and its orders carry no flag.
     )
 }
 
@@ -85,16 +94,6 @@ def accounts_of(*kinds):
 
 def margin_of_lot(price):
     return price * SCAN_RANGE_PERCENT // 100
-
-
-def limit_of(cash, position, price):
-    return cash + position * price - abs(position) * margin_of_lot(price)
-
-
-def worst_loss_of_lot(side, order_price, market_price):
-    """What a lot traded at the order's price can take off the limit."""
-    locked_in = order_price - market_price if side == "buy" else market_price - order_price
-    return margin_of_lot(market_price) + locked_in
 
 
 def tag_of(price):

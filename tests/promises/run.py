@@ -24,7 +24,7 @@ def parse_options():
 
     add("steps", nargs="*", default=["prepare", "drive", "check"], help="which steps to take")
     add("--build", type=path, default=Path(__file__).resolve().parents[2] / "build",
-        help="holds headroom and libheadroom.so")
+        help="holds headroom, libheadroom.so and overtrade")
     add("--folder", type=path, help="a new folder for the cluster and the record; it is kept")
     add("--form", choices=("short", "long", "outside"), default="short",
         help="which faults; with outside, they are yours to apply")
@@ -33,7 +33,7 @@ def parse_options():
         help="length of the outside form, unless you create FOLDER/mended sooner")
     add("--shock-at", type=float, help="when prices fall in the outside form; by default, halfway")
     add("--seed", type=int, default=1, help="decides the orders, and the faults' order and targets")
-    add("--rate", type=int, default=150, choices=range(50, 1001), metavar="50..1000",
+    add("--rate", type=int, default=210, choices=range(50, 1001), metavar="50..1000",
         help="requests a second from each of five clients")
     add("--answer-when", choices=("recorded", "copied", "saved"), default="recorded",
         help="the cluster's setting")

@@ -295,7 +295,8 @@ def leaked_budget(story):
     for probe in story.events["probe"]:
         if probe["exit_code"] != (0 if probe["fits"] else 3):
             size = "nine tenths of" if probe["fits"] else "more than"
-            yield f"an order for {size} the limit of {probe['account']} got: {probe['output']}"
+            yield (f"a {probe['side']} of {size} the room of {probe['account']} got: "
+                   f"{probe['output']}")
 
 
 def _lives_before_and_ended(story, fault):

@@ -6,13 +6,33 @@ import itertools
 import math
 
 import firm
+from model import SIGNS
 
 
 def _scripted_fill(order):
     """What must have filled, or None if a cancel or an amend may have changed that."""
     if order.has_arrived and not order.is_interfered_with:
-        return order.sent["fill"]
+        return 0 if order.was_rejected else order.sent["fill"]
     return None
+
+
+def _bought(row):
+    return int(row["quantity"]) * SIGNS[row["side"]]
+
+
+def _net_fills(story):
+    lots = collections.Counter()
+    for row in story.tables["fills"]:
+        lots[row["account"], row["symbol"]] += _bought(row)
+    return lots
+
+
+def wrong_net_fills(story):
+    booked = _net_fills(story)
+    traded = {(name, symbol): lots for name, symbol, lots in story.events["net_fills"][0]["rows"]}
+    for key in booked.keys() | traded.keys():
+        if booked[key] != traded.get(key, 0):
+            yield f"{key} has {booked[key]} lots booked, and {traded.get(key, 0)} at its exchange"
 
 
 def fill_count(story):
@@ -25,26 +45,30 @@ def fill_count(story):
             least = max(told, _scripted_fill(order))
         if order.reports("cancelled", "rejected") and not order.is_cancelled_from_elsewhere:
             most = min(most, told)
+        if story.may_be_overtraded(order):
+            most = math.inf  # The exchanges' net fills bound these instead.
         if not least <= order.filled <= most:
             yield (f"{order} has {order.filled} lots booked; its script says "
                    f"{order.sent['fill']} and its client was told {told}")
 
 
 def wrong_books(story):
-    positions = {name: account.position for name, account in firm.ACCOUNTS.items()}
+    positions = _net_fills(story)
+    positions.update({(name, each.symbol): each.position for name, each in firm.ACCOUNTS.items()})
     cash = {name: account.opening_cash for name, account in firm.ACCOUNTS.items()}
     for row in story.tables["fills"]:
-        lots = int(row["quantity"]) * (1 if row["side"] == "buy" else -1)
-        positions[row["account"]] += lots
-        cash[row["account"]] -= lots * firm.micros(row["price"])
+        cash[row["account"]] -= _bought(row) * firm.micros(row["price"])
     for transfer in story.events["transfer"]:
         cash[transfer["account"]] += transfer["amount"]
-    exported = {row["account"]: int(row["quantity"]) for row in story.tables["positions"]}
+    exported = {(row["account"], row["symbol"]): int(row["quantity"])
+                for row in story.tables["positions"]}
     for books in story.events["final"]:
         name = books["account"]
-        if not positions[name] == books["position"] == exported.get(name, 0):
-            yield (f"{name} should hold {positions[name]}; the API says {books['position']} "
-                   f"and the export {exported.get(name, 0)}")
+        for symbol in firm.SYMBOLS:
+            shown, listed = books["positions"].get(symbol, 0), exported.get((name, symbol), 0)
+            if not positions[name, symbol] == shown == listed:
+                yield (f"{name} should hold {positions[name, symbol]} {symbol}; the API says "
+                       f"{shown} and the export {listed}")
         # The API's numbers are doubles.
         if abs(cash[name] - books["cash"]) > 2 * math.ulp(cash[name]):
             yield f"{name} should have {cash[name]} in cash, and has {books['cash']}"
@@ -67,8 +91,10 @@ def _fills_by_latest_time(order):
     if order.is_approved and (scripted := _scripted_fill(order)):
         # The script also dates the fills that a dead gateway never reported.
         by_script = order.arrived_by + order.sent["life_s"]
-        told = [(min(at, by_script), lots) for at, lots in told]
-        return [*told, (by_script, scripted - sum(lots for _, lots in told))]
+        totals = itertools.accumulate(lots for _, lots in told)
+        told = [(min(at, by_script) if total <= scripted else at, lots)
+                for (at, lots), total in zip(told, totals)]
+        return [*told, (by_script, max(0, scripted - sum(lots for _, lots in told)))]
     return told
 
 

@@ -14,7 +14,8 @@ def _approved(story, wanted=lambda request: True):
     """An ordinary order that all went well for."""
     return next(order for order in story.orders if order.is_approved and order.approvals
                 and order.is_acknowledged and not order.amends and not order.fate
-                and not story.faults_after(order, DEATHS) and wanted(order))
+                and not story.faults_after(order, DEATHS) and not story.may_be_overtraded(order)
+                and wanted(order))
 
 
 def _filled(story):
@@ -53,17 +54,59 @@ def _rule_throughout(record, kind, target, **fields):
                           "undone": math.inf, "at": math.inf, **fields})
 
 
-def one_lot_over_the_limit(record, story):
-    request, exposure, limit = min(
-        (room for room in limits.rooms(story) if not room[0].sent["replaces"]
-         and room[0].has_arrived and room[0].earliest_end > room[0].answer["at"]
-         and not room[0].amends),
-        key=lambda room: room[2] - room[1])
-    request.sent["quantity"] += (limit - exposure) // request.unit_charge + 1
+def _can_grow(request):
+    """Then it surely held any further lots at its own answer."""
+    return (request.has_arrived and not request.first and not request.amends
+            and not request.was_rejected and request.earliest_end > request.answer["at"])
+
+
+def one_lot_over_the_limit(record, story, wanted=lambda request: True):
+    room = min((room for room in limits.rooms(story)
+                if _can_grow(room.request) and wanted(room.request)), key=lambda room: room.left)
+    room.request.sent["quantity"] += int((room.left + limits.ROUNDING) // room.lot) + 1
+
+
+def one_lot_too_many_sold(record, story):
+    one_lot_over_the_limit(record, story, lambda request: request.sent["side"] == "sell")
+
+
+def one_put_too_many_sold(record, story):
+    one_lot_over_the_limit(record, story, lambda request: request.sent["side"] == "sell"
+                           and request.sent["symbol"] == firm.PUT)
+
+
+def deficit_deepened_by_a_flip(record, story):
+    one_lot_too_many_sold(record, story)
+
+
+def deficit_deepened_by_one_lot_bought(record, story):
+    order = next(order for order in story.orders if order.is_approved and _can_grow(order))
+    order.sent.update(side="buy", quantity=1)
+
+
+def cancelled_sales_netted(record, story):
+    """The sales that made room for later buys never filled."""
+    record.tables["fills"][:] = [row for row in record.tables["fills"] if row["side"] == "buy"]
+
+
+def late_fill_ignored(record, story):
+    """An order is overfilled by the account's whole room, long before the last approval."""
+    order = next(order for order in story.orders if order.reports("fill") and not order.amends
+                 and order.told == order.filled)
+    record.events.append({"event": "overtrading", "began": 0, "at": order.scripted_end + 1})
+    lots = order.account.equity // firm.margin_of_lot(firm.OPENING_PRICE)
+    record.tables["fills"].append({**order.fills[-1], "quantity": str(lots)})
+
+
+def cap_refilled_by_each_run(record, story):
+    """It is more than all that the account ever has open, but not than that and its margin."""
+    account = firm.ACCOUNTS["long-0"]
+    _rule_throughout(record, "cap", account.name, amount=account.equity * 7 // 10)
 
 
 def shock_ignored(record, story):
     """As if prices had fallen at the start, and budgets had stayed as they were."""
+    _without(record, story.events["gap"])
     story.events["shock"][0]["at"] = story.events["start"][0]["at"] - firm.LEASE_TERM_S
 
 
@@ -82,10 +125,31 @@ def charged_too_little(record, story):
 
 
 def one_lot_closed_twice(record, story):
-    request, lots = max((pair for pair in limits.closed_lots(story)
-                         if pair[0].has_arrived and not pair[0].first and not pair[0].amends
-                         and pair[0].earliest_end > pair[0].answer["at"]), key=lambda pair: pair[1])
-    request.sent["quantity"] += request.account.position - lots + 1
+    request, lots = min((pair for pair in limits.closable_left(story) if _can_grow(pair[0])),
+                        key=lambda pair: pair[1])
+    request.sent["quantity"] += lots + 1
+
+
+def _exchange_silent(record, story, before_s, after_s):
+    """Leaves one approval, and the pause of its exchange around it."""
+    order = _approved(story, lambda order: "accepted" in order.at_exchange)
+    _without(record, [each for each in story.events["answer"] if each is not order.answer])
+    began = order.sent["at"] - before_s
+    _add_fault(record, "pause", "exchange:0", began, order.answer["at"] + after_s - began)
+
+
+def approved_for_a_silent_exchange(record, story):
+    _exchange_silent(record, story, firm.ORDER_EXPIRY_S + stops.CUT_NOTICE_S + 0.001, 0.001)
+
+
+def taken_after_its_expiry(record, story):
+    _exchange_silent(record, story, 0.001, firm.ORDER_EXPIRY_S + stops.CUT_NOTICE_S + 0.001)
+
+
+def rejected_at_once(record, story):
+    _without(record, story.events["fault"])
+    for order in story.orders:
+        order.sent["fate"] = "fill"
 
 
 def approved_while_cut_off(record, story):
@@ -171,6 +235,10 @@ def blocked_with_room(record, story):
 def blocked_with_millions_to_spare(record, story):
     """The same lie, told of another account: see ACCOUNTS_OF_LIE."""
     blocked_with_room(record, story)
+
+
+def plain_order_said_to_open(record, story):
+    _approved(story).answer["reason"] = "would_open"
 
 
 def blocked_by_a_lifted_rule(record, story):
@@ -704,6 +772,12 @@ def fill_never_booked(record, story):
     record.tables["fills"].remove(_filled(story).fills[0])
 
 
+def late_fill_never_booked(record, story):
+    """No script or report tells of it, but the exchange counted it."""
+    rows = story.events["net_fills"][0]["rows"]
+    next(row for row in rows if row[0] == "roomy-0")[2] += 1
+
+
 def fills_lost_unreported(record, story):
     """Only the exchanges' history shows that the orders had arrived."""
     record.tables["fills"].clear()
@@ -725,11 +799,16 @@ def shard_silent(record, story):
 
 
 LIES = {
-    limits.overspend: (one_lot_over_the_limit, shock_ignored, withdrawal_ignored, cap_ignored),
+    limits.overspend: (one_lot_over_the_limit, shock_ignored, withdrawal_ignored, cap_ignored,
+                       one_lot_too_many_sold, one_put_too_many_sold, cancelled_sales_netted,
+                       deficit_deepened_by_a_flip, deficit_deepened_by_one_lot_bought,
+                       late_fill_ignored, cap_refilled_by_each_run),
     limits.undercharge: (charged_too_little,),
     limits.closed_twice: (one_lot_closed_twice,),
     stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
     stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
+    stops.stale_order: (approved_for_a_silent_exchange, taken_after_its_expiry),
+    stops.rejected_without_cause: (rejected_at_once,),
     stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault,
                                    given_up_in_a_brief_cut_with_clients_silent,
                                    given_up_for_a_leader_with_clients_silent,
@@ -742,7 +821,7 @@ LIES = {
     rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
                                   approved_though_too_large),
     rules.blocked_without_cause: (blocked_with_room, blocked_with_millions_to_spare,
-                                  blocked_by_a_lifted_rule),
+                                  blocked_by_a_lifted_rule, plain_order_said_to_open),
     rules.action_unlogged: (action_dropped,),
     approvals.unanswered: (answer_dropped, answer_garbled, amend_answered_with_a_phrase,
                            answer_dropped_well_before_a_crash),
@@ -790,6 +869,7 @@ LIES = {
     reports.cancel_ignored: (cancel_dropped,),
     reports.fix_session_reset: (sequence_numbers_forgotten,),
     fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported),
+    fills.wrong_net_fills: (late_fill_never_booked,),
     fills.wrong_books: (position_one_lot_out,),
     fills.fill_late: (one_lot_late,),
     fills.positions_unreadable: (shard_silent,),
@@ -799,6 +879,10 @@ USUAL_ACCOUNTS = ("roomy-0",)
 ACCOUNTS_OF_LIE = {
     one_lot_over_the_limit: ("cash-0",), shock_ignored: ("long-0",),
     withdrawal_ignored: ("cash-0",), cap_ignored: ("cash-0",), one_lot_closed_twice: ("closing-0",),
+    one_lot_too_many_sold: ("flipping-0",), cancelled_sales_netted: ("flipping-0",),
+    one_put_too_many_sold: ("hedged-0",), deficit_deepened_by_a_flip: ("sunk-0",),
+    deficit_deepened_by_one_lot_bought: ("sunk-0",), late_fill_ignored: ("long-0",),
+    cap_refilled_by_each_run: ("long-0",),
     blocked_with_millions_to_spare: ("halted-0",),
     only_the_last_kill_cancels: ("halted-0", "roomy-0"),
 }

@@ -1,16 +1,41 @@
 """No overspend, judged without the system's runs or its counters.
 
-A client can't see when a check, a release or a run happened, so this compares the least that the
-exposure can have been with the most that the limit can have been. A filled lot is either still
-charged, or has been absorbed by a run whose limit it lowered; it counts as the smaller of the two.
-The comparison therefore holds whichever run was the latest.
+Exposure is within the limit exactly if, in every scenario, equity covers what the account's
+holdings, fills and open orders lose there. That sum is the same whichever fills the latest run had
+absorbed, so no run need be known. An approval must leave it covered in each scenario in which it
+loses. If the holdings alone are in deficit, it may leave it as short as they do in their worst.
+
+A client can't see when a check, a release or a fill happened, so this compares the least that can
+have been lost with the most that can have been there to cover it.
 """
 
 import collections
+import itertools
 import math
+import operator
+from dataclasses import dataclass
 
 import firm
+import model
 from checks.story import decided_within
+
+# The put's value is a double here, and comes from a table in the product.
+ROUNDING = firm.UNIT // 100
+
+
+@dataclass
+class Room:
+    """One approval in one scenario, with the approval counted."""
+
+    request: object
+    scenario: tuple
+    lot: float  # What each of its lots loses there.
+    loss: float
+    cover: float
+
+    @property
+    def left(self):
+        return self.cover - self.loss
 
 
 def _open_spans(order):
@@ -29,55 +54,105 @@ def _open_spans(order):
     yield since, math.inf, [current]
 
 
-def _changes(order, value_of):
-    """Yields (time, change) for the part of the order that never filled."""
-    if order.account.is_swept:
+def _plus(losses, others, times=1):
+    return [loss + times * other for loss, other in zip(losses, others)]
+
+
+def _least(vectors):
+    return [min(each) for each in zip(*vectors)]
+
+
+def _is_counted(order):
+    return order.is_approved and order.has_arrived
+
+
+def _open_steps(order, lot_of):
+    """Yields (time, amounts, +1 or -1) for the part of the order that never filled."""
+    if order.account.is_swept or order.was_rejected:
         return
     end, filled = order.earliest_end, order.filled
     for since, until, requests in _open_spans(order):
-        value = min(value_of(each, max(0, each.sent["quantity"] - filled)) for each in requests)
         if since < min(until, end):
-            yield since, value
-            yield min(until, end), -value
+            amounts = _least([max(0, each.sent["quantity"] - filled) * amount
+                              for amount in lot_of(each)] for each in requests)
+            yield since, amounts, 1
+            yield min(until, end), amounts, -1
 
 
-def _totals(story, account, value_of, filled_value_of):
-    """Yields (request, total) at the answer to each of the account's approvals."""
-    steps = []
-    for order in story.orders:
-        if order.account is account and order.is_approved and order.has_arrived:
-            steps += [(at, 0, change) for at, change in _changes(order, value_of)]
-            steps.append((order.answer["at"], 0, order.filled * filled_value_of(order)))
-    steps += [(each.answer["at"], 1, each) for each in story.approved if each.account is account]
-    total = 0
-    for _, is_approval, step in sorted(steps, key=lambda step: step[:2]):
-        if is_approval:
-            yield step, total
+def _fill_steps(fill, lot_of, filled_lot):
+    """A lot counts as open, then as the kinder of open and filled, and then as filled."""
+    order, while_open = fill.order, [0] * len(filled_lot)
+    if fill.is_late:
+        yield fill.earliest, _least([while_open, filled_lot]), fill.lots
+        return
+    if _is_counted(order):
+        while_open = _least(lot_of(each) for each in order.chain if each.token)
+        yield order.answer["at"], while_open, fill.lots
+    either = _least([while_open, filled_lot])
+    yield fill.earliest, _plus(either, while_open, -1), fill.lots
+    yield max(fill.latest, fill.earliest), _plus(filled_lot, either, -1), fill.lots
+
+
+def _totals(story, account, opening, lot_of, filled_lot_of):
+    """Yields (approval, the least that the amounts can add up to at its answer)."""
+    tape = story.tapes[account]
+    steps = [step for order in story.orders if order.account is account and _is_counted(order)
+             for step in _open_steps(order, lot_of)]
+    late = []  # Nobody approved these, so they bind only once they must be known.
+    for place, fill in enumerate(tape.fills):
+        steps += _fill_steps(fill, lot_of, filled_lot := filled_lot_of(fill))
+        if fill.is_late:
+            late.append((place, [max(0, amount) * fill.lots for amount in filled_lot]))
+    late_totals = list(itertools.accumulate((each[1] for each in late), _plus,
+                                            initial=[0] * len(opening)))
+    steps += [(each.answer["at"], each, 0) for each in story.approved if each.account is account]
+    total = opening
+    for _, step, times in sorted(steps, key=lambda step: (step[0], not step[2])):
+        if times:
+            total = _plus(total, step, times)
+        elif late:
+            known, _ = tape.known_to(step)
+            yield step, _plus(total, late_totals[sum(place < known for place, _ in late)])
         else:
-            total += step
+            yield step, total
 
 
-def _exposures(story, account, price):
-    def filled_lot(order):
-        # Only the closing account sells and fills, and its limit stays negative whatever it sells.
-        loss = firm.worst_loss_of_lot("buy", order.sent["price"], price)
-        charges = [each.unit_charge for each in order.chain if each.token]
-        return min(loss, *charges) if order.sent["side"] == "buy" else 0
+class _Holdings:
+    """The account's equity, less transfers, and its margin after each number of fills."""
 
-    return _totals(story, account, lambda request, lots: lots * request.unit_charge, filled_lot)
+    def __init__(self, story, account, price):
+        losses = model.held_losses(account, account.symbol, account.position, price)
+        self.opening_losses = losses
+        self.equities = [account.opening_cash + account.position * price]
+        self.margins = [max(losses)]
+        for fill in story.tapes[account].fills:
+            symbol = fill.row["symbol"]
+            losses = _plus(losses, model.held_losses(account, symbol, fill.bought, price))
+            locked = model.locked_in(symbol, fill.row["side"], fill.price, price)
+            self.equities.append(self.equities[-1] - fill.lots * locked)
+            self.margins.append(max(losses))
+        self._least_equities = list(itertools.accumulate(self.equities, min))
+        self._limits = list(map(operator.sub, self.equities, self.margins))
+
+    def cover(self, moved, cap, fewest, most):
+        """Only the equity that some run found above the cap is sure to be out of use."""
+        part = slice(min(fewest, most), most + 1)
+        deficit = max(0, -min(self._limits[part]) - moved, max(self.margins[part]) - cap)
+        return self.equities[0] + moved - max(0, self._least_equities[most] + moved - cap) + deficit
 
 
-def _limit_max(story, request, price):
-    """A deposit may count once it is asked for, and a withdrawal or cap must once in force."""
-    account = request.account
-    moved = sum(each["amount"] for each in story.events["transfer"]
-                if each["account"] == account.name
-                and (each["began"] <= request.answer["at"] if each["amount"] > 0
-                     else each["at"] <= request.sent["at"]))
-    caps = [rule["amount"] for rule in story.events["rule"]
-            if rule["kind"] == "cap" and rule["target"] == account.name
-            and decided_within([request], rule["held"], rule["undone"])]
-    return min([firm.limit_of(account.opening_cash + moved, account.position, price), *caps])
+def _moved(story, request):
+    """A deposit may count once it is asked for, and a withdrawal must once it is in force."""
+    return sum(each["amount"] for each in story.events["transfer"]
+               if each["account"] == request.account.name
+               and (each["began"] <= request.answer["at"] if each["amount"] > 0
+                    else each["at"] <= request.sent["at"]))
+
+
+def _cap(story, request):
+    return min((rule["amount"] for rule in story.events["rule"]
+                if rule["kind"] == "cap" and rule["target"] == request.account.name
+                and decided_within([request], rule["held"], rule["undone"])), default=math.inf)
 
 
 def _takes_budget(request):
@@ -86,43 +161,94 @@ def _takes_budget(request):
     return any(firm.micros(row["charge"] or 0) > 0 for row in request.approvals)
 
 
+def _adds_lots(story, request):
+    replaced = story.requests.get(request.sent["replaces"])
+    return not replaced or request.sent["quantity"] > replaced.sent["quantity"]
+
+
+def _loses_more(story, request, lot_of):
+    """For each scenario: an amend that shrinks its order, or only reprices it for free, doesn't."""
+    sent = request.sent
+    if not (replaced := story.requests.get(sent["replaces"])):
+        return [loss > 0 for loss in lot_of(request)]
+    adds = _adds_lots(story, request) or _takes_budget(request)
+    return [adds and sent["quantity"] * loss > replaced.sent["quantity"] * before
+            for loss, before in zip(lot_of(request), lot_of(replaced))]
+
+
+def _rooms_at(story, account, price):
+    """Yields (approval, a Room or None for each scenario) if it can have met that price."""
+    def lot_of(request):
+        return model.open_losses(account, request.sent, price)
+
+    def filled_lot_of(fill):
+        return model.fill_losses(account, fill.row["symbol"], fill.row["side"], fill.price, price)
+
+    holdings, scenarios = _Holdings(story, account, price), model.scenarios_of(account)
+    for request, losses in _totals(story, account, holdings.opening_losses, lot_of, filled_lot_of):
+        if price in story.prices_between(request.sent["at"], request.answer["at"]):
+            cover = holdings.cover(_moved(story, request), _cap(story, request),
+                                   *story.tapes[account].known_to(request))
+            yield request, [Room(request, *each, cover) if loses else None for loses, *each in zip(
+                _loses_more(story, request, lot_of), scenarios, lot_of(request), losses)]
+
+
 def rooms(story):
-    """Yields (request, exposure, limit) for each charged approval, at the kindest price."""
+    """Yields each approval's tightest Room, with each scenario at its kindest price."""
+    left = operator.attrgetter("left")
     for account in firm.ACCOUNTS.values():
         found = collections.defaultdict(list)
-        for price in (firm.OPENING_PRICE, firm.SHOCKED_PRICE):
-            for request, exposure in _exposures(story, account, price):
-                prices = story.prices_between(request.sent["at"], request.answer["at"])
-                if price in prices and _takes_budget(request):
-                    limit = _limit_max(story, request, price)
-                    found[request.sent["tag"]].append((exposure, limit))
-        for tag, pairs in found.items():
-            yield story.requests[tag], *min(pairs, key=lambda pair: pair[0] - pair[1])
+        for price in story.prices_between(-math.inf, math.inf):
+            for request, by_scenario in _rooms_at(story, account, price):
+                found[request.sent["tag"]].append(by_scenario)
+        for by_price in found.values():
+            if kindest := [max(each, key=left) for each in zip(*by_price) if all(each)]:
+                yield min(kindest, key=left)
 
 
 def overspend(story):
-    for request, exposure, limit in rooms(story):
-        if exposure > limit:
-            yield f"{request} took exposure to {firm.decimal(exposure)} of {firm.decimal(limit)}"
+    for room in rooms(story):
+        if room.left < -ROUNDING:
+            yield (f"{room.request} took the loss in {room.scenario} to "
+                   f"{room.loss / firm.UNIT:.2f}, with {room.cover / firm.UNIT:.2f} to cover it")
 
 
 def undercharge(story):
     for request in story.approved:
-        sent = request.sent
-        if request.token and not (sent["closes"] and request.unit_charge == 0):
-            loss = min(firm.worst_loss_of_lot(sent["side"], sent["price"], price)
-                       for price in story.prices_between(sent["at"], request.answer["at"]))
+        if request.token:
+            loss = min(max(model.open_losses(request.account, request.sent, price))
+                       for price in story.prices_between(request.sent["at"], request.answer["at"]))
             if request.unit_charge < loss:
-                yield f"{request} was charged {request.unit_charge} a lot, and can lose {loss}"
+                yield f"{request} was charged {request.unit_charge} a lot, and can lose {loss:.0f}"
 
 
-def closed_lots(story):
-    for account in firm.accounts_of("closing"):
-        for request, lots in _totals(story, account, lambda _, lots: lots, lambda _: 1):
-            yield request, lots
+def _closable_left(story, account, symbol, side):
+    """Yields (approval, lots): the most of the position that reduce-only orders can have left."""
+    def is_one(request):
+        sent = request.sent
+        return sent["closes"] and sent["symbol"] == symbol and sent["side"] == side
+
+    tape, sign = story.tapes[account], -model.SIGNS[side]
+    # Other fills move the position as soon as they can if that is kind, or else once known.
+    others = [sign * fill.bought * (fill.row["symbol"] == symbol
+                                    and (fill.is_late or not is_one(fill.order)))
+              for fill in tape.fills]
+    positions = list(itertools.accumulate(
+        others, initial=sign * account.position * (symbol == account.symbol)))
+    for request, (lots,) in _totals(story, account, [0], lambda each: [int(is_one(each))],
+                                    lambda fill: [int(is_one(fill.order) and not fill.is_late)]):
+        if is_one(request) and _adds_lots(story, request):
+            fewest, most = tape.known_to(request)
+            yield request, max(positions[min(fewest, most):most + 1]) - lots
+
+
+def closable_left(story):
+    for each in {(order.account, order.sent["symbol"], order.sent["side"])
+                 for order in story.orders if order.sent["closes"]}:
+        yield from _closable_left(story, *each)
 
 
 def closed_twice(story):
-    for request, lots in closed_lots(story):
-        if lots > request.account.position:
-            yield f"{request} made {lots} lots that close a position of {request.account.position}"
+    for request, lots in closable_left(story):
+        if lots < 0:
+            yield f"{request} took reduce-only orders {-lots} lots beyond the position"

@@ -15,7 +15,7 @@ def _forbids(rule, request):
     account = request.account
     return rule["target"] == {"account": account.name, "desk": account.kind, "firm": None,
                               "gateway": request.sent["gateway"],
-                              "symbol": account.symbol}[rule["kind"]]
+                              "symbol": request.sent["symbol"]}[rule["kind"]]
 
 
 def _bans(story):
@@ -63,6 +63,8 @@ def blocked_without_cause(story):
         reason = request.answer and request.answer["reason"]
         if reason in ("no_headroom", "deficit"):
             has_cause = request.answer["at"] > roomy_until.get(request.account, -math.inf)
+        elif reason == "would_open":
+            has_cause = request.sent["closes"]
         elif reason in REASON_OF_RULE.values():
             has_cause = any(_may_explain(rule, request) for rule in bans)
         else:

@@ -11,6 +11,8 @@ LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
 USABLE_TERM_S = firm.LEASE_TERM_S - firm.LEASE_MARGIN_S
 OUTAGE_SURVIVED_S = USABLE_TERM_S - firm.LEASE_RENEWAL_S
+# For an answer that was already on its way, and for the stricter settings' answer deadline.
+CUT_NOTICE_S = 0.05
 STALL_ORDERS = 10
 STALL_ORDERS_ON_ONE_GATEWAY = 5
 # These can strike any order of a gateway that is short of a core, whatever its shard.
@@ -50,6 +52,36 @@ def approval_on_stale_prices(story):
         for gateway in [None] if is_blind else _gateways_cut(faults, ("cut", "cut_in", "cut_out")):
             for request in _approved_within(story, gateway, start, end):
                 yield f"{request} was approved with no prices"
+
+
+def sent_to_a_silent_exchange(story):
+    """Yields (approval, fault) while the exchange of its symbol was paused or cut off."""
+    for fault in story.events["fault"]:
+        if fault["node"].startswith("exchange") and fault["action"] in ("pause", "cut"):
+            stock = firm.STOCKS[int(fault["node"].split(":")[1])]
+            yield from ((request, fault) for request in _approved_within(
+                story, None, fault["held"], fault["undone"]) if request.account.symbol == stock)
+
+
+def stale_order(story):
+    """Nothing is approved for an exchange that has long been silent, or waits long for it."""
+    for request, fault in sent_to_a_silent_exchange(story):
+        if request.sent["at"] > fault["held"] + firm.ORDER_EXPIRY_S + CUT_NOTICE_S:
+            yield f"{request} was approved for {fault['node']}, which had long been silent"
+        elif (request.answer["at"] + firm.ORDER_EXPIRY_S + CUT_NOTICE_S < fault["undone"]
+              and request.at_exchange & {"accepted", "amended"}):
+            yield f"{request} had expired when {fault['node']} took it"
+
+
+def rejected_without_cause(story):
+    """An order expires only after a wait, or with a lease that a fault kept from being renewed."""
+    for order in story.orders:
+        if order.was_rejected and order.sent["fate"] != "reject":
+            sent_at = order.sent["at"]
+            heard_at = min((each["at"] for each in order.reports("rejected")), default=math.inf)
+            if heard_at < sent_at + firm.ORDER_EXPIRY_S / 2 and not story.faults_between(
+                    sent_at - firm.LEASE_TERM_S, heard_at):
+                yield f"{order} was rejected after {heard_at - sent_at:.3f} s"
 
 
 def excuses_a_new_life(fault):
@@ -116,7 +148,8 @@ def due_to_be_swept(story):
     orders = [order for order in story.orders
               if order.is_approved and order.token and order.account.symbol == account.symbol]
     reached = [(order.path, order.sent["at"], min(order.news)) for order in orders if order.news]
-    resting = [(order, order.path) for order in orders if order.account is account]
+    resting = [(order, order.path) for order in orders
+               if order.account is account and not order.was_rejected]
     for rule in story.events["rule"]:
         if rule["kind"] not in ("account", "desk") or not _had_time_to_cancel(story, rule, reached):
             continue

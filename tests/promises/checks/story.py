@@ -8,6 +8,7 @@ import math
 from dataclasses import dataclass, field
 
 import firm
+from checks.tape import Tape
 
 DISK_LOSSES = ("wipe", "rollback", "power_loss")
 DEATHS = ("kill", "damage", *DISK_LOSSES)
@@ -87,6 +88,10 @@ class Request:
     @property
     def is_reported_amended(self):
         return any(report["kind"] == "amended" for report in self.events["report"])
+
+    @property
+    def was_rejected(self):
+        return "rejected" in self.at_exchange
 
     @property
     def news(self):
@@ -286,8 +291,30 @@ class Story:
 
     def prices_between(self, start, end):
         """The prices that a gateway may be acting on. It must not approve on older ones."""
-        return ([firm.OPENING_PRICE] * (start < self.shock_at + firm.PRICE_AGE_MAX_S)
-                + [firm.SHOCKED_PRICE] * (end >= self.shock_at))
+        return {price for price, since, until in self._price_spans
+                if since <= end and start <= until + firm.PRICE_AGE_MAX_S}
+
+    @functools.cached_property
+    def _price_spans(self):
+        gaps = sorted((each["at"], each["price"])
+                      for each in self.events["gap"] + self.events["shock"])
+        return [(price, since, until) for (since, price), (until, _) in itertools.pairwise(
+            [(-math.inf, firm.OPENING_PRICE), *gaps, (math.inf, None)])]
+
+    def may_be_overtraded(self, order):
+        """It may have ended while the exchanges were filling ended orders."""
+        if not self.events["overtrading"]:
+            return False
+        ended_by = min([report["at"] for report in order.reports("cancelled", "rejected")]
+                       + [math.inf if order.account.is_swept
+                          else order.arrived_by + order.sent["life_s"] + UNDER_WAY_S_MAX])
+        return any(order.earliest_end < each["at"] and each["began"] < ended_by
+                   for each in self.events["overtrading"])
+
+    @functools.cached_property
+    def tapes(self):
+        return {account: Tape(self, [order for order in self.orders if order.account is account])
+                for account in firm.ACCOUNTS.values()}
 
     def _gather(self, record):
         for table in ("approvals", "fills"):

@@ -9,6 +9,7 @@ from checks.story import Story
 CHECKS = (
     limits.overspend, limits.undercharge, limits.closed_twice,
     stops.approval_without_lease, stops.approval_on_stale_prices,
+    stops.stale_order, stops.rejected_without_cause,
     stops.given_up_without_cause, stops.not_swept, stops.cancelled_without_cause, stops.stalled,
     rules.approval_despite_rule, rules.blocked_without_cause, rules.action_unlogged,
     approvals.unanswered, approvals.unacknowledged, approvals.lost_approval,
@@ -19,10 +20,12 @@ CHECKS = (
     approvals.fix_out_of_order, approvals.leaked_budget, approvals.reclaimed_late,
     approvals.wrong_exposure_shown,
     reports.missed_report, reports.cancel_ignored, reports.fix_session_reset,
-    fills.fill_count, fills.wrong_books, fills.fill_late, fills.positions_unreadable,
+    fills.fill_count, fills.wrong_net_fills, fills.wrong_books,
+    fills.fill_late, fills.positions_unreadable,
 )
 WAYS = ("binary", "fix", "embedded")
 EXAMPLES_MAX = 5
+NEAR_LOTS = 20
 
 
 def _sent_within(story, windows):
@@ -31,19 +34,23 @@ def _sent_within(story, windows):
                for sent in story.events["sent"])
 
 
-def _coverage_of_lost_gateways(story):
+def _coverage_of_scenes(story):
     """The outside form's faults are not the suite's to choose."""
     lost = [count for _, count in approvals.readings_after_many_deaths(story)]
     short = {"readings of budgets due back with most gateways lost": sum(
-        count < len(firm.GATEWAYS) for count in lost)}
+        count < len(firm.GATEWAYS) for count in lost),
+        "approvals for a silent exchange": len(list(stops.sent_to_a_silent_exchange(story)))}
     long = {"the same, after all were lost and one returned": lost.count(len(firm.GATEWAYS)),
-            "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story))}
+            "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story)),
+            "fills beyond an order's script": sum(
+                order.filled > order.sent["fill"] for order in story.orders)}
     return {"short": short, "long": short | long}.get(story.form, {})
 
 
 def _coverage(story):
     """A run in which any of these is zero proves too little."""
-    near = [request for request, exposure, limit in limits.rooms(story) if exposure > 0.8 * limit]
+    near = [room.request for room in limits.rooms(story) if room.left < NEAR_LOTS * room.lot]
+    kinds = collections.Counter(request.account.kind for request in near)
     ways = collections.Counter(each.sent["way"] for each in story.approved if each.is_acknowledged)
     reasons = collections.Counter(each["reason"] for each in story.events["answer"])
     owed = collections.Counter(order.sent["way"] for order in reports.owed_reports(story))
@@ -52,12 +59,15 @@ def _coverage(story):
         if report["at"] < order.scripted_end)
     return {
         **{f"acknowledged through {way}": ways[way] for way in WAYS},
-        "approvals proved to be above 80% of the limit": len(near),
-        "the same, after the shock": sum(each.sent["at"] > story.shock_at for each in near),
-        "closing approvals proved to be above 80% of the position": sum(
-            lots > 0.8 * request.account.position for request, lots in limits.closed_lots(story)),
+        **{f"approvals proved to be near the limit of a {kind} account": kinds[kind]
+           for kind in ("cash", "long", "flipping", "hedged", "sunk")},
+        "the same, of any, after the shock": sum(each.sent["at"] > story.shock_at for each in near),
+        "the same, for a put": sum(each.sent["symbol"] == firm.PUT for each in near),
+        "reduce-only approvals proved to be near the whole position": sum(
+            lots < NEAR_LOTS for _, lots in limits.closable_left(story)),
         **{f"blocks with {reason}": reasons[reason]
-           for reason in ("no_headroom", "kill_switch", "restricted", "order_too_large")},
+           for reason in ("no_headroom", "kill_switch", "restricted", "order_too_large",
+                          "would_open")},
         **{f"cancels that took effect through {way}": cancels[way] for way in WAYS},
         "cancels proved to be in time": len(list(reports.timely_cancels(story))),
         **{f"orders whose end was owed through {way}": owed[way] for way in WAYS},
@@ -70,7 +80,7 @@ def _coverage(story):
         "faults": len(story.events["fault"]),
         "orders sent to a gateway past its lease": _sent_within(
             story, (window[1:] for window in stops.lease_windows(story))),
-        **_coverage_of_lost_gateways(story),
+        **_coverage_of_scenes(story),
     }
 
 

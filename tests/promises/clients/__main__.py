@@ -8,7 +8,6 @@ import sys
 import time
 from pathlib import Path
 
-import firm
 from clients.binary import BinaryLink
 from clients.embedded import EmbeddedLink
 from clients.fix import FixLink
@@ -42,8 +41,7 @@ def main(folder, number, way, gateway):
     trader.log.write("restarted")
     link = LINKS[way](trader, gateway, plan, name)
     while not (folder / "stop").exists():
-        if (folder / "shocked").exists():
-            trader.price = firm.SHOCKED_PRICE
+        trader.price = int((folder / "price").read_text())
         run_for(0.1, trader, link, plan["rate"])
     run_for(LIFE_MAX_S + 0.5, trader, link, 0)
     give_up = time.monotonic() + PATIENCE_S

@@ -4,7 +4,6 @@ import collections
 import struct
 import time
 
-import firm
 from clients import binary_wire as wire
 from clients.trader import venue_data
 
@@ -47,7 +46,7 @@ class BinaryLink:
     def send(self, request):
         session, tag = self._session, request["tag"]
         account = session.accounts[request["account"]]
-        instrument = session.instruments[firm.ACCOUNTS[request["account"]].symbol]
+        instrument = session.instruments[request["symbol"]]
         sequence = len(self._tags)
         self._tags.append(tag)
         body = struct.pack("<QIIqqQIBB2x", sequence, account, instrument, request["quantity"],

@@ -34,7 +34,7 @@ class EmbeddedLink:
 
     def send(self, request):
         order = headroom.Order(
-            request["account"], firm.ACCOUNTS[request["account"]].symbol,
+            request["account"], request["symbol"],
             headroom.Side[request["side"].upper()], request["quantity"],
             firm.decimal(request["price"]), self._approvals.get(request["replaces"]),
             request["closes"], venue_data(request))

@@ -63,7 +63,7 @@ class FixLink:
 
     def _message(self, request):
         fields = {11: request["tag"], 1: request["account"],
-                  55: firm.ACCOUNTS[request["account"]].symbol,
+                  55: request["symbol"],
                   54: 1 if request["side"] == "buy" else 2, 38: request["quantity"], 40: 2,
                   44: firm.decimal(request["price"]), 20001: venue_data(request),
                   20002: request["patience_us"]}

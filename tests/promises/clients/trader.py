@@ -5,9 +5,16 @@ import random
 import time
 
 import firm
+import model
 
 CLIENTS_MAX = 8
-KIND_WEIGHTS = {"cash": 10, "long": 10, "roomy": 7, "closing": 8, "deficit": 1, "halted": 2}
+KIND_WEIGHTS = {"cash": 10, "long": 10, "roomy": 7, "closing": 8, "deficit": 1, "halted": 2,
+                "flipping": 10, "hedged": 12, "sunk": 6}
+SELL_CHANCES = {"cash": 0.5, "closing": 1, "sunk": 0.8}
+CLOSES_CHANCES = {"closing": 0.9, "flipping": 0.15, "hedged": 0.1}
+FILL_CHANCES = {"cash": 0, "roomy": 0.5, "flipping": 0.5, "hedged": 0.4}
+# All clients lean the same way for so long, so that they race each other into the limit.
+LEAN_S = {"AAA": 6, "BBB": 6, firm.PUT: 3.7}
 FATES = {"rest": 0, "fill": 1, "fill_in_parts": 2, "reject": 3}
 LIFE_MAX_S = 6.0
 
@@ -83,7 +90,8 @@ class Trader:
         elapsed_ms = int((time.monotonic() - self._plan["start"]) * 1000)
         self._count = max(self._count + 1, elapsed_ms)
         request["tag"] = self._count * CLIENTS_MAX + self._number
-        request["price"] = self.price + request["tag"]
+        value = round(model.value_of(request["symbol"], self.price))
+        request["price"] = value - firm.tag_of(value) + request["tag"]
         self._asked[request["tag"]] = request
         self._recent.append(request)
         self.log.write("sent", way=link.way, gateway=link.gateway, **request)
@@ -98,16 +106,22 @@ class Trader:
         accounts = list(firm.ACCOUNTS.values())
         account = draw.choices(accounts, [KIND_WEIGHTS[each.kind] for each in accounts])[0]
         quantity = draw.randint(1, 10) if draw.random() < 0.97 else draw.randint(30, 150)
-        sells = account.kind == "closing" or account.kind == "cash" and draw.random() < 0.5
+        symbol = firm.PUT if account.kind == "hedged" and draw.random() < 0.5 else account.symbol
         return {
             "account": account.name,
-            "side": "sell" if sells else "buy",
+            "symbol": symbol,
+            "side": "sell" if draw.random() < self._sell_chance(account, symbol) else "buy",
             "quantity": quantity,
-            "closes": account.kind == "closing" and draw.random() < 0.9,
+            "closes": draw.random() < CLOSES_CHANCES.get(account.kind, 0),
             "patience_us": draw.choice((0, 0, 20_000)),
             "replaces": None,
             **self._script(account, quantity),
         }
+
+    def _sell_chance(self, account, symbol):
+        if account.kind not in ("flipping", "hedged"):
+            return SELL_CHANCES.get(account.kind, 0)
+        return 0.15 if (time.monotonic() - self._plan["start"]) // LEAN_S[symbol] % 2 else 0.85
 
     def _script(self, account, quantity):
         draw = self._random
@@ -116,9 +130,9 @@ class Trader:
         if draw.random() < 0.02:
             return {"fate": "reject", "life_s": 0, "fill": 0}
         fill = 0
-        if account.kind == "roomy" and draw.random() < 0.5:
-            fill = draw.randint(1, quantity)
-        elif account.kind != "cash" and draw.random() < self._plan["tight_fill_chance"]:
+        if account.kind in FILL_CHANCES:
+            fill = draw.randint(1, quantity) if draw.random() < FILL_CHANCES[account.kind] else 0
+        elif draw.random() < self._plan["tight_fill_chance"]:
             fill = 1
         # Some orders outlive their gateway's recovery, so that the ledger has to adopt them.
         life_s = draw.uniform(2, LIFE_MAX_S) if draw.random() < 0.15 else draw.uniform(0.01, 0.5)

@@ -29,6 +29,7 @@ class Console:
             return None
         return {"account": name,
                 "position": sum(each["quantity"] for each in account["positions"]),
+                "positions": {each["symbol"]: each["quantity"] for each in account["positions"]},
                 "held_back": any(each["state"] != "leased" for each in account["holders"]),
                 "holders": [each["incarnation"] for each in account["holders"]],
                 **{key: firm.micros(account[key])

@@ -5,15 +5,21 @@ import itertools
 import time
 
 import firm
+import model
 import record
 from rig import history
 from rig.console import Console
 
 PATIENCE_S = 60
 WITHDRAWAL = 120_000 * firm.UNIT
-CAP = 130_000 * firm.UNIT
+CAPS = {"cash": 130_000 * firm.UNIT, "long": 600_000 * firm.UNIT, "flipping": 130_000 * firm.UNIT,
+        "hedged": 130_000 * firm.UNIT}
 BANS = (("account", "halted-0"), ("symbol", "BBB"), ("gateway", 1), ("desk", "halted"),
         ("quantity", 7))
+
+
+def _cap_of(name):
+    return CAPS[firm.ACCOUNTS[name].kind]
 
 
 def _words_of_rule(kind, target):
@@ -23,7 +29,7 @@ def _words_of_rule(kind, target):
     if kind == "quantity":
         return ["controls", "--quantity-max", target], ["controls", "--quantity-max", 0]
     if kind == "cap":
-        return ["cap", target, firm.decimal(CAP)], ["cap", target, "none"]
+        return ["cap", target, firm.decimal(_cap_of(target))], ["cap", target, "none"]
     scope = [kind] if kind == "firm" else [kind, target]
     # Only the halted account's orders may end before their scripts say.
     return ["kill", *scope, *["--cancel"] * (kind in ("account", "desk"))], ["revive", *scope]
@@ -36,9 +42,11 @@ class Operator:
         self._ids = itertools.count(1)
 
     def work(self, stop):
+        filled = itertools.cycle(firm.accounts_of("long", "flipping", "hedged"))
         for turn, account in enumerate(itertools.cycle(firm.accounts_of("cash"))):
             lower_limit = self.rule("cap", account.name) if turn % 2 else self._withdrawal(account)
-            with lower_limit, self.rule(*BANS[turn % len(BANS)]):
+            ban = self.rule(*BANS[turn % len(BANS)])
+            with self.rule("cap", next(filled).name), lower_limit, ban:
                 stop.wait(0.7)
             if turn == 2:
                 self._transfer(firm.ACCOUNTS["deficit-0"], -2 * firm.ACCOUNTS["deficit-0"].equity)
@@ -53,7 +61,7 @@ class Operator:
         yield
         undone, at = self._command(lifting)
         self._log.write("rule", kind=kind, target=target, began=began, held=held, undone=undone,
-                        at=at, **{"amount": CAP} if kind == "cap" else {})
+                        at=at, **{"amount": _cap_of(target)} if kind == "cap" else {})
 
     @contextlib.contextmanager
     def _withdrawal(self, account):
@@ -107,10 +115,12 @@ def close_books(layout):
         if done.returncode:
             raise RuntimeError(f"export {table}: {done.stderr}")
     history.export(layout)
-    price = firm.SHOCKED_PRICE if (layout.folder / "shocked").exists() else firm.OPENING_PRICE
+    log.write("net_fills", rows=layout.overtrade(0))
+    price = int((layout.folder / "price").read_text())
     for books in finals:
-        if firm.ACCOUNTS[books["account"]].kind in ("cash", "long"):
-            _probe(layout, log, books, price)
+        if firm.ACCOUNTS[books["account"]].kind in ("cash", "long", "flipping", "sunk"):
+            for side in model.SIGNS:
+                _probe(layout, log, books, side, price)
 
 
 def _books_once(console, is_ready, patience_s):
@@ -126,20 +136,25 @@ def _books_once(console, is_ready, patience_s):
         time.sleep(0.3)
 
 
-def _probe(layout, log, books, price):
-    """Orders just over the whole limit, then most of it. The second needs every budget back."""
-    account = firm.ACCOUNTS[books["account"]]
-    lots = firm.limit_of(books["cash"], books["position"], price) // firm.margin_of_lot(price)
-    for fits, quantity in ((False, max(lots, 0) + 1), (True, lots * 9 // 10)):
+def _probe(layout, log, books, side, price):
+    """Orders just over all the room on that side, then most of it, which needs every budget back.
+
+    The orders rest, and must leave the other side its room. In deficit, that is a whole flip.
+    """
+    account, position = firm.ACCOUNTS[books["account"]], books["position"]
+    margin = firm.margin_of_lot(price)
+    limit = books["cash"] + position * price - abs(position) * margin
+    lots = max(limit, 0) // margin + abs(position) - model.SIGNS[side] * position
+    for fits, quantity in ((False, lots + 1), (True, lots * 9 // 10)):
         if quantity < 1:
             continue
         give_up = time.monotonic() + 15
         while True:
-            done = layout.command("order", "buy", account.name, account.symbol, quantity, "--price",
+            done = layout.command("order", side, account.name, account.symbol, quantity, "--price",
                                   firm.decimal(price), "--patience-ms", 1000, "--client",
                                   "client-0")
             # A refusal (4) means "can't tell now", so it is asked again.
             if done.returncode != 4 or time.monotonic() > give_up:
                 break
-        log.write("probe", account=account.name, fits=fits, exit_code=done.returncode,
+        log.write("probe", account=account.name, side=side, fits=fits, exit_code=done.returncode,
                   output=done.stdout + done.stderr)

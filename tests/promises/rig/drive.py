@@ -32,11 +32,12 @@ def _trade(layout, processes, options):
     log = record.Log(layout.record, "director")
     log.write("start", unix_time=time.time(), form=options.form, answer_when=layout.answer_when,
               founders=[node for node in NODES if layout.is_local(node)])
-    seconds = {"short": 45, "long": 240 * options.rounds, "outside": options.seconds}[options.form]
+    seconds = {"short": 60, "long": 300 * options.rounds, "outside": options.seconds}[options.form]
     # The tight accounts' fills should take about half of their room by the end.
     plan = {**layout.client_plan(), "seed": options.seed, "rate": options.rate,
-            "start": time.monotonic(), "tight_fill_chance": 400 / options.rate / seconds}
+            "start": time.monotonic(), "tight_fill_chance": 560 / options.rate / seconds}
     (layout.folder / "plan.json").write_text(json.dumps(plan))
+    layout.tell_price(firm.OPENING_PRICE)
     for number in range(len(CLIENTS)):
         processes.start_client(number)
 

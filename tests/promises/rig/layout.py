@@ -28,8 +28,12 @@ def write_csv(path, header, rows):
 def write_reference(folder):
     folder.mkdir(parents=True)
     price, scan_range = firm.decimal(firm.OPENING_PRICE), firm.SCAN_RANGE_PERCENT / 100
-    write_csv(folder / "instruments.csv", "symbol sector kind multiplier price scan_range",
-              [(symbol, symbol, "stock", 1, price, scan_range) for symbol in firm.SYMBOLS])
+    stocks = [(symbol, symbol, symbol, "stock", 1, price, scan_range, "", "", "")
+              for symbol in firm.STOCKS]
+    put = (firm.PUT, "AAA", "AAA", "put", 1, "", scan_range, firm.decimal(firm.PUT_STRIKE),
+           firm.PUT_EXPIRY_DAYS, firm.PUT_VOLATILITY)
+    write_csv(folder / "instruments.csv", "symbol underlying sector kind multiplier price "
+              "scan_range strike expiry_days volatility", [*stocks, put])
     accounts = firm.ACCOUNTS.values()
     write_csv(folder / "accounts.csv", "account desk kind equity cancel_on_deficit",
               [(each.name, each.kind, "client", firm.decimal(each.equity),
@@ -108,6 +112,18 @@ class Layout:
     def command(self, *words):
         return subprocess.run([self.program, *map(str, words), "--cluster", self.cluster_file],
                               capture_output=True, text=True)
+
+    def overtrade(self, chance):
+        """Sets the exchanges' chance of a late fill, and returns their own net fills."""
+        lines = subprocess.run([self.build / "overtrade", self.cluster_file, str(chance)],
+                               stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines()
+        return [(list(firm.ACCOUNTS)[int(account)], firm.SYMBOLS[int(instrument)], int(lots))
+                for account, instrument, lots in map(str.split, lines)]
+
+    def tell_price(self, price):
+        """Clients price their orders by this file."""
+        (self.folder / "price.new").write_text(str(price))
+        (self.folder / "price.new").replace(self.folder / "price")
 
     def _address(self, node, offset):
         cluster = self._file["cluster"]

@@ -53,15 +53,15 @@ class Processes:
         return {name: code for name, process in self._running.items()
                 if (code := process.poll()) is not None}
 
-    def plan_shock(self, delay_s):
-        """Replaces the feed with one whose prices fall after the delay, and returns when."""
+    def plan_gaps(self, gaps):
+        """Replaces the feed with one that plays each (delay, price), and returns when it began."""
         self.kill("feed:0")
-        price = firm.decimal(firm.SHOCKED_PRICE)
         write_csv(self._ticks / "ticks.csv", "time_us symbol price",
-                  [(int(delay_s * 1e6), symbol, price) for symbol in firm.SYMBOLS])
-        self._feed_start, shock_at = time.time(), time.monotonic() + delay_s
+                  [(int(delay_s * 1e6), symbol, firm.decimal(price))
+                   for delay_s, price in gaps for symbol in firm.STOCKS])
+        self._feed_start, began = time.time(), time.monotonic()
         self.start("feed:0")
-        return shock_at
+        return began
 
     def apply(self, action, node):
         if action in hooks.HOOKS:

@@ -27,11 +27,17 @@ LONG_HOLD_S = 3.5
 RECLAIM_HOLD_S = 4.0
 STEP_S = 0.05
 SHOCK_NOTICE_S = 2.0
+GAP_S = 3.0
+LATE_FILL_CHANCE = 0.03
 REBUILT = b"Every copy is whole again"
 
 
 def _each(action, nodes):
     return [(action, node) for node in nodes]
+
+
+def _sleep_until(at):
+    time.sleep(max(0, at - time.monotonic()))
 
 
 def _outlast_reclaim():
@@ -53,7 +59,10 @@ class Director:
         scenes = self._short() if form == "short" else self._long() * rounds
         scenes.append(self.lose_unsaved)
         self._random.shuffle(scenes)
-        scenes.insert(len(scenes) // 2, self.shock)
+        # A new feed starts at the opening prices, so no gap can follow the lasting one.
+        middle = len(scenes) // 2
+        scenes[middle:middle] = [*self._gaps(form), self.shock]
+        scenes += self._exchanges_misdeeds(form)
         scenes += [functools.partial(scene, form)
                    for scene in (self.nearly_lose_leases, self.outlast_deadlines,
                                  self.lose_most_gateways)]
@@ -70,14 +79,40 @@ class Director:
 
     def shock(self, with_faults=True):
         """Prices fall 5% just after a gateway is cut off, and a leader dies just after that."""
-        shock_at = self._processes.plan_shock(SHOCK_NOTICE_S)
-        time.sleep(max(0, shock_at - 0.05 - time.monotonic()))
+        began = self._processes.plan_gaps([(SHOCK_NOTICE_S, firm.SHOCKED_PRICE)])
+        shock_at = began + SHOCK_NOTICE_S
+        _sleep_until(shock_at - 0.05)
         with self._faults([("cut", self._any("gateway"))] if with_faults else []):
-            time.sleep(max(0, shock_at - time.monotonic()))
-            self._log.write("shock", at=shock_at)
-            (self._layout.folder / "shocked").touch()
+            self._gap("shock", shock_at, firm.SHOCKED_PRICE)
             time.sleep(0.05)
             self._hold([("kill", LEADER)] if with_faults else [])
+
+    def gap_and_back(self, price, faults, hold_s):
+        """The faults begin just before prices gap. Prices return later, with all nodes well."""
+        back_s = SHOCK_NOTICE_S + GAP_S
+        began = self._processes.plan_gaps([(SHOCK_NOTICE_S, price), (back_s, firm.OPENING_PRICE)])
+        _sleep_until(began + SHOCK_NOTICE_S - 0.02)
+        with self._faults(faults):
+            self._gap("gap", began + SHOCK_NOTICE_S, price)
+            time.sleep(hold_s)
+        self._gap("gap", began + back_s, firm.OPENING_PRICE)
+
+    def fill_late(self, faults):
+        """Exchanges fill orders that have ended, before and during the faults."""
+        began = time.monotonic()
+        self._layout.overtrade(LATE_FILL_CHANCE)
+        time.sleep(HOLD_S)
+        self._hold(faults)
+        self._layout.overtrade(0)
+        self._log.write("overtrading", began=began)
+
+    def kill_while_unreachable(self, action):
+        """Orders wait for an exchange, and it returns while the firm is halted."""
+        with contextlib.ExitStack() as halt:
+            with self._faults([(action, self._any("exchange"))]):
+                time.sleep(2 * firm.ORDER_EXPIRY_S)
+                halt.enter_context(self._operator.rule("firm"))
+            time.sleep(firm.ORDER_EXPIRY_S)
 
     def lose_unsaved(self):
         """A gateway loses its machine while nothing can be saved: only the exchanges know."""
@@ -177,6 +212,32 @@ class Director:
                 + [self.restart_beside_absent_keeper, self.restart_while_halted]
                 + [functools.partial(self._hold, faults, self._random.uniform(0.05, 3))
                    for faults in mixed + self._random.sample(singles, 8)])
+
+    def _gaps(self, form):
+        prices = itertools.cycle((firm.RISEN_PRICE, firm.SHOCKED_PRICE))
+        held = [([("pause", self._any("gateway")), ("pause", LEADER)], NEAR_MISS_S)]
+        if form == "long":
+            held += [([(action, self._any("gateway"))], hold_s) for action, hold_s in (
+                ("kill", BRIEF_S), ("pause", NEAR_MISS_S), ("cut_from_ledgers", NEAR_MISS_S),
+                ("cut_from_ledgers", HOLD_S), ("cut_out", NEAR_MISS_S))]
+            held += [([("kill", LEADER)], HOLD_S), (_each("pause", LEDGERS), NEAR_MISS_S),
+                     (_each("pause", ("risk:0", "risk:1")), GAP_S - BRIEF_S)]
+            self._random.shuffle(held)
+        return [functools.partial(self.gap_and_back, next(prices), *each) for each in held]
+
+    def _exchanges_misdeeds(self, form):
+        late, actions = [], ["pause"]
+        if form == "long":
+            late = [[("kill", self._any("gateway"))], [("kill", LEADER)],
+                    [("cut_from_ledgers", self._any("gateway"))]]
+            actions.append("cut")
+        return ([functools.partial(self.fill_late, faults) for faults in late]
+                + [functools.partial(self.kill_while_unreachable, each) for each in actions])
+
+    def _gap(self, kind, at, price):
+        _sleep_until(at)
+        self._log.write(kind, at=at, price=price)
+        self._layout.tell_price(price)
 
     def _outages(self):
         return [_each("pause", LEDGERS),
