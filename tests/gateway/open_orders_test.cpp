@@ -65,7 +65,10 @@ TEST_F(Books, APendingAmendHoldsTheLargerOfEachAndFillsAreReportedAtTheirOwnChar
     report(dearer, ReportKind::amended);
     EXPECT_EQ(used(), 6 * dearer.unit_charge.micros);
     report(dearer, ReportKind::fill, 4);
-    EXPECT_EQ(purses[Desk::account].filled - Total{}, 2 * old.unit_charge + 4 * dearer.unit_charge);
+    BudgetReport sent;
+    purses.settle();
+    purses.take_usage(0, sent);
+    EXPECT_EQ(sent.fills.at(0).filled - Total{}, 2 * old.unit_charge + 4 * dearer.unit_charge);
     EXPECT_EQ(orders.size(), 0U);
 }
 

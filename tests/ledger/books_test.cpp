@@ -72,14 +72,19 @@ TEST_F(Shard, ARunAbsorbsOnlyTheFillsThatItSaw) {
 }
 
 TEST_F(Shard, AFillIsClaimedUntilItIsBothReportedAndBooked) {
-    const Reported five_lots{.account = account, .returned = Money{50}, .filled = Money{50}};
-    books.apply(five_lots);
+    const auto report_five_lots = [&](std::uint32_t exchange) {
+        books.apply(FillsReported{account, 0, exchange, Money{50}});
+        books.apply(Reported{account, 0, Money{50}});
+    };
+    report_five_lots(0);
     EXPECT_EQ(claimed(), Money{600});
     drop(DropKind::fill, 5, 1);
     EXPECT_EQ(claimed(), Money{550});
     drop(DropKind::fill, 5, 2);
     EXPECT_EQ(claimed(), Money{550});
-    books.apply(five_lots);
+    report_five_lots(1);
+    EXPECT_EQ(claimed(), Money{550});
+    report_five_lots(0);
     EXPECT_EQ(claimed(), Money{500});
 }
 

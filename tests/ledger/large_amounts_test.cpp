@@ -79,12 +79,17 @@ TEST_F(LargeAmounts, NoGainLiftsARunThatGaveTheLeastLimit) {
 // A gateway's debt stops at cash_max, but an account can have one at every gateway.
 TEST_F(LargeAmounts, DebtsAtManyGatewaysNeverAddUpToRoom) {
     for (Seat seat = 0; seat < 60; ++seat) {
-        books.apply(
-            Reported{.account = account, .seat = seat, .filled = cash_max, .debt = cash_max});
+        for (std::uint32_t exchange = 0; exchange < 3; ++exchange) {
+            books.apply(FillsReported{account, seat, exchange, cash_max});
+        }
+        books.apply(Reported{.account = account, .seat = seat, .debt = cash_max});
         ASSERT_GT(book().claimed, WideMicros{cash_max.micros} * (seat + 1));
     }
     for (Seat seat = 0; seat < 60; ++seat) {
-        books.apply(Reported{.account = account, .seat = seat, .filled = Money{} - cash_max});
+        for (std::uint32_t exchange = 0; exchange < 3; ++exchange) {
+            books.apply(FillsReported{account, seat, exchange, Money{} - cash_max});
+        }
+        books.apply(Reported{.account = account, .seat = seat});
     }
     EXPECT_EQ(book().claimed, 0);
 }

@@ -78,6 +78,7 @@ struct Board {
     Board(const Topology& topology, const model::Model& model, std::size_t accounts_max,
           std::size_t instruments_max)
         : model(model),
+          topology(topology),
           accounts(accounts_max),
           scenario_lines(accounts_max),
           instruments(instruments_max),
@@ -89,6 +90,7 @@ struct Board {
     }
 
     const model::Model& model;
+    const Topology topology;
     Table<AccountLine> accounts;
     Table<ScenarioLine> scenario_lines;
     Table<InstrumentLine> instruments;

@@ -17,13 +17,14 @@ public:
         std::uint64_t serial = 0;
         Money unit_charge;
         AccountId account{};
+        InstrumentId instrument{};
     };
     static_assert(sizeof(Entry) == 24);
 
     explicit EndedOrders(std::size_t capacity) : entries_(std::bit_ceil(capacity)) {}
 
-    void add(std::uint64_t serial, Money unit_charge, AccountId account) {
-        entries_[count_++ & (entries_.size() - 1)] = {serial, unit_charge, account};
+    void add(std::uint64_t serial, Money unit_charge, AccountId account, InstrumentId instrument) {
+        entries_[count_++ & (entries_.size() - 1)] = {serial, unit_charge, account, instrument};
     }
 
     // Null if it has been forgotten, or was never added.

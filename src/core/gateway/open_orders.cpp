@@ -81,7 +81,7 @@ bool OpenOrders::on_report(const Report& report) {
         const EndedOrders::Entry* ended = ended_.find(report.token.serial);
         if (ended == nullptr) return false;
         const Money charge = cost_of(ended->unit_charge, report.quantity);
-        purses_.on_fill(ended->account, charge, charge);
+        purses_.on_fill(ended->account, ended->instrument, charge, charge);
     }
     return true;
 }
@@ -108,7 +108,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
 // All that a fill says leaves the budget, so whatever was not open becomes a debt.
 void OpenOrders::on_fill(Place place, Quantity quantity) {
     OpenOrder& order = places_[place];
-    purses_.on_fill(order.account, cost_of(order.unit_charge, quantity),
+    purses_.on_fill(order.account, order.instrument, cost_of(order.unit_charge, quantity),
                     cost_of(order.held, quantity));
     const Quantity within = std::min(quantity, order.open());
     order.filled += static_cast<std::int32_t>(within);
@@ -126,7 +126,7 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
     OpenOrder& order = places_[place];
     order.amending = false;
     ended_.add(accepted ? amend.replaces : amend.serial,
-               accepted ? order.unit_charge : amend.unit_charge, order.account);
+               accepted ? order.unit_charge : amend.unit_charge, order.account, order.instrument);
     const Quantity closable = order.closes ? order.open() : 0;
     if (accepted) {
         order.unit_charge = amend.unit_charge;
@@ -162,7 +162,7 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
     if (order.closes) closings_.give_back(order.key(), order.open());
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
-    ended_.add(serial, order.unit_charge, order.account);
+    ended_.add(serial, order.unit_charge, order.account, order.instrument);
     places_.remove(place);
 }
 

@@ -30,8 +30,8 @@ struct alignas(64) Purse {
     Money settled;  // `used`, as of the last settling.
     Total granted;
     Total returned;
-    Total filled;
-    Money free_reported;  // Plus what has been granted since.
+    std::uint32_t exchanges_due = 0;  // One bit for each whose fills the next report has.
+    Money free_reported;              // Plus what has been granted since.
     float unreported_fills = 0;
     float risen = 0;
     float keep = -1;  // Recalls that wait for the next settling.

@@ -24,7 +24,10 @@ constexpr std::int64_t posted_one_in = 32;
 }  // namespace
 
 Purses::Purses(Board& board)
-    : board_(board), purses_(board.accounts.size()), due_(board.shards.size()) {}
+    : board_(board),
+      purses_(board.accounts.size()),
+      filled_(board.accounts.size() * board.topology.exchanges),
+      due_(board.shards.size()) {}
 
 // It subtracts rather than clears, since a check may be about to put back a debit that it took.
 Purses::~Purses() {
@@ -82,9 +85,11 @@ void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
     }
 }
 
-void Purses::on_fill(AccountId account, Money charge, Money held) {
+void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, Money held) {
     Purse& purse = touch(account);
-    purse.filled += charge;
+    const std::uint32_t exchange = board_.topology.exchange_of(instrument);
+    filled(account, exchange) += charge;
+    purse.exchanges_due |= 1U << exchange;
     purse.unreported_fills += static_cast<float>(to_double(held));
     purse.risen += static_cast<float>(to_double(held - charge));
     // A debt this deep stops the account for good, and any deeper one could wrap into a credit.
@@ -258,7 +263,8 @@ void Purses::refresh_in_turn(Instant now) {
 
 void Purses::report_all(std::uint32_t shard) {
     for (std::uint32_t account = shard; account < purses_.size(); account += due_.size()) {
-        const Purse& purse = purses_[account];
+        Purse& purse = purses_[account];
+        if (purse.returned != Total{}) purse.exchanges_due = UINT32_MAX;
         if (purse.known || purse.tally || purse.returned != Total{}) make_due(AccountId{account});
     }
 }
@@ -279,7 +285,6 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
     return {.account = account,
             .orders = std::exchange(purse.orders, 0),
             .returned = purse.returned,
-            .filled = purse.filled,
             .used = (purse.granted - purse.returned) - free,
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
             .risen = std::exchange(purse.risen, 0.0F),
@@ -295,6 +300,11 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
     for (const AccountId account : due_[shard]) {
         Purse& purse = purses_[raw(account)];
         purse.due = false;
+        const std::uint32_t exchanges_due = std::exchange(purse.exchanges_due, 0);
+        for (std::uint32_t exchange = 0; exchange < board_.topology.exchanges; ++exchange) {
+            if ((exchanges_due >> exchange & 1) == 0 || filled(account, exchange) == Total{}) continue;
+            report.fills.push_back({account, exchange, filled(account, exchange)});
+        }
         report.usage.push_back(usage_of(account, purse));
         if (!std::exchange(purse.is_short, false)) continue;
         report.shortages.push_back(shortages_.at(account));

@@ -33,7 +33,7 @@ public:
     void on_shortage(AccountId account, const model::CellLosses& losses,
                      const model::CellMap& cells, bool waiting);
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
-    void on_fill(AccountId account, Money charge, Money held);
+    void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
 
     void on_budget(const Budget& budget);
     void on_slack(AccountId account, const Slack& slack);
@@ -66,10 +66,14 @@ private:
     [[nodiscard]] static bool is_worth_working_out(const Purse& purse);
     [[nodiscard]] static bool has_news(const Purse& purse);
     Money take_from_board(AccountId account, Money keep);
+    Total& filled(AccountId account, std::uint32_t exchange) {
+        return filled_[std::size_t{raw(account)} * board_.topology.exchanges + exchange];
+    }
     Usage usage_of(AccountId account, Purse& purse);
 
     Board& board_;
     Table<Purse> purses_;
+    Table<Total> filled_;  // By account, and then by exchange.
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
     boost::unordered_flat_map<AccountId, Shortage> shortages_;

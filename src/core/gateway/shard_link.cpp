@@ -81,6 +81,7 @@ bool ShardLink::flush(Instant now) {
     host_.send(leader_, report_);
     ++report_.sequence;
     sent_at_ = now;
+    report_.fills.clear();
     report_.usage.clear();
     report_.closings.clear();
     report_.shortages.clear();

@@ -65,6 +65,10 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
             session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
         }
     }
+    for (const FillUsage& fills : report.fills) {
+        if (books.owns(fills.account))
+            leveller_.on_fills(seat, fills, edit(fills.account).allocation);
+    }
     for (const Usage& usage : report.usage) {
         if (!books.owns(usage.account)) continue;
         AccountState& state = edit(usage.account);

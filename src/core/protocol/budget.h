@@ -77,7 +77,6 @@ struct Usage {
     AccountId account{};
     std::uint32_t orders = 0;  // Since the last report, approved or not.
     Total returned;            // Recalled, or spent on fills, which the ledger nets from then on.
-    Total filled;              // Those fills at their tokens' charges, as the drop copy has them.
     Money used;                // By open orders, at present prices. Beyond the budget it is a debt.
     Probes open{};             // Their losses, or zeros if they are not counted by scenario.
     float risen = 0;           // What the new fills held above their tokens' charges.
@@ -86,6 +85,14 @@ struct Usage {
     Weight weight_granted = 0;
     Weight weight = 0;
     std::uint64_t recalled = 0;  // It answers a recall.
+};
+
+// An account's fills at one exchange, at their tokens' charges, as the drop copy has them. It comes
+// with the Usage that returns them.
+struct FillUsage {
+    AccountId account{};
+    std::uint32_t exchange = 0;
+    Total filled;
 };
 
 // The dearest order since the last report that was refused for want of budget.
@@ -143,6 +150,7 @@ struct BudgetReport {
     std::uint64_t applied = 0;  // How many of the session's updates.
     std::uint8_t seated = 0;    // It has had an update from this shard, in any session.
     Instant lease_request;      // If set, the gateway's time of asking for a renewal.
+    std::vector<FillUsage> fills;
     std::vector<Usage> usage;
     std::vector<Shortage> shortages;
     std::vector<ClosingUsage> closings;

@@ -37,8 +37,15 @@ struct Reported {
     AccountId account{};
     Seat seat = 0;
     Money returned;
-    Money filled;
     Money debt;  // How far its open orders now are beyond its budget.
+};
+
+// Fills that have left a gateway's budget, at their tokens' charges.
+struct FillsReported {
+    AccountId account{};
+    Seat seat = 0;
+    std::uint64_t exchange = 0;
+    Money amount;
 };
 
 // No gateway holds more of the account's slack than its weight's part of this.
@@ -101,9 +108,9 @@ struct Sealed {
     std::uint64_t saved_serial = 0;
 };
 
-using ShardRecord =
-    std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
-                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent>;
+using ShardRecord = std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped,
+                                 RunStarted, RunCompleted, LimitChanged, GivenUp, Sealed, Command,
+                                 HeldFillsBooked, SlackLent, FillsReported>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

@@ -8,11 +8,14 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
     const auto link = [&] { return node_name(from) + " > " + node_name(to); };
     const auto amount = [](Total total) { return to_double(total - Total{}); };
     world.host(to).dispatch<BudgetReport>(frame, [&](const BudgetReport& report) {
+        for (const auto& [account, exchange, filled] : report.fills) {
+            world.narrate("{}: account {} filled {:.2f} at exchange {}", link(), raw(account),
+                          amount(filled), exchange);
+        }
         for (const Usage& usage : report.usage) {
-            world.narrate(
-                "{}: account {} uses {:.2f}, returned {:.2f}, filled {:.2f}, weight {:.2f}", link(),
-                raw(usage.account), to_double(usage.used), amount(usage.returned),
-                amount(usage.filled), part_of(usage.weight));
+            world.narrate("{}: account {} uses {:.2f}, returned {:.2f}, weight {:.2f}", link(),
+                          raw(usage.account), to_double(usage.used), amount(usage.returned),
+                          part_of(usage.weight));
         }
         for (const Shortage& shortage : report.shortages) {
             world.narrate("{}: account {} wants {:.2f}", link(), raw(shortage.account),

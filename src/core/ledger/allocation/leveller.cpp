@@ -85,6 +85,15 @@ void Leveller::on_reclaimed(Seat seat, Allocation& allocation) {
     allocation.weighed_at = {};
 }
 
+// What has filled is no longer in the seat's use, but was not released either.
+void Leveller::on_fills(Seat seat, const FillUsage& fills, Allocation& allocation) {
+    const AccountBook& book = office_.books.account(fills.account);
+    const Money amount = fills.filled - book.fills_reported(seat, fills.exchange);
+    if (amount == Money{}) return;
+    office_.commit(records::FillsReported{fills.account, seat, fills.exchange, amount});
+    allocation.seats[seat].used -= static_cast<float>(to_double(amount));
+}
+
 void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
                         Allocation& allocation) {
     const AccountBook& book = office_.books.account(usage.account);
@@ -95,13 +104,11 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
         .account = usage.account,
         .seat = seat,
         .returned = usage.returned - before.returned,
-        .filled = usage.filled - before.filled,
         .debt = std::max(used - (before.granted - usage.returned), Money{})};
-    if (reported.returned != Money{} || reported.filled != Money{} ||
-        reported.debt != before.debt) {
+    if (reported.returned != Money{} || reported.debt != before.debt) {
         office_.commit(reported);
     }
-    const double spent = to_double(used + reported.filled) - seated.used;
+    const double spent = to_double(used) - seated.used;
     allocation.wants.on_spent(seat, spent);
     if (spent < -0.1 * allocation.flow.mean) allocation.advice.released_at = now;
     set_use(allocation, seat, book.stake_of(seat), used);

@@ -21,6 +21,8 @@ public:
 
     // A new session starts from what the gateway has reported, with no recall under way.
     void on_session(Seat seat, AccountId id, Allocation& allocation);
+    // Call it before on_usage() for the same report.
+    void on_fills(Seat seat, const FillUsage& fills, Allocation& allocation);
     void on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
                   Allocation& allocation);
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);

@@ -28,8 +28,33 @@ void AccountBook::set_stake(Seat seat, const Stake& stake) {
     if (seat >= stakes.size()) stakes.resize(seat + 1);
     const Stake before = std::exchange(stakes[seat], stake);
     claimed += (stake.claim() - before.claim()).micros;
-    in_transit += (stake.in_transit() - before.in_transit()).micros;
-    counted_twice += (stake.counted_twice() - before.counted_twice()).micros;
+    in_transit += (stake.in_transit - before.in_transit).micros;
+    counted_twice += (stake.counted_twice - before.counted_twice).micros;
+}
+
+Total AccountBook::fills_reported(Seat seat, std::uint32_t exchange) const {
+    const auto own = std::ranges::equal_range(fills, seat, {}, &FillTotals::seat);
+    const auto found = std::ranges::find(own, exchange, &FillTotals::exchange);
+    return found != own.end() ? found->reported : Total{};
+}
+
+void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked) {
+    const auto key = [](const FillTotals& each) { return std::pair{each.seat, each.exchange}; };
+    auto place = std::ranges::lower_bound(fills, std::pair{seat, exchange}, {}, key);
+    if (place == fills.end() || key(*place) != std::pair{seat, exchange}) {
+        place = fills.insert(place, {seat, exchange});
+    }
+    place->reported += reported;
+    place->booked += booked;
+
+    Stake stake = stake_of(seat);
+    stake.in_transit = stake.counted_twice = {};
+    for (const FillTotals& each : std::ranges::equal_range(fills, seat, {}, &FillTotals::seat)) {
+        const Money ahead = std::clamp(each.reported - each.booked, Money{} - cash_max, cash_max);
+        Money& sum = ahead > Money{} ? stake.in_transit : stake.counted_twice;
+        sum = std::min(sum + Money{std::abs(ahead.micros)}, cash_max);
+    }
+    set_stake(seat, stake);
 }
 
 ClosingStake& AccountBook::closing_stake(const ClosingKey& key, Incarnation incarnation) {
@@ -110,6 +135,7 @@ void AccountBook::complete_run(const records::RunCompleted& run, const Reference
 
 void AccountBook::adopt(Seat seat, Incarnation incarnation) {
     if (seat < stakes.size()) set_stake(seat, {});
+    std::erase_if(fills, [&](const FillTotals& each) { return each.seat == seat; });
     std::erase_if(closings,
                   [&](const ClosingStake& each) { return each.incarnation == incarnation; });
     const auto listed =

@@ -12,17 +12,22 @@ struct Stake {
     Total granted;
     Total returned;
     Money debt;  // How far its open orders were beyond its budget, less what it was granted since.
-    // The same fills at their tokens' charges: as the gateway has reported them, and as booked.
-    Total filled;
-    Total booked;
+    Money in_transit;     // Fills that have left its budget, and not yet reached the books,
+    Money counted_twice;  // and the other way round.
 
     [[nodiscard]] Money budget() const { return granted - returned; }
-    // Fills that have left its budget, and not yet reached the books.
-    [[nodiscard]] Money in_transit() const { return std::clamp(filled - booked, {}, cash_max); }
-    [[nodiscard]] Money counted_twice() const { return std::clamp(booked - filled, {}, cash_max); }
     [[nodiscard]] Money claim() const {
-        return std::clamp(budget() + debt, {}, cash_max) + in_transit();
+        return std::clamp(budget() + debt, {}, cash_max) + in_transit;
     }
+};
+
+// A seat's fills at their tokens' charges: as the gateway has reported them, and as booked. Only
+// those of one exchange reach both in the same order, so only they may be set against each other.
+struct FillTotals {
+    Seat seat = 0;
+    std::uint32_t exchange = 0;
+    Total reported;
+    Total booked;
 };
 
 // What one incarnation has of the right to close a position.
@@ -67,6 +72,7 @@ struct AccountBook {
     WideMicros claimed = 0;     // These three are sums over the stakes.
     WideMicros in_transit = 0;
     WideMicros counted_twice = 0;
+    std::vector<FillTotals> fills;  // By seat and exchange, ascending.
     Slack slack_lent;
     std::vector<ClosingStake> closings;
     std::vector<Lot> resting;  // By seat, instrument and side, ascending.
@@ -93,6 +99,8 @@ struct AccountBook {
         return seat < stakes.size() ? stakes[seat] : Stake{};
     }
     void set_stake(Seat seat, const Stake& stake);
+    [[nodiscard]] Total fills_reported(Seat seat, std::uint32_t exchange) const;
+    void add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked);
     ClosingStake& closing_stake(const ClosingKey& key, Incarnation incarnation);
 
     [[nodiscard]] std::vector<Position> positions() const;

@@ -96,9 +96,13 @@ void Books::apply(const records::Reported& record) {
     AccountBook& book = edit(record.account);
     Stake stake = book.stake_of(record.seat);
     stake.returned += record.returned;
-    stake.filled += record.filled;
     stake.debt = record.debt;
     book.set_stake(record.seat, stake);
+}
+
+void Books::apply(const records::FillsReported& record) {
+    edit(record.account)
+        .add_fills(record.seat, static_cast<std::uint32_t>(record.exchange), record.amount, {});
 }
 
 void Books::apply(const records::SlackLent& record) {

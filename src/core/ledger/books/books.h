@@ -66,6 +66,7 @@ public:
     void apply(const records::Joined& record);
     void apply(const records::Granted& record);
     void apply(const records::Reported& record);
+    void apply(const records::FillsReported& record);
     void apply(const records::SlackLent& record);
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);

@@ -100,9 +100,9 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
     book.proceeds_since_run -= to_double(cost);
     const Money charge = times(event.token.unit_charge, event.quantity).value_or(money_max);
     if (const std::optional<Seat> seat = seat_of(event.token.incarnation)) {
-        Stake stake = book.stake_of(*seat);
-        stake.booked += charge;
-        book.set_stake(*seat, stake);
+        // A gateway knows the exchange only by the instrument, whichever drop copy has the fill.
+        const Topology venues{.exchanges = static_cast<std::uint32_t>(state_.cursors.size())};
+        book.add_fills(*seat, venues.exchange_of(event.instrument), {}, charge);
     }
     ++state_.fills;
     const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};
