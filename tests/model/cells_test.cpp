@@ -96,14 +96,27 @@ TEST(Stretch, BoundsTheRiseOfAnyOrderInAnyMove) {
 
         const Price then = prices[raw(underlying)];
         const Price now = prices[raw(underlying)] = order.listing.jump(underlying, then);
-        const double stretch = underlyings.move(prices, std::array{underlying});
-        ASSERT_EQ(stretch, underlyings.stretch_since(before)) << seed;
+        underlyings.move(prices, std::array{underlying});
+        const double stretch = underlyings.stretch_since(before);
         ASSERT_LE(order.worst_loss(now),
                   to_double(order.charge) * (1 + stretch) * (1 + 1e-6) + rounding)
             << seed;
         const double distance = std::abs(to_double(now) - to_double(then));
         ASSERT_LE(distance, stride * stretch * 1.0001 + 1e-6 * std::abs(to_double(then))) << seed;
     }
+}
+
+TEST(Stretch, OfOneNameIsNotHiddenByAnotherWithAVanishingScanRange) {
+    Reference reference;
+    for (const double scan_range : {0.1, 1e-300}) {
+        const Contract stock{.scan_range = scan_range, .opening_price = price_near(100)};
+        ASSERT_TRUE(reference.add(Instrument{std::to_string(scan_range), "all", stock}));
+    }
+    Underlyings underlyings(stand_in);
+    underlyings.extend(reference, reference.opening_prices());
+    const Underlyings::Snapshot before = underlyings.snapshot();
+    underlyings.move(std::array{price_near(90)}, std::array{InstrumentId{0}});
+    EXPECT_NEAR(underlyings.stretch_since(before), 1.1, 1e-6);
 }
 
 TEST(CellValues, AreNeverTooHighAndAreClose) {

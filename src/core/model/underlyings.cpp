@@ -21,13 +21,13 @@ void Underlyings::extend(const Reference& reference, std::span<const Price> pric
             far_factors_.push_back(0);
         }
         const Slot slot = slots_.back();
-        stalenesses_[slot] = std::max(stalenesses_[slot], static_cast<float>(staleness(contract)));
+        // Infinity times a move of zero would be NaN, which no reach is below.
+        const auto finite = static_cast<float>(std::min(staleness(contract), 1e38));
+        stalenesses_[slot] = std::max(stalenesses_[slot], finite);
         if (contract.is_option()) far_factors_[slot] = 1 / least_loss_part;
     }
 }
 
-// An option's charge allows for a move by a part of the price itself, even below a future's floor.
-// But it is never under its least part of the range at the floor.
 void Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId id : changed) {
         if (is_underlying(id))
@@ -35,15 +35,19 @@ void Underlyings::move(std::span<const Price> prices, std::span<const Instrument
     }
 }
 
+// An option's charge allows for a move by a part of the price itself, even below a future's floor.
+// But it is never under its least part of the range at the floor.
 double Underlyings::stretch_since(const Snapshot& earlier) const {
     return vectorised([&] {
         const auto stretch_of = [&](std::size_t slot) {
             const float size = std::abs(earlier[slot]);
-            const float move = std::abs(prices_[slot] - earlier[slot]) /
-                               (size > floors_[slot] ? size : floors_[slot]);
+            const float distance = std::abs(prices_[slot] - earlier[slot]);
+            const float move = distance / (size > 1e-6F ? size : 1e-6F);
             const float beyond = move - static_cast<float>(staleness_move_max);
-            return stalenesses_[slot] *
-                   (move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2);
+            const float by_size = move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2;
+            const float at_most =
+                (1 + far_factors_[slot]) * distance / (size > floors_[slot] ? size : floors_[slot]);
+            return stalenesses_[slot] * (by_size < at_most ? by_size : at_most);
         };
         // Floats that are not negative are in the same order as their bits, whose maximum a
         // compiler may take in any order.
