@@ -90,17 +90,23 @@ void time_quotes(const workload::Generator& generator) {
         const std::int64_t since_us = tick.time_us - generator.recipe().shock_us();
         if (since_us >= 0 && since_us < 100'000) turns[since_us / turn_us].push_back(tick);
     });
-    std::vector<InstrumentId> requoted;
-    model::QuoteBook opening;
-    opening.extend(generator.reference(), generator.reference().opening_prices(), requoted);
+    const Reference& reference = generator.reference();
+    Board board({}, model::stand_in, 1, reference.instruments().size());
     const double ns = time_of([&] {
-        model::QuoteBook quotes = opening;
-        requoted.clear();
+        PriceGuard guard(board, Settings{}.price_grace);
+        std::vector<Price> prices = reference.opening_prices();
+        guard.extend(reference, prices);
+        std::vector<InstrumentId> changed;
         for (const auto& turn : turns) {
-            for (const auto& tick : turn) quotes.move(tick.underlying, tick.price, requoted);
+            for (const auto& tick : turn) {
+                prices[raw(tick.underlying)] = tick.price;
+                changed.push_back(tick.underlying);
+            }
+            guard.on_prices(prices, changed, {});
+            changed.clear();
         }
     });
-    fmt::print("a shock: {} new quotes in {:.1f} ms\n", requoted.size(), ns / 1e6);
+    fmt::print("the opening's and a shock's quotes: {:.1f} ms\n", ns / 1e6);
 }
 
 // Every open order after a fall of 5%, and again after the rise back.
@@ -114,7 +120,10 @@ void time_remarking(const Reference& reference, const Orders& orders) {
     OpenOrders open(purses, closings, guard, orders.size());
     for (const auto& order : orders) {
         if (order.price == market_price) continue;
-        const Money unit = guard.quotes().unit_charge(order.instrument, order.side, order.price);
+        guard.requote(order.instrument);
+        const Money unit = model::unit_charge(guard.quoted(order.instrument).quote.of(order.side),
+                                              reference.contract(order.instrument).multiplier,
+                                              order.side, order.price);
         open.add(open.size() + 1, {.price = order.price,
                                    .unit_charge = unit,
                                    .charge = unit,
@@ -132,7 +141,7 @@ void time_remarking(const Reference& reference, const Orders& orders) {
     const double ns = time_of([&] {
         for (const auto& moved : {fallen, prices}) {
             guard.on_prices(moved, ids, {});
-            open.claims().on_quotes(guard.requoted());
+            open.claims().on_prices(ids);
         }
     });
     fmt::print("re-marking: {:.1f} ns an order\n", ns / 2 / static_cast<double>(open.size()));

@@ -102,14 +102,12 @@ TEST_F(Books, TheRisesOfAMillionOrdersAddUp) {
     constexpr std::int64_t count = 1'000'000;
     const Token token = approve(desk.order(1));
     for (std::uint64_t serial = 2; serial <= count; ++serial) orders.add(serial, desk.ring.at(0));
-    for (const double price : {98.8, 100.0}) {
+    for (const double price : {98.8, 101.5}) {
         desk.move_to(price);
-        orders.claims().on_quotes(desk.guard.requoted());
-        const Money needed =
-            std::max(token.unit_charge,
-                     desk.guard.quotes().unit_charge(Desk::stock, Side::buy, price_near(100)));
-        EXPECT_GE(used(), count * needed.micros);
-        EXPECT_LE(used(), count * (needed.micros + needed.micros / 32));
+        orders.claims().on_prices(std::array{Desk::stock});
+        const double needed = std::max(to_double(token.unit_charge), 100 - 0.9 * price);
+        EXPECT_GE(used(), count * needed * 1e6);
+        EXPECT_LE(used(), count * (needed + 0.13 * 10) * 1e6);
     }
 }
 

@@ -224,5 +224,31 @@ TEST(SilentGateway, ItsOrdersOnSlackAreTakenToRiseWithPrices) {
     EXPECT_FALSE(buy.approved());
 }
 
+// The ledger has only the sale, and the gateway only the buy. The one must not stand for the other.
+TEST(FillsOnTheirWay, AreNotMatchedWithThoseOfAnotherExchange) {
+    constexpr InstrumentId alfa{0};
+    constexpr InstrumentId bravo{1};
+    Trader trader(1, model::stand_in, firm_with(model::stand_in, 1300, {{alfa, 0, 1000}}));
+    const auto passes = [&](InstrumentId id, Side side, Quantity lots, std::uint64_t fate) {
+        const Order order{.account = account,
+                          .instrument = id,
+                          .side = side,
+                          .quantity = lots,
+                          .venue_data = fate};
+        const Ticket& ticket = trader.send(0, order, 30ms);
+        trader.wait(35ms);
+        return ticket.approved();
+    };
+    ASSERT_TRUE(passes(alfa, Side::sell, 100, venue::fill_after(100'000, 100)));
+    ASSERT_TRUE(passes(bravo, Side::buy, 200, venue::fill_after(65'000, 200)));
+    World& world = trader.cluster().world();
+    world.stall({Role::exchange, 0}, {Role::gateway, 0}, 190ms);
+    world.stall({Role::exchange, 1}, trader.cluster().leader(0), 190ms);
+    trader.wait(60ms);
+    // The two fills leave the limit at 1,300, which has room for either of these.
+    const bool first = passes(bravo, Side::buy, 200, 0);
+    EXPECT_NE(passes(bravo, Side::buy, 150, 0), first);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -108,12 +108,19 @@ TEST_P(Threads, BudgetIsNeitherOverspentNorLost) {
     const GatewayView books = view();
     EXPECT_EQ(books.open_orders, 0U);
     EXPECT_EQ(books.unsaved_records, 0U);
-    const AccountDetail detail = cluster->tool().accounts(1).value().front();
+    // An idle account's budget is still cut now and then, so compare while no recall is under way.
+    const auto& free_micros = core->board().accounts[raw(tight)].free_micros;
+    AccountDetail detail;
+    for (std::int64_t before = free_micros + 1;
+         std::exchange(before, free_micros) != free_micros;) {
+        run_for(20ms);
+        detail = cluster->tool().accounts(1).value().front();
+    }
     EXPECT_EQ(detail.row.exposure, Money{});
     const auto held =
         std::ranges::find(detail.holders, connection.incarnation, &HolderRow::incarnation);
     ASSERT_NE(held, detail.holders.end());
-    EXPECT_EQ(core->board().accounts[raw(tight)].free_micros, held->free.micros);
+    EXPECT_EQ(free_micros, held->free.micros);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Threads,

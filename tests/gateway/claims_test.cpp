@@ -1,0 +1,137 @@
+// What a gateway holds for its open orders as prices move, against the full model.
+#include <gtest/gtest.h>
+
+#include "gateway/open_orders.h"
+#include "model/listing.h"
+#include "prices/client.h"
+
+namespace headroom::gateway {
+namespace {
+
+constexpr AccountId account{0};
+constexpr std::uint32_t underlyings = 3;
+
+class Blotter {
+public:
+    explicit Blotter(std::uint64_t seed) : dice(seed, underlyings, 4) {
+        guard_.extend(dice.reference, prices_);
+    }
+
+    void open() {
+        const InstrumentId id = dice.any();
+        const Contract& contract = dice.reference.contract(id);
+        const Price at = prices_[raw(contract.underlying)];
+        const double through = dice.chance(0.5) ? 0 : dice.between(-0.3, 0.3);
+        RingRecord order{.price = price_near(model::value_of(contract, at) * (1 + through)),
+                         .instrument = id,
+                         .quantity = static_cast<std::int32_t>(std::exp(dice.between(0, 8))),
+                         .side = dice.side()};
+        order.unit_charge = model::unit_charge(model::quote_for(contract, at).of(order.side),
+                                               contract.multiplier, order.side, order.price);
+        order.charge = order.quantity * order.unit_charge;
+        purses_.on_order(order);
+        orders_.add(++serial_, order);
+        open_.emplace(serial_, order);
+    }
+
+    // False if there is none.
+    bool cancel_oldest() {
+        if (open_.empty()) return false;
+        orders_.on_report({.token = {.serial = open_.extract(open_.begin()).key()},
+                           .kind = ReportKind::cancelled});
+        return true;
+    }
+
+    void move() {
+        const auto id = static_cast<InstrumentId>(dice.between(0, underlyings));
+        Price& price = prices_[raw(id)];
+        price = dice.chance(0.6) ? model::moved(price, dice.between(-0.01, 0.01))
+                                 : dice.jump(id, price);
+        guard_.on_prices(prices_, std::array{id}, {});
+        orders_.claims().on_prices(std::array{id});
+    }
+
+    void count_by_scenario() { purses_.on_budget({.account = account, .watched = 1}); }
+
+    double used() {
+        std::vector<AccountId> pressed;
+        if (purses_[account].watched) purses_.take_pressed(pressed);
+        for (const AccountId each : pressed) orders_.claims().count(each);
+        purses_.settle();
+        return to_double(purses_[account].used);
+    }
+
+    // At prices as far from those that the gateway has as conflation allows.
+    double needed() {
+        std::vector<Price> prices = prices_;
+        for (Price& price : prices) price = model::moved(price, dice.up_to(prices::conflation));
+        model::Losses sum{};
+        for (const auto& [serial, order] : open_) {
+            const Contract& contract = dice.reference.contract(order.instrument);
+            const Price at = prices[raw(contract.underlying)];
+            const double units = sign_of(order.side) * order.quantity * contract.multiplier;
+            const double cost =
+                std::max(units * to_double(order.price), units * model::value_of(contract, at));
+            const model::CellMap& cells = guard_.cells(order.instrument);
+            model::ByCell losses;
+            for (int cell = 0; cell < model::cell_count; ++cell) {
+                losses[cell] =
+                    cost - units * model::Pricer(contract, at, model::shock_of(cell)).at().value;
+            }
+            for (std::size_t s = 0; s < scenarios_max; ++s)
+                sum[s] += std::max(0.0, losses[cells[s]]);
+        }
+        return std::ranges::max(sum);
+    }
+
+    [[nodiscard]] const Purse& purse() const { return purses_[account]; }
+
+    model::Listing dice;
+
+private:
+    std::vector<Price> prices_ = dice.reference.opening_prices();
+    Board board_{{.shards = 1}, model::stand_in, 1, prices_.size()};
+    PriceGuard guard_{board_, 20ms};
+    Purses purses_{board_};
+    Closings closings_{board_};
+    OpenOrders orders_{purses_, closings_, guard_, 4};
+    std::uint64_t serial_ = 0;
+    std::map<std::uint64_t, RingRecord> open_;
+};
+
+TEST(Claims, CoverTheOpenOrdersInEveryScenarioAtAnyPrices) {
+    for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+        Blotter blotter(seed);
+        for (std::uint64_t step = 0; step < 60; ++step) {
+            if (step == seed % 30) blotter.count_by_scenario();
+            const double choice = blotter.dice.between(0, 1);
+            if (choice < 0.2) blotter.open();
+            if (choice > 0.3) blotter.move();
+            if (choice > 0.8) blotter.cancel_oldest();
+            const double needed = blotter.needed();
+            ASSERT_GE(blotter.used(), std::min(needed * (1 - 1e-7), 1e12) - 0.01)
+                << seed << " at " << step;
+        }
+    }
+}
+
+// An order must leave a tally with just what it brought, however often it was marked in between.
+TEST(Claims, LeaveNothingInATallyOfOrdersThatHaveEnded) {
+    for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+        Blotter blotter(seed);
+        blotter.count_by_scenario();
+        double most = blotter.used();
+        for (int step = 0; step < 40; ++step) {
+            blotter.dice.chance(0.3) ? blotter.open() : blotter.move();
+            most = std::max(most, blotter.used());
+        }
+        while (blotter.cancel_oldest()) continue;
+        ASSERT_EQ(blotter.purse().charges, 0) << seed;
+        Gaps gaps;
+        blotter.purse().tally->fill_gaps(Money{1'000'000}, gaps);
+        for (const float gap : gaps) ASSERT_NEAR(std::abs(gap), 1, 1e-6 + 1e-13 * most) << seed;
+    }
+}
+
+}  // namespace
+}  // namespace headroom::gateway
