@@ -1,7 +1,7 @@
 #include "day.h"
 
 #include "base/parallel.h"
-#include "model/quote_book.h"
+#include "model/charge.h"
 #include "model/run.h"
 #include "venue/script.h"
 #include "workload/generator.h"
@@ -13,11 +13,10 @@ Money opening_limit(const Reference& reference, const Account& account) {
     return model::limit_from_tables(model::opening_portfolio(reference, account));
 }
 
-Trade trade_of(const model::QuoteBook& quotes, const workload::ScheduledOrder& order) {
-    const model::Quote& quote = quotes.quote(order.instrument);
-    const float mark = (order.side == Side::buy ? quote.buy : quote.sell).mark;
-    const Price price = order.price == market_price ? price_near(mark) : order.price;
-    const Money unit = quotes.unit_charge(order.instrument, order.side, price);
+Trade trade_of(const Contract& contract, model::SideQuote quote,
+               const workload::ScheduledOrder& order) {
+    const Price price = order.price == market_price ? price_near(quote.mark) : order.price;
+    const Money unit = model::unit_charge(quote, contract.multiplier, order.side, price);
     const venue::Script script = venue::unpack(order.venue_data);
     const Quantity unfilled =
         std::max<Quantity>(0, Quantity{order.quantity} - script.fill_quantity);
@@ -33,9 +32,11 @@ Trade trade_of(const model::QuoteBook& quotes, const workload::ScheduledOrder& o
 Day generate(const workload::Recipe& recipe) {
     const workload::Generator generator(recipe);
     const Reference& reference = generator.reference();
-    model::QuoteBook quotes;
-    std::vector<InstrumentId> requoted;
-    quotes.extend(reference, reference.opening_prices(), requoted);
+    std::vector<model::Quote> quotes;
+    for (std::uint32_t id = 0; id < reference.instruments().size(); ++id) {
+        const Contract& contract = reference.contract(InstrumentId{id});
+        quotes.push_back(model::quote_for(contract, contract.opening_price));
+    }
 
     Day day;
     day.limits.resize(reference.accounts().size());
@@ -45,7 +46,9 @@ Day generate(const workload::Recipe& recipe) {
     day.trades.resize(recipe.gateways);
     on_all_cores(recipe.gateways, [&](std::size_t gateway) {
         generator.orders(gateway, [&](std::uint32_t, const workload::ScheduledOrder& order) {
-            day.trades[gateway].push_back(trade_of(quotes, order));
+            const model::SideQuote quote = quotes[raw(order.instrument)].of(order.side);
+            day.trades[gateway].push_back(
+                trade_of(reference.contract(order.instrument), quote, order));
         });
     });
     return day;
