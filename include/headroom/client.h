@@ -62,7 +62,8 @@ public:
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
 
     // Queues a new order or, with `replaces.token` set, an amend, and returns the id that it gave
-    // it. The gateway may wait up to `patience` for budget that is elsewhere. Empty if there is no
+    // it. The gateway may wait up to `patience` for budget that is elsewhere, and at least half
+    // a second for a reduce-only order. Empty if there is no
     // connection or too much is unanswered: nothing was sent, and no answer will come.
     [[nodiscard]] std::optional<OrderId> submit(const Order& order, Duration patience = {});
     // Goes to the gateway that approved the order or, if that is gone, to any other. Another

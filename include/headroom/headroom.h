@@ -54,7 +54,7 @@ typedef struct {
     headroom_token replaces;  // Zeros for a new order.
     int64_t replaces_quantity;
     uint8_t side;
-    bool closes;
+    bool closes;  // Reduce-only, as Order::closes. Send it with headroom_submit and some patience.
 } headroom_order;
 
 typedef struct {

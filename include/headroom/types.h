@@ -54,7 +54,7 @@ using marks::ShortSale;
 struct Token {
     Incarnation incarnation{};
     std::uint64_t serial = 0;  // Ascending within an incarnation, with gaps.
-    Money unit_charge;         // For one lot. Zero for an order that only closes a position.
+    Money unit_charge;         // For one lot.
 
     friend constexpr auto operator<=>(const Token&, const Token&) = default;
 };
@@ -89,9 +89,10 @@ struct Order {
     Price price = market_price;
     std::uint64_t venue_data = 0;  // Passed to the exchange untouched.
     Replaced replaces;
-    // The order only closes a position. If there is no budget for it, it may pass uncharged on the
-    // closable quantity, which takes a round trip to fetch. Its price must be within the market
-    // collar.
+    // Reduce-only. It is charged like any order, and blocked as would_open if it and the account's
+    // other such orders are beyond the position. It is cancelled if other fills make them so. The
+    // right to close takes a round trip to fetch, so give Gateway::submit some patience. An amend
+    // with this mark may not grow, and must be of an order that has it.
     bool closes : 1 = false;
     // Only for Side::sell. An amend must repeat its order's mark. It shares a byte with `closes`,
     // as a program that was built without it leaves any padding undefined.
@@ -120,7 +121,7 @@ enum class Reason : std::uint8_t {
     message_rate = 11,
     not_permitted = 12,
     no_price = 13,
-    would_open = 14,
+    would_open = 14,  // A reduce-only order is beyond what is left of the position.
     budget_elsewhere = 64,
     lease_expired = 65,
     prices_stale = 66,

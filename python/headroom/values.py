@@ -38,6 +38,13 @@ class Token:
 
 @dataclass(frozen=True, slots=True)
 class Order:
+    """An order or an amend.
+
+    `closes` makes it reduce-only. It is then blocked as "would_open" beyond the position, and
+    cancelled if other fills leave too little. Send it with `Gateway.submit`, as the right to close
+    takes a round trip to fetch. Selling a holding needs no such mark.
+    """
+
     account: str
     symbol: str
     side: Side

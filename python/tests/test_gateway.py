@@ -50,6 +50,11 @@ class GatewayTest(unittest.TestCase):
             self.assertTrue(self.answer_to(amend).approved)
             self.assertEqual(self.next_event(Report).kind, kind)
 
+    def test_a_closing_order_never_opens_a_position(self) -> None:
+        self.assertTrue(self.answer_to(Order("A001", "ACME", Side.SELL, 1, closes=True)).approved)
+        opening = Order("A001", "ACME", Side.BUY, 1, closes=True)
+        self.assertEqual(self.answer_to(opening).reason, "would_open")
+
     def test_unknown_names_are_blocked_with_the_reason(self) -> None:
         for account, symbol, reason in [
             ("nobody", "ACME", "unknown_account"),

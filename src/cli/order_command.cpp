@@ -220,7 +220,7 @@ void add_order_command(Commands& commands) {
         send.add_option("symbol", arguments->symbol)->required();
         send.add_option("quantity", arguments->quantity)->required();
         send.add_option("--price", arguments->price, "The limit; without it, a market order");
-        send.add_flag("--closes", arguments->closes, "It only closes a position");
+        send.add_flag("--closes", arguments->closes, "Reduce-only: it never opens a position");
         if (side == Side::sell) {
             send.add_flag("--short", arguments->short_sale, "Mark it as a short sale");
             send.add_flag("--short-exempt", arguments->short_exempt, "Mark it as short exempt")

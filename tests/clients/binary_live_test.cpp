@@ -222,5 +222,33 @@ TEST_F(BinaryLive, ApprovalsOfAGatewayThatIsCutOffAreHandedBack) {
         std::any_of(stories.begin(), stories.end(), [](const auto& at) { return at.second.lost; }));
 }
 
+TEST_F(BinaryLive, AClosingOrderNeedsNoPatienceAndHoldsUpNoOther) {
+    send(3);
+    settle();
+    ASSERT_TRUE(eventually([&] { return live.position(account, instrument) == 3; }));
+    struct Answers : ClientListener {
+        void on_answer(const Order& order, const Answer& answer) override {
+            reasons.emplace_back(order.quantity, answer.reason);
+        }
+        std::vector<std::pair<Quantity, Reason>> reasons;
+    } answers;
+    Client own(live.options, answers);
+    ASSERT_TRUE(own.wait_until_connected(30s));
+    const auto submit = [&](Side side, Quantity quantity) {
+        Order order{
+            .account = account, .instrument = instrument, .side = side, .quantity = quantity};
+        order.closes = side == Side::sell;
+        ASSERT_TRUE(own.submit(order));
+    };
+    submit(Side::sell, 3);
+    submit(Side::buy, 1);
+    ASSERT_TRUE(eventually([&] { return own.poll(5ms), answers.reasons.size() == 2; }));
+    submit(Side::sell, 2);
+    ASSERT_TRUE(eventually([&] { return own.poll(5ms), answers.reasons.size() == 3; }));
+    const decltype(answers.reasons) expected{
+        {1, Reason::none}, {3, Reason::none}, {2, Reason::would_open}};
+    EXPECT_EQ(answers.reasons, expected);
+}
+
 }  // namespace
 }  // namespace headroom::frontend

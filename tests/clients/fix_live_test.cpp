@@ -205,5 +205,26 @@ TEST(FixInterop, JspurefixTradesAndCarriesOnAfterAKill) {
     EXPECT_EQ(replies, "a A\na 0\nb E\nb 5\nc 6\nc 4\nb I\n");
 }
 
+TEST_F(FixLive, AClosingOrderNeedsNoPatienceAndStaysReduceOnly) {
+    send("D", "buy",
+         {{tag::order_qty, "5"}, {tag::venue_data, std::to_string(venue::fill_after(0, 5))}});
+    expect_story("buy", "A0F");
+    const auto sell = [&](const char* type, const char* name, const char* quantity,
+                          FixFields fields) {
+        fields.insert({{tag::side, "2"}, {tag::order_qty, quantity}, {tag::patience_us, "0"}});
+        send(type, name, fields);
+    };
+    sell("D", "close", "5", {{tag::position_effect, "C"}});
+    expect_story("close", "A0");
+    sell("D", "again", "1", {{tag::position_effect, "C"}});
+    expect_story("again", "8");
+    EXPECT_EQ(peer.received().back()[tag::text], "block: would_open");
+
+    sell("G", "smaller", "4", {{tag::orig_cl_ord_id, "close"}});
+    expect_story("smaller", "E5");
+    sell("D", "other", "2", {{tag::venue_data, std::to_string(venue::fill_after(0, 2))}});
+    expect_story("smaller", "E54");
+}
+
 }  // namespace
 }  // namespace headroom::frontend

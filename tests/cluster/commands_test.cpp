@@ -78,6 +78,13 @@ TEST_F(Commands, TheReadmesFirstClusterWorksAsPrinted) {
     }
 }
 
+TEST_F(Commands, AClosingOrderPassesAtTheFirstTryAndOnlyOnce) {
+    ASSERT_THAT(run("up"), succeeds());
+    ASSERT_THAT(run("order buy A001 EMBR 5 --fill 5"), succeeds());
+    EXPECT_THAT(run("order sell A001 EMBR 5 --closes --patience-ms 0"), succeeds());
+    EXPECT_THAT(run("order sell A001 EMBR 1 --closes --gateway 1"), HasSubstr("block: would_open"));
+}
+
 TEST_F(Commands, MovedPricesReachTheGateways) {
     ASSERT_THAT(run("up"), succeeds());
     // Zero if the order is not approved.

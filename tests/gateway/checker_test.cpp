@@ -197,16 +197,18 @@ TEST(Check, AReduceOnlyOrderNeedsBothItsChargeAndTheRightToClose) {
         sale.closes = true;
         return desk.reason_for(sale);
     };
-    const ClosingSlot all{.quantity = 5, .side = 1, .exhausted = 1, .in_use = 1};
-    desk.line().closing = all;
+    const ClosingKey key{.side = Side::sell};
+    desk.board.closings.put(key, 5, 5);
     EXPECT_EQ(reason_for(5), Reason::budget_elsewhere);
     desk.fund(5000);
     EXPECT_EQ(reason_for(6), Reason::would_open);
-    desk.line().closing = ClosingSlot{};
+    EXPECT_EQ(desk.board.closings.empty(ClosingTable::place_of(key)), 5);
     EXPECT_EQ(reason_for(5), Reason::budget_elsewhere);
     EXPECT_EQ(desk.free(), dollars(5000));
-    desk.line().closing = all;
+    desk.board.closings.put(key, 5, 5);
     EXPECT_EQ(reason_for(5), Reason::none);
+    EXPECT_EQ(reason_for(1), Reason::budget_elsewhere);
+    desk.board.closings.put(key, 0, 0);
     EXPECT_EQ(reason_for(1), Reason::would_open);
 }
 

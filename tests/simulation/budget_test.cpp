@@ -141,7 +141,7 @@ TEST_F(Budget, AFillBeforeItsImportBlocksTheAccountThroughAFailoverAndIsThenBook
     cluster().tool().trade_outside(
         {.price = price_near(50), .account = roomy, .instrument = late, .quantity = 70});
     world().run_for(50ms);
-    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::no_headroom);
+    EXPECT_EQ(reason(0, order(roomy, 1), 100ms), Reason::recalled);
     EXPECT_EQ(reason(0, order(roomy_too, 1)), Reason::none);
     EXPECT_THAT(cluster().alerts(), testing::Contains(testing::HasSubstr("is held until")));
 

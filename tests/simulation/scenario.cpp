@@ -37,10 +37,19 @@ Order Scenario::order(AccountId account, Quantity quantity, InstrumentId instrum
     return traders_->plain_order(account, instrument, Side::buy, quantity);
 }
 
-Order Scenario::closing(AccountId account, Quantity quantity) {
-    Order sale = traders_->plain_order(account, alfa, Side::sell, quantity);
-    sale.closes = true;
-    return sale;
+Order Scenario::sale(AccountId account, Quantity quantity, InstrumentId instrument) {
+    return traders_->plain_order(account, instrument, Side::sell, quantity);
+}
+
+Order Scenario::closing(AccountId account, Quantity quantity, InstrumentId instrument) {
+    Order order = sale(account, quantity, instrument);
+    order.closes = true;
+    return order;
+}
+
+Order Scenario::filling(Order order) {
+    order.venue_data = venue::fill_after(1000, order.quantity);
+    return order;
 }
 
 const Ticket& Scenario::ask(std::uint32_t gateway, const Order& order, Duration patience) {
@@ -62,6 +71,15 @@ const Ticket* Scenario::insist(std::uint32_t gateway, const Order& order, Durati
         world().run_for(10ms);
     }
     return nullptr;
+}
+
+Quantity Scenario::approved_of_rivals(const Order& order, Duration patience) {
+    std::vector<const Ticket*> rivals(blueprint.settings.topology.gateways);
+    for (std::uint32_t gateway = 0; gateway < rivals.size(); ++gateway) {
+        rivals[gateway] = &cluster().gateway(gateway).send(order, patience);
+    }
+    world().run_for(patience + 100ms);
+    return std::ranges::count_if(rivals, &Ticket::approved) * order.quantity;
 }
 
 std::size_t Scenario::denials_during(Duration time) {
@@ -87,6 +105,12 @@ AccountDetail Scenario::detail(AccountId account) {
     const auto details = cluster_->tool().accounts(raw(account) + 1);
     if (!details) throw std::runtime_error("a shard does not answer");
     return details->back();
+}
+
+Quantity Scenario::position(AccountId account, InstrumentId instrument) {
+    const std::vector<Position> held = detail(account).positions;
+    const auto found = std::ranges::find(held, instrument, &Position::instrument);
+    return found == held.end() ? 0 : found->quantity;
 }
 
 std::uint64_t Scenario::open_orders() {

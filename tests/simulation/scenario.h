@@ -8,8 +8,10 @@
 
 namespace headroom::sim {
 
-inline constexpr InstrumentId alfa{0};   // 100 a share, and charged about 12.
-inline constexpr InstrumentId delta{3};  // In another sector.
+inline constexpr InstrumentId alfa{0};       // 100 a share, and charged about 12.
+inline constexpr InstrumentId delta{3};      // In another sector.
+inline constexpr InstrumentId alfa_call{4};  // These two are for ten shares each.
+inline constexpr InstrumentId alfa_put{5};
 
 inline constexpr AccountId roomy{0};  // In shard 0.
 inline constexpr AccountId roomy_too{1};
@@ -34,17 +36,22 @@ protected:
     World& world() { return cluster_->world(); }
 
     Order order(AccountId account, Quantity quantity, InstrumentId instrument = alfa);
-    Order closing(AccountId account, Quantity quantity);
+    Order sale(AccountId account, Quantity quantity, InstrumentId instrument = alfa);
+    Order closing(AccountId account, Quantity quantity, InstrumentId instrument = alfa);
+    static Order filling(Order order);  // All of it, after a millisecond.
     // Runs the world until the answer has come.
     const Ticket& ask(std::uint32_t gateway, const Order& order, Duration patience = {});
     Reason reason(std::uint32_t gateway, const Order& order, Duration patience = {});
     // Sends the order under new ids until it passes. Null if it has not by the timeout.
     const Ticket* insist(std::uint32_t gateway, const Order& order, Duration timeout);
+    // Sends the order on every gateway at once, and returns the quantity that passed.
+    Quantity approved_of_rivals(const Order& order, Duration patience);
     // Sends a small order for both roomy accounts on every gateway each 10 ms.
     std::size_t denials_during(Duration time);
 
     void command(const Command& command);  // Returns once it is in force.
     AccountDetail detail(AccountId account);
+    Quantity position(AccountId account, InstrumentId instrument = alfa);
     std::uint64_t open_orders();
     // The traces of one kind from this time on.
     std::vector<Traced> traced(TraceKind kind, Duration since);

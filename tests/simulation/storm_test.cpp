@@ -172,5 +172,97 @@ TEST_F(Storm, AnAccountInDeficitCanCloseButNotTwice) {
     EXPECT_EQ(open_orders(), 2U);
 }
 
+TEST_F(Storm, ATakeoverOfANameThatAnAccountDoesNotHoldCostsItNothing) {
+    start();
+    ASSERT_TRUE(insist(0, order(farmer, 100, delta), 100ms));
+    world().run_for(100ms);
+    for (const double factor : {1.35, 2.0, 0.01, 40.0}) {
+        cluster().market().move({alfa}, factor);
+        for (std::uint32_t step = 0; step < 30; ++step) {
+            ASSERT_EQ(reason(step % 3, order(farmer, 1, delta)), Reason::none) << factor << step;
+            world().run_for(2ms);
+        }
+    }
+    // All the rest of its limit is still there.
+    EXPECT_EQ(reason(1, order(farmer, 165, delta), 100ms), Reason::none);
+}
+
+TEST_F(Storm, ATakeoverStopsOnlyThoseThatItHasCostTooMuch) {
+    const AccountId small_short = add_account(blueprint.firm, 3000, {{alfa, 0, -10}});
+    const AccountId large_short = add_account(blueprint.firm, 3000, {{alfa, 0, -100}});
+    start();
+    move(alfa, 1.35);
+    EXPECT_NE(reason(0, sale(large_short, 1, delta)), Reason::none);
+    EXPECT_EQ(reason(0, order(geared, 10)), Reason::none);
+    // It has lost 350, and its margin has grown by 42. A share of the other name takes 7.5.
+    EXPECT_NE(reason(1, sale(small_short, 355, delta), 100ms), Reason::none);
+    EXPECT_EQ(reason(1, sale(small_short, 330, delta), 100ms), Reason::none);
+    EXPECT_EQ(reason(2, order(large_short, 100), 100ms), Reason::none);
+}
+
+// A fall of 1.4% costs 1,000 shares 1,232 of their limit, and 10,000 ten times as much.
+TEST_F(Storm, ALeveragedAccountKeepsOnlyWhatASmallFallHasLeftIt) {
+    const AccountId leveraged = add_account(blueprint.firm, 10'000, {{alfa, 0, 10'000}});
+    start();
+    move(alfa, 0.986);
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+        EXPECT_NE(reason(gateway, order(leveraged, 1)), Reason::none);
+        EXPECT_EQ(reason(gateway, sale(leveraged, 100), 100ms), Reason::none);
+    }
+    EXPECT_NE(reason(0, order(geared, 150), 100ms), Reason::none);
+    EXPECT_EQ(reason(0, order(geared, 140), 100ms), Reason::none);
+}
+
+// The market falls by 5% in a quarter of a second. The geared account has no room left after 3.5%.
+class FaultInAFall : public Storm {
+protected:
+    // Returns how many of the investor's orders were denied on gateways 1 and 2.
+    std::size_t trade_through_the_fall() {
+        const Duration no_room_at = world().now() + 175ms;
+        const Duration stopped_by = no_room_at + blueprint.settings.price_grace + 10ms;
+        cluster().market().move(cluster().market().underlyings(), 0.95, 250ms);
+        std::size_t denials = 0;
+        for (int step = 0; step < 200; ++step, world().run_for(5ms)) {
+            for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+                const bool passed = ask(gateway, order(geared, 1)).approved();
+                EXPECT_FALSE(passed && world().now() > stopped_by) << gateway << " " << step;
+                denials += gateway != 0 && !ask(gateway, order(investor, 1)).approved() ? 1 : 0;
+            }
+        }
+        return denials;
+    }
+};
+
+TEST_F(FaultInAFall, AGatewayThatIsCutOffStopsInTimeAndTheOthersTradeOn) {
+    start();
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        world().cut({Role::ledger, index}, gateway_node(0));
+        world().cut(gateway_node(0), {Role::ledger, index});
+    }
+    cluster().record(Fault::cut, gateway_node(0));
+    EXPECT_EQ(trade_through_the_fall(), 0U);
+    world().run_for(1s);
+    EXPECT_EQ(reason(1, sale(geared, 1000), 100ms), Reason::none);
+    cluster().apply(Fault::heal, gateway_node(0));
+}
+
+TEST_F(FaultInAFall, ALeaderThatIsKilledLetsNothingThroughAndStopsNobodySound) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    world().after(100ms, [&] { cluster().apply(Fault::kill, leader); });
+    EXPECT_EQ(trade_through_the_fall(), 0U);
+    EXPECT_EQ(reason(1, sale(geared, 1000), 100ms), Reason::none);
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(FaultInAFall, ALeaderWhoseMachineIsLostStopsOthersOnlyUntilTheTakeover) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    world().after(100ms, [&] { cluster().apply(Fault::power_loss, leader); });
+    EXPECT_LE(trade_through_the_fall(), 2U * blueprint.settings.leader_timeout / 5ms);
+    EXPECT_EQ(reason(1, sale(geared, 1000), 100ms), Reason::none);
+    cluster().apply(Fault::start, leader);
+}
+
 }  // namespace
 }  // namespace headroom::sim

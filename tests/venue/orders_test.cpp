@@ -47,7 +47,7 @@ TEST_F(Orders, BadOnesAreRejected) {
 TEST_F(Orders, MarketOrdersTradeAtTheLatestPriceWithinTheirCollar) {
     const auto fill_price = [&](Side side, double collar, std::uint32_t instrument = 0) {
         OrderRequest market = order(requests_sent_ + 1, 1, {Fate::fill, 0, 1});
-        market.is_market = 1;
+        market.flags = OrderRequest::market;
         market.side = side;
         market.price = price_near(collar);
         market.instrument = InstrumentId{instrument};
@@ -227,6 +227,23 @@ TEST_F(Orders, AStoredControlWithoutOvertradingIsCarriedOut) {
     const Buffer stored = wire::encode(ExchangeControl{.action = ExchangeAction::cancel_all});
     exchange_->on_message(now_, {Role::tool, 1}, {ExchangeControl::type, Bytes(stored).first(64)});
     EXPECT_EQ(control().open_orders, 0);
+}
+
+TEST_F(Orders, ADeficitSparesTheOldestOrdersThatAreWithinThePosition) {
+    request({order(1, 10), order(2, 30), order(3, 10), order(4, 10)});
+    tell(ledger, DeficitCancel{{AccountId{0}, 0, money_max - Money{1}}, {{{}, 25}}});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancelled 4 x10", "cancelled 2 x30"}));
+}
+
+TEST_F(Orders, ATrimCancelsOnlyReduceOnlyOrdersBeyondItsQuantity) {
+    std::vector<OrderRequest> orders{order(1, 10), order(2, 10), order(3, 10), order(4, 10)};
+    for (const int place : {1, 2, 3}) orders[place].flags = OrderRequest::reduce_only;
+    orders[3].side = Side::sell;
+    request(orders);
+    tell(ledger, TrimReduceOnly{{{{}, 19}}});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 3 x10"});
 }
 
 }  // namespace

@@ -6,6 +6,8 @@ namespace {
 // As many as a gateway remembers by default.
 constexpr std::size_t ended_orders_max = 1 << 19;
 constexpr std::size_t foreign_cancels_max = 1'000'000;
+// The right to close is fetched for each order. This outlasts another gateway's unspent hold on it.
+constexpr Duration reduce_only_patience = 500ms;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void Router::submit(Permit& permit, Order order, Duration patience) {
     } else if (order.replaces.token != Token{}) {
         reason = prepare_amend(order);
     }
+    if (order.closes) patience = std::max(patience, reduce_only_patience);
     if (reason != Reason::none) {
         answer(order, {.verdict = verdict_of(reason), .reason = reason});
     } else if (const auto first = backend_.submit(order, patience)) {
@@ -75,12 +78,13 @@ Reason Router::prepare_amend(Order& amend) {
         return Reason::invalid_order;
     }
     const bool same = old->account == amend.account && old->instrument == amend.instrument &&
-                      old->side == amend.side;
+                      old->side == amend.side && (old->closes || !amend.closes);
     if (!same || old->amending || old->cancelling || old->replaces != 0) {
         return Reason::invalid_order;
     }
     old->amending = true;
     amend.replaces.quantity = old->quantity;
+    amend.closes = old->closes;
     return Reason::none;
 }
 
@@ -160,7 +164,8 @@ void Router::on_answer(const Order& order, const Answer& given) {
                                            .account = order.account,
                                            .instrument = order.instrument,
                                            .side = order.side,
-                                           .cancelling = cancelling};
+                                           .cancelling = cancelling,
+                                           .closes = order.closes};
         if (cancelling) cancels_.push_back({given.token});
     }
     answer(order, given);

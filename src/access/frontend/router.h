@@ -73,6 +73,7 @@ private:
         Side side = Side::buy;
         bool amending = false;  // From an amend's submission to its denial or its report.
         bool cancelling = false;
+        bool closes = false;
     };
 
     struct EndedOrder {

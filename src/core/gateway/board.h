@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/huge_pages.h"
+#include "gateway/closing_table.h"
 #include "gateway/gap_line.h"
 #include "gateway/values.h"
 #include "model/charge.h"
@@ -18,23 +19,9 @@
 
 namespace headroom::gateway {
 
-// The closable quantity that the gateway holds for an account, in one instrument at a time.
-struct ClosingSlot {
-    std::uint64_t quantity : 36 = 0;
-    std::uint64_t instrument : 25 = 0;
-    std::uint64_t side : 1 = 0;
-    std::uint64_t exhausted : 1 = 0;  // The ledger has no more.
-    std::uint64_t in_use : 1 = 0;
-
-    [[nodiscard]] bool is_for(InstrumentId id, Side order_side) const {
-        return in_use && instrument == raw(id) && side == raw(order_side);
-    }
-};
-
 struct alignas(64) AccountLine {
-    // Both threads add to and take from these two. Whoever takes it, owns it.
+    // Both threads add to and take from it. Whoever takes it, owns it.
     std::atomic<std::int64_t> free_micros{0};
-    std::atomic<ClosingSlot> closing{};
 
     std::atomic<Terms> terms{};
     std::uint32_t shard = 0;
@@ -109,6 +96,7 @@ struct Board {
     std::atomic<bool> exchanges_tried{false};
     std::atomic<bool> foreign_cancels_full{false};
     Values values;
+    ClosingTable closings;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
 

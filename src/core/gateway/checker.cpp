@@ -9,11 +9,6 @@ constexpr std::size_t poll_batch = 64;
 constexpr Duration wish_again_after = 5ms;
 constexpr std::uint32_t timed_one_in = 256;
 
-bool may_pass_soon(Reason reason) {
-    return reason == Reason::budget_elsewhere || reason == Reason::recalled ||
-           reason == Reason::price_move;
-}
-
 Answer refusal(Reason reason, Instant now) {
     return {.verdict = verdict_of(reason), .reason = reason, .decided_ns = nanos(now)};
 }
@@ -117,7 +112,9 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     } else {
         answer.decided_ns = nanos(clock_());
     }
-    const bool patient = patience > Duration{} && may_pass_soon(reason) && !waiting_.full();
+    // The position may have grown since the ledger spoke, so an order that can wait asks again.
+    const bool patient = patience > Duration{} && !waiting_.full() &&
+                         (may_pass_soon(reason) || reason == Reason::would_open);
     if (patient) {
         record(Entry::wish, order, answer);
     } else {
@@ -127,7 +124,8 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     memory->add(order.id.sequence, answer, waits);
     if (!waits) return true;
     const Instant now{Duration{answer.decided_ns}};
-    waiting_.push_back({order, answer, after(now, patient ? patience : answer_deadline_), now});
+    waiting_.push_back(
+        {order, answer, after(now, patient ? patience : answer_deadline_), now, now});
     return false;
 }
 
@@ -211,6 +209,11 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     if (answer.token.serial != 0) return settle_held(waiting, now);
     Reason reason = judge_.price(waiting.order, answer, /*counts=*/false);
     if (reason == Reason::none) reason = try_to_spend(waiting.order, answer);
+    const Order& order = waiting.order;
+    if (reason == Reason::would_open &&
+        board_.closings.told_at({order.account, order.instrument, order.side}) < waiting.came_at) {
+        reason = Reason::budget_elsewhere;
+    }
     if (may_pass_soon(reason) && now < waiting.deadline) {
         if (now - waiting.wished_at < wish_again_after) return false;
         waiting.wished_at = now;

@@ -37,6 +37,7 @@ private:
         Answer answer;
         Instant deadline;
         Instant wished_at;
+        Instant came_at;
     };
 
     AnswerMemory* memory_of(Connection connection);

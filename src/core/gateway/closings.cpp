@@ -3,71 +3,103 @@
 namespace headroom::gateway {
 namespace {
 
+// A grant waits this long for the retry of its order, and what an order leaves over much less.
 constexpr Duration kept_for = 250ms;
-constexpr Duration refusal_kept_for = 20ms;
-constexpr Quantity slot_quantity_max = (Quantity{1} << 36) - 1;
+constexpr Duration rest_kept_for = 10ms;
+// The position may grow at any time, so a bound stands only until the retry is due.
+constexpr Duration bound_kept_for = 20ms;
 
 }  // namespace
 
 Closings::~Closings() {
-    for (const auto& [account, until] : on_board_until_) {
-        board_.accounts[raw(account)].closing.store({});
-    }
+    for (const auto& [place, each] : posted_) board_.closings.empty(place);
 }
 
-void Closings::want(const ClosingKey& key, Quantity quantity) {
-    const ClosingSlot slot = board_.accounts[raw(key.account)].closing.load();
-    if (slot.is_for(key.instrument, key.side)) quantity -= static_cast<Quantity>(slot.quantity);
-    if (quantity <= 0) return;
-    Quantity& wanted = due_[key];
-    wanted = std::max(wanted, quantity);
+Closings::Posted* Closings::posted(const ClosingKey& key) {
+    const auto found = posted_.find(ClosingTable::place_of(key));
+    return found != posted_.end() && found->second.key == key ? &found->second : nullptr;
+}
+
+void Closings::want(Instant now, const ClosingKey& key, Quantity quantity) {
+    // Two gateways that each kept too little could starve each other.
+    Posted* each = posted(key);
+    if (each != nullptr && board_.closings.held(key) >= quantity) each->held_until = now + kept_for;
+    Wish& wish = due_[key];
+    wish.sum += quantity;
+    wish.smallest = std::min(wish.smallest, quantity);
+}
+
+void Closings::on_spent(Instant now, const ClosingKey& key, Quantity quantity) {
+    if (Posted* each = posted(key)) each->held_until = now + rest_kept_for;
+    totals_[key].resting += quantity;
+    Wish& wish = due_[key];
+    wish.sum = std::max<Quantity>(0, wish.sum - quantity);
+}
+
+void Closings::on_ended(const ClosingKey& key, Quantity quantity) {
+    if (quantity == 0) return;
+    totals_[key].resting -= quantity;
+    give_back(key, quantity);
+    if (Posted* each = posted(key)) lift_bound(*each);
 }
 
 void Closings::give_back(const ClosingKey& key, Quantity quantity) {
     if (quantity == 0) return;
     totals_[key].returned += quantity;
-    due_.try_emplace(key, 0);
+    due_.try_emplace(key);
+}
+
+void Closings::lift_bound(Posted& posted) {
+    if (std::exchange(posted.bound_until, Instant::max()) == Instant::max()) return;
+    const Quantity held = board_.closings.empty(ClosingTable::place_of(posted.key));
+    board_.closings.put(posted.key, held);
 }
 
 void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     const ClosingKey& key = grant.key;
-    auto& cell = board_.accounts[raw(key.account)].closing;
     const Quantity added = grant.granted - std::exchange(totals_[key].granted, grant.granted);
-    if (!cell.load().is_for(key.instrument, key.side)) withdraw(key.account);
-    const Quantity held = added + static_cast<Quantity>(cell.exchange({}).quantity);
-    const Quantity kept = std::min(held, slot_quantity_max);
-    give_back(key, held - kept);
-    ClosingSlot slot{.in_use = 1};
-    slot.quantity = static_cast<std::uint64_t>(kept);
-    slot.instrument = raw(key.instrument);
-    slot.side = raw(key.side);
-    slot.exhausted = added == 0;
-    cell.store(slot);
-    on_board_until_[key.account] = now + (kept == 0 ? refusal_kept_for : kept_for);
-}
-
-void Closings::withdraw(AccountId account) {
-    if (on_board_until_.erase(account) == 0) return;
-    const ClosingSlot slot = board_.accounts[raw(account)].closing.exchange({});
-    give_back({account, static_cast<InstrumentId>(slot.instrument), static_cast<Side>(slot.side)},
-              static_cast<Quantity>(slot.quantity));
+    const bool is_bounded = grant.order_max != any_quantity;
+    if (added == 0 && !is_bounded && board_.closings.held(key) <= grant.keep) return;
+    const std::size_t place = ClosingTable::place_of(key);
+    Posted& slot = posted_.try_emplace(place, Posted{.key = key}).first->second;
+    Quantity held = board_.closings.empty(place);
+    if (slot.key != key) give_back(std::exchange(slot.key, key), std::exchange(held, 0));
+    const Quantity kept = std::min({held + added, grant.keep, ClosingTable::held_max});
+    give_back(key, held + added - kept);
+    board_.closings.put(key, kept, grant.order_max, now);
+    if (added != 0) slot.held_until = now + kept_for;
+    const Duration retry_after = board_.retry_after_us.load() * 1us;
+    slot.bound_until = is_bounded ? now + bound_kept_for + retry_after : Instant::max();
 }
 
 void Closings::expire(Instant now) {
-    for (auto next = on_board_until_.begin(); next != on_board_until_.end();) {
-        const auto [account, until] = *next++;
-        if (now >= until) withdraw(account);
+    for (auto next = posted_.begin(); next != posted_.end();) {
+        auto& [place, each] = *next;
+        if (now >= each.bound_until) lift_bound(each);
+        if (now < each.held_until || each.bound_until != Instant::max()) {
+            ++next;
+            continue;
+        }
+        give_back(each.key, board_.closings.empty(place));
+        next = posted_.erase(next);
     }
 }
 
 void Closings::report_all() {
-    for (const auto& [key, totals] : totals_) due_.try_emplace(key, 0);
+    for (const auto& [key, totals] : totals_) due_.try_emplace(key);
 }
 
 void Closings::take_usage(std::uint32_t shard, std::vector<ClosingUsage>& usage) {
     std::erase_if(due_, [&](const auto& due) {
-        if (board_.accounts[raw(due.first.account)].shard != shard) return false;
-        usage.push_back({due.first, totals_[due.first].returned, due.second});
+        const auto& [key, wish] = due;
+        if (board_.accounts[raw(key.account)].shard != shard) return false;
+        const Quantity held = board_.closings.held(key);
+        const Totals& totals = totals_[key];
+        usage.push_back({.key = key,
+                         .returned = totals.returned,
+                         .resting = totals.resting,
+                         .wanted = std::max<Quantity>(0, wish.sum - held),
+                         .wanted_min = wish.smallest - held});
         return true;
     });
 }

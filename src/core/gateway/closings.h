@@ -1,5 +1,5 @@
-// The closable quantities that one incarnation holds. They are fetched when an order needs them,
-// and go back soon if it doesn't come again, since another gateway may need them next.
+// The rights to close that one incarnation holds. They are fetched when a reduce-only order needs
+// them, and go back soon if it doesn't come again, since another gateway may need them next.
 #pragma once
 
 #include <map>
@@ -16,11 +16,12 @@ public:
     Closings(const Closings&) = delete;
     Closings& operator=(const Closings&) = delete;
 
-    void want(const ClosingKey& key, Quantity quantity);
-    void give_back(const ClosingKey& key, Quantity quantity);
+    // An order was refused, or is waiting.
+    void want(Instant now, const ClosingKey& key, Quantity quantity);
+    // An order has taken this much off the Board, and holds it until on_ended().
+    void on_spent(Instant now, const ClosingKey& key, Quantity quantity);
+    void on_ended(const ClosingKey& key, Quantity quantity);
     void on_grant(Instant now, const ClosingGrant& grant);
-    // Takes what is unspent off the Board.
-    void withdraw(AccountId account);
     void expire(Instant now);
 
     void report_all();
@@ -30,12 +31,26 @@ private:
     struct Totals {
         Quantity granted = 0;
         Quantity returned = 0;
+        Quantity resting = 0;
     };
+    struct Wish {
+        Quantity sum = 0;
+        Quantity smallest = any_quantity;
+    };
+    struct Posted {
+        ClosingKey key;
+        Instant held_until;
+        Instant bound_until = Instant::max();
+    };
+
+    Posted* posted(const ClosingKey& key);
+    void give_back(const ClosingKey& key, Quantity quantity);
+    void lift_bound(Posted& posted);
 
     Board& board_;
     std::map<ClosingKey, Totals> totals_;
-    std::map<ClosingKey, Quantity> due_;  // With the quantity wanted.
-    std::map<AccountId, Instant> on_board_until_;
+    std::map<ClosingKey, Wish> due_;
+    std::map<std::size_t, Posted> posted_;  // By place in the Board's table.
 };
 
 }  // namespace headroom::gateway

@@ -158,8 +158,14 @@ Reason Judge::count_order(AccountLine& line, const ShardLine& shard, const Order
 Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
     const Reason reason = spend_money(line, order, answer);
-    if (!order.closes || reason != Reason::none) return reason;
-    const Reason closable = spend_closable(line, order);
+    if (!order.closes || order.replaces.token.serial != 0) return reason;
+    const ClosingKey key{order.account, order.instrument, order.side};
+    if (reason != Reason::none) {
+        const bool is_final =
+            !may_pass_soon(reason) || !board_.closings.would_open(key, order.quantity);
+        return is_final ? reason : Reason::would_open;
+    }
+    const Reason closable = board_.closings.take(key, order.quantity);
     if (closable != Reason::none) line.free_micros.fetch_add(answer.charge.micros);
     return closable;
 }
@@ -242,22 +248,6 @@ bool Judge::is_undercharged(const Order& order, const Answer& answer) {
     const Money needed =
         model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
     return to_double(needed) > (1 + rise_ignored) * to_double(answer.token.unit_charge);
-}
-
-// The agent empties the slot before it gives the quantity back, so taking from it proves that it
-// is still ours.
-Reason Judge::spend_closable(AccountLine& line, const Order& order) {
-    if (order.replaces.token.serial != 0) return Reason::none;
-    const Quantity quantity = order.quantity;
-    ClosingSlot slot = line.closing.load();
-    if (!slot.is_for(order.instrument, order.side)) return Reason::budget_elsewhere;
-    if (static_cast<Quantity>(slot.quantity) < quantity) {
-        return slot.exhausted ? Reason::would_open : Reason::budget_elsewhere;
-    }
-    ClosingSlot rest = slot;
-    rest.quantity -= static_cast<std::uint64_t>(quantity);
-    return line.closing.compare_exchange_strong(slot, rest) ? Reason::none
-                                                            : Reason::budget_elsewhere;
 }
 
 // Deadlines are read before the clock, and everything that a recall can change after it. So at the

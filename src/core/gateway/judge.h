@@ -10,6 +10,11 @@ namespace headroom::gateway {
 
 using Clock = std::function<Instant()>;
 
+constexpr bool may_pass_soon(Reason reason) {
+    return reason == Reason::budget_elsewhere || reason == Reason::recalled ||
+           reason == Reason::price_move;
+}
+
 class Judge {
 public:
     Judge(Board& board, const Settings& settings, const Clock& clock)
@@ -37,7 +42,6 @@ private:
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
     [[nodiscard]] Reason denial(Terms terms) const;
-    static Reason spend_closable(AccountLine& line, const Order& order);
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
     [[nodiscard]] bool is_out_of_reach(const AccountLine& line, Terms terms,
                                        const Answer& answer) const;

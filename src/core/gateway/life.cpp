@@ -143,10 +143,7 @@ void Life::publish_routes(Instant now) {
     publish(board.unreachable, unreachable);
     publish(board.foreign_cancels_full, router_.any_full());
     if (began_at_ == Instant{}) began_at_ = now;
-    // A first lease may turn out to have been asked for before an exchange's clock was known.
-    const auto is_leased = [&](const ShardLink& link) { return now < link.lease_until(); };
-    if ((unreachable == 0 && std::ranges::all_of(links_, is_leased)) ||
-        now - began_at_ > first_answer_wait) {
+    if (unreachable == 0 || now - began_at_ > first_answer_wait) {
         publish(board.exchanges_tried, true);
     }
 }
@@ -251,10 +248,13 @@ void Life::on_shortage(const RingRecord& record) {
                       record.reason == Reason::price_move || record.reason == Reason::recalled;
     if (!asks && record.reason != Reason::no_headroom) return;
     purses_.on_order(record);
-    if (!asks || record.unit_charge <= Money{}) return;
-    if (record.closes && record.related == 0) {
-        closings_.want({record.account, record.instrument, record.side}, record.quantity);
+    if (asks && record.closes && record.related == 0) {
+        closings_.want(record.decided, {record.account, record.instrument, record.side},
+                       record.quantity);
+        // The ledger must know of any fill here that has added to the position.
+        purses_.make_due(record.account);
     }
+    if (!asks || record.unit_charge <= Money{}) return;
     // An amend's extra charge is taken for so many more lots.
     model::CellLosses losses;
     orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,

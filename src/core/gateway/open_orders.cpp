@@ -29,6 +29,9 @@ void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
                                     .quantity = approval.quantity};
     claims_.open(place, {approval.price, approval.unit_charge, approval.quantity});
     by_serial_.add(serial, place);
+    if (places_[place].closes) {
+        closings_.on_spent(approval.decided, places_[place].key(), approval.quantity);
+    }
 }
 
 bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
@@ -115,7 +118,7 @@ void OpenOrders::on_fill(Place place, Quantity quantity) {
     if (order.open() != 0) reclaim(place);
     if (!order.closes) return;
     // The ledger must hear of the fill no later than it gets the quantity back.
-    closings_.give_back(order.key(), within);
+    closings_.on_ended(order.key(), within);
     purses_.make_due(order.account);
 }
 
@@ -133,7 +136,7 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
         order.quantity = amend.quantity;
         order.closes = amend.closes;
     }
-    closings_.give_back(order.key(), closable - (order.closes ? order.open() : 0));
+    closings_.on_ended(order.key(), closable - (order.closes ? order.open() : 0));
     claims_.change(place,
                    {accepted ? amend.price : amend.old_price, order.unit_charge, order.open()});
 }
@@ -159,7 +162,7 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
         settle_amend(place, false);
     }
     claims_.close(place);
-    if (order.closes) closings_.give_back(order.key(), order.open());
+    if (order.closes) closings_.on_ended(order.key(), order.open());
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
     ended_.add(serial, order.unit_charge, order.account, order.instrument);

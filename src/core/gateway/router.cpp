@@ -22,7 +22,8 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
             .quantity = approval.quantity,
             .kind = approval.related == 0 ? RequestKind::order : RequestKind::amend,
             .side = approval.side,
-            .is_market = approval.is_market,
+            .flags = static_cast<std::uint8_t>((approval.is_market ? OrderRequest::market : 0) |
+                                               (approval.closes ? OrderRequest::reduce_only : 0)),
             .short_sale = approval.short_sale,
             .expires = expires};
 }

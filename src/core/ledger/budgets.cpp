@@ -15,6 +15,7 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       blind_spots_(office.books, sessions, marks_),
       limits_(office, sessions, marks_, blind_spots_),
       leveller_(office, sessions, policies, model),
+      closings_(office, sessions),
       turn_due_(now) {
     on_standing_changed(now);
 }
@@ -50,6 +51,7 @@ void Budgets::revalue(Instant now, AccountId id) {
 
 void Budgets::on_account_changed(Instant now, AccountId id) {
     revalue(now, id);
+    closings_.on_position_changed(id);
     rules_changed_ = true;  // The command waits for a new version, even if no terms have changed.
 }
 
@@ -85,9 +87,7 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         agenda_.add(now, books.place_of(shortage.account));
     }
     for (const ClosingUsage& usage : report.closings) {
-        if (books.owns(usage.key.account)) {
-            leveller_.on_closing_usage(seat, usage, state(usage.key.account).safety);
-        }
+        if (books.owns(usage.key.account)) closings_.on_usage(seat, usage);
     }
 }
 
@@ -101,6 +101,7 @@ void Budgets::on_run(Instant now, records::RunCompleted run) {
 void Budgets::on_booked(Instant now, const DropEvent& event) {
     Safety& safety = edit(event.account).safety;
     limits_.on_booked(now, event, safety);
+    if (event.kind == DropKind::fill) closings_.on_position_changed(event.account);
     Look& look = looks_[office_.books.place_of(event.account)];
     const double charge = to_double(event.token.unit_charge) * event.quantity;
     look.fills_left -= static_cast<float>(2 * charge);
@@ -183,6 +184,7 @@ bool Budgets::work(Instant now, bool exchanges_heard) {
     limits_.begin_round();
     if (blind_spots_.on_tick(now, exchanges_heard)) std::ranges::fill(looks_, Look{});
     follow_prices(now);
+    closings_.trim(now);
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
     for (std::size_t left = levels_per_call; left > 0; --left) {
         const auto place = agenda_.take();
@@ -276,8 +278,8 @@ void Budgets::send_updates(Instant now) {
     update_.terms.clear();
     rules_changed_ = false;
 
-    if (limits_.cancels.empty()) return;
-    office_.send_to_exchanges(MassCancel{.accounts = std::exchange(limits_.cancels, {})});
+    for (const DeficitCancel& cancel : limits_.cancels) office_.send_to_exchanges(cancel);
+    limits_.cancels.clear();
 }
 
 }  // namespace headroom::ledger

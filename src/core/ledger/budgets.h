@@ -3,6 +3,7 @@
 // However many accounts are short, a gateway gets one message a tick.
 #pragma once
 
+#include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
 #include "ledger/limits/limits.h"
 #include "prices/client.h"
@@ -68,6 +69,7 @@ private:
     BlindSpots blind_spots_;
     Limits limits_;
     Leveller leveller_;
+    Closings closings_;
     std::deque<AccountState> states_;
     std::vector<Look> looks_;  // By place, as states_.
     Instant look_due_;

@@ -81,6 +81,9 @@ inline constexpr Duration cancel_again_after = 100ms;
 inline constexpr double doubtful_move = 0.02;
 inline constexpr Duration doubtful_deficit_wait = 5s;
 
+// While reduce-only orders may hold more than the position, the exchange is told so this often.
+inline constexpr Duration trim_again_after = 50ms;
+
 // Gateways charge up to this part too much, so only the rest of their use proves an account full.
 inline constexpr double overcharge_part = 0.02;
 

@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "protocol/closing.h"
 #include "protocol/feed_place.h"
 #include "protocol/node.h"
 #include "protocol/reference.h"
@@ -104,23 +105,19 @@ struct Shortage {
     std::uint16_t waiting = 0;         // Some order is waiting for budget.
 };
 
-// Closable quantity is escrowed like money, for one side of one instrument at a time.
-struct ClosingKey {
-    AccountId account{};
-    InstrumentId instrument{};
-    Side side = Side::buy;
-    std::uint8_t padding[7]{};
-
-    friend constexpr auto operator<=>(const ClosingKey&, const ClosingKey&) = default;
-};
+// The right to close a position is escrowed like money.
 struct ClosingGrant {
     ClosingKey key;
-    Quantity granted = 0;  // A total. One that has not grown says that no more can be closed.
+    Quantity granted = 0;               // A total.
+    Quantity order_max = any_quantity;  // A larger order would open a position.
+    Quantity keep = any_quantity;       // What is unspent beyond this goes back at once.
 };
 struct ClosingUsage {
     ClosingKey key;
     Quantity returned = 0;  // A total.
+    Quantity resting = 0;   // What its open orders hold.
     Quantity wanted = 0;
+    Quantity wanted_min = 0;  // Less would serve no order.
 };
 
 // A gateway that hears nothing asks all of the shard's nodes who leads.

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "protocol/closing.h"
 #include "protocol/node.h"
 #include "protocol/settings.h"
 
@@ -39,6 +40,9 @@ constexpr bool has_expired(std::uint32_t expiry, Instant now, Duration lease_ter
 }
 
 struct OrderRequest {
+    static constexpr std::uint8_t market = 1;
+    static constexpr std::uint8_t reduce_only = 2;  // An amend may drop it.
+
     std::uint64_t serial = 0;  // The token's. A cancel names the order's token here.
     std::uint64_t replaces =
         0;  // For an amend, the serial in force. For a foreign cancel, the login.
@@ -52,7 +56,7 @@ struct OrderRequest {
     std::int32_t quantity = 0;  // The total. An amend to no more than has filled is rejected.
     RequestKind kind = RequestKind::order;
     Side side = Side::buy;
-    std::uint8_t is_market = 0;
+    std::uint8_t flags = 0;
     ShortSale short_sale = ShortSale::none;  // An amend that would change it is rejected.
     // An order or amend that has expired when it first arrives is rejected.
     std::uint32_t expires = never_expires;
@@ -179,6 +183,20 @@ struct MassCancel {
     static constexpr MessageType type = 405;
     std::vector<AccountCancel> accounts;
     std::vector<std::uint32_t> gateways;  // All open orders that came through these.
+};
+
+// Cancels for a deficit as MassCancel does. It spares the oldest orders that are within one of
+// `spared`, since they close a position and so lessen the deficit.
+struct DeficitCancel {
+    static constexpr MessageType type = 414;
+    AccountCancel cancel;
+    std::vector<Closable> spared;
+};
+
+// Cancels the reduce-only orders that are beyond these quantities. The oldest that fit stay.
+struct TrimReduceOnly {
+    static constexpr MessageType type = 409;
+    std::vector<Closable> limits;
 };
 
 }  // namespace headroom

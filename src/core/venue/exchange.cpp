@@ -66,6 +66,12 @@ public:
         host_.dispatch<OutsideTrade>(frame,
                                      [&](const auto& trade) { on_outside(now, from, trade); });
         host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
+        host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
+            market_.cancel_account(now, request.cancel, request.spared);
+        });
+        host_.dispatch<TrimReduceOnly>(frame, [&](const TrimReduceOnly& trim) {
+            for (const Closable& limit : trim.limits) market_.trim_reduce_only(now, limit);
+        });
         Buffer lengthened;
         if (frame.type == ExchangeControl::type && frame.body.size() == short_control_bytes) {
             lengthened.assign(frame.body.begin(), frame.body.end());

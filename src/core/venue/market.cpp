@@ -58,8 +58,9 @@ void Market::on_order(Instant now, Login& login, const OrderRequest& request) {
                            .instrument = request.instrument,
                            .quantity = request.quantity,
                            .side = request.side,
-                           .is_market = request.is_market,
-                           .short_sale = request.short_sale});
+                           .is_market = (request.flags & OrderRequest::market) != 0,
+                           .short_sale = request.short_sale,
+                           .reduce_only = (request.flags & OrderRequest::reduce_only) != 0});
     start_script(now, slot, unpack(request.venue_data));
 }
 
@@ -79,7 +80,8 @@ void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
     order.unit_charge = request.unit_charge;
     order.price = request.price;
     order.quantity = request.quantity;
-    order.is_market = request.is_market;
+    order.is_market = (request.flags & OrderRequest::market) != 0;
+    order.reduce_only = (request.flags & OrderRequest::reduce_only) != 0;
     if (request.venue_data != 0) start_script(now, slot, unpack(request.venue_data));
 }
 
@@ -225,18 +227,46 @@ void Market::remove(Slot slot) {
     book_.remove(slot);
 }
 
-void Market::cancel_account(Instant now, const AccountCancel& request) {
-    if (raw(request.account) >= book_.accounts()) return;
+// Each of `limits` is used up by the orders that are within it, oldest first.
+std::vector<Slot> Market::slots_beyond(AccountId account, std::span<const Closable> limits,
+                                       bool only_reduce_only) const {
+    std::vector<Slot> slots;
+    if (raw(account) >= book_.accounts()) return slots;
+    std::map<ClosingKey, Quantity> left;
+    for (const Closable& each : limits) left[each.key] = each.quantity;
+    const auto limit_of = [&](Slot slot) {
+        return left.find({account, book_[slot].instrument, book_[slot].side});
+    };
+    for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
+        if (!only_reduce_only || (book_[slot].reduce_only != 0 && limit_of(slot) != left.end())) {
+            slots.push_back(slot);
+        }
+    }
+    for (auto next = slots.rbegin(); next != slots.rend(); ++next) {
+        Slot& slot = *next;
+        const auto limit = limit_of(slot);
+        if (limit == left.end() || limit->second < book_[slot].open_quantity()) continue;
+        limit->second -= book_[std::exchange(slot, no_slot)].open_quantity();
+    }
+    std::erase(slots, no_slot);
+    return slots;
+}
+
+void Market::cancel_account(Instant now, const AccountCancel& request,
+                            std::span<const Closable> spared) {
     const bool all = request.charge >= money_max;
     Money wanted = request.charge;
-    Slot next = book_.newest(request.account);
-    while (next != no_slot && wanted > Money{}) {
-        const Slot slot = std::exchange(next, book_.older(next));
+    for (const Slot slot : slots_beyond(request.account, spared, false)) {
+        if (wanted <= Money{}) break;
         const OpenOrder& order = book_[slot];
         if (!all && order.unit_charge <= Money{}) continue;
         if (!all) wanted -= times(order.unit_charge, order.open_quantity()).value_or(money_max);
         cancel(now, slot);
     }
+}
+
+void Market::trim_reduce_only(Instant now, const Closable& limit) {
+    for (const Slot slot : slots_beyond(limit.key.account, {&limit, 1}, true)) cancel(now, slot);
 }
 
 void Market::cancel_login(Instant now, const Login& login) {

@@ -34,7 +34,9 @@ public:
     void set_overtrading(const Overtrading& overtrading) { overtrading_ = overtrading; }
     [[nodiscard]] std::size_t extra_fills_due() const { return extra_fills_.size(); }
 
-    void cancel_account(Instant now, const AccountCancel& request);
+    void cancel_account(Instant now, const AccountCancel& request,
+                        std::span<const Closable> spared = {});
+    void trim_reduce_only(Instant now, const Closable& limit);
     void cancel_login(Instant now, const Login& login);
     // Puts the answer to a CloseLogin on the shard's drop copy.
     void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
@@ -75,6 +77,10 @@ private:
         });
     }
     [[nodiscard]] std::vector<Slot> slots_of(const Login& login) const;
+    // Newest first.
+    [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account,
+                                                 std::span<const Closable> limits,
+                                                 bool only_reduce_only) const;
     DropEvent drop_event(const OpenOrder& order, DropKind kind);
 
     Topology topology_;

@@ -26,7 +26,6 @@ public:
     void on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
                   Allocation& allocation);
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);
-    void on_closing_usage(Seat seat, const ClosingUsage& usage, const Safety& safety);
     void on_new_slack(AccountId id, Allocation& allocation);
     static void on_reclaimed(Seat seat, Allocation& allocation);
 
@@ -63,6 +62,7 @@ private:
     void weigh_want(Want& want, const Safety& safety, Allocation& allocation) const;
     [[nodiscard]] int spare_weight(const Allocation& allocation) const;
     void aim_weights(const Allocation& allocation);
+    void serve_wants(AccountId id, const Allocation& allocation);
     void level_weights(Instant now, AccountId id, const Safety& safety, Allocation& allocation);
 
     // In leveller_advice.cpp.

@@ -103,7 +103,11 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
 void Leveller::set_watches(AccountId id, Allocation& allocation) {
     for (const Seat seat : seats_) {
         SeatState& seated = allocation.seats[seat];
-        const bool watched = allocation.advice.watching && (seated.watched || seated.used > 0);
+        // Orders that rest on slack use no money.
+        const bool has_orders =
+            seated.used > 0 || (seat < allocation.scenario_seats.size() &&
+                                allocation.scenario_seats[seat].open != Probes{});
+        const bool watched = allocation.advice.watching && (seated.watched || has_orders);
         if (seated.watched == watched) continue;
         seated.watched = watched;
         mark_changed(seat, id, allocation);

@@ -15,6 +15,8 @@ constexpr Duration weigh_interval = 100ms;
 constexpr double misplaced_part_max = 0.15;
 // Covers a small move in the price before a refused order comes again.
 constexpr double wanted_margin = 1.03;
+// If there is weight to spare it gets this much, so that it can then be repriced.
+constexpr double wanted_ample = 1.25;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ void Leveller::note_scenario_use(Seat seat, const Usage& usage, bool is_first,
         allocation.open[probe] += static_cast<double>(usage.open[probe]) - counted.open[probe];
     }
     if (is_first) counted = {.granted = usage.weight_granted};
+    allocation.wants.on_opened(seat, counted.open, usage.open);
     counted.open = usage.open;
     const Weight weight = usage.weight + (counted.granted - usage.weight_granted);
     if (weight < std::exchange(counted.weight, weight)) allocation.weighed_at = {};
@@ -106,16 +109,49 @@ void Leveller::aim_weights(const Allocation& allocation) {
         const double aim = even + per_order * allocation.seats[seat].orders;
         aims_.push_back(even > 0 || aim > sliver_part ? aim : 0);
     }
-    const auto& wants = allocation.wants.all();
-    const auto want = std::ranges::max_element(wants, {}, &Want::weight_wanted);
-    if (want == wants.end()) return;
-    const auto found = std::ranges::lower_bound(seats_, want->seat);
-    if (found == seats_.end() || *found != want->seat) return;
-    double& wanting = aims_[found - seats_.begin()];
-    if (wanting >= want->weight_wanted) return;
-    const double scale = (1 - want->weight_wanted) / (1 - wanting);
+}
+
+// Those that lack least go first, so among rivals the one that was helped last stays ahead. But
+// of rivals for one position, only the one that has the right to close it can use any weight.
+void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
+    const auto is_entitled = [&](Seat seat) {
+        const Session& session = sessions_.all()[seat];
+        return std::ranges::any_of(office_.books.account(id).closings,
+                                   [&](const ClosingStake& each) {
+                                       return each.incarnation == session.incarnation &&
+                                              each.held() > session.resting_in(each.key);
+                                   });
+    };
+    gaps_.clear();
+    for (const Want& want : allocation.wants.all()) {
+        const auto found = std::ranges::lower_bound(seats_, want.seat);
+        if (want.weight_wanted <= 0 || found == seats_.end() || *found != want.seat) continue;
+        const double lacking =
+            want.weight_wanted - part_of(allocation.scenario_seats[want.seat].weight);
+        gaps_.push_back({.urgency = static_cast<int>((lacking - (is_entitled(want.seat) ? 2 : 0)) *
+                                                     whole_weight),
+                         .amount = want.weight_wanted,
+                         .place = static_cast<std::size_t>(found - seats_.begin())});
+    }
+    std::ranges::sort(gaps_);
+    double wanted = 0;
+    std::erase_if(gaps_, [&](const Gap& gap) {
+        const bool fits = wanted + gap.amount <= 1;
+        wanted += fits ? gap.amount : 0;
+        return !fits;
+    });
+    if (gaps_.empty()) return;
+    const double ample = std::min(wanted_ample, 1 / wanted);
+    double aimed = 0;
+    bool suffices = true;
+    for (const Gap& gap : gaps_) {
+        aimed += aims_[gap.place];
+        suffices = suffices && aims_[gap.place] >= gap.amount * ample;
+    }
+    if (suffices) return;
+    const double scale = aimed < 1 ? std::min(1.0, (1 - wanted * ample) / (1 - aimed)) : 0;
     for (double& aim : aims_) aim *= scale;
-    wanting = want->weight_wanted;
+    for (const Gap& gap : gaps_) aims_[gap.place] = gap.amount * ample;
 }
 
 void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
@@ -131,12 +167,15 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
     if (safety.fit.is_sure) allocation.weighed_at = now;
 
     aim_weights(allocation);
+    serve_wants(id, allocation);
     gaps_.clear();
     double lacking = 0;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const Weight weight = allocation.scenario_seats[seats_[place]].weight;
         const double gap = std::floor(aims_[place] * whole_weight) - weight;
-        const bool is_wanting = unmet != wants.end() && unmet->seat == seats_[place];
+        const bool is_wanting = gap > 0 && std::ranges::any_of(wants, [&](const Want& want) {
+                                    return want.seat == seats_[place] && is_unmet(want);
+                                });
         if (gap > 0 && (is_wanting || gap > 0.25 * weight))
             gaps_.push_back({is_wanting, gap, place});
         lacking += std::max(gap, 0.0);
@@ -156,7 +195,14 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
     if (lacking - spare <= (unmet != wants.end() ? 0 : misplaced_part_max * whole_weight)) return;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         ScenarioSeat& counted = allocation.scenario_seats[seats_[place]];
-        const auto keep = static_cast<Weight>(aims_[place] * whole_weight);
+        // Unless another order needs it, those that rest on it keep enough to be repriced.
+        double aim = aims_[place];
+        for (std::size_t probe = 0; probe < probe_count && unmet == wants.end(); ++probe) {
+            const double lent = safety.loan->lent()[model_.probes[probe]];
+            const double leant = counted.open[probe] - allocation.seats[seats_[place]].used;
+            if (lent > 0) aim = std::max(aim, std::min(1.0, wanted_ample * leant / lent));
+        }
+        const auto keep = static_cast<Weight>(aim * whole_weight);
         if (counted.recalling || counted.weight <= keep + keep / 16) continue;
         counted.keep = keep;
         counted.recalling = true;

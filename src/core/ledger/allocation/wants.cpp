@@ -56,6 +56,14 @@ void Wants::on_spent(records::Seat seat, double amount) {
     });
 }
 
+void Wants::on_opened(records::Seat seat, const Probes& before, const Probes& after) {
+    std::erase_if(wants_, [&](const Want& want) {
+        const std::size_t worst = std::ranges::max_element(want.losses) - want.losses.begin();
+        return want.seat == seat && want.weight_wanted > 0 &&
+               after[worst] - before[worst] > 0.9 * want.losses[worst];
+    });
+}
+
 void Wants::expire(Instant now) {
     std::erase_if(wants_, [&](const Want& want) {
         if (now >= want.until) last_expired_ = want;

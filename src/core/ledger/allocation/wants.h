@@ -34,6 +34,8 @@ public:
                     Duration hold);
     // The seat's use has grown by `amount`, which may be the retry.
     void on_spent(records::Seat seat, double amount);
+    // The same for an order that rests on slack, and so shows only in the probes.
+    void on_opened(records::Seat seat, const Probes& before, const Probes& after);
     void expire(Instant now);
 
     // At most one for each seat.

@@ -8,6 +8,10 @@ namespace {
 
 auto key_of(const Lot& lot) { return std::tuple(lot.seat, lot.instrument, lot.side); }
 
+bool is_for(const ClosingKey& key, const Lot& lot) {
+    return key.instrument == lot.instrument && key.side == lot.side;
+}
+
 }  // namespace
 
 // A run that gave the least limit may have meant any lower one, so no deposit can lift it.
@@ -99,7 +103,12 @@ void AccountBook::add_resting(const Lot& added) {
 void AccountBook::end_resting(const Lot& ended) {
     const auto place = std::ranges::lower_bound(resting, key_of(ended), {}, key_of);
     if (place == resting.end() || key_of(*place) != key_of(ended)) return;
-    if (place->quantity <= ended.quantity) {
+    const Quantity left = place->quantity - ended.quantity;
+    for (ClosingStake& each : closings) {
+        if (ended.seat != adopted_seat || each.incarnation != Incarnation{}) continue;
+        if (is_for(each.key, ended)) each.granted = std::clamp<Quantity>(left, 0, each.granted);
+    }
+    if (left <= 0) {
         resting.erase(place);
         return;
     }
@@ -136,8 +145,11 @@ void AccountBook::complete_run(const records::RunCompleted& run, const Reference
 void AccountBook::adopt(Seat seat, Incarnation incarnation) {
     if (seat < stakes.size()) set_stake(seat, {});
     std::erase_if(fills, [&](const FillTotals& each) { return each.seat == seat; });
-    std::erase_if(closings,
-                  [&](const ClosingStake& each) { return each.incarnation == incarnation; });
+    const auto own = std::stable_partition(
+        closings.begin(), closings.end(),
+        [&](const ClosingStake& each) { return each.incarnation != incarnation; });
+    const std::vector<ClosingStake> rights(own, closings.end());
+    closings.erase(own, closings.end());
     const auto listed =
         std::equal_range(resting.begin(), resting.end(), Lot{.seat = seat},
                          [](const Lot& a, const Lot& b) { return a.seat < b.seat; });
@@ -146,6 +158,10 @@ void AccountBook::adopt(Seat seat, Incarnation incarnation) {
     for (Lot& lot : lots) {
         lot.seat = adopted_seat;
         add_resting(lot);
+        for (const ClosingStake& each : rights) {
+            if (each.held() <= 0 || !is_for(each.key, lot)) continue;
+            closing_stake(each.key, {}).granted += std::min(each.held(), lot.quantity);
+        }
     }
 }
 

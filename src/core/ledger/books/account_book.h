@@ -30,12 +30,15 @@ struct FillTotals {
     Total booked;
 };
 
-// What one incarnation has of the right to close a position.
+// What one incarnation has of the right to close a position. That of no incarnation is the most
+// that adopted orders hold.
 struct ClosingStake {
     ClosingKey key;
     Incarnation incarnation{};
     Quantity granted = 0;
     Quantity returned = 0;
+
+    [[nodiscard]] Quantity held() const { return granted - returned; }
 };
 
 struct Holding {

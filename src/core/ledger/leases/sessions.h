@@ -40,6 +40,12 @@ struct Session {
     Extent told;                         // How much of the reference data its updates have carried.
     std::vector<AccountId> changed_budgets;
     std::vector<ClosingGrant> closings;
+    std::map<ClosingKey, Quantity> closings_resting;  // As it last reported them.
+
+    [[nodiscard]] Quantity resting_in(const ClosingKey& key) const {
+        const auto found = closings_resting.find(key);
+        return found == closings_resting.end() ? 0 : found->second;
+    }
 };
 
 class Sessions {

@@ -42,7 +42,7 @@ public:
 
     // These grow until the caller clears them.
     std::vector<AccountTerms> changed_terms;
-    std::vector<AccountCancel> cancels;
+    std::vector<DeficitCancel> cancels;
     bool has_new_stops = false;
     bool has_new_slack = false;  // For the account that was reviewed last.
 
@@ -84,6 +84,7 @@ private:
 
     // In limits_deficit.cpp.
     void watch_deficit(Case& each);
+    [[nodiscard]] std::vector<Closable> closings_that_help(const Case& each) const;
     [[nodiscard]] std::optional<std::uint8_t> full_scenario(const Case& each) const;
 
     Office& office_;

@@ -35,6 +35,23 @@ std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
     return least < 0 || in_deficit ? fullest : std::nullopt;
 }
 
+// Of the holdings that lose where the account is fullest.
+std::vector<Closable> Limits::closings_that_help(const Case& each) const {
+    const std::uint8_t fullest = full_scenario(each).value_or(0);
+    std::vector<Closable> closings;
+    for (const Position& position : each.book.positions()) {
+        const Marks::Slot slot = marks_.underlyings().slot_of(position.instrument);
+        model::CellLosses values{};
+        model::value_by_cell(office_.books.reference().contract(position.instrument),
+                             marks_.price(slot), static_cast<double>(position.quantity), values);
+        const model::Cell cell = marks_.underlyings().cells(slot)[fullest];
+        if (values[cell] > values[model::cell_of({})]) continue;
+        const Side side = position.quantity > 0 ? Side::sell : Side::buy;
+        closings.push_back({{each.id, position.instrument, side}, std::abs(position.quantity)});
+    }
+    return closings;
+}
+
 // Prices alone only stop an account. It takes a run, an operator or a bust to find a deficit.
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
@@ -72,7 +89,8 @@ void Limits::watch_deficit(Case& each) {
     }
     safety.cancelled_at = now;
     cancels.push_back(
-        {.account = each.id, .charge = std::min(money_above(deepened), money_max - Money{1})});
+        {{.account = each.id, .charge = std::min(money_above(deepened), money_max - Money{1})},
+         closings_that_help(each)});
 }
 
 }  // namespace headroom::ledger

@@ -44,6 +44,7 @@ void add_resting(const v1::AccountBook& old, AccountBook& book) {
         if (each.spent.resting == 0) continue;
         const ClosingKey key = upgrade(each.key);
         book.add_resting(lot_of(key.instrument, key.side, each.spent.resting, -1e9));
+        book.closing_stake(key, {}).granted += each.spent.resting;
     }
 }
 

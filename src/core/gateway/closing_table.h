@@ -1,0 +1,88 @@
+// The rights to close that the check may spend, for a few thousand positions at a time.
+//
+// A position has one slot, which it may have to give up to another. The agent takes the quantity
+// out and starts a new generation before it changes anything else there, so a check whose swap
+// succeeds has read the right key, and owns what it took.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "protocol/budget.h"
+
+namespace headroom::gateway {
+
+class ClosingTable {
+public:
+    static constexpr Quantity held_max = UINT32_MAX;
+
+    [[nodiscard]] static std::size_t place_of(const ClosingKey& key) {
+        return (word_of(key) * 0x9e3779b97f4a7c15) >> (64 - place_bits);
+    }
+
+    // For the check.
+    [[nodiscard]] Reason take(const ClosingKey& key, Quantity quantity) {
+        Slot& slot = slots_[place_of(key)];
+        State state = slot.state.load();
+        if (would_open(key, quantity)) return Reason::would_open;
+        if (slot.key.load() != word_of(key) || state.held < quantity) {
+            return Reason::budget_elsewhere;
+        }
+        const State rest{state.generation, state.held - static_cast<std::uint32_t>(quantity)};
+        return slot.state.compare_exchange_strong(state, rest) ? Reason::none
+                                                               : Reason::budget_elsewhere;
+    }
+    [[nodiscard]] bool would_open(const ClosingKey& key, Quantity quantity) const {
+        const Slot& slot = slots_[place_of(key)];
+        const std::uint32_t generation = slot.state.load().generation;
+        return slot.key.load() == word_of(key) && quantity > slot.order_max.load() &&
+               slot.state.load().generation == generation;
+    }
+    // When the ledger said so.
+    [[nodiscard]] Instant told_at(const ClosingKey& key) const {
+        return slots_[place_of(key)].put_at.load();
+    }
+
+    // For the agent. It puts only into a slot that it has emptied.
+    Quantity empty(std::size_t place) {
+        Slot& slot = slots_[place];
+        const State next{slot.state.load().generation + 1, 0};
+        const Quantity held = slot.state.exchange(next).held;
+        slot.order_max.store(any_quantity);
+        return held;
+    }
+    void put(const ClosingKey& key, Quantity held, Quantity order_max = any_quantity,
+             Instant now = {}) {
+        Slot& slot = slots_[place_of(key)];
+        slot.key.store(word_of(key));
+        slot.put_at.store(now);
+        slot.state.store({slot.state.load().generation + 1, static_cast<std::uint32_t>(held)});
+        slot.order_max.store(order_max);
+    }
+    [[nodiscard]] Quantity held(const ClosingKey& key) const {
+        const Slot& slot = slots_[place_of(key)];
+        return slot.key.load() == word_of(key) ? slot.state.load().held : 0;
+    }
+
+private:
+    static constexpr int place_bits = 12;
+
+    struct alignas(8) State {
+        std::uint32_t generation = 0;
+        std::uint32_t held = 0;
+    };
+    struct Slot {
+        std::atomic<State> state{State{}};
+        std::atomic<std::uint64_t> key{0};
+        std::atomic<Quantity> order_max{any_quantity};
+        std::atomic<Instant> put_at{};
+    };
+
+    static std::uint64_t word_of(const ClosingKey& key) {
+        return std::uint64_t{raw(key.account)} << 32 | raw(key.instrument) << 1 | raw(key.side);
+    }
+
+    std::vector<Slot> slots_ = std::vector<Slot>(std::size_t{1} << place_bits);
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,174 @@
+// Orders that are marked `closes` never open a position, and otherwise pass like any other.
+#include "scenario.h"
+#include "venue/script.h"
+
+namespace headroom::sim {
+namespace {
+
+// The investor holds 1,000 shares, and has the margin for several times as many.
+class ReduceOnly : public Scenario {
+protected:
+    const Ticket& rest(std::uint32_t gateway, Quantity quantity) {
+        const Ticket& ticket = ask(gateway, closing(investor, quantity), 100ms);
+        EXPECT_TRUE(ticket.approved());
+        world().run_for(20ms);
+        return ticket;
+    }
+    void sell(std::uint32_t gateway, Quantity quantity) {
+        EXPECT_EQ(reason(gateway, filling(sale(investor, quantity)), 100ms), Reason::none);
+    }
+};
+
+TEST_F(ReduceOnly, IsBlockedBeyondThePositionAndPassesWithinIt) {
+    start();
+    const Duration began = world().now();
+    EXPECT_EQ(reason(0, closing(investor, 1001), 1s), Reason::would_open);
+    EXPECT_EQ(reason(0, closing(investor, 600), 1s), Reason::none);
+    EXPECT_EQ(reason(1, closing(investor, 401), 1s), Reason::would_open);
+    EXPECT_EQ(reason(1, closing(investor, 400), 1s), Reason::none);
+    EXPECT_EQ(reason(2, closing(roomy, 1), 1s), Reason::would_open);
+    Order purchase = order(investor, 1);
+    purchase.closes = true;
+    EXPECT_EQ(reason(2, purchase, 1s), Reason::would_open);
+    EXPECT_LT(world().now() - began, 100ms);
+}
+
+TEST_F(ReduceOnly, WithNoPatienceItsRetryPasses) {
+    start();
+    const Answer first = ask(0, closing(investor, 1000)).answer.value_or(Answer{});
+    ASSERT_EQ(first.reason, Reason::budget_elsewhere);
+    world().run_for(first.retry_after_us * 1us);
+    EXPECT_EQ(reason(0, closing(investor, 1000)), Reason::none);
+}
+
+TEST_F(ReduceOnly, ARightThatAnotherGatewayLeavesUnspentBlocksNothing) {
+    start();
+    ASSERT_EQ(reason(0, closing(investor, 1000)), Reason::budget_elsewhere);
+    world().run_for(20ms);
+    EXPECT_EQ(reason(1, closing(investor, 1000), 500ms), Reason::none);
+}
+
+TEST_F(ReduceOnly, ClosesAPurchaseAsSoonAsItHasFilled) {
+    start();
+    for (int round = 0; round < 10; ++round) {
+        cluster().tool().control(
+            0, {.action = venue::ExchangeAction::stall_fills, .stall = round * 10ms});
+        for (const Order& each : {order(roomy, 10), closing(roomy, 10)}) {
+            const Ticket& ticket = ask(0, filling(each), 500ms);
+            ASSERT_TRUE(ticket.approved()) << round;
+            ASSERT_TRUE(world().run_until([&] { return ticket.last_report.has_value(); }, 1s));
+        }
+    }
+}
+
+TEST_F(ReduceOnly, AWholePortfolioClosesInAFewRoundTrips) {
+    std::vector<Position> positions;
+    while (positions.size() < 200) {
+        const Instrument stock{fmt::format("S{}", positions.size()), "metals",
+                               blueprint.firm.contract(alfa)};
+        positions.push_back({blueprint.firm.add(stock).value(), 0, 100});
+    }
+    blueprint.settings.ring_records = 1 << 14;
+    const AccountId wide = add_account(blueprint.firm, 1e6, positions);
+    start();
+    std::vector<const Ticket*> tickets;
+    for (const Position& each : positions) {
+        for (int half = 0; half < 2; ++half) {
+            tickets.push_back(
+                &cluster().gateway(0).send(closing(wide, 50, each.instrument), 100ms));
+        }
+    }
+    EXPECT_EQ(reason(0, order(wide, 1)), Reason::none);
+    world().run_for(200ms);
+    EXPECT_EQ(std::ranges::count_if(tickets, &Ticket::approved), 400);
+}
+
+TEST_F(ReduceOnly, SixtyGatewaysCloseAPositionOnce) {
+    blueprint.settings.topology.gateways = 60;
+    const AccountId broke = add_account(blueprint.firm, -20'000, {{alfa, 0, 1000}});
+    start();
+    EXPECT_EQ(approved_of_rivals(closing(investor, 100), 500ms), 1000);
+    EXPECT_EQ(approved_of_rivals(closing(broke, 1000), 500ms), 1000);
+}
+
+TEST_F(ReduceOnly, IsCancelledOnceOtherFillsLeaveTooLittle) {
+    start();
+    const Ticket& older = rest(0, 300);
+    const Ticket& newer = rest(1, 500);
+    const Ticket& ordinary = ask(1, sale(investor, 900), 100ms);
+    sell(2, 200);
+    world().run_for(1s);
+    EXPECT_EQ(open_orders(), 3U);
+    sell(2, 1);
+    world().run_for(20ms);
+    EXPECT_EQ(newer.last_report, ReportKind::cancelled);
+    EXPECT_EQ(older.last_report, std::nullopt);
+    sell(0, 1000);
+    world().run_for(20ms);
+    EXPECT_EQ(older.last_report, ReportKind::cancelled);
+    EXPECT_EQ(ordinary.last_report, std::nullopt);
+}
+
+TEST_F(ReduceOnly, ItsOwnFillsCancelNothingThoughItsGatewayHasNotReportedThem) {
+    start();
+    Order halved = closing(investor, 600);
+    halved.venue_data = venue::pack({venue::Fate::fill_in_parts, 400'000, 600});
+    ASSERT_EQ(reason(0, halved, 100ms), Reason::none);
+    const Ticket& other = rest(1, 400);
+    cluster().apply(Fault::cut, gateway_node(0));
+    world().run_for(500ms);
+    EXPECT_EQ(position(investor), 400);
+    cluster().apply(Fault::heal, gateway_node(0));
+    world().run_for(1s);
+    EXPECT_EQ(other.last_report, std::nullopt);
+}
+
+TEST_F(ReduceOnly, StaysSoAfterItsGatewayAndItsLeaderHaveDied) {
+    start();
+    rest(0, 700);
+    ASSERT_EQ(reason(0, sale(investor, 2000), 100ms), Reason::none);
+    world().run_for(20ms);
+    const std::array lost{gateway_node(0), cluster().leader(0)};
+    for (const NodeId node : lost) cluster().apply(Fault::wipe, node);
+    world().run_for(3s);
+    EXPECT_EQ(reason(1, closing(investor, 301), 100ms), Reason::would_open);
+    EXPECT_EQ(reason(1, filling(closing(investor, 300)), 100ms), Reason::none);
+    world().run_for(1s);
+    EXPECT_EQ(open_orders(), 2U);
+    sell(1, 1);
+    world().run_for(20ms);
+    EXPECT_EQ(open_orders(), 1U);
+    for (const NodeId node : lost) cluster().apply(Fault::start, node);
+}
+
+TEST_F(ReduceOnly, OneThatIsStillOnItsWayIsCancelledWhenItArrives) {
+    start();
+    const NodeId exchange{Role::exchange, blueprint.settings.topology.exchange_of(alfa)};
+    world().cut(gateway_node(0), exchange);
+    cluster().record(Fault::cut, gateway_node(0));
+    const Ticket& delayed = rest(0, 1000);
+    sell(1, 500);
+    world().run_for(30ms);
+    cluster().apply(Fault::heal, gateway_node(0));
+    world().run_for(300ms);
+    EXPECT_EQ(delayed.last_report, ReportKind::cancelled);
+}
+
+TEST_F(ReduceOnly, AnAmendMayShrinkItButNotGrowIt) {
+    start();
+    Order amend = closing(investor, 601);
+    amend.replaces = {rest(0, 600).answer.value_or(Answer{}).token, 600};
+    EXPECT_EQ(reason(0, amend), Reason::invalid_order);
+    amend.quantity = 100;
+    const Ticket& smaller = ask(0, amend);
+    world().run_for(20ms);
+    EXPECT_EQ(reason(1, filling(closing(investor, 900)), 100ms), Reason::none);
+    world().run_for(100ms);
+    EXPECT_EQ(smaller.last_report, ReportKind::amended);
+    sell(1, 1);
+    world().run_for(20ms);
+    EXPECT_EQ(smaller.last_report, ReportKind::cancelled);
+}
+
+}  // namespace
+}  // namespace headroom::sim
