@@ -20,6 +20,7 @@ struct TableAllocator {
     template <class Other>
     TableAllocator(const TableAllocator<Other>& /*other*/) {}
 
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): a table may hold pointers.
     T* allocate(std::size_t count) { return static_cast<T*>(allocate_table(count * sizeof(T))); }
     void deallocate(T* table, std::size_t /*count*/) { std::free(table); }
     friend bool operator==(const TableAllocator&, const TableAllocator&) = default;

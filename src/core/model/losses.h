@@ -76,7 +76,9 @@ auto most_of(Value value) {
 template <class Step>
 void for_scenarios(Step step) {
     vectorised([&] {
+#ifndef __clang__
 #pragma GCC ivdep
+#endif
         for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) step(scenario);
     });
 }

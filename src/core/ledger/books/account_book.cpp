@@ -7,6 +7,13 @@ namespace headroom::ledger {
 namespace {
 
 auto key_of(const Lot& lot) { return std::tuple(lot.seat, lot.instrument, lot.side); }
+auto pair_of(const FillTotals& totals) { return std::pair{totals.seat, totals.exchange}; }
+
+auto place_in(auto& fills, Seat seat, std::uint32_t exchange) {
+    return std::partition_point(fills.begin(), fills.end(), [&](const FillTotals& each) {
+        return pair_of(each) < std::pair{seat, exchange};
+    });
+}
 
 bool is_for(const ClosingKey& key, const Lot& lot) {
     return key.instrument == lot.instrument && key.side == lot.side;
@@ -37,15 +44,14 @@ void AccountBook::set_stake(Seat seat, const Stake& stake) {
 }
 
 Total AccountBook::fills_reported(Seat seat, std::uint32_t exchange) const {
-    const auto own = std::ranges::equal_range(fills, seat, {}, &FillTotals::seat);
-    const auto found = std::ranges::find(own, exchange, &FillTotals::exchange);
-    return found != own.end() ? found->reported : Total{};
+    const auto place = place_in(fills, seat, exchange);
+    return place != fills.end() && pair_of(*place) == std::pair{seat, exchange} ? place->reported
+                                                                                : Total{};
 }
 
 void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked) {
-    const auto key = [](const FillTotals& each) { return std::pair{each.seat, each.exchange}; };
-    auto place = std::ranges::lower_bound(fills, std::pair{seat, exchange}, {}, key);
-    if (place == fills.end() || key(*place) != std::pair{seat, exchange}) {
+    auto place = place_in(fills, seat, exchange);
+    if (place == fills.end() || pair_of(*place) != std::pair{seat, exchange}) {
         place = fills.insert(place, {seat, exchange});
     }
     place->reported += reported;
@@ -53,8 +59,9 @@ void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, M
 
     Stake stake = stake_of(seat);
     stake.in_transit = stake.counted_twice = {};
-    for (const FillTotals& each : std::ranges::equal_range(fills, seat, {}, &FillTotals::seat)) {
-        const Money ahead = std::clamp(each.reported - each.booked, Money{} - cash_max, cash_max);
+    for (place = place_in(fills, seat, 0); place != fills.end() && place->seat == seat; ++place) {
+        const Money ahead =
+            std::clamp(place->reported - place->booked, Money{} - cash_max, cash_max);
         Money& sum = ahead > Money{} ? stake.in_transit : stake.counted_twice;
         sum = std::min(sum + Money{std::abs(ahead.micros)}, cash_max);
     }
