@@ -50,9 +50,12 @@ public:
         quiet_[slot] = anywhere;
     }
 
+    [[nodiscard]] bool is_quiet(std::uint32_t slot, float price) const {
+        return quiet_[slot].holds(price);
+    }
+
     // Adds the orders whose ranges don't hold the price. The caller then sets new ones.
     void ring(std::uint32_t slot, float price, std::vector<Place>& rung) {
-        if (quiet_[slot].holds(price)) return;
         Range quiet = anywhere;
         for (const Alarm& alarm : lists_[slot].alarms) {
             if (alarm.range.holds(price)) {

@@ -5,8 +5,12 @@ namespace {
 
 // An order that is marked again gets this part of its scan range on top, so that a slide doesn't
 // ring its alarm at every tick. An account with room to spare can afford more.
-constexpr double spare_if_counted = 0.03;
-constexpr double spare_if_roomy = 0.12;
+constexpr double spare_if_counted = 0.04;
+constexpr double spare_if_roomy = 0.15;
+// With so many such orders open here, an account's next has that from the start.
+constexpr int busy_orders = 30;
+
+double spare_for(const Purse& purse) { return purse.counts() ? spare_if_counted : spare_if_roomy; }
 
 }  // namespace
 
@@ -81,7 +85,11 @@ void Claims::open(Place place, const Claim& claim) {
     order.lots = static_cast<std::int32_t>(claim.lots);
     order.slot = prices_.underlyings().slot_of(order.instrument);
     if (order.slot >= alarms_.size()) alarms_.resize(prices_.underlyings().snapshot().size());
-    order.alarm = alarms_.add(order.slot, place, mark(order, claim.unit_charge, 0));
+    const Purse& purse = purses_[order.account];
+    const bool is_busy =
+        purse.charges > WideMicros{claim.unit_charge.micros} * claim.lots * busy_orders;
+    order.alarm = alarms_.add(order.slot, place,
+                              mark(order, claim.unit_charge, is_busy ? spare_for(purse) : 0));
     hold(order, 1);
 
     order.older = std::exchange(purses_.touch(order.account).newest, place);
@@ -134,11 +142,19 @@ void Claims::on_prices(std::span<const InstrumentId> moved) {
     for (const InstrumentId underlying : moved) {
         if (!underlyings.is_underlying(underlying)) continue;
         const std::uint32_t slot = underlyings.slot_of(underlying);
-        if (slot < alarms_.size()) alarms_.ring(slot, underlyings.snapshot()[slot], rung_);
+        if (slot >= alarms_.size() || alarms_.is_quiet(slot, underlyings.snapshot()[slot]))
+            continue;
+        ringing_.push_back(slot);
+        alarms_.prefetch_list(slot);
     }
+    for (const std::uint32_t slot : ringing_) alarms_.prefetch_alarm(slot, 0);
+    for (const std::uint32_t slot : ringing_)
+        alarms_.ring(slot, underlyings.snapshot()[slot], rung_);
+    ringing_.clear();
     for (const Place place : rung_) prefetch_to_write(&orders_[place]);
     for (const Place place : rung_) purses_.prefetch(orders_[place].account);
     for (const Place place : rung_) {
+        prices_.prefetch(orders_[place].instrument);
         if (purses_[orders_[place].account].counts()) {
             losses_of(orders_[place], -1, rung_losses_.emplace_back());
         }
@@ -149,7 +165,7 @@ void Claims::on_prices(std::span<const InstrumentId> moved) {
         const OpenOrder before = order;
         const bool counts = purses_[order.account].counts();
         alarms_.set(order.slot, order.alarm,
-                    mark(order, least_of(order), counts ? spare_if_counted : spare_if_roomy));
+                    mark(order, least_of(order), spare_for(purses_[order.account])));
         replace(before, counts ? *lost++ : model::CellLosses{}, order);
     }
     rung_.clear();
@@ -162,7 +178,7 @@ void Claims::prefetch_to_open(AccountId account, InstrumentId instrument) const 
     alarms_.prefetch_list(prices_.underlyings().slot_of(instrument));
     const Purse& purse = purses_[account];
     if (purse.newest != SerialMap::none) prefetch_to_write(&orders_[purse.newest]);
-    if (purse.counts()) prefetch_to_read(purse.tally.get());
+    if (purse.counts()) purse.tally->prefetch();
 }
 
 void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
@@ -174,7 +190,7 @@ void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
         return;
     }
     alarms_.prefetch_alarm(order.slot, order.alarm);
-    if (purses_[order.account].counts()) prefetch_to_read(purses_[order.account].tally.get());
+    if (purses_[order.account].counts()) purses_[order.account].tally->prefetch();
 }
 
 }  // namespace headroom::gateway

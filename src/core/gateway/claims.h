@@ -61,6 +61,7 @@ private:
     // Of options that accounts which count by scenario have traded, by instrument and side. All of
     // an option's open orders rest on its present quote, and are marked again together.
     boost::unordered_flat_map<std::uint32_t, model::Reliefs> reliefs_;
+    std::vector<std::uint32_t> ringing_;
     std::vector<Place> rung_;
     std::vector<model::CellLosses> rung_losses_;
 };

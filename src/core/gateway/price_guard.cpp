@@ -32,14 +32,24 @@ void PriceGuard::on_prices(std::span<const Price> prices, std::span<const Instru
                            FeedPlace place) {
     if (changed.empty()) return;
     moved_at_ = place;
+    for (const InstrumentId id : changed) {
+        if (raw(id) < quotes_.size()) prefetch_to_read(&quotes_[raw(id)]);
+    }
     underlyings_.move(prices, changed);
     for (const InstrumentId underlying : changed) {
         if (!underlyings_.is_underlying(underlying)) continue;
         board_.values.set_price(underlying, prices[raw(underlying)]);
-        if (quotes_[raw(underlying)].follow(contract(underlying), prices[raw(underlying)])) {
-            publish_quote(underlying);
-        }
+        if (quoted(underlying).band.holds(model::PriceRange::rounded(prices[raw(underlying)])))
+            continue;
+        left_band_.push_back(underlying);
+        prefetch_to_read(&contract(underlying));
+        prefetch_to_write(&board_.instruments[raw(underlying)]);
     }
+    for (const InstrumentId underlying : left_band_) {
+        requote(underlying);
+        publish_quote(underlying);
+    }
+    left_band_.clear();
 }
 
 float PriceGuard::unguarded(Instant now, Shard& shard) {

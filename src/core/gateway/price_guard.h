@@ -73,6 +73,7 @@ private:
     model::Underlyings underlyings_;
     FeedPlace moved_at_;  // The place of the last change of a price.
     std::vector<Shard> shards_;
+    std::vector<InstrumentId> left_band_;
 };
 
 }  // namespace headroom::gateway

@@ -224,7 +224,12 @@ void Purses::settle(AccountId account, Purse& purse) {
 }
 
 void Purses::settle() {
-    for (const AccountId account : touched_) prefetch_to_read(&purses_[raw(account)].granted);
+    for (const AccountId account : touched_) {
+        const Purse& purse = purses_[raw(account)];
+        prefetch_to_read(&purse.granted);
+        prefetch_to_read(purse.tally.get());
+        prefetch_to_read(&board_.scenario_lines[raw(account)]);
+    }
     for (const AccountId account : touched_) {
         Purse& purse = purses_[raw(account)];
         purse.touched = false;

@@ -17,6 +17,11 @@ public:
     [[nodiscard]] bool counts() const { return counts_; }
     void set_counting(bool counts);
     void add(const model::CellLosses& losses, const model::CellMap& cells);
+    void prefetch() const {
+        for (std::size_t offset = 0; offset < sizeof(Tally); offset += 2 * cache_line_bytes) {
+            prefetch_to_read(reinterpret_cast<const char*>(this) + offset);
+        }
+    }
     // Clears what rounding has left of orders that have all ended.
     void clear();
 

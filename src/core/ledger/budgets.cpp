@@ -27,7 +27,7 @@ void Budgets::on_standing_changed(Instant now) {
         market_.set_opening(static_cast<InstrumentId>(id), instruments[id].contract.opening_price);
     }
     marks_.extend(books.reference(), market_.prices());
-    looks_.resize(books.size());
+    lookout_.resize(books.size());
     while (states_.size() < books.size()) {
         const AccountId id = books.account_at(states_.size());
         Allocation& added = states_.emplace_back().allocation;
@@ -78,7 +78,7 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         leveller_.on_usage(now, seat, usage, is_first, state.allocation);
         limits_.on_usage(usage, state.safety);
         if (books.account(usage.account).claimed > claimed)
-            looks_[books.place_of(usage.account)] = {};
+            lookout_.make_due(books.place_of(usage.account));
         if (!is_first) touch(now, usage.account);
     }
     for (const Shortage& shortage : report.shortages) {
@@ -102,10 +102,8 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
     Safety& safety = edit(event.account).safety;
     limits_.on_booked(now, event, safety);
     if (event.kind == DropKind::fill) closings_.on_position_changed(event.account);
-    Look& look = looks_[office_.books.place_of(event.account)];
     const double charge = to_double(event.token.unit_charge) * event.quantity;
-    look.fills_left -= static_cast<float>(2 * charge);
-    if (look.fills_left < 0) look = {};
+    lookout_.on_fill(office_.books.place_of(event.account), safety.room.gauge(), 2 * charge);
     const bool is_reported = office_.books.seat_of(event.token.incarnation).has_value();
     if (!is_reported && (safety.terms.stop != Reason::none || event.kind == DropKind::fill)) {
         touch(now, event.account);
@@ -138,9 +136,8 @@ void Budgets::review(Instant now, AccountId id) {
 void Budgets::finish_review(Instant now, AccountId id) {
     Safety& safety = edit(id).safety;
     const Limits::Leeway leeway = limits_.set_reach(now, id, edit(id));
-    looks_[office_.books.place_of(id)] = {
-        Limits::is_waiting(now, safety) ? -1 : Marks::class_for(leeway.stretch),
-        static_cast<float>(leeway.fills)};
+    lookout_.on_reviewed(office_.books.place_of(id), safety.room.gauge(), leeway);
+    if (Limits::is_waiting(now, safety)) lookout_.make_due(office_.books.place_of(id));
     office_.append_if_large(now);
 }
 
@@ -157,10 +154,8 @@ void Budgets::level(Instant now, AccountId id) {
 void Budgets::follow_prices(Instant now) {
     if (now < look_due_) return;
     look_due_ = now + look_interval;
-    const int due_class = marks_.take_due_class();
     std::size_t stopped = 0;
-    for (std::size_t place = 0; place < looks_.size(); ++place) {
-        if (looks_[place].after_class > due_class) continue;
+    for (const std::uint32_t place : lookout_.look(marks_, blind_spots_.stretch_max())) {
         const AccountId id = office_.books.account_at(place);
         const auto& [safety, allocation] = states_[place];
         const Fit before = safety.fit;
@@ -169,20 +164,21 @@ void Budgets::follow_prices(Instant now) {
         const Fit& fit = safety.fit;
         stopped += before.is_open && !fit.is_open ? 1 : 0;
         const bool holds_too_much = fit.claimed > fit.ceiling + fit.cushion / 2;
-        const bool may_grant = fit.is_sure && (!before.is_sure || fit.is_open != before.is_open ||
-                                               !allocation.wants.all().empty());
-        if ((holds_too_much && allocation.free > 0) || may_grant || allocation.advice.watching) {
+        const bool may_grant = fit.is_sure && (!before.is_sure || fit.is_open != before.is_open);
+        const bool has_gained = fit.capacity > before.capacity + fit.cushion;
+        const bool is_wanted = allocation.advice.watching || !allocation.wants.all().empty();
+        if ((holds_too_much && allocation.free > 0) || may_grant || (has_gained && is_wanted)) {
             touch(now, id);
         }
     }
-    if (stopped * stormy_one_in > looks_.size()) stormy_until_ = now + 1s;
+    if (stopped * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
     guarded_ = marks_.place();
 }
 
 bool Budgets::work(Instant now, bool exchanges_heard) {
     leveller_.begin_round(now);
     limits_.begin_round();
-    if (blind_spots_.on_tick(now, exchanges_heard)) std::ranges::fill(looks_, Look{});
+    if (blind_spots_.on_tick(now, exchanges_heard)) lookout_.make_all_due();
     follow_prices(now);
     closings_.trim(now);
     while (const auto id = leveller_.take_due(now)) touch(now, *id);

@@ -5,7 +5,7 @@
 
 #include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
-#include "ledger/limits/limits.h"
+#include "ledger/limits/lookout.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
@@ -46,12 +46,6 @@ public:
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
 
 private:
-    // When an account needs its next look at prices.
-    struct Look {
-        int after_class = -1;  // Of Marks, or at once.
-        float fills_left = 0;
-    };
-
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
     void review(Instant now, AccountId id);
     void finish_review(Instant now, AccountId id);
@@ -71,7 +65,7 @@ private:
     Leveller leveller_;
     Closings closings_;
     std::deque<AccountState> states_;
-    std::vector<Look> looks_;  // By place, as states_.
+    Lookout lookout_;
     Instant look_due_;
     FeedPlace guarded_;
     Instant stormy_until_;

@@ -30,13 +30,17 @@ inline constexpr double stretch_between_looks_max = 0.5;
 inline constexpr double growth_between_looks = 1.3;
 // An account that is stopped anyway can wait for this much.
 inline constexpr double stretch_between_looks_stopped = 0.07;
-// This part of what an account can lose before its next look is set aside for its fills.
-inline constexpr double leeway_for_fills = 0.2;
+// These parts of what an account can lose before its next review are set aside for its fills and
+// for the drift that looks find. The rest is for what prices do between two looks.
+inline constexpr double leeway_for_fills = 0.15;
+inline constexpr double leeway_for_drift = 0.5;
 
 // A room is valued again once its bound may be off by this part of the spare, but unless a stop
-// depends on it, no sooner than this for each holding, and at the latest after `valuation_age_max`.
+// depends on it, after a rest that grows with its holdings, and at the latest after
+// `valuation_age_max`.
 inline constexpr double doubt_part_max = 0.125;
-inline constexpr Duration valuation_rest_per_holding = 1us;
+inline constexpr Duration valuation_rest = 20ms;
+inline constexpr Duration valuation_rest_per_holding = 20us;
 inline constexpr Duration valuation_age_max = 1s;
 
 // What is kept back from leasing, so that a recall is through before prices force a stop: so many
@@ -66,8 +70,8 @@ inline constexpr Duration slack_after_refusal = 5s;
 // This part of the slack is kept back, so that small changes need no new loan. It grows fourfold
 // each time that one forces a new loan within `slack_rest`, and shrinks after `slack_calm`.
 inline constexpr double slack_kept_min = 0.01;
-inline constexpr double slack_kept_max = 0.16;
-inline constexpr Duration slack_rest = 100ms;
+inline constexpr double slack_kept_max = 0.3;
+inline constexpr Duration slack_rest = 250ms;
 inline constexpr Duration slack_calm = 1s;
 
 // A fill is counted twice until its gateway reports it. For so many round trips that stops nothing.

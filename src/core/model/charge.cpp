@@ -82,7 +82,16 @@ double quote_band(const Contract& contract) {
     return std::clamp((0.028 * contract.scan_range - prices::conflation) / 2, 0.0002, 0.0015);
 }
 
+static Quote linear_quote(const Contract& contract, Price underlying_price) {
+    const double price = to_double(underlying_price);
+    const double reach = std::abs(price) * (quote_band(contract) + prices::conflation) * 1.002;
+    const float loss = float_above(std::max(scan_size(contract, std::abs(price) + reach),
+                                            least_loss(contract, underlying_price)));
+    return {.buy = {float_below(price - reach), loss}, .sell = {float_above(price + reach), loss}};
+}
+
 Quote quote_for(const Contract& contract, Price underlying_price) {
+    if (!contract.is_option()) return linear_quote(contract, underlying_price);
     const Pricer unshocked(contract, underlying_price);
     const Band band = band_around(contract, underlying_price, unshocked);
     const auto loss_of = [&](SideRisk risk) {

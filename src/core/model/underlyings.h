@@ -38,6 +38,14 @@ public:
 
     void prefetch(InstrumentId id) const { prefetch_to_read(&slots_[raw(id)]); }
 
+    void prefetch_slot(Slot slot) const {
+        for (std::size_t scenario = 0; scenario < scenarios_max; scenario += cache_line_bytes) {
+            prefetch_to_read(&cells_[slot][scenario]);
+        }
+        prefetch_to_read(&floors_[slot]);
+        prefetch_to_read(&stalenesses_[slot]);
+    }
+
     // It never moves.
     [[nodiscard]] const CellMap& cells(Slot slot) const { return cells_[slot]; }
 

@@ -9,7 +9,7 @@ namespace {
 // With few gateways each gets a part for the sake of an order that strays there. With many, such a
 // sliver would fit nothing.
 constexpr double even_part = 0.2;
-constexpr double sliver_part = 1.0 / 128;
+constexpr double sliver_part = 1.0 / 40;
 // Weights are looked at this often, and moved unasked only if so much is in the wrong place.
 constexpr Duration weigh_interval = 100ms;
 constexpr double misplaced_part_max = 0.15;

@@ -103,7 +103,7 @@ bool Limits::is_worth_valuing(const Case& each) const {
                                 : each.left_where_lent(safety.capacities.now) < 0;
     if (would_stop) return true;
     const Duration age = each.now - safety.valued_at;
-    if (age < valuation_rest_per_holding * room.holdings()) return false;
+    if (age < valuation_rest + valuation_rest_per_holding * room.holdings()) return false;
     return age > valuation_age_max || (left < 0 && room.has_new_fills()) ||
            room.doubt() > doubt_part_max * std::abs(each.spare());
 }
@@ -245,27 +245,39 @@ Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state)
     const double left = !trades   ? 0
                         : is_open ? each.left(safety.capacities.now)
                                   : each.left_where_lent(safety.capacities.now);
-    const double gross =
-        growth_between_looks * (safety.room.gross() + blind_spots_.of(book, state.allocation).held);
+    const BlindSpots::Unseen unseen = blind_spots_.of(book, state.allocation);
+    const double gross = growth_between_looks * (safety.room.gross() + unseen.held);
     const double at_stake = gross + each.claimed + (is_open ? 0 : lent) + 1e-9;
     const double reach = std::max(0.0, left - safety.room.let_pass()) / at_stake;
 
     float& told = safety.terms.reach;
-    const float fitting =
-        std::exp2(std::floor(std::log2(std::min<float>(reach / reach_spare, reach_max))));
+    const float fitting = std::exp2(
+        std::floor(std::log2(std::min<float>(reach / (reach_spare * reach_spare), reach_max))));
     const float next = fitting >= reach_min ? fitting : 0;
     const bool may_grow =
         next > told && (now - safety.reach_set_at > reach_rest || safety.terms_changed);
-    if (trades && (may_grow || told * std::sqrt(reach_spare) > reach)) {
+    if (trades && (may_grow || told * reach_spare > reach)) {
         safety.terms_changed = std::exchange(told, next) != next || safety.terms_changed;
         safety.reach_set_at = now;
     }
     if (std::exchange(safety.terms_changed, false)) {
         changed_terms.push_back({.account = id, .terms = safety.terms});
     }
-    if (!trades) return {stretch_between_looks_stopped, 0};
+    const double drift = safety.room.drift();
+    Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
+    if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left(safety.capacities.sure));
+    if (!trades) return leeway;
     const double unlooked = std::max(0.0, reach - told) * at_stake;
-    return {(1 - leeway_for_fills) * unlooked / (gross + 1e-9), leeway_for_fills * unlooked};
+    leeway.stretch = (1 - leeway_for_fills - leeway_for_drift) * unlooked / (gross + 1e-9);
+    leeway.drift_max = drift + unseen.rise + leeway_for_drift * unlooked;
+    // A gain shrinks the account's own deficit, and with it what can't deepen that.
+    if (each.own_deficit() > 0) {
+        leeway.drift_min =
+            std::max(leeway.drift_min, drift - safety.room.doubt() - leeway_for_drift * unlooked);
+    }
+    leeway.unseen = unseen.held;
+    leeway.fills = leeway_for_fills * unlooked;
+    return leeway;
 }
 
 }  // namespace headroom::ledger

@@ -48,12 +48,12 @@ public:
                                         double lagging) const;
 
 private:
-    Slack lent_;
-    Slack recent_;  // The most that a connected gateway may hold.
-    Slack first_;   // The oldest unconfirmed loan. Later ones are no larger.
     std::uint64_t first_version_ = 0;
     std::uint64_t last_version_ = 0;
     std::uint64_t settled_version_ = 0;
+    Slack lent_;
+    Slack recent_;  // The most that a connected gateway may hold.
+    Slack first_;   // The oldest unconfirmed loan. Later ones are no larger.
 };
 
 }  // namespace headroom::ledger

@@ -39,6 +39,12 @@ bool BlindSpots::on_tick(Instant now, bool exchanges_heard) {
     return grew;
 }
 
+double BlindSpots::stretch_max() const {
+    double most = exchanges_.stretch;
+    for (const Spot& spot : gateways_) most = std::max(most, spot.stretch);
+    return most;
+}
+
 BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& allocation) const {
     Unseen unseen;
     const auto add = [&](const Spot& spot, double held) {

@@ -27,6 +27,8 @@ public:
     };
     [[nodiscard]] Unseen of(const AccountBook& book, const Allocation& allocation) const;
 
+    [[nodiscard]] double stretch_max() const;
+
 private:
     using Snapshot = std::shared_ptr<const model::Underlyings::Snapshot>;
 

@@ -6,8 +6,7 @@ namespace headroom::ledger {
 namespace {
 
 constexpr model::Cell still = model::cell_of({});
-// More than a sum of floats can be off by, as a part of its terms' sizes.
-constexpr double float_rounding = 1e-3;
+constexpr std::ptrdiff_t holdings_ahead = 6;
 
 // About how much the value changes when the underlying moves by all of its price.
 double at_risk_of(const model::CellLosses& values, const Contract& contract) {
@@ -25,7 +24,8 @@ double worth_of(const Contract& contract, double lots, const Marks& marks) {
 }  // namespace
 
 // A stock or a future is linear at every price. An option never moves faster than its units do.
-void Room::watch(const Contract& contract, double lots, bool margin_counts, const Marks& marks) {
+void Room::watch(Slopes& slopes, const Contract& contract, double lots, bool margin_counts,
+                 const Marks& marks) {
     const model::Underlyings& underlyings = marks.underlyings();
     const Marks::Slot slot = underlyings.slot_of(contract.underlying);
     const double units = std::abs(lots) * contract.multiplier;
@@ -33,9 +33,8 @@ void Room::watch(const Contract& contract, double lots, bool margin_counts, cons
     double with = contract.is_option() ? 0 : units * (contract.scan_range - 1);
     if (margin_counts) with = contract.is_option() ? against : units * contract.scan_range;
     const bool gains_on_rise = (lots > 0) != (contract.kind == InstrumentKind::put);
-    watched_.push_back({slot, underlyings.snapshot()[slot],
-                        gains_on_rise ? against : float_above(with),
-                        gains_on_rise ? float_above(with) : against});
+    slopes.add(slot, underlyings.snapshot()[slot], gains_on_rise ? against : float_above(with),
+               gains_on_rise ? float_above(with) : against);
     gross_ += against * underlyings.stride(slot);
 }
 
@@ -49,7 +48,7 @@ void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Mark
     for (double& loss : losses) loss = -loss;
     losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
-    watch(contract, lots, is_capped_, marks);
+    watch(rest_, contract, lots, is_capped_, marks);
 }
 
 // Only the lots' prices in all are kept, with the least and the most eager. An order's loss is
@@ -73,7 +72,22 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     }
     losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
-    watch(contract, sign * lots, true, marks);
+    watch(rest_, contract, sign * lots, true, marks);
+}
+
+// Each holding reads seven cache lines from four tables, and few of them are in the cache.
+static void prefetch_after(const Holding& holding, const Basis& basis, const Marks& marks) {
+    const Holding* end = basis.book.holdings.data() + basis.book.holdings.size();
+    const model::Underlyings& underlyings = marks.underlyings();
+    const bool is_first = &holding == basis.book.holdings.data();
+    for (std::ptrdiff_t ahead = is_first ? 0 : holdings_ahead; ahead <= holdings_ahead; ++ahead) {
+        if (ahead >= end - &holding) return;
+        const InstrumentId id = (&holding)[ahead].instrument;
+        const Contract& contract = basis.reference.contract(id);
+        prefetch_to_read(&contract);
+        prefetch_to_read(&contract.volatility);
+        underlyings.prefetch_slot(underlyings.slot_of(id));
+    }
 }
 
 Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
@@ -83,13 +97,14 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
     Moved moved;
     std::size_t option = 0;
     for (const Holding& holding : book.holdings) {
+        prefetch_after(holding, basis, marks);
         const auto lots = static_cast<double>(basis.pending ? holding.in_snapshot : holding.in_run);
         if (lots == 0) continue;
         const Contract& contract = basis.reference.contract(holding.instrument);
         const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
         const Price then =
             basis.pending ? price_in(*basis.pending, contract.underlying) : holding.run_price;
-        watch(contract, lots, is_capped_, marks);
+        watch(held_, contract, lots, is_capped_, marks);
         if (contract.is_option() && option++ == run_options_.size()) {
             model::value_by_cell(contract, then, lots, run_options_.emplace_back());
         }
@@ -135,14 +150,14 @@ void Room::value(const Basis& basis, Marks& marks) {
         basis.pending ? book.transfers_since_snapshot : book.transfers_since_run;
     const double limit = to_double(limit_of(outcome, transfers, book.cap));
     const double proceeds = basis.pending ? book.proceeds_since_snapshot : book.proceeds_since_run;
-    watched_.clear();
+    held_.clear();
+    rest_.clear();
     is_cut_ = false;
     is_capped_ = book.cap < money_max;
     drift_ = doubt_ = unseen_ = gross_ = at_risk_ = largest_move_ = 0;
     size_ = std::abs(limit) + std::abs(proceeds);
 
     Moved moved = value_moves(basis, marks);
-    held_ = watched_.size();
     model::Losses use{};
     double gain = proceeds;  // On the fills. Only a cap needs it.
     for (const Holding& holding : book.holdings) {
@@ -172,13 +187,13 @@ void Room::value(const Basis& basis, Marks& marks) {
         if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use);
     }
     if (!book.resting.empty()) by_run_.least = take_use();
-    valued_ = watched_.size();
+    valued_ = rest_.size();
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         by_run_.probes[probe] = room_[marks.model.probes[probe]];
     }
 
     const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
-    const bool counts = largest_move_ > basis.threshold - prices::conflation || valued_ > held_;
+    const bool counts = largest_move_ > basis.threshold - prices::conflation || valued_ > 0;
     model::Losses& costs = moved.losses;
     model::for_scenarios([&](std::size_t scenario) { costs[scenario] -= spared; });
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
@@ -206,45 +221,33 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
         by_run_.probes[probe] -= use[marks.model.probes[probe]];
     }
     // With a fill, any move counts. And a model of few scenarios nets only in a valuation.
-    if (watched_.size() == valued_ + 1) look(marks);
+    if (rest_.size() == valued_ + 1) look(marks);
     if (marks.model.probes.front() == marks.model.probes.back()) unseen_ += 2 * std::abs(use[0]);
 }
 
-Room::Drift Room::drift_of(std::span<const Watched> watched, const Marks& marks) {
+// A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.
+Slopes::Drift Room::Gauge::read(const Marks& marks) const {
     const float* prices = marks.underlyings().snapshot().data();
-    return model::vectorised([&] {
-        constexpr std::size_t width = 16;
-        std::array<float, width> losses{};
-        std::array<float, width> sizes{};
-        std::array<float, width> doubts{};
-        const auto add = [&](std::size_t lane, const Watched& each) {
-            const float move = prices[each.slot] - each.price;
-            const float size = std::abs(move);
-            const float loss = (size - move) / 2 * each.fall + (size + move) / 2 * each.rise;
-            losses[lane] += loss;
-            sizes[lane] += std::abs(loss);
-            doubts[lane] += size * (each.fall + each.rise);
-        };
-        for (; watched.size() >= width; watched = watched.subspan(width)) {
-            for (std::size_t lane = 0; lane < width; ++lane) add(lane, watched[lane]);
-        }
-        for (std::size_t lane = 0; lane < watched.size(); ++lane) add(lane, watched[lane]);
-        Drift drift;
-        for (std::size_t lane = 0; lane < width; ++lane) {
-            drift.loss += losses[lane] + float_rounding * sizes[lane];
-            drift.doubt += doubts[lane];
-        }
-        return drift;
-    });
+    const Slopes::Drift of_run = Slopes::drift_of(held, prices);
+    const Slopes::Drift since = Slopes::drift_of(rest, prices);
+    const double passed = of_run.doubt > 0 || !rest.empty() ? let_pass : 0;
+    return {std::max(0.0, of_run.loss + passed) + since.loss,
+            of_run.doubt + since.doubt + passed + std::max(0.0, -of_run.loss)};
 }
 
-// A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.
+void Room::Gauge::prefetch() const {
+    for (const auto blocks : {held, rest}) {
+        for (const Slopes::Block& block : blocks.first(std::min<std::size_t>(blocks.size(), 4))) {
+            prefetch_to_read(&block.slots);
+            prefetch_to_read(&block.falls);
+        }
+    }
+}
+
 void Room::look(const Marks& marks) {
-    const Drift held = drift_of(std::span(watched_).first(held_), marks);
-    const Drift rest = drift_of(std::span(watched_).subspan(held_), marks);
-    const double passed = held.doubt > 0 || has_new_fills() ? let_pass_ : 0;
-    drift_ = std::max(0.0, held.loss + passed) + rest.loss;
-    doubt_ = held.doubt + rest.doubt + passed + std::max(0.0, -held.loss);
+    const Slopes::Drift drift = gauge().read(marks);
+    drift_ = drift.loss;
+    doubt_ = drift.doubt;
 }
 
 }  // namespace headroom::ledger

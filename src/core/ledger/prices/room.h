@@ -10,6 +10,7 @@
 
 #include "ledger/books/account_book.h"
 #include "ledger/prices/marks.h"
+#include "ledger/prices/slopes.h"
 
 namespace headroom::ledger {
 
@@ -30,6 +31,18 @@ public:
         std::array<double, probe_count> probes{};
     };
 
+    // All that look() reads, small enough to keep for every account in one array. It is valid until
+    // the next valuation or fill.
+    struct Gauge {
+        std::span<const Slopes::Block> held;
+        std::span<const Slopes::Block> rest;
+        double let_pass = 0;
+
+        [[nodiscard]] Slopes::Drift read(const Marks& marks) const;
+        void prefetch() const;
+    };
+    [[nodiscard]] Gauge gauge() const { return {held_.blocks(), rest_.blocks(), let_pass_}; }
+
     void value(const Basis& basis, Marks& marks);
     void add_fill(const Reference& reference, const DropEvent& fill, Marks& marks);
     // Adopted orders of about this charge have ended.
@@ -48,45 +61,32 @@ public:
     [[nodiscard]] double doubt() const { return doubt_ + unseen_; }
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
     [[nodiscard]] bool is_cut() const { return is_cut_; }
-    [[nodiscard]] bool has_new_fills() const { return watched_.size() > valued_; }
+    [[nodiscard]] bool has_new_fills() const { return rest_.size() > valued_; }
 
     // The most that a stretch of one in every price could cost.
     [[nodiscard]] double gross() const { return gross_; }
     // What prices had cost at the valuation, and was let pass as they were inside the threshold.
     [[nodiscard]] double let_pass() const { return let_pass_; }
     [[nodiscard]] double largest_move() const { return largest_move_; }
-    [[nodiscard]] std::size_t holdings() const { return watched_.size(); }
+    [[nodiscard]] std::size_t holdings() const { return held_.size() + rest_.size(); }
 
 private:
-    // What one holding loses, at most, for each unit that its underlying falls or rises.
-    struct Watched {
-        Marks::Slot slot = 0;
-        float price = 0;
-        float fall = 0;
-        float rise = 0;
-    };
-
     struct Moved {
         model::Losses losses{};
         double equity = 0;
     };
 
-    struct Drift {
-        double loss = 0;
-        double doubt = 0;
-    };
-
-    void watch(const Contract& contract, double lots, bool margin_counts, const Marks& marks);
+    void watch(Slopes& slopes, const Contract& contract, double lots, bool margin_counts,
+               const Marks& marks);
     Moved value_moves(const Basis& basis, Marks& marks);
     void take_costs(const model::Losses& costs, double unsure);
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
                   model::Losses& use);
     void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use);
-    [[nodiscard]] static Drift drift_of(std::span<const Watched> watched, const Marks& marks);
 
     ByRun by_run_;
-    std::vector<Watched> watched_;  // The run's holdings, then the rest, then new fills.
-    std::size_t held_ = 0;
+    Slopes held_;  // The run's holdings,
+    Slopes rest_;  // and then the others, with new fills last.
     std::size_t valued_ = 0;
     double drift_ = 0;
     double doubt_ = 0;

@@ -1,0 +1,69 @@
+#include "ledger/prices/slopes.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+namespace headroom::ledger {
+namespace {
+
+// More than a sum of floats can be off by, as a part of its terms' sizes.
+constexpr float rounding = 1e-3;
+
+#ifdef __x86_64__
+[[gnu::target("avx2,fma")]] float sum_of(__m256 lanes) {
+    __m128 half = _mm256_castps256_ps128(lanes) + _mm256_extractf128_ps(lanes, 1);
+    half += _mm_movehl_ps(half, half);
+    return half[0] + half[1];
+}
+
+[[gnu::target("avx2,fma")]] Slopes::Drift drift_by_gathers(std::span<const Slopes::Block> blocks,
+                                                           const float* prices) {
+    const __m256 zero = _mm256_setzero_ps();
+    const __m256 sign = _mm256_set1_ps(-0.0F);
+    __m256 losses = zero;
+    __m256 doubts = zero;
+    for (const Slopes::Block& block : blocks) {
+        const __m256i slots =
+            _mm256_load_si256(reinterpret_cast<const __m256i*>(block.slots.data()));
+        const __m256 falls = _mm256_load_ps(block.falls.data());
+        const __m256 rises = _mm256_load_ps(block.rises.data());
+        const __m256 move =
+            _mm256_i32gather_ps(prices, slots, sizeof(float)) - _mm256_load_ps(block.prices.data());
+        const __m256 size = _mm256_andnot_ps(sign, move);
+        const __m256 loss = size * _mm256_blendv_ps(rises, falls, move);
+        losses += loss + rounding * _mm256_andnot_ps(sign, loss);
+        doubts += size * (falls + rises);
+    }
+    return {sum_of(losses), sum_of(doubts)};
+}
+#endif
+
+}  // namespace
+
+void Slopes::add(model::Underlyings::Slot slot, float price, float fall, float rise) {
+    const std::size_t lane = size_++ % width;
+    Block& block = lane == 0 ? blocks_.emplace_back() : blocks_.back();
+    block.slots[lane] = slot;
+    block.prices[lane] = price;
+    block.falls[lane] = fall;
+    block.rises[lane] = rise;
+}
+
+Slopes::Drift Slopes::drift_of(std::span<const Block> blocks, const float* prices) {
+#ifdef __x86_64__
+    if (model::has_avx512) return drift_by_gathers(blocks, prices);
+#endif
+    Drift drift;
+    for (const Block& block : blocks) {
+        for (std::size_t lane = 0; lane < width; ++lane) {
+            const float move = prices[block.slots[lane]] - block.prices[lane];
+            const float loss = std::abs(move) * (move < 0 ? block.falls[lane] : block.rises[lane]);
+            drift.loss += loss + rounding * std::abs(loss);
+            drift.doubt += std::abs(move) * (block.falls[lane] + block.rises[lane]);
+        }
+    }
+    return drift;
+}
+
+}  // namespace headroom::ledger

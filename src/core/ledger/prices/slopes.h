@@ -1,0 +1,48 @@
+// The most that some holdings can lose in any scenario, for any move from the prices that they had.
+//
+// This is the leader's hottest loop: a few million holdings a second on a wild day. They are laid
+// out by column, eight to two cache lines, and only their prices are read from elsewhere.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/underlyings.h"
+
+namespace headroom::ledger {
+
+class Slopes {
+public:
+    static constexpr std::size_t width = 8;
+
+    // What each loses, at most, for each unit that its underlying falls or rises. A gain is
+    // negative.
+    struct alignas(64) Block {
+        std::array<model::Underlyings::Slot, width> slots{};
+        std::array<float, width> prices{};
+        std::array<float, width> falls{};
+        std::array<float, width> rises{};
+    };
+
+    struct Drift {
+        double loss = 0;
+        double doubt = 0;  // How much less the loss may really be.
+    };
+
+    void add(model::Underlyings::Slot slot, float price, float fall, float rise);
+    void clear() {
+        blocks_.clear();
+        size_ = 0;
+    }
+    [[nodiscard]] std::size_t size() const { return size_; }
+
+    // Valid until the next add().
+    [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
+    [[nodiscard]] static Drift drift_of(std::span<const Block> blocks, const float* prices);
+
+private:
+    std::vector<Block> blocks_;
+    std::size_t size_ = 0;
+};
+
+}  // namespace headroom::ledger
