@@ -68,6 +68,11 @@ public:
     }
 
     void prefetch_list(std::uint32_t slot) const { prefetch_to_read(lists_.data() + slot); }
+    void prefetch_free(std::uint32_t slot) const {
+        const List& list = lists_[slot];
+        prefetch_to_read(list.alarms.data() + std::min<std::size_t>(list.free, list.alarms.size()));
+        prefetch_to_read(&quiet_[slot]);
+    }
     void prefetch_alarm(std::uint32_t slot, std::uint32_t number) const {
         prefetch_to_read(lists_[slot].alarms.data() + number);
     }

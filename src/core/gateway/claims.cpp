@@ -154,7 +154,7 @@ void Claims::on_prices(std::span<const InstrumentId> moved) {
     for (const Place place : rung_) prefetch_to_write(&orders_[place]);
     for (const Place place : rung_) purses_.prefetch(orders_[place].account);
     for (const Place place : rung_) {
-        prices_.prefetch(orders_[place].instrument);
+        prefetch_to_read(&prices_.contract(orders_[place].instrument));
         if (purses_[orders_[place].account].counts()) {
             losses_of(orders_[place], -1, rung_losses_.emplace_back());
         }
@@ -172,13 +172,20 @@ void Claims::on_prices(std::span<const InstrumentId> moved) {
     rung_losses_.clear();
 }
 
-void Claims::prefetch_to_open(InstrumentId instrument) const { prices_.prefetch(instrument); }
+void Claims::prefetch_to_open(InstrumentId instrument) const {
+    if (raw(instrument) >= prices_.underlyings().instruments()) return;
+    prefetch_to_read(&prices_.contract(instrument));
+    alarms_.prefetch_list(prices_.underlyings().slot_of(instrument));
+}
 
 void Claims::prefetch_to_open(AccountId account, InstrumentId instrument) const {
-    alarms_.prefetch_list(prices_.underlyings().slot_of(instrument));
+    const std::uint32_t slot = prices_.underlyings().slot_of(instrument);
+    if (slot < alarms_.size()) alarms_.prefetch_free(slot);
+    prefetch_to_read(&prices_.underlyings().snapshot()[slot]);
+    if (prices_.contract(instrument).is_option()) prefetch_to_read(&prices_.quoted(instrument));
     const Purse& purse = purses_[account];
     if (purse.newest != SerialMap::none) prefetch_to_write(&orders_[purse.newest]);
-    if (purse.counts()) purse.tally->prefetch();
+    if (purse.counts()) prefetch_tally(purse, slot);
 }
 
 void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
@@ -190,7 +197,12 @@ void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
         return;
     }
     alarms_.prefetch_alarm(order.slot, order.alarm);
-    if (purses_[order.account].counts()) purses_[order.account].tally->prefetch();
+    if (purses_[order.account].counts()) prefetch_tally(purses_[order.account], order.slot);
+}
+
+void Claims::prefetch_tally(const Purse& purse, std::uint32_t slot) const {
+    purse.tally->prefetch();
+    prices_.underlyings().prefetch_cells(slot);
 }
 
 }  // namespace headroom::gateway

@@ -47,6 +47,7 @@ public:
     void prefetch_to_close(const OpenOrder& order, int stage) const;
 
 private:
+    void prefetch_tally(const Purse& purse, std::uint32_t slot) const;
     const model::Reliefs& reliefs_of(InstrumentId instrument, Side side);
     void losses_of(const OpenOrder& order, double times, model::CellLosses& losses);
     Alarms::Range mark(OpenOrder& order, Money least, double spare);

@@ -38,12 +38,6 @@ public:
     [[nodiscard]] const Contract& contract(InstrumentId id) const {
         return board_.values.contract(id);
     }
-    // The id need not be valid.
-    void prefetch(InstrumentId id) const {
-        if (raw(id) >= underlyings_.instruments()) return;
-        prefetch_to_read(&contract(id));
-        underlyings_.prefetch(id);
-    }
 
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] const model::CellMap& cells(InstrumentId id) const {

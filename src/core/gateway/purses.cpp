@@ -11,7 +11,7 @@ constexpr std::uint32_t batches_per_turn = 20;
 
 // An account is counted by scenario once its charges are so many times what is free, and then for
 // at least so many turns.
-constexpr int pressed_times_free = 6;
+constexpr int pressed_times_free = 16;
 constexpr std::uint8_t turns_pressed = 3;
 
 // A tally is worked out again once that could free this part of what is free.
@@ -138,7 +138,12 @@ void Purses::take_pressed(std::vector<AccountId>& pressed) {
         const bool is_pressed = std::exchange(purse.is_pressed, false);
         if (is_pressed) purse.pressed_turns = turns_pressed;
         purse.is_asked = is_pressed;
-        if (purse.counts()) continue;
+        if (purse.counts()) {
+            if (purse.charges == 0 || !purse.tally->is_worn()) continue;
+            set_counting(account, true);
+            pressed.push_back(account);
+            continue;
+        }
         const Money budget = purse.granted - purse.returned;
         const bool recalled =
             purse.keep >= 0 && to_double(purse.stand_alone()) > pressed_times_free * purse.keep;
@@ -241,7 +246,7 @@ void Purses::settle() {
 void Purses::relax(AccountId account, Purse& purse) {
     if (purse.pressed_turns > 0) --purse.pressed_turns;
     const bool is_roomy =
-        purse.charges * 3 <= WideMicros{(purse.granted - purse.returned).micros} * 2;
+        purse.charges * 5 <= WideMicros{(purse.granted - purse.returned).micros} * 4;
     if (purse.pressed_turns == 0 && is_roomy && !purse.watched) set_counting(account, false);
 }
 
@@ -307,7 +312,8 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
         purse.due = false;
         const std::uint32_t exchanges_due = std::exchange(purse.exchanges_due, 0);
         for (std::uint32_t exchange = 0; exchange < board_.topology.exchanges; ++exchange) {
-            if ((exchanges_due >> exchange & 1) == 0 || filled(account, exchange) == Total{}) continue;
+            if ((exchanges_due >> exchange & 1) == 0 || filled(account, exchange) == Total{})
+                continue;
             report.fills.push_back({account, exchange, filled(account, exchange)});
         }
         report.usage.push_back(usage_of(account, purse));

@@ -39,7 +39,8 @@ public:
     void on_slack(AccountId account, const Slack& slack);
     void on_stop(AccountId account);
 
-    // Accounts whose use is worth counting by scenario from now on. Call it before settle().
+    // Accounts whose tallies are blank, and must be given their open orders. Call it before
+    // settle().
     void take_pressed(std::vector<AccountId>& pressed);
     // Brings the Board up to date, meets recalls, and decides what the ledger must hear about.
     void settle();

@@ -9,7 +9,8 @@ void Tally::set_counting(bool counts) {
 }
 
 void Tally::clear() {
-    if (std::exchange(turnover_, 0) == 0) return;
+    if (std::exchange(error_, 0.0F) == 0) return;
+    size_ = 0;
     use_.fill(0);
     loose_ = HUGE_VAL;
 }
@@ -19,17 +20,25 @@ void Tally::add(const model::CellLosses& losses, const model::CellMap& cells) {
     const auto [least, most] = model::range_of(losses);
     growth_ += std::max(most, 0.0);
     loose_ += std::max(most, 0.0) - std::min(least, 0.0);
-    turnover_ += most - least + std::abs(most);
+    size_ += losses[model::worst_cell];
+    error_ +=
+        static_cast<float>(0x1p-24 * (std::abs(size_) + 2 * (std::abs(most) + std::abs(least))));
+}
+
+// A scenario in which no order loses has had only zeros added, and must show no debt.
+float Tally::most_over_slack(const model::RoughLosses& use) const {
+    const float step = lent_step();
+    const float error = 2 * error_;
+    return model::most_of([&](std::size_t scenario) {
+        const float lost = use[scenario];
+        return lost + (lost != 0 ? error : 0) - step * slack_.steps[scenario];
+    });
 }
 
 Money Tally::used(Money charges) const {
     if (!counts_ || charges == Money{}) return charges;
-    const double step = lent_step();
-    const double most = model::most_of(
-        [&](std::size_t scenario) { return use_[scenario] - step * slack_.steps[scenario]; });
-    // Rounding is below a millionth for all but huge orders, and must not show as a debt.
-    const Money rounded{std::llround(std::clamp(most + 1e-14 * turnover_, 0.0, 2e12) * 1e6)};
-    return std::min(rounded, charges);
+    const double most = std::clamp<double>(most_over_slack(use_), 0, 2 * to_double(money_max));
+    return std::min(Money{static_cast<std::int64_t>(std::ceil(most * 1e6))}, charges);
 }
 
 Weight Tally::shed_weight(Weight keep) {
@@ -39,7 +48,8 @@ Weight Tally::shed_weight(Weight keep) {
         const double used = to_double(this->used(cash_max));
         const double per_step = model::most_of([&](std::size_t scenario) {
             const double steps = slack_.steps[scenario];
-            return (use_[scenario] - used) / (steps > 1 ? steps : 1);
+            return (use_[scenario] + (use_[scenario] != 0 ? 2 * error_ : 0) - used) /
+                   (steps > 1 ? steps : 1);
         });
         needed = per_step > 1e-6 ? std::ceil(per_step / slack_.step * whole_weight) : 0;
     }
@@ -50,29 +60,26 @@ Weight Tally::shed_weight(Weight keep) {
 
 double Tally::cost_of(const model::CellLosses& losses, const model::CellMap& cells,
                       Money used) const {
-    model::Losses use = use_;
-    if (!counts_) use.fill(to_double(used));
+    model::RoughLosses use = use_;
+    if (!counts_) use.fill(float_above(to_double(used)));
     model::add(use, losses, cells);
-    const double step = lent_step();
-    const double most = model::most_of(
-        [&](std::size_t scenario) { return use[scenario] - step * slack_.steps[scenario]; });
-    return std::max(0.0, most - to_double(used));
+    return std::max(0.0, most_over_slack(use) - to_double(used));
 }
 
 Probes Tally::use_in(const model::Model& model) const {
     Probes use{};
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        use[probe] = float_below(std::max(0.0, use_[model.probes[probe]]));
+        use[probe] = std::max(0.0F, use_[model.probes[probe]] - error_);
     }
     return use;
 }
 
 void Tally::fill_gaps(Money used, Gaps& gaps) const {
-    const double step = lent_step();
-    const double level = counts_ ? to_double(used) : 0;
+    const float step = lent_step();
+    const float level = counts_ ? float_below(to_double(used)) - 2 * error_ : 0;
     model::for_scenarios([&](std::size_t scenario) {
-        const double lent = step * slack_.steps[scenario];
-        const auto gap = static_cast<float>((level + lent - use_[scenario]) * (1 - 0x1p-23));
+        const float lent = step * slack_.steps[scenario];
+        const float gap = (level + lent) * (1 - 0x1p-21F) - use_[scenario];
         gaps[scenario] = std::copysign(gap > 0 ? gap : 0.0F, lent > 0 ? 1.0F : -1.0F);
     });
 }

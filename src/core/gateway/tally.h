@@ -22,6 +22,8 @@ public:
             prefetch_to_read(reinterpret_cast<const char*>(this) + offset);
         }
     }
+    // Rounding has taken so much that its orders should be added up afresh.
+    [[nodiscard]] bool is_worn() const { return error_ > worn_part * size_; }
     // Clears what rounding has left of orders that have all ended.
     void clear();
 
@@ -53,15 +55,19 @@ public:
     void fill_gaps(Money used, Gaps& gaps) const;
 
 private:
-    [[nodiscard]] double lent_step() const { return part_of(weight_) * slack_.step; }
+    static constexpr double worn_part = 0.002;
+
+    [[nodiscard]] float lent_step() const { return float_below(part_of(weight_) * slack_.step); }
+    [[nodiscard]] float most_over_slack(const model::RoughLosses& use) const;
 
     double growth_ = 0;
     double loose_ = HUGE_VAL;
-    double turnover_ = 0;  // The sum of all changes, which bounds the rounding.
+    double size_ = 0;  // No scenario's use is above this,
+    float error_ = 0;  // nor off by more than this.
     Weight weight_ = 0;
     bool counts_ = false;
     Slack slack_;
-    model::Losses use_{};
+    model::RoughLosses use_{};
 };
 
 }  // namespace headroom::gateway

@@ -127,9 +127,9 @@ void Budgets::on_reclaimed(Seat seat) {
     hurry_until_review_ = reviews_ + states_.size();
 }
 
-void Budgets::review(Instant now, AccountId id) {
+void Budgets::review(Instant now, AccountId id, bool must_look) {
     AccountState& state = edit(id);
-    limits_.review(now, id, state);
+    limits_.review(now, id, state, must_look);
     if (std::exchange(limits_.has_new_slack, false)) leveller_.on_new_slack(id, state.allocation);
 }
 
@@ -143,7 +143,7 @@ void Budgets::finish_review(Instant now, AccountId id) {
 
 void Budgets::level(Instant now, AccountId id) {
     AccountState& state = edit(id);
-    review(now, id);
+    review(now, id, /*must_look=*/false);
     if (office_.books.account(id).run_completed != 0) {
         leveller_.level(now, id, state.safety, state.allocation);
     }

@@ -47,7 +47,7 @@ public:
 
 private:
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
-    void review(Instant now, AccountId id);
+    void review(Instant now, AccountId id, bool must_look = true);
     void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
     bool review_in_turn(Instant now);

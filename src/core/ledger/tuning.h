@@ -19,11 +19,15 @@ inline constexpr Duration turn_interval = 500ms;
 inline constexpr double wait_s_max = 0.05;
 
 // Prices are looked at no more often than this.
-inline constexpr Duration look_interval = 1ms;
+inline constexpr Duration look_interval = 1500us;
 // Gateways are told so at least so many times in each `price_grace`.
 inline constexpr int words_per_grace = 4;
 // A look that stops one account in so many is a storm.
 inline constexpr std::size_t stormy_one_in = 50;
+// A review takes the last look for good, if prices have not called for another, for this long for
+// each holding.
+inline constexpr Duration look_rest_per_holding = 10us;
+inline constexpr int roomy_class = 1;  // Accounts in a lower class of Marks get no such rest.
 // Even a roomy account is looked at when some price has stretched this far. Up to there, prices
 // grow by less than `growth_between_looks`.
 inline constexpr double stretch_between_looks_max = 0.5;
@@ -56,7 +60,7 @@ inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
 
 // A reach is a power of two in this range, with this much to spare, so that it seldom changes.
-inline constexpr float reach_min = 1.0F / 64;
+inline constexpr float reach_min = 1.0F / 1024;
 inline constexpr float reach_max = 4;
 inline constexpr double reach_spare = 1.5;
 inline constexpr Duration reach_rest = 250ms;

@@ -26,9 +26,55 @@ namespace {
         _mm512_store_pd(&sum[scenario], _mm512_add_pd(_mm512_load_pd(&sum[scenario]), added));
     }
 }
+
+using RoughCells = std::array<float, cells_max>;
+
+[[gnu::target("avx512f")]] void add_by_permutes(RoughLosses& sum, const RoughCells& losses,
+                                                const CellMap& map) {
+    const __m512 lower = _mm512_loadu_ps(&losses[0]);
+    const __m512 upper = _mm512_loadu_ps(&losses[16]);
+    for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 16) {
+        const __m512i cells = _mm512_maskz_cvtepu8_epi32(
+            0xffff, _mm_load_si128(reinterpret_cast<const __m128i*>(&map[scenario])));
+        _mm512_store_ps(&sum[scenario], _mm512_load_ps(&sum[scenario]) +
+                                            _mm512_permutex2var_ps(lower, cells, upper));
+    }
+}
+
+// A permute reaches only eight cells here, and a cell's next two bits choose among four of them.
+[[gnu::target("avx2")]] void add_by_blends(RoughLosses& sum, const RoughCells& losses,
+                                           const CellMap& map) {
+    const __m256 first = _mm256_loadu_ps(&losses[0]);
+    const __m256 second = _mm256_loadu_ps(&losses[8]);
+    const __m256 third = _mm256_loadu_ps(&losses[16]);
+    const __m256 fourth = _mm256_loadu_ps(&losses[24]);
+    for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 8) {
+        const __m256i cells = _mm256_cvtepu8_epi32(_mm_loadu_si64(&map[scenario]));
+        const __m256 odd = _mm256_castsi256_ps(_mm256_slli_epi32(cells, 28));
+        const __m256 high = _mm256_castsi256_ps(_mm256_slli_epi32(cells, 27));
+        const __m256 lower = _mm256_blendv_ps(_mm256_permutevar8x32_ps(first, cells),
+                                              _mm256_permutevar8x32_ps(second, cells), odd);
+        const __m256 upper = _mm256_blendv_ps(_mm256_permutevar8x32_ps(third, cells),
+                                              _mm256_permutevar8x32_ps(fourth, cells), odd);
+        _mm256_store_ps(&sum[scenario],
+                        _mm256_load_ps(&sum[scenario]) + _mm256_blendv_ps(lower, upper, high));
+    }
+}
 #endif
 
 }  // namespace
+
+void add(RoughLosses& sum, const CellLosses& losses, const CellMap& map) {
+    std::array<float, cells_max> rough;
+    std::copy(losses.begin(), losses.end(), rough.begin());
+#ifdef __x86_64__
+    if (has_avx512) return add_by_permutes(sum, rough, map);
+    if (has_avx2) return add_by_blends(sum, rough, map);
+#endif
+    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+        sum[scenario] += rough[map[scenario]];
+    }
+}
 
 void CellLosses::set_worst() {
     std::fill(begin() + worst_cell, end(), *std::max_element(begin(), begin() + cell_count));

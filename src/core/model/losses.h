@@ -20,12 +20,16 @@ inline constexpr std::size_t cells_max = 32;
 struct alignas(64) CellMap : std::array<Cell, scenarios_max> {};
 struct alignas(64) Losses : std::array<double, scenarios_max> {};
 
+// Half the memory, for sums that can afford the rounding.
+struct alignas(64) RoughLosses : std::array<float, scenarios_max> {};
+
 struct alignas(64) CellLosses : std::array<double, cells_max> {
     // Call it once the ordinary cells are set.
     void set_worst();
 };
 
 void add(Losses& sum, const CellLosses& losses, const CellMap& map);
+void add(RoughLosses& sum, const CellLosses& losses, const CellMap& map);
 
 // The least and the most.
 std::pair<double, double> range_of(const CellLosses& losses);
@@ -34,11 +38,17 @@ double least(const Losses& values);
 
 // Runs `work` on the widest vector instructions that this processor has. Its loops should be plain.
 #ifdef __x86_64__
-// Only tests change it.
+// Only tests change them.
 inline bool has_avx512 = (__builtin_cpu_init(), __builtin_cpu_supports("avx512bw") != 0);
+inline bool has_avx2 = __builtin_cpu_supports("avx2") != 0 && __builtin_cpu_supports("fma") != 0;
 
 template <class Work>
 [[gnu::target("avx512f,avx512bw,avx512dq,avx512vl"), gnu::flatten]] auto on_avx512(Work& work) {
+    return work();
+}
+
+template <class Work>
+[[gnu::target("avx2,fma"), gnu::flatten]] auto on_avx2(Work& work) {
     return work();
 }
 #endif
@@ -47,6 +57,7 @@ template <class Work>
 auto vectorised(Work work) {
 #ifdef __x86_64__
     if (has_avx512) return on_avx512(work);
+    if (has_avx2) return on_avx2(work);
 #endif
     return work();
 }

@@ -36,14 +36,10 @@ public:
     [[nodiscard]] Slot slot_of(InstrumentId id) const { return slots_[raw(id)]; }
     [[nodiscard]] std::size_t instruments() const { return slots_.size(); }
 
-    void prefetch(InstrumentId id) const { prefetch_to_read(&slots_[raw(id)]); }
-
-    void prefetch_slot(Slot slot) const {
+    void prefetch_cells(Slot slot) const {
         for (std::size_t scenario = 0; scenario < scenarios_max; scenario += cache_line_bytes) {
             prefetch_to_read(&cells_[slot][scenario]);
         }
-        prefetch_to_read(&floors_[slot]);
-        prefetch_to_read(&stalenesses_[slot]);
     }
 
     // It never moves.

@@ -66,6 +66,9 @@ double Limits::claimed_of(const AccountBook& book, const AccountState& state) co
 
 void Limits::look(Case& each) const {
     Safety& safety = each.safety;
+    if (!each.must_look &&
+        each.now - safety.looked_at < look_rest_per_holding * safety.room.holdings())
+        return;
     const double before = safety.room.drift();
     if (std::exchange(safety.looked_at_version, marks_.version()) != marks_.version()) {
         safety.room.look(marks_);
@@ -104,7 +107,7 @@ bool Limits::is_worth_valuing(const Case& each) const {
     if (would_stop) return true;
     const Duration age = each.now - safety.valued_at;
     if (age < valuation_rest + valuation_rest_per_holding * room.holdings()) return false;
-    return age > valuation_age_max || (left < 0 && room.has_new_fills()) ||
+    return age > valuation_age_max || room.is_cluttered() || (left < 0 && room.has_new_fills()) ||
            room.doubt() > doubt_part_max * std::abs(each.spare());
 }
 
@@ -119,11 +122,12 @@ void Limits::sum_up(Case& each) const {
                             : SlackLoan::Capacities{plain, plain};
 }
 
-void Limits::review(Instant now, AccountId id, AccountState& state) {
+void Limits::review(Instant now, AccountId id, AccountState& state, bool must_look) {
     const AccountBook& book = office_.books.account(id);
     Safety& safety = state.safety;
     if (book.run_completed == 0 && !safety.pending_run) return;
     Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
+    each.must_look = must_look || safety.leeway_class < roomy_class;
     if (now < safety.just_booked_until) {
         each.excused = std::min(safety.just_booked, to_double(book.counted_twice));
     }
@@ -246,7 +250,7 @@ Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state)
                         : is_open ? each.left(safety.capacities.now)
                                   : each.left_where_lent(safety.capacities.now);
     const BlindSpots::Unseen unseen = blind_spots_.of(book, state.allocation);
-    const double gross = growth_between_looks * (safety.room.gross() + unseen.held);
+    const double gross = safety.room.gross() + unseen.held;
     const double at_stake = gross + each.claimed + (is_open ? 0 : lent) + 1e-9;
     const double reach = std::max(0.0, left - safety.room.let_pass()) / at_stake;
 
@@ -266,15 +270,18 @@ Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state)
     const double drift = safety.room.drift();
     Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
     if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left(safety.capacities.sure));
+    safety.leeway_class = 0;
     if (!trades) return leeway;
     const double unlooked = std::max(0.0, reach - told) * at_stake;
-    leeway.stretch = (1 - leeway_for_fills - leeway_for_drift) * unlooked / (gross + 1e-9);
+    leeway.stretch = (1 - leeway_for_fills - leeway_for_drift) * unlooked /
+                     (growth_between_looks * gross + 1e-9);
     leeway.drift_max = drift + unseen.rise + leeway_for_drift * unlooked;
     // A gain shrinks the account's own deficit, and with it what can't deepen that.
     if (each.own_deficit() > 0) {
         leeway.drift_min =
             std::max(leeway.drift_min, drift - safety.room.doubt() - leeway_for_drift * unlooked);
     }
+    safety.leeway_class = Marks::class_for(leeway.stretch);
     leeway.unseen = unseen.held;
     leeway.fills = leeway_for_fills * unlooked;
     return leeway;

@@ -28,7 +28,7 @@ public:
     void on_booked(Instant now, const DropEvent& event, Safety& safety);
     void on_usage(const Usage& usage, Safety& safety) const;
 
-    void review(Instant now, AccountId id, AccountState& state);
+    void review(Instant now, AccountId id, AccountState& state, bool must_look);
     // What may happen to an account before it needs another review.
     struct Leeway {
         double stretch = 0;    // Its drift must be read again when any price has gone this far,
@@ -58,6 +58,7 @@ private:
         Safety& safety;
         const Allocation& allocation;
         double claimed = 0;
+        bool must_look = true;
         double excused = 0;  // The part of that which is about to be reported as counted twice.
 
         [[nodiscard]] double own_deficit() const { return std::max(0.0, -safety.least); }

@@ -53,6 +53,7 @@ struct Safety {
     double slide = 0;  // What prices have cost lately.
     double slide_max = 0;
     Instant looked_at;
+    int leeway_class = 0;
     std::uint64_t looked_at_version = 0;
     Instant reach_set_at;
     double slack_kept = 0;

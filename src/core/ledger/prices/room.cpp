@@ -86,7 +86,7 @@ static void prefetch_after(const Holding& holding, const Basis& basis, const Mar
         const Contract& contract = basis.reference.contract(id);
         prefetch_to_read(&contract);
         prefetch_to_read(&contract.volatility);
-        underlyings.prefetch_slot(underlyings.slot_of(id));
+        underlyings.prefetch_cells(underlyings.slot_of(id));
     }
 }
 

@@ -61,6 +61,8 @@ public:
     [[nodiscard]] double doubt() const { return doubt_ + unseen_; }
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
     [[nodiscard]] bool is_cut() const { return is_cut_; }
+    // New fills have made a look much dearer than it would be with them netted.
+    [[nodiscard]] bool is_cluttered() const { return rest_.size() > valued_ * 3 / 2 + 64; }
     [[nodiscard]] bool has_new_fills() const { return rest_.size() > valued_; }
 
     // The most that a stretch of one in every price could cost.

@@ -52,7 +52,7 @@ void Slopes::add(model::Underlyings::Slot slot, float price, float fall, float r
 
 Slopes::Drift Slopes::drift_of(std::span<const Block> blocks, const float* prices) {
 #ifdef __x86_64__
-    if (model::has_avx512) return drift_by_gathers(blocks, prices);
+    if (model::has_avx2) return drift_by_gathers(blocks, prices);
 #endif
     Drift drift;
     for (const Block& block : blocks) {
