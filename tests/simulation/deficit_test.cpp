@@ -106,6 +106,22 @@ TEST_F(NewDeficit, CancelsAnOlderPurchaseAndNotTheNewerSale) {
     EXPECT_EQ(close.last_report, std::nullopt);
 }
 
+TEST_F(NewDeficit, LetsAPurchaseShrinkButNotChaseThePriceOnItsOldCharge) {
+    const AccountId kept = add_account(blueprint.firm, 3000, {{alfa, 0, 1000}}, false);
+    start();
+    Order amend = order(kept, 100);
+    amend.price = price_near(102);
+    amend.replaces = {ask(0, amend, 100ms).answer.value_or(Answer{}).token, 100};
+    command({.kind = CommandKind::transfer, .target = raw(kept), .amount = money_below(-20'000)});
+    cluster().market().set(alfa, price_near(103));
+    world().run_for(3s);
+    amend.price = price_near(104);
+    EXPECT_NE(reason(0, amend), Reason::none);
+    amend.price = price_near(102);
+    amend.quantity = 50;
+    EXPECT_EQ(reason(0, amend), Reason::none);
+}
+
 TEST_F(NewDeficit, CancelsTheSaleOfAHedge) {
     const AccountId hedged =
         add_account(blueprint.firm, 9000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});

@@ -123,6 +123,19 @@ TEST_F(Failure, ARestartedGatewayTradesAgainAndKeepsItsUnsavedApprovals) {
     EXPECT_TRUE(insist(0, order(tight, 95), 2s));
 }
 
+TEST_F(Failure, TheRoomOfADeadGatewaysLastOrderComesBackWithNoRun) {
+    blueprint.run_time = 30s;
+    start();
+    ASSERT_TRUE(insist(0, order(tight, 95), 200ms));
+    world().run_for(20ms);
+    cluster().apply(Fault::wipe, gateway_node(0));
+    world().run_for(3s);
+    ASSERT_TRUE(cluster().tool().exchange(0, venue::ExchangeAction::cancel_all));
+    world().run_for(100ms);
+    EXPECT_EQ(reason(1, order(tight, 95), 100ms), Reason::none);
+    cluster().apply(Fault::start, gateway_node(0));
+}
+
 TEST_F(Failure, AStandbyTakesOverWithNoLapsedLease) {
     start();
     const NodeId leader = cluster().leader(0);

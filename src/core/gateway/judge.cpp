@@ -193,7 +193,16 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
                                 Terms terms) {
     if (terms.stop == Reason::kill_switch) return terms.stop;
     const bool is_stopped = terms.stop != Reason::none;
-    by_scenario_.begin(order, answer.token.unit_charge,
+    // Prices may have taken the order that an amend replaces below its token's charge. While the
+    // account is stopped, that must not pay for a worse price.
+    Money replaced = order.replaces.token.unit_charge;
+    if (is_stopped && order.replaces.token.serial != 0) {
+        const double multiplier = board_.instruments[raw(order.instrument)].multiplier;
+        const Money passive =
+            model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.mark));
+        if (answer.token.unit_charge > passive + Money{1}) replaced = std::min(replaced, passive);
+    }
+    by_scenario_.begin(order, answer.token.unit_charge, replaced,
                        board_.instruments[raw(order.instrument)].is_option
                            ? option_quotes_[raw(order.instrument)].at
                            : board_.values.underlying_price(order.instrument));

@@ -67,8 +67,10 @@ void Purses::on_order(const RingRecord& record) {
 void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
                          const model::CellMap& cells, bool waiting) {
     Purse& purse = touch(account);
-    const double cost =
-        purse.tally ? purse.tally->cost_of(losses, cells, purse.used) : losses[model::worst_cell];
+    const double worst = losses[model::worst_cell];
+    double cost = purse.tally ? purse.tally->cost_of(losses, cells, purse.used) : worst;
+    // The check's gaps are floats, so it may find the order a hair dearer.
+    if (cost > 0 && cost < worst) cost += 10 * float_error * worst;
     post(account, purse);
     if (purse.counts()) purse.is_pressed = true;
     // It may have been refused for another reason, or the budget may have come since.
@@ -217,7 +219,9 @@ void Purses::settle(AccountId account, Purse& purse) {
     const bool is_new = purse.orders != 0 && !std::exchange(purse.known, true);
     const bool by_scenario =
         purse.counts() && ((purse.watched && purse.has_new_use) || purse.narrowed);
-    if (is_new || purse.is_short || purse.recalled || has_news(purse) ||
+    // Orders that rested on slack have freed no money, but the ledger still counts them.
+    const bool has_emptied = purse.has_reported_use && purse.charges == 0;
+    if (is_new || has_emptied || purse.is_short || purse.recalled || has_news(purse) ||
         (by_scenario && (purse.charges != 0 || purse.has_reported_use))) {
         make_due(account);
     } else if (purse.narrowed) {

@@ -13,7 +13,7 @@ const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side si
 }
 
 // A pending amend holds the larger quantity at the larger unit charge, as either may fill.
-void ScenarioCheck::begin(const Order& order, Money unit_charge, Price quoted_at) {
+void ScenarioCheck::begin(const Order& order, Money unit_charge, Money replaced, Price quoted_at) {
     account_ = order.account;
     line_ = board_.scenario_lines[raw(account_)].gaps.load(std::memory_order_acquire);
     if (line_ != nullptr) line_->prefetch();
@@ -24,8 +24,8 @@ void ScenarioCheck::begin(const Order& order, Money unit_charge, Price quoted_at
         return reliefs.losses(unit_charge, static_cast<double>(order.quantity), losses_);
     }
     model::CellLosses before;
-    reliefs.losses(old.token.unit_charge, static_cast<double>(old.quantity), before);
-    reliefs.losses(std::max(unit_charge, old.token.unit_charge),
+    reliefs.losses(replaced, static_cast<double>(old.quantity), before);
+    reliefs.losses(std::max(unit_charge, replaced),
                    static_cast<double>(std::max(order.quantity, old.quantity)), losses_);
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses_[cell] -= before[cell];
 }

@@ -11,7 +11,8 @@ public:
     explicit ScenarioCheck(const Board& board) : board_(board) {}
 
     // The other calls are about this order, whose quote was made for that price of its underlying.
-    void begin(const Order& order, Money unit_charge, Price quoted_at);
+    // An amend has `replaced` for each of its old lots.
+    void begin(const Order& order, Money unit_charge, Money replaced, Price quoted_at);
 
     // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt
     // is in every gap. Empty if it loses where it may not, or if there are no gaps.

@@ -105,9 +105,7 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
     const double charge = to_double(event.token.unit_charge) * event.quantity;
     lookout_.on_fill(office_.books.place_of(event.account), safety.room.gauge(), 2 * charge);
     const bool is_reported = office_.books.seat_of(event.token.incarnation).has_value();
-    if (!is_reported && (safety.terms.stop != Reason::none || event.kind == DropKind::fill)) {
-        touch(now, event.account);
-    }
+    if (!is_reported) touch(now, event.account);
 }
 
 void Budgets::touch(Instant now, AccountId id) {

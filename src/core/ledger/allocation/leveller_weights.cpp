@@ -76,6 +76,12 @@ void Leveller::weigh_want(Want& want, const Safety& safety, Allocation& allocati
     };
     const double least = cost_at(1);
     const double saved = cost_at(want.weight) - least;
+    // What the probes don't explain is lost in another scenario. If there is no money for that,
+    // more weight is all that can help.
+    const double spare = safety.fit.capacity - allocation.used_of(safety.fit.claimed);
+    if (want.cost - saved > std::max(spare, 0.0) && least <= 0.1 * want.cost) {
+        want.weight_wanted = std::min(1.0, 1.5 * want.weight + sliver_part);
+    }
     if (saved <= 0.1 * want.cost) return;
     want.charge = std::clamp(want.cost - saved, least / wanted_margin, want.cost);
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
@@ -126,10 +132,10 @@ void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
     for (const Want& want : allocation.wants.all()) {
         const auto found = std::ranges::lower_bound(seats_, want.seat);
         if (want.weight_wanted <= 0 || found == seats_.end() || *found != want.seat) continue;
+        const int rank = is_entitled(want.seat) ? 0 : want.served ? 1 : 2;
         const double lacking =
             want.weight_wanted - part_of(allocation.scenario_seats[want.seat].weight);
-        gaps_.push_back({.urgency = static_cast<int>((lacking - (is_entitled(want.seat) ? 2 : 0)) *
-                                                     whole_weight),
+        gaps_.push_back({.urgency = static_cast<int>((2 * rank + lacking) * whole_weight),
                          .amount = want.weight_wanted,
                          .place = static_cast<std::size_t>(found - seats_.begin())});
     }

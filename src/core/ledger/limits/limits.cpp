@@ -31,7 +31,12 @@ void Limits::on_run(records::RunCompleted run, Safety& safety) {
 void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     const Books& books = office_.books;
     const double charge = to_double(event.token.unit_charge) * event.quantity;
-    if (!books.account(event.account).resting.empty()) safety.room.add_doubt(charge);
+    const bool has_resting = !books.account(event.account).resting.empty();
+    const Incarnation incarnation = event.token.incarnation;
+    const bool was_adopted = incarnation != Incarnation{} && !books.seat_of(incarnation);
+    if (has_resting) safety.room.add_doubt(charge);
+    // Orders may use the depth of a deficit, so one that rested on this order must go with it.
+    if (was_adopted && (!has_resting || safety.least < 0)) safety.needs_valuing = true;
     if (event.kind != DropKind::fill) return;
     safety.needs_valuing = safety.needs_valuing || safety.room.is_cut();
     if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);

@@ -19,7 +19,9 @@ std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
     const auto consider = [&](std::uint8_t scenario, double open) {
         const double left = room[scenario] + doubt - open;
         // A tie goes to the scenario that gateways have been told of.
-        const double edge = scenario == safety.terms.full_in ? 0.01 * std::abs(left) + 1e-6 : 0;
+        // An order may use a deficit's depth, so that must not widen the tie.
+        const double short_by = std::max(0.0, -left - each.own_deficit());
+        const double edge = scenario == safety.terms.full_in ? 0.01 * short_by + 1e-6 : 0;
         if (left - edge >= least) return;
         least = left - edge;
         fullest = scenario;
