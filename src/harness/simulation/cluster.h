@@ -78,8 +78,10 @@ public:
     // Records a fault that the caller applies by itself, such as a cut of one link.
     void record(Fault fault, NodeId node, std::string_view detail = {});
 
-    // With all faults repaired: cancels what is open, waits for the books to settle and for every
-    // dead gateway's budget to come back, and audits the history. Call it once, last.
+    // With all faults repaired: cancels what is open, and waits for the books to settle and for
+    // every dead gateway's budget to come back.
+    [[nodiscard]] Result<> settle();
+    // Settles, and audits the history. Call it once, last.
     [[nodiscard]] Result<audit::Findings> finish();
 
 private:
@@ -94,7 +96,6 @@ private:
     void stop(Fault fault, NodeId node);
     void on_trace(NodeId node, Trace trace);
     [[nodiscard]] Result<> settled();
-    [[nodiscard]] Result<> settle();
     [[nodiscard]] Result<> record_books();
     [[nodiscard]] Result<> record_journals();
 

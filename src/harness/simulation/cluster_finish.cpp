@@ -104,12 +104,14 @@ Result<> Cluster::settle() {
         calm_rounds = state ? calm_rounds + 1 : 0;
         world_->run_for(poll_interval);
     }
-    return record_books().and_then([this] { return record_journals(); });
+    return {};
 }
 
 Result<audit::Findings> Cluster::finish() {
     const Duration end = world_->now();
-    const Result<> progress = settle();
+    const Result<> progress = settle().and_then([this] { return record_books(); }).and_then([this] {
+        return record_journals();
+    });
     if (const auto safe = check_inner_rules(*this); !safe) return tl::unexpected(safe.error());
     if (!progress) return failure("no progress: {}", progress.error());
 

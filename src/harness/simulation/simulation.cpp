@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "simulation/checks.h"
+#include "simulation/drills.h"
 #include "simulation/faults.h"
 #include "simulation/firm.h"
 #include "simulation/late_import.h"
@@ -12,6 +13,7 @@ namespace headroom::sim {
 namespace {
 
 constexpr Duration recovery_time_max = 10s;
+constexpr Duration shock_margin = 1s;  // No move starts nearer than this to the faults' end.
 
 // Half of the seeds have the markets and the traders of a real day too.
 bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
@@ -45,7 +47,7 @@ void schedule_shocks(Cluster& cluster, Random& random, Duration stormy_time) {
     cluster.market().wander(stormy_time);
     for (std::uint32_t left = random.below(3); left > 0; --left) {
         const auto shape = static_cast<Shape>(random.below(shape_names.size()));
-        cluster.world().after(random.between(0s, stormy_time - 1s), [&cluster, shape] {
+        cluster.world().after(random.between(0s, stormy_time - shock_margin), [&cluster, shape] {
             cluster.world().narrate("SHOCK {}", shape_names.at(raw(shape)));
             cluster.market().shock(shape, cluster.settings().price_threshold);
         });
@@ -56,7 +58,7 @@ void schedule_events(Cluster& cluster, Random& random, Duration stormy_time) {
     cluster.market().roam(stormy_time);
     for (std::uint32_t left = random.below(3); left > 0; --left) {
         const auto event = static_cast<Event>(random.below(event_names.size()));
-        cluster.world().after(random.between(0s, stormy_time - 1s), [&cluster, event] {
+        cluster.world().after(random.between(0s, stormy_time - shock_margin), [&cluster, event] {
             cluster.world().narrate("SHOCK {}", event_names.at(raw(event)));
             cluster.market().stage(event);
         });
@@ -84,6 +86,20 @@ Result<> require_approvals(Cluster& cluster, Traders& traders) {
         }
     }
     return {};
+}
+
+Result<> run_drills(Cluster& cluster, const Traders& traders, Random& random, Duration still_at) {
+    const auto settle = [&] {
+        return cluster.settle().map_error(
+            [](const std::string& cause) { return "no progress: " + cause; });
+    };
+    cluster.world().run_for(std::max(still_at - cluster.world().now(), Duration{}));
+    if (random.chance(0.5)) {
+        return settle().and_then([&] { return rush_at_the_limit(cluster, traders, random); });
+    }
+    return settle()
+        .and_then([&] { return require_room_to_be_usable(cluster, traders, random); })
+        .and_then([&] { return require_prices_to_be_guarded(cluster, traders, random); });
 }
 
 Result<> judge(const audit::Findings& findings) {
@@ -120,8 +136,10 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
     outcome.faults = faults.injected();
 
     cluster.world().narrate("all faults are repaired");
+    const Duration still_at = cluster.world().now() + Market::shock_length_max - shock_margin;
     return check_inner_rules(cluster)
         .and_then([&] { return require_approvals(cluster, traders); })
+        .and_then([&] { return run_drills(cluster, traders, random, still_at); })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge);
 }

@@ -1,0 +1,278 @@
+#include "simulation/drills.h"
+
+#include "model/run.h"
+#include "prices/client.h"
+#include "venue/script.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr InstrumentId usual_stock{0};
+constexpr double usable_part = 0.85;
+constexpr double freed_part_min = 0.1;  // Of the largest slack.
+// Budget may stay promised to an order that was refused in a fault for up to two seconds.
+constexpr Duration patience = 2500ms;
+constexpr Duration rush_gap = 40ms;
+// For the feed, the grace, and a few hops at the slowest tick and network that a seed can draw.
+constexpr Duration reaction_max = 120ms;
+
+// An account as the ledger has booked it, at the true prices.
+class Paper {
+public:
+    Paper(Cluster& cluster, const AccountDetail& detail)
+        : firm_(cluster.firm()), detail_(detail), prices_(firm_.opening_prices()) {
+        for (const InstrumentId id : cluster.market().underlyings()) {
+            prices_[raw(id)] = cluster.market().price(id);
+        }
+    }
+
+    void move(InstrumentId id, double factor) {
+        prices_[raw(id)] = price_near(to_double(prices_[raw(id)]) * factor);
+    }
+    [[nodiscard]] Price price(InstrumentId id) const { return prices_[raw(id)]; }
+
+    // With these lots added for nothing.
+    [[nodiscard]] model::Outcome run(InstrumentId traded = {}, Quantity lots = 0) const {
+        std::map<InstrumentId, Quantity> held{{traded, lots}};
+        for (const Position& each : detail_.positions) held[each.instrument] += each.quantity;
+        model::Portfolio portfolio{.cash = detail_.row.cash};
+        for (const auto& [id, quantity] : held) {
+            const Contract& contract = firm_.contract(id);
+            portfolio.holdings.push_back({id, 0, quantity, price(contract.underlying), contract});
+        }
+        return model::run_from_tables(portfolio);
+    }
+
+    // After a trade at the market.
+    [[nodiscard]] double limit(InstrumentId traded = {}, Quantity lots = 0) const {
+        const Contract& contract = firm_.contract(traded);
+        const double value = model::value_of(contract, price(contract.underlying));
+        return to_double(run(traded, lots).limit) -
+               value * contract.multiplier * static_cast<double>(lots);
+    }
+
+    // What moves that are too small to be passed on could cost, which the ledger keeps back.
+    [[nodiscard]] double doubt() const {
+        double gross = 0;
+        for (const Position& each : detail_.positions) {
+            const Contract& contract = firm_.contract(each.instrument);
+            gross += std::abs(to_double(price(contract.underlying)) * contract.multiplier *
+                              static_cast<double>(each.quantity));
+        }
+        return 2 * prices::conflation * gross;
+    }
+
+private:
+    const Reference& firm_;
+    const AccountDetail& detail_;
+    std::vector<Price> prices_;
+};
+
+Order order_for(const Traders& traders, AccountId account, InstrumentId id, Quantity lots) {
+    return traders.plain_order(account, id, lots > 0 ? Side::buy : Side::sell, std::abs(lots));
+}
+
+// An order must fit the run's room too, which may be the smaller.
+std::optional<Order> large_order(Cluster& cluster, const Traders& traders,
+                                 const AccountDetail& detail, Random& random) {
+    const Paper paper(cluster, detail);
+    const double room = std::min(paper.limit() - paper.doubt(),
+                                 to_double(detail.row.limit - detail.row.unabsorbed));
+    const double per_lot = to_double(cluster.market().price(usual_stock)) *
+                           cluster.firm().contract(usual_stock).scan_range;
+    const auto lots = static_cast<Quantity>(usable_part * room / per_lot);
+    if (lots <= 0) return std::nullopt;
+    return order_for(traders, detail.row.account, usual_stock, random.chance(0.5) ? lots : -lots);
+}
+
+// A third of a holding that takes much of the margin. Slack is lent in coarse steps, and not at all
+// where there is little, so a small one may find none.
+std::optional<Order> closing_order(Cluster& cluster, const Traders& traders,
+                                   const AccountDetail& detail, Random& random) {
+    const AccountRow& row = detail.row;
+    if (detail.positions.empty() || row.shocked != 0 || row.unabsorbed != Money{}) return {};
+    const Position& held = random.pick(detail.positions);
+    // A move inside the threshold may have made its slack another than the run's.
+    if (cluster.firm().contract(held.instrument).scan_range <
+        10 * cluster.settings().price_threshold)
+        return {};
+    const Paper paper(cluster, detail);
+    const Quantity lots = -held.quantity / 3;
+    const std::vector<float> slack = paper.run().slack;
+    if (lots == 0 || slack.empty()) return {};
+    const double freed = paper.limit(held.instrument, 3 * lots) - paper.limit();
+    if (freed < freed_part_min * std::ranges::max(slack)) return {};
+    return order_for(traders, row.account, held.instrument, lots);
+}
+
+Result<> require_approval(Cluster& cluster, std::uint32_t gateway, const Order& order) {
+    Terminal& terminal = cluster.gateway(gateway);
+    const Ticket& ticket = terminal.send(order, patience);
+    if (!cluster.world().run_until([&] { return ticket.answer.has_value(); }, 2 * patience)) {
+        return failure("no progress: gateway:{} gives no answer", gateway);
+    }
+    const Answer answer = ticket.answer.value_or(Answer{});
+    if (answer.reason == Reason::deadline_passed) return {};  // It had the room.
+    if (ticket.approved()) return {};
+    return failure("denies_too_much: gateway:{} answers '{}' at {:.6f} s to {:+} of {} for {}",
+                   gateway, name_of(answer.reason), seconds_in(cluster.world().now()),
+                   signed_quantity(order.side, order.quantity), raw(order.instrument),
+                   cluster.firm().account(order.account).name);
+}
+
+Result<std::vector<AccountDetail>> scarce_accounts(Cluster& cluster) {
+    auto details = cluster.tool().accounts(cluster.firm().accounts().size());
+    if (!details) return failure("no progress: a shard does not show its accounts");
+    details->erase(details->begin(), details->begin() + cluster.settings().topology.shards);
+    return std::move(*details);
+}
+
+// One lot, of a size and side that deepens a deficit at these prices. Zero if there is none.
+Quantity deepening_lots(const Paper& paper) {
+    for (const Quantity lots : {1, -1}) {
+        if (paper.limit(usual_stock, lots) < std::min(0.0, paper.limit()) - 1) return lots;
+    }
+    return 0;
+}
+
+Result<> require_denials(Cluster& cluster, const Order& order) {
+    std::vector<const Ticket*> tickets(cluster.settings().topology.gateways);
+    for (std::uint32_t index = 0; index < tickets.size(); ++index) {
+        tickets[index] = &cluster.gateway(index).send(order);
+    }
+    cluster.world().run_for(2 * cluster.settings().answer_deadline);
+    const auto approval = std::ranges::find_if(tickets, &Ticket::approved);
+    if (approval == tickets.end()) return {};
+    return failure(
+        "unguarded: gateway:{} approved at {:.6f} s for {}, which prices had left no room",
+        approval - tickets.begin(), seconds_in((*approval)->decided_at),
+        cluster.firm().account(order.account).name);
+}
+
+void deafen(Cluster& cluster, NodeId gateway) {
+    for (std::uint32_t index = 0; index < cluster.settings().topology.ledgers; ++index) {
+        cluster.world().cut({Role::ledger, index}, gateway);
+    }
+    cluster.record(Cluster::Fault::cut, gateway);
+}
+
+// Orders one way, each half the size of the last that was denied, until all the room is taken.
+class Rush {
+public:
+    Rush(Cluster& cluster, const Traders& traders, const AccountDetail& detail)
+        : cluster_(cluster), traders_(traders), account_(detail.row.account) {
+        const auto lot_risk = [&](InstrumentId id) {
+            const Contract& contract = cluster.firm().contract(id);
+            return contract.multiplier * contract.scan_range *
+                   std::abs(to_double(cluster.market().price(contract.underlying)));
+        };
+        const auto risk = [&](const Position& each) {
+            return lot_risk(each.instrument) * static_cast<double>(std::abs(each.quantity));
+        };
+        const auto largest = std::ranges::max_element(detail.positions, {}, risk);
+        const Position held = largest != detail.positions.end() ? *largest : Position{};
+        const double room = std::max(0.0, to_double(detail.row.limit)) / lot_risk(held.instrument);
+        instrument = held.instrument;
+        way = held.quantity > 0 ? -1 : 1;
+        size_ = 1 + (std::abs(held.quantity) + static_cast<Quantity>(std::min(room, 1e6))) / 3;
+    }
+
+    void send(std::uint32_t gateway, int orders, bool fill) {
+        for (Quantity lots = size_; orders > 0 && lots > 0; --orders) {
+            Order order = order_for(traders_, account_, instrument, way * lots);
+            if (fill) order.venue_data = venue::fill_after(0, lots);
+            const Ticket& ticket = cluster_.gateway(gateway).send(order, rush_gap);
+            cluster_.world().run_for(rush_gap);
+            if (!ticket.approved()) lots /= 2;
+        }
+    }
+
+    InstrumentId instrument{};
+    Quantity way = 1;
+
+private:
+    Cluster& cluster_;
+    const Traders& traders_;
+    AccountId account_;
+    Quantity size_ = 0;
+};
+
+}  // namespace
+
+Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& random) {
+    const auto details = scarce_accounts(cluster);
+    if (!details) return tl::unexpected(details.error());
+    Rush rush(cluster, traders, random.pick(*details));
+    const Topology& topology = cluster.settings().topology;
+    const NodeId first{Role::gateway, random.below(topology.gateways)};
+    const std::uint32_t second = (first.index + 1) % topology.gateways;
+    const Contract& contract = cluster.firm().contract(rush.instrument);
+    const std::uint32_t exchange = topology.exchange_of(rush.instrument);
+    switch (random.below(3)) {
+        case 0:  // One gateway keeps its part of a loan while fills elsewhere use the slack up.
+            deafen(cluster, first);
+            rush.send(second, 2, true);
+            rush.send(second, 8, false);
+            rush.send(first.index, 6, false);
+            cluster.apply(Cluster::Fault::heal, first);
+            break;
+        case 1:  // The ledger has heard of the fills only from the gateway.
+            cluster.record(Cluster::Fault::degrade, {Role::exchange, exchange});
+            cluster.tool().control(
+                exchange, {.action = venue::ExchangeAction::stall_fills, .stall = 12 * rush_gap});
+            rush.send(first.index, 12, true);
+            cluster.record(Cluster::Fault::heal, {Role::exchange, exchange});
+            break;
+        default:  // Resting orders outgrow their gateway's budget.
+            rush.send(first.index, 3, false);
+            const double against = contract.kind == InstrumentKind::put ? 1 : -1;
+            cluster.market().move({contract.underlying},
+                                  std::exp(against * static_cast<double>(rush.way) *
+                                           random.fraction() * contract.scan_range));
+            cluster.world().run_for(1500ms);
+            rush.send(second, 8, false);
+    }
+    return {};
+}
+
+Result<> require_room_to_be_usable(Cluster& cluster, const Traders& traders, Random& random) {
+    const auto details = scarce_accounts(cluster);
+    if (!details) return tl::unexpected(details.error());
+    for (const AccountDetail& detail : *details) {
+        if (detail.row.limit_pending != 0) continue;
+        std::optional<Order> order;
+        if (random.chance(0.5)) order = large_order(cluster, traders, detail, random);
+        if (!order) order = closing_order(cluster, traders, detail, random);
+        if (!order) continue;
+        const std::uint32_t gateway = random.below(cluster.settings().topology.gateways);
+        if (auto approved = require_approval(cluster, gateway, *order); !approved) return approved;
+    }
+    return {};
+}
+
+Result<> require_prices_to_be_guarded(Cluster& cluster, const Traders& traders, Random& random) {
+    const auto details = scarce_accounts(cluster);
+    if (!details) return tl::unexpected(details.error());
+    const AccountDetail& detail = random.pick(*details);
+    Paper paper(cluster, detail);
+    if (paper.limit() <= 0) return {};
+    const double scan_ranges = random.between(0.2, 1.0) * (random.chance(0.5) ? 1 : -1);
+    for (const InstrumentId id : cluster.market().underlyings()) {
+        paper.move(id, std::exp(scan_ranges * cluster.firm().contract(id).scan_range));
+    }
+    const Quantity lots = deepening_lots(paper);
+    if (lots == 0) return {};
+
+    const NodeId victim{Role::gateway, random.below(cluster.settings().topology.gateways)};
+    deafen(cluster, victim);
+    for (const InstrumentId id : cluster.market().underlyings()) {
+        cluster.market().set(id, paper.price(id));
+    }
+    cluster.world().run_for(reaction_max);
+    Result<> denied =
+        require_denials(cluster, order_for(traders, detail.row.account, usual_stock, lots));
+    cluster.apply(Cluster::Fault::heal, victim);
+    return denied;
+}
+
+}  // namespace headroom::sim
