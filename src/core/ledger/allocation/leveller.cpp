@@ -254,17 +254,20 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     // Once the pool can't do, the whole reserve is recalled too, which keeps recalls rare.
     const bool short_of_budget = urgent > pool;
     if (short_of_budget) recall(id, allocation, needed + reserve - pool, pool < 0);
+    // An old loan that is not confirmed away yet may keep a part of the pool back.
+    const bool is_held_back = pool > (fit.capacity - fit.claimed) + move_part_min * spare;
+    if (is_held_back && fit.is_open) level_again(now + sessions_.round_trip(), id);
     const Money grantable = money_below(std::min(pool, fit.capacity - fit.claimed));
     if (grantable > Money{} && fit.is_open) {
         const Money granted = grantable - grant(id, allocation, grantable, reserve);
         INVARIANT(fit.claimed + to_double(granted) <= fit.capacity + 1e-15 * fit.capacity);
         pool -= to_double(granted);
     }
-    allocation.split = {
-        .settled = !short_of_budget && fit.is_open && allocation.wants.all().empty(),
-        .roster = roster_,
-        .spare = pool + to_double(allocation.free),
-        .pool = pool};
+    allocation.split = {.settled = !short_of_budget && !is_held_back && fit.is_open &&
+                                   allocation.wants.all().empty(),
+                        .roster = roster_,
+                        .spare = pool + to_double(allocation.free),
+                        .pool = pool};
 }
 
 // Only the earliest time is kept. The levelling at that time asks again for any later one.
