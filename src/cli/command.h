@@ -41,6 +41,7 @@ void add_audit_command(Commands& commands);
 void add_simulate_command(Commands& commands);
 void add_order_command(Commands& commands);
 void add_operate_commands(Commands& commands);
+void add_revise_commands(Commands& commands);
 void add_prices_command(Commands& commands);
 
 }  // namespace headroom::cli

@@ -40,6 +40,7 @@ Result<int> run(int count, char** arguments) {
     add_simulate_command(commands);
     add_order_command(commands);
     add_operate_commands(commands);
+    add_revise_commands(commands);
     add_prices_command(commands);
     try {
         program.parse(count, arguments);

@@ -166,6 +166,8 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
         const Reference& reference = *session.reference();
         if (shard == 0) {
             fmt::print("day         {}, {}\n", view.day, view.day_closed != 0 ? "closed" : "open");
+            if (reference.date() != Date::unknown)
+                fmt::print("date        {}\n", date_text(reference.date()));
             fmt::print("controls    {}\n", operate::describe(view.controls));
             for (const InstrumentId id : view.restricted)
                 fmt::print("restricted  {}\n", operate::symbol_of(reference, id));
@@ -230,7 +232,8 @@ void add_actions(Builder& builder) {
     builder.add_field(controls, "--duplicates-max", "Identical orders in a row");
     builder.add_field(controls, "--orders-per-s-max", "For one account on one gateway");
     builder.add_action("close-day", "Stop trading and cancel every open order", {});
-    builder.add_action("open-day", "Start the next trading day", {});
+    builder.add_field(builder.add_action("open-day", "Start the next trading day", {}), "--date",
+                      "Such as 2027-03-19; by default the next weekday");
 
     csv::ReferenceFiles& files = builder.arguments().files;
     CLI::App& import =

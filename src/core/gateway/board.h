@@ -44,7 +44,7 @@ struct alignas(32) ScenarioLine {
 
 struct alignas(32) InstrumentLine {
     std::array<std::atomic<model::SideQuote>, 2> quotes{};  // By Side.
-    double multiplier = 0;                                  // Set before the line is counted.
+    std::atomic<double> multiplier{0};                      // Set before the line is counted.
     std::atomic<std::uint32_t> restricted{~0U};             // One bit for each shard.
     bool is_option = false;  // It then has no quotes here: the check makes its own.
 };

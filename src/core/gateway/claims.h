@@ -7,6 +7,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 
 #include "base/slab.h"
 #include "gateway/alarms.h"
@@ -33,6 +34,9 @@ public:
     void change(Place place, const Claim& claim);
     void close(Place place);
 
+    // Takes the orders in these instruments out, has their contracts changed, and marks them again.
+    void revise(std::uint32_t accounts, std::span<const InstrumentId> instruments,
+                const std::function<void()>& change_contracts);
     void on_prices(std::span<const InstrumentId> moved);
     // Adds the account's orders to its tally, which has just begun to count.
     void count(AccountId account);

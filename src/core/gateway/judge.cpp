@@ -62,7 +62,11 @@ model::SideQuote Judge::quote_of(const Order& order) {
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
     if (!instrument.is_option) return instrument.quotes[raw(order.side)].load(relaxed);
     model::Quoted& quoted = option_quotes_[raw(order.instrument)];
-    quoted.follow(board_.values.contract(order.instrument),
+    const std::uint32_t edition = board_.values.edition();
+    if (edition != 0 && std::exchange(quote_editions_[raw(order.instrument)], edition) != edition) {
+        quoted = {};
+    }
+    quoted.follow(board_.values.copy_of(order.instrument),
                   board_.values.underlying_price(order.instrument));
     return quoted.quote.of(order.side);
 }

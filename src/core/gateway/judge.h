@@ -23,6 +23,7 @@ public:
           market_collar_(settings.market_collar),
           topology_(settings.topology),
           option_quotes_(board.instruments.size()),
+          quote_editions_(board.instruments.size()),
           by_scenario_(board) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
@@ -53,6 +54,7 @@ private:
     model::SideQuote priced_by_;
     Topology topology_;
     model::QuoteCache option_quotes_;
+    Table<std::uint32_t> quote_editions_;
     ScenarioCheck by_scenario_;
 };
 

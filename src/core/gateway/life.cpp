@@ -74,7 +74,11 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         around_.host.trace(make_trace(TraceKind::update_applied, update.shard, incarnation_,
                                       update.journal_index));
     }
-    for (const Rules& rules : update.rules) market.apply(update.shard, rules);
+    for (const Rules& rules : update.rules) {
+        market.apply(update.shard, rules);
+        market.follow(update.shard, rules.edition, orders_.claims());
+        for (ShardLink& link : links_) link.set_edition(market.edition());
+    }
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
     // A stop comes before the grants that rest on it, and its end after any smaller slack.
     for (const auto& [account, padding, terms] : update.terms) {
@@ -97,7 +101,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const ClosingGrant& grant : update.closings) {
         if (is_known(grant.key.account)) closings_.on_grant(now, grant);
     }
-    if (!update.slacks.empty() || !update.budgets.empty()) settle();
+    if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     for (const auto& [account, padding, terms] : update.terms) {
         if (is_known(account)) publish(board.accounts[raw(account)].terms, terms);
     }
@@ -107,7 +111,8 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         publish_routes(now);
     }
     const ShardLink& link = links_[update.shard];
-    publish(board.shards[update.shard].lease_until, link.lease_until());
+    publish(board.shards[update.shard].lease_until,
+            market.agrees_with(update.shard) ? link.lease_until() : Instant{});
     if (update.lease_renewed == Instant{}) return;
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }

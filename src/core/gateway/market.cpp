@@ -7,6 +7,7 @@ namespace headroom::gateway {
 Market::Market(Host& host, const Settings& settings, Reference reference, Board& board)
     : board_(board),
       restrictions_(settings.topology.shards),
+      editions_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
       guard_(board, settings.price_grace + settings.gateway_tick()),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
@@ -34,11 +35,38 @@ void Market::apply(std::uint32_t shard, const Rules& rules) {
     restrict(shard, {rules.additions.end().instruments, rules.restricted});
 }
 
+void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims) {
+    editions_[shard] = edition.number;
+    if (edition.number <= reference_->edition()) return;
+    for (ShardLine& line : board_.shards) line.lease_until.store({});
+    auto next = std::make_shared<Reference>(*reference_);
+    next->take(edition);
+    std::vector<InstrumentId> revised;
+    for (const Revised& each : next->revised_since(reference_->edition()).contracts) {
+        revised.push_back(each.instrument);
+    }
+    claims.revise(next->extent().accounts, revised, [&] { guard_.revise(*next, revised); });
+    for (const InstrumentId id : revised) {
+        std::uint32_t shards = next->contract(id).retired != 0 ? ~0U : 0;
+        for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {
+            const auto& [known, restricted] = restrictions_[each];
+            if (raw(id) >= known || std::ranges::binary_search(restricted, id))
+                shards |= 1U << each;
+        }
+        publish(board_.instruments[raw(id)].restricted, shards);
+    }
+    const std::lock_guard lock(reference_mutex_);
+    reference_ = std::move(next);
+}
+
 // It visits only what may have changed, so that a kill switch costs no pass over the instruments.
 void Market::restrict(std::uint32_t shard, Restrictions next) {
     std::ranges::sort(next.restricted);
     const auto refresh = [&](InstrumentId id) {
-        const std::uint32_t restricted = std::ranges::binary_search(next.restricted, id) ? 1 : 0;
+        const std::uint32_t restricted =
+            std::ranges::binary_search(next.restricted, id) || reference_->contract(id).retired != 0
+                ? 1
+                : 0;
         auto& cell = board_.instruments[raw(id)].restricted;
         publish(cell, (cell.load() & ~(1U << shard)) | restricted << shard);
     };

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "gateway/claims.h"
 #include "gateway/price_guard.h"
 #include "prices/client.h"
 
@@ -19,6 +20,13 @@ public:
     // Brings the Board up to the latest prices.
     void on_tick(Instant now);
     void apply(std::uint32_t shard, const Rules& rules);
+    // After apply(). New contracts end every lease, and `claims` are marked by them.
+    void follow(std::uint32_t shard, const Edition& edition, Claims& claims);
+    // A shard's limits rest on its own contracts, so its lease counts only while they are ours.
+    [[nodiscard]] bool agrees_with(std::uint32_t shard) const {
+        return editions_[shard] == edition();
+    }
+    [[nodiscard]] std::uint32_t edition() const { return reference_->edition(); }
 
     // The underlyings whose prices the last on_tick() changed.
     [[nodiscard]] std::span<const InstrumentId> moved() const { return changed_; }
@@ -39,6 +47,7 @@ private:
 
     Board& board_;
     std::vector<Restrictions> restrictions_;  // By shard.
+    std::vector<std::uint32_t> editions_;
     prices::Client client_;
     PriceGuard guard_;
     std::vector<InstrumentId> changed_;

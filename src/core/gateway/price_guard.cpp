@@ -28,6 +28,20 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
     }
 }
 
+void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId> instruments) {
+    underlyings_.revise(reference);
+    for (const InstrumentId id : instruments) {
+        const Contract& contract = reference.contract(id);
+        board_.instruments[raw(id)].multiplier = contract.multiplier;
+        board_.values.revise(id, contract);
+        quotes_[raw(id)] = {};
+        if (contract.is_option()) continue;
+        requote(id);
+        publish_quote(id);
+    }
+    board_.values.set_edition(reference.edition());
+}
+
 void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                            FeedPlace place) {
     if (changed.empty()) return;

@@ -24,6 +24,8 @@ public:
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);
 
+    void revise(const Reference& reference, std::span<const InstrumentId> instruments);
+
     void on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                    FeedPlace place);
     // The shard's terms, as they now are on the Board, allow for every price up to there.

@@ -5,9 +5,11 @@ namespace headroom::gateway {
 const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side side,
                                                 Price quoted_at) {
     Known& known = known_[(2 * raw(instrument) + raw(side)) % known_.size()];
-    if (known.instrument != instrument || !known.reliefs.go_with(quoted_at)) {
-        known = {instrument,
-                 model::reliefs_for(board_.values.contract(instrument), quoted_at, side)};
+    const std::uint32_t edition = board_.values.edition();
+    if (known.instrument != instrument || known.edition != edition ||
+        !known.reliefs.go_with(quoted_at)) {
+        known = {instrument, edition,
+                 model::reliefs_for(board_.values.copy_of(instrument), quoted_at, side)};
     }
     return known.reliefs;
 }

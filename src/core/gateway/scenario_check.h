@@ -29,6 +29,7 @@ public:
 private:
     struct Known {
         InstrumentId instrument{};
+        std::uint32_t edition = 0;
         model::Reliefs reliefs;
     };
 

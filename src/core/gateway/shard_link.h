@@ -11,6 +11,7 @@ public:
     ShardLink(Host& host, const Settings& settings, std::uint32_t shard, Incarnation incarnation,
               Incarnation predecessor, Purses& purses, Closings& closings);
 
+    void set_edition(std::uint32_t edition) { report_.edition = edition; }
     void on_invitation(NodeId from, const Invitation& invitation);
     // True if the update is the next of this session. The caller then applies it, and only after
     // that puts lease_until() on the Board.

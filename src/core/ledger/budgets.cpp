@@ -27,6 +27,7 @@ void Budgets::on_standing_changed(Instant now) {
         market_.set_opening(static_cast<InstrumentId>(id), instruments[id].contract.opening_price);
     }
     marks_.extend(books.reference(), market_.prices());
+    marks_.revise(books.reference());
     lookout_.resize(books.size());
     while (states_.size() < books.size()) {
         const AccountId id = books.account_at(states_.size());
@@ -36,6 +37,10 @@ void Budgets::on_standing_changed(Instant now) {
         }
     }
     for (std::size_t place = 0; place < books.size(); ++place) {
+        if (books.is_outdated(books.account_at(place))) {
+            Limits::on_book_changed(states_[place].safety);
+            closings_.on_position_changed(books.account_at(place));
+        }
         review(now, books.account_at(place));
         finish_review(now, books.account_at(place));
     }
@@ -205,8 +210,10 @@ bool Budgets::review_in_turn(Instant now) {
 Rules Budgets::take_rules(Session& session) const {
     const Standing& standing = office_.books.standing();
     Rules rules{.controls = standing.controls,
-                .restricted = standing.restricted,
-                .additions = office_.books.reference().since(session.told)};
+                .restricted = office_.books.restricted(),
+                .additions = office_.books.reference().since(session.told),
+                .edition = office_.books.reference().revised_since(session.edition)};
+    session.edition = std::max(session.edition, rules.edition.number);
     session.told = rules.additions.end();
     const auto halt = standing.gateways.find(gateway_of(session.incarnation));
     rules.gateway_killed = halt != standing.gateways.end() && halt->second != Halt::none;

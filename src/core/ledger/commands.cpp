@@ -110,9 +110,32 @@ Result<> Commands::check_additions(const Command& command, Reference& trial) con
     return valid;
 }
 
+// It looks only at what all shards have in common, so none refuses what shard 0 has taken.
+Result<> Commands::check_revision(const Revision& revision) const {
+    const Books& books = office_.books;
+    if (revision.needs_closed_day() && !books.standing().day_closed) {
+        return failure("the day is open; close it first");
+    }
+    const Extent& next = revision.extent;
+    Reference trial = books.reference();
+    return revise(trial, revision)
+        .and_then([&](const Reference&) {
+            return check_additions({.kind = CommandKind::add_instruments,
+                                    .target = next.instruments,
+                                    .instruments = revision.instruments},
+                                   trial);
+        })
+        .and_then([&] {
+            return check_additions({.kind = CommandKind::add_accounts,
+                                    .target = next.accounts,
+                                    .accounts = revision.accounts},
+                                   trial);
+        });
+}
+
 Result<> Commands::check_one(const Command& command) const {
     const Books& books = office_.books;
-    if (command.kind > CommandKind::open_day || command.scope > Scope::firm) {
+    if (command.kind > CommandKind::revise || command.scope > Scope::firm) {
         return failure("the command is unknown");
     }
     if (command.who.empty() || command.why.empty()) {
@@ -124,7 +147,9 @@ Result<> Commands::check_one(const Command& command) const {
     if (has_control_character(command.who + command.why)) {
         return failure("who and why must each be one line of text");
     }
-    if (command.desk.size() > note_bytes_max ||
+    const bool revises =
+        command.kind == CommandKind::revise || command.kind == CommandKind::open_day;
+    if (command.desk.size() > note_bytes_max || command.revision.size() > (revises ? 1 : 0) ||
         (!command.accounts.empty() && command.kind != CommandKind::add_accounts) ||
         (!command.instruments.empty() && command.kind != CommandKind::add_instruments)) {
         return failure("the command carries more than its kind may");
@@ -162,6 +187,11 @@ Result<> Commands::check_one(const Command& command) const {
             return {};
         case CommandKind::set_controls:
             return check_controls(command.controls);
+        case CommandKind::revise:
+            if (command.revision.empty()) return failure("the command changes nothing");
+            [[fallthrough]];
+        case CommandKind::open_day:
+            return command.revision.empty() ? Result<>{} : check_revision(command.revision.front());
         default:
             return {};
     }
@@ -213,7 +243,7 @@ void Commands::carry_out(Instant now, Command command) {
     command.saved_from = office_.appended() + 1;
     office_.commit(command);
     if ((command.kind == CommandKind::kill && command.flag != 0) ||
-        command.kind == CommandKind::close_day) {
+        command.kind == CommandKind::close_day || command.kind == CommandKind::revise) {
         cancel_version_ = sessions_.next_version();
         cancel_due_ = now;
     }

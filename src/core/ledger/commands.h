@@ -17,6 +17,7 @@ private:
     Result<> check(const CommandRequest& request) const;
     Result<> check_one(const Command& command) const;
     Result<> check_additions(const Command& command, Reference& trial) const;
+    Result<> check_revision(const Revision& revision) const;
     void carry_out(Instant now, Command command);
     bool is_in_force(const Command& command) const;
 

@@ -13,6 +13,7 @@ Leader::Leader(Office office, const Policies& policies, prices::Client& prices, 
       runs_(office_, budgets_, policies),
       drop_copies_(office_, budgets_, node, now),
       commands_(office_, sessions_, budgets_),
+      revisions_(office_, sessions_, budgets_, prices),
       views_(office_, budgets_, recovery_),
       unannounced_node_(node) {}
 
@@ -88,6 +89,8 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
     ShardView view = views_.of_shard(now, query);
     view.opened = runs_.opened();
     view.reports = reports_;
+    revisions_.add_to(now, view,
+                      drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
     view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
     office_.send(from, view);
 }
@@ -103,6 +106,8 @@ Instant Leader::on_tick(Instant now) {
     if (now >= work_due_) {
         sessions_.on_tick(now);
         drop_copies_.book_held(now);
+        revisions_.on_tick(now);
+        if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
         const bool opening = runs_.on_tick(now);
         const bool behind = budgets_.work(
             now, drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);

@@ -6,6 +6,7 @@
 #include "ledger/failover/detour.h"
 #include "ledger/leases/roll_call.h"
 #include "ledger/limits/runs.h"
+#include "ledger/revisions.h"
 #include "ledger/views.h"
 #include "prices/client.h"
 
@@ -53,6 +54,7 @@ private:
     Runs runs_;
     DropCopies drop_copies_;
     Commands commands_;
+    Revisions revisions_;
     Views views_;
     std::optional<std::uint32_t> unannounced_node_;
     std::uint64_t reports_ = 0;

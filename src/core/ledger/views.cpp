@@ -113,7 +113,7 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .span = books.commands().span,
                    .extent = books.reference().extent(),
                    .halts = halts_of(books.standing()),
-                   .restricted = books.standing().restricted,
+                   .restricted = books.restricted(),
                    .query = query};
     if (query.with_commands != 0) view.commands = books.commands().kept_from(query.first_command);
     if (query.with_additions != 0) {

@@ -6,6 +6,16 @@
 
 namespace headroom::model {
 
+void Underlyings::revise(const Reference& reference) {
+    for (std::uint32_t id = 0; id < slots_.size(); ++id) {
+        const Contract& contract = reference.contract(InstrumentId{id});
+        const Slot slot = slots_[id];
+        stalenesses_[slot] = std::max(stalenesses_[slot], static_cast<float>(staleness(contract)));
+        floors_[slot] =
+            std::min(floors_[slot], static_cast<float>(std::max(price_floor(contract), 1e-6)));
+    }
+}
+
 void Underlyings::extend(const Reference& reference, std::span<const Price> prices) {
     while (slots_.size() < reference.instruments().size()) {
         const auto id = static_cast<InstrumentId>(slots_.size());

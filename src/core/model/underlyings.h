@@ -23,6 +23,9 @@ public:
     // Takes in the instruments that it doesn't have yet.
     void extend(const Reference& reference, std::span<const Price> prices);
 
+    // For new contracts. Orders may have been charged by older ones, so no stretch gets smaller.
+    void revise(const Reference& reference);
+
     void move(std::span<const Price> prices, std::span<const InstrumentId> changed);
 
     // The largest stretch from those prices to the present ones.

@@ -146,6 +146,7 @@ struct BudgetReport {
     std::uint64_t sequence = 0;
     std::uint64_t applied = 0;  // How many of the session's updates.
     std::uint8_t seated = 0;    // It has had an update from this shard, in any session.
+    std::uint32_t edition = 0;  // Of the contracts that it has.
     Instant lease_request;      // If set, the gateway's time of asking for a renewal.
     std::vector<FillUsage> fills;
     std::vector<Usage> usage;

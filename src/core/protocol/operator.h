@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/node.h"
-#include "protocol/reference.h"
+#include "protocol/revision.h"
 #include "protocol/settings.h"
 
 namespace headroom {
@@ -26,7 +26,8 @@ enum class CommandKind : std::uint8_t {
     add_accounts,  // accounts. target: the id of the first, which must be the next free one.
     add_instruments,  // instruments. target: likewise.
     close_day,        // Stops trading and cancels every open order.
-    open_day,
+    open_day,         // It may have a revision, which comes first.
+    revise,           // revision. desk: what it does, in words.
 };
 
 struct Command {
@@ -48,6 +49,7 @@ struct Command {
     // Only in a head: its place in the shard's history, and how many items it imported.
     std::uint64_t number = 0;
     std::uint64_t imported = 0;
+    std::vector<Revision> revision;  // At most one. In a head it counts as an imported item.
 };
 
 inline bool is_import(const Command& command) {
@@ -55,11 +57,15 @@ inline bool is_import(const Command& command) {
            command.kind == CommandKind::add_instruments;
 }
 
+// A head lacks something that a shard needs to carry the command out.
+inline bool has_body(const Command& head) { return is_import(head) || head.imported != 0; }
+
 // The command without what it imports, which may be megabytes.
 inline Command head_of(Command command, std::uint64_t number) {
     command.number = number;
-    command.imported =
-        std::exchange(command.accounts, {}).size() + std::exchange(command.instruments, {}).size();
+    command.imported = std::exchange(command.accounts, {}).size() +
+                       std::exchange(command.instruments, {}).size() +
+                       std::exchange(command.revision, {}).size();
     return command;
 }
 
@@ -159,6 +165,8 @@ struct ShardQuery {
     std::uint8_t with_additions = 0;
     std::uint64_t first_command = 0;  // Leave out so many of the oldest.
     Extent known;                     // The additions start here.
+    std::uint32_t edition = 0;        // With the last of them come the contracts revised since.
+    std::uint32_t with_market = 0;
 
     friend bool operator==(const ShardQuery&, const ShardQuery&) = default;
 };
@@ -186,6 +194,11 @@ struct ShardView {
     std::vector<HaltRow> halts;
     std::vector<InstrumentId> restricted;
     ShardQuery query;  // What this answers.
+    Edition edition;
+    std::uint8_t day_is_dated = 0;  // The day is closed, and the next one's date is set.
+    // Only with_market: the day is closed, with no order open and no fill on its way,
+    std::uint8_t at_rest = 0;
+    std::vector<Price> prices;  // and the underlyings' prices by id, unless they are stale.
 };
 
 // Answered for each of the accounts that belongs to the shard.

@@ -17,6 +17,8 @@ Result<> check_name(std::string_view what, std::string_view name) {
     return {};
 }
 
+}  // namespace
+
 Result<> check_contract(const Contract& contract) {
     if (contract.kind > InstrumentKind::put) return failure("the kind is unknown");
     if (!(contract.multiplier > 0 && contract.multiplier <= 1e9)) {
@@ -36,8 +38,6 @@ Result<> check_contract(const Contract& contract) {
     return {};
 }
 
-}  // namespace
-
 Result<InstrumentId> Reference::add(Instrument instrument) {
     const auto id = static_cast<InstrumentId>(instruments_.size());
     Contract& added = instrument.contract;
@@ -54,6 +54,7 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
         if (added.underlying >= id || contract(added.underlying).is_option()) {
             return failure("the underlying of '{}' is not a stock or a future", instrument.symbol);
         }
+        added.retired = contract(added.underlying).retired;
         added.opening_price = contract(added.underlying).opening_price;
         added.sector = contract(added.underlying).sector;
         added.on_future = contract(added.underlying).kind == InstrumentKind::future;
@@ -125,6 +126,40 @@ Additions Reference::since(Extent first, std::uint32_t count_max) const {
     return additions;
 }
 
+void Reference::take(const Edition& edition) {
+    std::vector<Revised> all;
+    all.reserve(instruments_.size());
+    for (std::uint32_t index = 0; index < instruments_.size(); ++index) {
+        const InstrumentId id{index};
+        all.push_back({id, edition_of(id), contract(id)});
+    }
+    for (const Revised& each : edition.contracts) all.at(raw(each.instrument)) = each;
+    // An option follows its underlying in these two.
+    for (Revised& each : all) {
+        const Revised& underlying = all[raw(each.contract.underlying)];
+        const Contract before = each.contract;
+        each.contract.opening_price = underlying.contract.opening_price;
+        each.contract.retired |= underlying.contract.retired;
+        if (each.contract != before) each.edition = edition.number;
+    }
+    revised_ = std::make_shared<const std::vector<Revised>>(std::move(all));
+    edition_ = edition.number;
+    date_ = edition.date;
+}
+
+Edition Reference::revised_since(std::uint32_t edition) const {
+    Edition since{.number = edition_, .date = date_};
+    if (edition >= edition_) return since;
+    std::ranges::copy_if(*revised_, std::back_inserter(since.contracts),
+                         [&](const Revised& each) { return each.edition > edition; });
+    return since;
+}
+
+std::size_t Reference::revised_count() const {
+    if (!revised_) return 0;
+    return std::ranges::count_if(*revised_, [](const Revised& each) { return each.edition != 0; });
+}
+
 std::optional<InstrumentId> Reference::find_instrument(std::string_view symbol) const {
     const auto found = instruments_.find(symbol);
     return found ? std::optional(InstrumentId{*found}) : std::nullopt;
@@ -138,7 +173,9 @@ std::optional<AccountId> Reference::find_account(std::string_view name) const {
 std::vector<Price> Reference::opening_prices(std::size_t spare) const {
     std::vector<Price> prices;
     prices.reserve(instruments_.size());
-    for (const Instrument& each : instruments_) prices.push_back(each.contract.opening_price);
+    for (std::uint32_t id = 0; id < instruments_.size(); ++id) {
+        prices.push_back(contract(InstrumentId{id}).opening_price);
+    }
     prices.resize(prices.size() + spare);
     return prices;
 }

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/date.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "protocol/named_list.h"
@@ -20,21 +21,38 @@ struct Contract {
     InstrumentId underlying{};  // Itself, for a stock or a future. Only underlyings have ticks.
     InstrumentKind kind = InstrumentKind::stock;
     std::uint32_t sector = 0;
-    std::uint32_t on_future = 0;  // For an option: its underlying is a future.
+    std::uint16_t on_future = 0;  // For an option: its underlying is a future.
+    std::uint16_t retired = 0;    // It has expired or is delisted, and doesn't trade.
     double multiplier = 1;
     double scan_range = 0;
     Price opening_price;  // Of the underlying.
     double strike = 0;
-    double expiry_days = 0;
+    double expiry_days = 0;  // From the business date.
     double volatility = 0;
 
     [[nodiscard]] bool is_option() const { return kind >= InstrumentKind::call; }
+    friend bool operator==(const Contract&, const Contract&) = default;
+};
+
+Result<> check_contract(const Contract& contract);
+
+struct Revised {
+    InstrumentId instrument{};
+    std::uint32_t edition = 0;  // The last that changed it.
+    Contract contract;
+};
+
+// The contracts that have changed since some earlier edition.
+struct Edition {
+    std::uint32_t number = 0;
+    Date date = Date::unknown;
+    std::vector<Revised> contracts;
 };
 
 struct Instrument {
     std::string symbol;
     std::string sector;
-    Contract contract;
+    Contract contract;  // As first listed. Reference::contract() has the present one.
 };
 
 enum class AccountKind : std::uint32_t { client, house };
@@ -98,9 +116,22 @@ public:
     // At most `count_max` of each.
     [[nodiscard]] Additions since(Extent first, std::uint32_t count_max = UINT32_MAX) const;
 
+    // Every instrument that it names must be listed.
+    void take(const Edition& edition);
+    [[nodiscard]] Edition revised_since(std::uint32_t edition) const;
+    [[nodiscard]] std::uint32_t edition() const { return edition_; }
+    [[nodiscard]] std::uint32_t edition_of(InstrumentId id) const {
+        return revised_ && raw(id) < revised_->size() ? (*revised_)[raw(id)].edition : 0;
+    }
+    [[nodiscard]] std::size_t revised_count() const;
+    [[nodiscard]] Date date() const { return date_; }
+    // Only before the first edition.
+    void set_date(Date date) { date_ = date; }
+
     [[nodiscard]] const NamedList<Instrument>& instruments() const { return instruments_; }
     [[nodiscard]] const NamedList<Account>& accounts() const { return accounts_; }
     [[nodiscard]] const Contract& contract(InstrumentId id) const {
+        if (revised_ && raw(id) < revised_->size()) return (*revised_)[raw(id)].contract;
         return instruments_[raw(id)].contract;
     }
     [[nodiscard]] const Account& account(AccountId id) const { return accounts_[raw(id)]; }
@@ -113,6 +144,9 @@ private:
     NamedList<Instrument> instruments_;
     NamedList<Account> accounts_;
     NamedList<std::monostate> sectors_;
+    std::shared_ptr<const std::vector<Revised>> revised_;  // By id, as of the last edition.
+    std::uint32_t edition_ = 0;
+    Date date_ = Date::unknown;
 };
 
 }  // namespace headroom

@@ -14,6 +14,7 @@ struct Rules {
     std::vector<InstrumentId> restricted;
     // Those that the session has not carried yet. They end at the last that the shard knows.
     Additions additions;
+    Edition edition;  // The shard's, with the contracts that the gateway lacks of it.
 };
 
 }  // namespace headroom

@@ -108,9 +108,19 @@ struct Sealed {
     std::uint64_t saved_serial = 0;
 };
 
-using ShardRecord = std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped,
-                                 RunStarted, RunCompleted, LimitChanged, GivenUp, Sealed, Command,
-                                 HeldFillsBooked, SlackLent, FillsReported>;
+// Every gateway has marked its open orders by these contracts, or has been reclaimed.
+struct EditionConfirmed {
+    std::uint32_t edition = 0;
+};
+// See AwaitedPrice.
+struct PriceArrived {
+    InstrumentId underlying{};
+};
+
+using ShardRecord =
+    std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
+                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
+                 FillsReported, EditionConfirmed, PriceArrived>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

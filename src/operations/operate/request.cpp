@@ -4,6 +4,7 @@
 
 #include "base/parse.h"
 #include "client/names.h"
+#include "operate/plans.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
 
@@ -141,6 +142,8 @@ Result<Command> command_of(Request request, const Reference& reference, const Co
         command.controls = read_controls(fields, controls);
     } else if (action == "close-day" || action == "open-day") {
         command.kind = action == "open-day" ? CommandKind::open_day : CommandKind::close_day;
+        if (action == "open-day" && fields.has("date") && !parse_date(fields.text("date")))
+            fields.fail("'date' must be written like 2027-03-19");
     } else {
         return failure("there is no action '{}'", action);
     }
@@ -156,6 +159,13 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
     if (!command || command->kind == CommandKind::set_controls)
         command = session.refresh(timeout).and_then(parse);
     if (!command) return tl::unexpected(command.error());
+    if (command->kind == CommandKind::open_day) {
+        const auto date = request.fields.find("date");
+        const auto dated = add_next_day(
+            session, *command,
+            date == request.fields.end() ? std::nullopt : parse_date(date->second), timeout);
+        if (!dated) return tl::unexpected(dated.error());
+    }
     // A mistyped number would otherwise be reported as a gateway stopped.
     if (command->kind == CommandKind::kill && command->scope == Scope::gateway &&
         command->target >= session.file().count(Role::gateway)) {

@@ -43,10 +43,13 @@ Result<> Session::learn(ShardView& view) {
     if (view.shard != 0) return {};
     controls_ = view.controls;
     const Additions additions = std::exchange(view.additions, {});
-    if (additions.end() == additions.first) return {};
+    const Edition edition = std::exchange(view.edition, {});
+    const bool is_revised = edition.number > reference_->edition();
+    if (additions.end() == additions.first && !is_revised) return {};
     auto extended = std::make_shared<Reference>(*reference_);
     if (const auto added = extended->add(additions); !added)
         return failure("the reference files are not this cluster's: {}", added.error());
+    if (is_revised) extended->take(edition);
     reference_ = std::move(extended);
     return {};
 }
@@ -57,6 +60,7 @@ Result<runtime::Reply<ShardView>> Session::look(ShardQuery query, Duration timeo
     while (true) {
         query.first_command = lists_[query.shard].span.count;
         query.known = reference_->extent();
+        query.edition = reference_->edition();
         auto reply =
             client_.ask<ShardView>(file_.replicas(query.shard), query, timeout,
                                    [&](const ShardView& view) { return view.query == query; });
@@ -82,7 +86,7 @@ Result<> Session::fill_gaps(std::uint32_t shard) {
 }
 
 Result<Command> Session::read_in_full(const Command& head) {
-    if (!is_import(head)) return head;
+    if (!has_body(head)) return head;
     std::optional<Command> found;
     const auto search = [&](const journal::Entry& entry) {
         return for_each<Command>(entry.bytes, [&](const Command& command) {
@@ -198,7 +202,7 @@ void Session::stop_laggards(const Command& kill) {
     for (std::uint32_t shard = 1; shard < shards(); ++shard) {
         const auto lags = [&] {
             const auto lacking = lists_[0].lacking_in(lists_[shard]);
-            return !lacking || std::ranges::any_of(*lacking, is_import);
+            return !lacking || std::ranges::any_of(*lacking, has_body);
         };
         if (lags() && look(brief_query(shard), attempt_timeout) && lags())
             stop_meanwhile(shard, kill);

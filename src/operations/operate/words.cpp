@@ -70,7 +70,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::no_headroom: return "Its charge was more than the account had left.";
         case Reason::deficit: return "The account's exposure was already above its limit.";
         case Reason::kill_switch: return "A kill switch was on, or the day was closed.";
-        case Reason::restricted: return "The symbol was restricted.";
+        case Reason::restricted: return "The symbol was restricted, had expired or was delisted.";
         case Reason::order_too_large: return "It was above the greatest quantity or value.";
         case Reason::price_collar: return "Its price was too far through the market.";
         case Reason::duplicate_order: return "It repeated the order before it too many times.";
@@ -145,6 +145,8 @@ std::string describe(const Command& command, const Reference& reference) {
             return "close the day";
         case CommandKind::open_day:
             return "open the next day";
+        case CommandKind::revise:
+            return command.desk;
     }
     return "a command unknown to this release";
 }

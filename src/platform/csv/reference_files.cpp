@@ -39,8 +39,46 @@ struct InstrumentRow {
     bool has_scan_range = false;
 };
 
-InstrumentRow read_instrument(Reader& reader, Reading reading) {
+// The columns that say when an option expires.
+enum { days_column = 8, expiry_column = 10, today_column };
+
+// An earlier release skipped both dates, so in files that it accepted only the days count.
+double read_expiry_days(Reader& reader, Date today, Reading reading) {
+    const bool has_days = !reader.empty(days_column);
+    if (reader.empty(expiry_column) || (has_days && !reading.is_strict())) {
+        return reader.number(days_column);
+    }
+    const auto expiry = parse_date(reader.text(expiry_column));
+    if (!expiry) {
+        reader.fail(expiry_column, "a date is written like 2027-03-19");
+    } else if (today == Date::unknown) {
+        reader.fail(expiry_column,
+                    "today's date is unknown; add a business_date column, like 2027-03-19");
+    } else if (*expiry - today < 0) {
+        reader.fail(expiry_column, "it is before the business date, " + date_text(today));
+    } else if (has_days && reader.number(days_column) != *expiry - today) {
+        reader.fail(days_column, fmt::format("the expiry is in {} days", *expiry - today));
+    }
+    return expiry.value_or(today) - today;
+}
+
+// `first` is the first row's text.
+void read_business_date(Reader& reader, Reference& reference, std::optional<std::string>& first,
+                        Reading reading) {
+    if (!first) first = reader.text(today_column);
+    const auto date = parse_date(*first);
+    if (date && reference.date() == Date::unknown) reference.set_date(*date);
+    if (!reading.is_strict()) return;
+    if (*first != reader.text(today_column)) {
+        reader.fail(today_column, fmt::format("it must be '{}', as in the first row", *first));
+    } else if (date && *date != reference.date()) {
+        reader.fail(today_column, "the business date is " + date_text(reference.date()));
+    }
+}
+
+InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     enum { symbol, kind, multiplier, price, scan_range, sector, underlying, strike, days, vol };
+    static_assert(int{days} == days_column);
     InstrumentRow row{reader.line(),
                       {std::string(reader.text(symbol)), std::string(reader.text(sector))},
                       std::string(reader.text(underlying)),
@@ -52,7 +90,7 @@ InstrumentRow read_instrument(Reader& reader, Reading reading) {
         contract.scan_range = reader.fraction(scan_range);
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
-        contract.expiry_days = reader.number(days);
+        contract.expiry_days = read_expiry_days(reader, today, reading);
         contract.volatility = reader.fraction(vol);
         return row;
     }
@@ -61,6 +99,9 @@ InstrumentRow read_instrument(Reader& reader, Reading reading) {
         reader.fail(underlying, "for a stock or a future it must be empty or the symbol itself");
     }
     if (!reading.is_strict()) return row;
+    if (!is_blank(reader.text(expiry_column))) {
+        reader.fail(expiry_column, "only an option expires by itself; `delist` ends a future");
+    }
     if (is_blank(row.instrument.sector)) {
         reader.fail(sector,
                     "it names no sector, and all such rows would offset each other as one; write "
@@ -79,7 +120,7 @@ Result<InstrumentId> add_instrument(Reference& reference, InstrumentRow row) {
         if (!id) return failure("the underlying '{}' is not a known symbol", row.underlying);
         const Instrument& underlying = reference.instruments()[raw(*id)];
         contract.underlying = *id;
-        if (!row.has_scan_range) contract.scan_range = underlying.contract.scan_range;
+        if (!row.has_scan_range) contract.scan_range = reference.contract(*id).scan_range;
         if (row.instrument.sector.empty()) row.instrument.sector = underlying.sector;
     }
     return reference.add(std::move(row.instrument));
@@ -96,7 +137,9 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"underlying", false},
                    {"strike", false},
                    {"expiry_days", false},
-                   {"volatility", false}},
+                   {"volatility", false},
+                   {"expiry", false},
+                   {"business_date", false}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -104,8 +147,10 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
         if (!added) reader.fail_row(line, added.error());
     };
     std::vector<InstrumentRow> waiting;
+    std::optional<std::string> first_date;
     while (reader.next()) {
-        InstrumentRow row = read_instrument(reader, reading);
+        read_business_date(reader, reference, first_date, reading);
+        InstrumentRow row = read_instrument(reader, reference.date(), reading);
         if (!reader.ok()) break;
         if (row.instrument.contract.is_option() && !reference.find_instrument(row.underlying)) {
             waiting.push_back(std::move(row));
@@ -215,8 +260,14 @@ Result<> add_accounts(Reference& reference, const ReferenceFiles& files, Reading
 }
 
 Result<> write_instruments(const Reference& reference, const fs::path& file) {
-    Writer writer(file, {"symbol", "underlying", "sector", "kind", "multiplier", "price",
-                         "scan_range", "strike", "expiry_days", "volatility"});
+    using Names = std::initializer_list<std::string_view>;
+    const Names undated{"symbol", "underlying", "sector", "kind",        "multiplier",
+                        "price",  "scan_range", "strike", "expiry_days", "volatility"};
+    const Names dated{"symbol",      "underlying", "sector",     "kind",
+                      "multiplier",  "price",      "scan_range", "strike",
+                      "expiry_days", "volatility", "expiry",     "business_date"};
+    const Date today = reference.date();
+    Writer writer(file, today == Date::unknown ? undated : dated);
     for (const Instrument& instrument : reference.instruments()) {
         const Contract& contract = instrument.contract;
         writer.text(instrument.symbol)
@@ -230,6 +281,11 @@ Result<> write_instruments(const Reference& reference, const fs::path& file) {
         } else {
             writer.micros(contract.opening_price.micros).number(contract.scan_range);
             writer.blank().blank().blank();
+        }
+        if (today != Date::unknown) {
+            const auto days = static_cast<std::int32_t>(contract.expiry_days);
+            const bool is_dated = contract.is_option() && days == contract.expiry_days;
+            writer.text(is_dated ? date_text(today + days) : "").text(date_text(today));
         }
         writer.end_row();
     }

@@ -82,6 +82,7 @@ struct AccountBook {
 
     std::uint8_t opened = 0;
     Halt halt = Halt::none;
+    std::uint8_t closed = 0;
     Money cash;  // Within cash_max. The Books keep any more.
     Money cap = money_max;
     Money transfers_since_snapshot;
@@ -92,6 +93,8 @@ struct AccountBook {
 
     std::uint64_t run_started = 0;
     std::uint64_t run_completed = 0;
+    std::uint64_t first_valid_run = 0;  // Earlier ones saw other contracts or positions.
+    std::uint8_t overnight = 0;         // That change was made between two days.
     Money snapshot_cash;
     Money run_cash;
     std::int64_t run_wall_ns = 0;

@@ -41,6 +41,13 @@ struct HeldFill {
 // A fill of an incarnation that is forgotten is charged like one with no token, which is safe.
 inline constexpr std::size_t reclaimed_max = 1 << 16;
 
+// What revisions have left to be finished.
+struct Turnover {
+    std::uint8_t unconfirmed = 0;  // Some gateway may hold open orders at older contracts' charges.
+    std::uint8_t day_is_dated = 0;
+    std::vector<AwaitedPrice> awaited;
+};
+
 // What operators have set, apart from what belongs to one account. It follows from the commands.
 struct Standing {
     Controls controls;
@@ -51,6 +58,7 @@ struct Standing {
     std::uint32_t day = 1;
     std::map<std::string, Halt> desks;
     std::map<std::uint32_t, Halt> gateways;
+    Turnover turnover;
 };
 
 class Books {
@@ -77,6 +85,8 @@ public:
     void apply(const records::Sealed& record);
     void apply(const Command& command);
     void apply(const records::HeldFillsBooked& record);
+    void apply(const records::EditionConfirmed& record);
+    void apply(const records::PriceArrived& record);
 
     // What the records applied since the last call have to tell a history, once they are saved.
     std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
@@ -95,6 +105,14 @@ public:
     }
     // The strictest of the account's own halt, its desk's and the firm's.
     [[nodiscard]] Halt halt_of(AccountId id) const;
+    // Its latest run says nothing about its present contracts and positions.
+    [[nodiscard]] bool is_outdated(AccountId id) const {
+        return account(id).run_completed < account(id).first_valid_run ||
+               (!standing_.turnover.awaited.empty() && awaits_price(id));
+    }
+    [[nodiscard]] bool awaits_price(AccountId id) const;
+    // By an operator, or until a price arrives.
+    [[nodiscard]] std::vector<InstrumentId> restricted() const;
 
     [[nodiscard]] const std::vector<Holder>& holders() const { return state_.holders; }
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
@@ -139,6 +157,12 @@ private:
     AccountBook& edit(AccountId id);
     void add_cash(AccountId id, WideMicros amount);
     void apply_standing(const Command& command);
+    void apply_revision(const Revision& revision);
+    void outdate(AccountId id, bool overnight);
+    void adjust(AccountId id, InstrumentId instrument, Quantity lots, WideMicros cash);
+    void split(AccountId id, const Split& split);
+    void settle(AccountId id, const Revision& revision);
+    [[nodiscard]] bool holds_any_on(AccountId id, InstrumentId underlying) const;
     void book(std::uint32_t exchange, const DropEvent& event);
     void book_trade(std::uint32_t exchange, const DropEvent& event);
     void close_login(std::uint32_t exchange, Incarnation incarnation);

@@ -27,6 +27,8 @@ struct Appendix {
     std::uint32_t day = 0;
     Pairs<std::string, Halt> desks;
     Pairs<std::uint32_t, Halt> gateways;
+    Turnover turnover;
+    Edition edition;
 };
 
 }  // namespace
@@ -52,7 +54,9 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                        .day_closed = standing_.day_closed,
                        .day = standing_.day,
                        .desks = pairs_of(standing_.desks),
-                       .gateways = pairs_of(standing_.gateways)});
+                       .gateways = pairs_of(standing_.gateways),
+                       .turnover = standing_.turnover,
+                       .edition = reference_.revised_since(0)});
     return true;
 }
 
@@ -68,8 +72,14 @@ bool Books::restore_current(Bytes bytes) {
                  .day_closed = rest.day_closed != 0,
                  .day = rest.day,
                  .desks = {rest.desks.begin(), rest.desks.end()},
-                 .gateways = {rest.gateways.begin(), rest.gateways.end()}};
-    return rest.additions.first == founding_ && reference_.add(rest.additions).has_value();
+                 .gateways = {rest.gateways.begin(), rest.gateways.end()},
+                 .turnover = rest.turnover};
+    if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
+    for (const Revised& each : rest.edition.contracts) {
+        if (raw(each.instrument) >= reference_.instruments().size()) return false;
+    }
+    if (rest.edition.number != 0) reference_.take(rest.edition);
+    return true;
 }
 
 Result<> Books::restore(Bytes checkpoint) {

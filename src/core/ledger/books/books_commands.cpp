@@ -27,6 +27,7 @@ void Books::apply(const Command& command) {
     } else if (names_one_account(command)) {
         edit(id).halt = halt_in(command);
     }
+    for (const Revision& revision : command.revision) apply_revision(revision);
     apply_standing(command);
 }
 
@@ -43,6 +44,7 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::restrict:
             std::erase(standing_.restricted, InstrumentId{command.target});
             if (command.flag != 0) standing_.restricted.push_back(InstrumentId{command.target});
+            if (command.flag == 0) apply(records::PriceArrived{InstrumentId{command.target}});
             break;
         case CommandKind::set_controls:
             standing_.controls = command.controls;
@@ -66,7 +68,9 @@ void Books::apply_standing(const Command& command) {
             break;
         case CommandKind::open_day:
             if (std::exchange(standing_.day_closed, false)) ++standing_.day;
+            standing_.turnover.day_is_dated = 0;
             break;
+        case CommandKind::revise:
         case CommandKind::transfer:
         case CommandKind::cap_limit:
             break;
@@ -74,7 +78,7 @@ void Books::apply_standing(const Command& command) {
 }
 
 Halt Books::halt_of(AccountId id) const {
-    if (standing_.day_closed) return Halt::stop_and_cancel;
+    if (standing_.day_closed || account(id).closed != 0) return Halt::stop_and_cancel;
     const Halt halt = std::max(account(id).halt, standing_.firm);
     if (standing_.desks.empty()) return halt;
     const auto desk = standing_.desks.find(reference_.account(id).desk);

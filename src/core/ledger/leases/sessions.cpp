@@ -70,6 +70,7 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
         session.reports = session.updates = session.updates_left = 0;
         session.renewed_request = {};
         session.told = office_.books.founding();
+        session.edition = report.edition;
         session.unconfirmed.clear();
     }
     if (!session.open || report.session != session.number || report.sequence != session.reports) {

@@ -38,6 +38,7 @@ struct Session {
     Instant renewed_request;
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
     Extent told;                         // How much of the reference data its updates have carried.
+    std::uint32_t edition = 0;           // Of the contracts that the gateway has, or is being sent.
     std::vector<AccountId> changed_budgets;
     std::vector<ClosingGrant> closings;
     std::map<ClosingKey, Quantity> closings_resting;  // As it last reported them.

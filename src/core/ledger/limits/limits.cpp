@@ -130,6 +130,10 @@ void Limits::sum_up(Case& each) const {
 void Limits::review(Instant now, AccountId id, AccountState& state, bool must_look) {
     const AccountBook& book = office_.books.account(id);
     Safety& safety = state.safety;
+    if (safety.pending_run && safety.pending_run->run < book.first_valid_run) {
+        safety.pending_run.reset();
+        safety.needs_valuing = true;
+    }
     if (book.run_completed == 0 && !safety.pending_run) return;
     Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
     each.must_look = must_look || safety.leeway_class < roomy_class;
@@ -188,6 +192,9 @@ Terms Limits::stop_of(const Case& each) const {
     const Safety& safety = each.safety;
     const Terms& before = safety.terms;
     if (office_.books.halt_of(each.id) != Halt::none) return {.stop = Reason::kill_switch};
+    if (office_.books.standing().turnover.unconfirmed != 0 || office_.books.is_outdated(each.id)) {
+        return {.stop = Reason::recalled};
+    }
     // Nothing tells how much room a fill in an unknown instrument takes.
     if (safety.step == Step::frozen || office_.books.held_counts().contains(each.id)) {
         return {.stop = Reason::recalled};

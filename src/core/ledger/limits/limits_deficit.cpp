@@ -58,6 +58,10 @@ std::vector<Closable> Limits::closings_that_help(const Case& each) const {
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     if (safety.step == Step::frozen) return;
+    if (office_.books.is_outdated(each.id)) {
+        safety.deficit_since = {};
+        return;
+    }
     const Instant now = each.now;
     const Room::ByRun& by_run = safety.room.by_run();
     double excess = std::min(-by_run.least, -safety.least);

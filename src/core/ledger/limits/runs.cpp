@@ -45,8 +45,31 @@ void Runs::open(Instant now, AccountId id) {
         office_.commit(records::AccountOpened{id, cash, account.positions});
         office_.append_if_large(now);
     }
+    run_overnight(now, id, {});
+}
+
+void Runs::reopen_revised(Instant now, std::span<const Price> market) {
+    const Books& books = office_.books;
+    if (books.commands().span.count == 0 || !opened()) return;
+    std::size_t holdings = 0;
+    for (std::size_t left = std::min(openings_per_call, books.size());
+         left > 0 && holdings < opened_holdings_per_call; --left) {
+        const AccountId id = books.account_at(next_to_reopen_++ % books.size());
+        const AccountBook& book = books.account(id);
+        if (book.run_started >= book.first_valid_run || book.overnight == 0 ||
+            books.awaits_price(id)) {
+            continue;
+        }
+        jobs_.erase(id);
+        holdings += book.holdings.size();
+        run_overnight(now, id, market);
+    }
+}
+
+void Runs::run_overnight(Instant now, AccountId id, std::span<const Price> prices) {
+    const AccountBook& book = office_.books.account(id);
     if (book.holdings.size() > opened_holdings_max) return;  // A worker does its first run.
-    const model::Portfolio portfolio = take_snapshot(id, {});
+    const model::Portfolio portfolio = take_snapshot(id, prices);
     complete(now, portfolio,
              {.account = id,
               .run = book.run_started,
@@ -119,14 +142,18 @@ std::vector<AccountId> Runs::choose(std::size_t count) {
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountId id = books.account_at(place);
         const auto job = jobs_.find(id);
-        const bool is_running = job != jobs_.end() && job->second.progress == Progress::running;
+        const AccountBook& book = books.account(id);
+        const bool is_running = job != jobs_.end() && job->second.progress == Progress::running &&
+                                job->second.run >= book.first_valid_run;
+        const bool is_outdated = books.is_outdated(id);
+        if (is_outdated && books.awaits_price(id)) continue;
         if (is_running || budgets_.state(id).safety.pending_run || books.account(id).opened == 0) {
             continue;
         }
         const RunCandidate each = candidate(id, wall_ns);
         const auto& [safety, allocation] = budgets_.state(id);
         const bool is_short = !safety.fit.is_open || allocation.refused_at != Instant{};
-        const bool is_first = books.account(id).run_completed == 0 ||
+        const bool is_first = book.run_completed == 0 || is_outdated ||
                               (books.account(id).outcome.slack_unknown != 0 && is_short);
         ranked.push_back({is_first ? HUGE_VAL : policies_.run_priority(each), each.age_s, id});
     }
@@ -147,7 +174,7 @@ std::vector<AccountId> Runs::choose(std::size_t count) {
 // A new snapshot would void the first, so if all workers were slow no run would ever complete.
 void Runs::start(Instant now, AccountId id, NodeId worker, std::span<const Price> market) {
     Job& job = jobs_[id];
-    if (job.progress != Progress::slow) {
+    if (job.progress != Progress::slow || job.run < office_.books.account(id).first_valid_run) {
         job.request = {.job = office_.host.random(),
                        .shard = office_.shard,
                        .portfolio = wire::encode(take_snapshot(id, market))};
@@ -206,6 +233,7 @@ void Runs::on_reply(Instant now, const RunReply& reply) {
     }
     const Job job = std::move(found->second);
     jobs_.erase(found);
+    if (job.run < office_.books.account(id).first_valid_run) return;
     office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
     complete(now, *portfolio,
              {.account = id,

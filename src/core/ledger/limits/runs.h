@@ -18,6 +18,9 @@ public:
     // True while accounts are still waiting for their opening run.
     bool on_tick(Instant now);
 
+    // The overnight batch, for accounts that were revised between two days.
+    void reopen_revised(Instant now, std::span<const Price> market);
+
     [[nodiscard]] bool opened() const { return next_to_open_ == office_.books.size(); }
     [[nodiscard]] std::size_t workers() const { return heard_at_.size(); }
 
@@ -33,6 +36,7 @@ private:
     };
 
     void open(Instant now, AccountId id);
+    void run_overnight(Instant now, AccountId id, std::span<const Price> prices);
     void complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run);
     // With no prices given, at the opening prices.
     model::Portfolio take_snapshot(AccountId id, std::span<const Price> prices);
@@ -46,6 +50,7 @@ private:
     Budgets& budgets_;
     const Policies& policies_;
     std::size_t next_to_open_ = 0;
+    std::size_t next_to_reopen_ = 0;
     std::uint64_t chosen_ = 0;
     std::map<AccountId, Job> jobs_;
     std::map<NodeId, Instant> heard_at_;

@@ -13,6 +13,13 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
     }
 }
 
+void Marks::revise(const Reference& reference) {
+    if (edition_ == reference.edition()) return;
+    edition_ = reference.edition();
+    underlyings_.revise(reference);
+    values = {};
+}
+
 void Marks::move(std::span<const Price> market, std::span<const InstrumentId> changed,
                  FeedPlace place) {
     place_ = place;

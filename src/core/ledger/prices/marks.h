@@ -18,6 +18,8 @@ public:
     explicit Marks(const model::Model& model) : model(model), underlyings_(model) {}
 
     void extend(const Reference& reference, std::span<const Price> market);
+    // Drops what rests on older contracts.
+    void revise(const Reference& reference);
     void move(std::span<const Price> market, std::span<const InstrumentId> changed,
               FeedPlace place);
 
@@ -41,6 +43,7 @@ private:
     model::Underlyings underlyings_;
     std::vector<Price> prices_;  // By slot.
     FeedPlace place_;
+    std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;
     std::uint64_t looked_at_version_ = 0;
     std::array<model::Underlyings::Snapshot, classes> looked_at_;

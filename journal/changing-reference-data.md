@@ -1,0 +1,40 @@
+# Changing contracts and books while the cluster runs
+
+## The problem
+
+Release 4b40c14 was right only on the day of its founding. A one-day option still traded on day 4. After a 2-for-1 split a
+long account fell into a false deficit, and a short one had 122,110 approved on 60,000 of equity. Puts sold at the price of
+60% volatility showed a limit of +1,265 where the truth was -30,144. A new day meant a new cluster, which forgot its kills.
+
+Contracts were taken to be constant in five places: the check's lock-free tables and its quotes, the holds of open orders, the
+ledger's lines and rooms, runs in flight, and each shard's copy of the reference data.
+
+## The choice
+
+Every change is one `Revision` in one command, which shard 0 orders and the others copy. The tool works out all that depends
+on a file or a price, and states the edition that it started from. So a shard checks only what all shards share, and can't
+refuse what shard 0 took. Books change by differences, which commute with fills and deposits.
+
+| What could be stale | What is done |
+| --- | --- |
+| A run | The books note the account's first valid run. Earlier results are dropped, the account is stopped until a valid one completes, and no deficit is judged meanwhile. |
+| Open orders | The gateway takes them out under the old contracts and marks them under the new. The report that confirms the edition carries any debt. |
+| A silent gateway's orders | Nobody knows their instruments, so the whole shard is stopped until each gateway has confirmed or is reclaimed. That end is journalled, or every failover would stop the shard again. |
+| The check's tables | The six fields that may change are read with relaxed atomics, and cached quotes carry their edition. Leases are off while the agent writes. An order in a stock or future that its budget covers reads nothing more than before. |
+| Another shard | A gateway takes the newest edition, and uses no lease from a shard with an older one. |
+| The feed, after a split | The stock and its holders wait until the price crosses the geometric mean of the old and the new. |
+
+## Options not taken
+
+These were judged by reading the code. None was built or measured.
+
+- **A new incarnation for each change.** The ledger would adopt all open orders, with no new code in the gateway. But every
+  client's connection would go stale at each change of a volatility.
+- **A new id for each changed contract.** Nothing would ever be overwritten, but clients hold ids, and places would run out in days.
+- **A pointer to an immutable contract.** Old ones can be freed only once the check thread, which is the caller's, says so.
+- **Bounding the change in place of a stop.** A room could subtract each holding's old value by cell from its new, as it does
+  for prices. That needs the run's terms in each holding. It is the next step if volatilities are to come from the feed: with
+  stops, a change that touches every account costs a run for each.
+- **Splitting open orders.** The moment of a split at each exchange can't be ordered against the drop copies, and splits take
+  effect between sessions anyway. So a split needs a closed day with nothing open.
+- **The date from a clock.** Replicas would disagree, and a wrong clock would exercise options for good.

@@ -1,0 +1,28 @@
+// Ends the waits that a Revision begins, and tells an operator's tool what it needs to make one.
+#pragma once
+
+#include "ledger/budgets.h"
+
+namespace headroom::ledger {
+
+class Revisions {
+public:
+    Revisions(Office& office, const Sessions& sessions, Budgets& budgets,
+              const prices::Client& market)
+        : office_(office), sessions_(sessions), budgets_(budgets), market_(market) {}
+
+    void on_tick(Instant now);
+    void add_to(Instant now, ShardView& view, bool exchanges_heard) const;
+
+private:
+    [[nodiscard]] bool is_at_rest() const;
+
+    Office& office_;
+    const Sessions& sessions_;
+    Budgets& budgets_;
+    const prices::Client& market_;
+    std::uint32_t edition_ = 0;
+    std::uint64_t version_ = 0;  // Gateways that have confirmed it have that edition.
+};
+
+}  // namespace headroom::ledger

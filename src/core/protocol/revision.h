@@ -1,0 +1,81 @@
+// One change of contracts and books, which every shard applies whole and in the same order.
+//
+// All that depends on prices or on a file is worked out by the sender, and books change by
+// differences. So every shard comes to the same result, and a fill or a deposit that arrives
+// meanwhile is kept. journal/changing-reference-data.md has the reasons.
+#pragma once
+
+#include "protocol/reference.h"
+
+namespace headroom {
+
+struct Adjustment {
+    AccountId account{};
+    Money cash;
+    std::vector<Position> positions;  // Added to those that it has.
+};
+
+// Every position of `before` lots becomes one of `after`. Part of a lot is paid out at `price`.
+struct Split {
+    InstrumentId instrument{};
+    std::uint32_t after = 1;
+    std::uint32_t before = 1;
+    std::uint32_t padding = 0;
+    Price price;
+};
+
+struct UnderlyingPrice {
+    InstrumentId underlying{};
+    std::uint32_t padding = 0;
+    Price price;
+};
+
+// The books are in new shares, and the feed may still quote the old ones. Nothing on the underlying
+// trades, nor does any account that holds it, until its price is on the new side of `border`.
+struct AwaitedPrice {
+    InstrumentId underlying{};
+    std::uint32_t is_below = 0;
+    Price border;
+
+    [[nodiscard]] bool is_met_by(Price price) const {
+        return is_below != 0 ? price < border : price > border;
+    }
+};
+
+// The parts take effect in this order.
+struct Revision {
+    Extent extent;              // With `edition`, the reference data that it was worked out from.
+    std::uint32_t edition = 0;  // Each day and each change of contracts raises it by one.
+    std::uint8_t starts_day = 0;
+    std::uint32_t days = 0;  // How many have passed. Options decay by them, and expire.
+    Date date = Date::unknown;
+    std::vector<Instrument> instruments;  // New ones.
+    std::vector<Revised> contracts;
+    std::vector<Account> accounts;  // New ones.
+    std::vector<Split> splits;
+    std::vector<Adjustment> adjustments;
+    // Ascending. Positions in retired instruments on these underlyings end at these prices.
+    std::vector<UnderlyingPrice> settlements;
+    std::vector<AwaitedPrice> awaited;
+    std::vector<AccountId> closed;
+    std::vector<AccountId> reopened;
+
+    [[nodiscard]] bool makes_edition() const { return starts_day != 0 || !contracts.empty(); }
+    // An open order or a fill on its way would be in the old shares, or missing from a statement.
+    [[nodiscard]] bool needs_closed_day() const {
+        return starts_day != 0 || !splits.empty() || !settlements.empty();
+    }
+};
+
+// The first update of a session may carry every contract, and must fit in a message.
+inline constexpr std::size_t revised_contracts_max = 300'000;
+inline constexpr std::uint32_t split_ratio_max = 10'000;
+inline constexpr Quantity adjusted_quantity_max = 1'000'000'000'000;
+
+// An option trades through its last day, on which it has no days left.
+Contract aged(Contract contract, std::uint32_t days);
+
+// Gives the reference data after the revision, or says why no shard may take it.
+Result<Reference> revise(Reference reference, const Revision& revision);
+
+}  // namespace headroom

@@ -1,0 +1,180 @@
+#include "days/days.h"
+
+namespace headroom::operate {
+namespace {
+
+TEST_F(Days, OptionsDecayAndThenAreExercisedAssignedOrLapse) {
+    write(
+        "new.csv",
+        "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,volatility\n"
+        "DEEP,ACME,,call,100,,,50,1,0.3\nFAR,ACME,,put,100,,,50,1,0.3\n"
+        "OIL,CRUDE,,put,1500,,,120,1,0.3\n");
+    order("import --instruments new.csv");
+    order("move-position A002 A001 DEEP 3 --price 50");
+    order("correct A001 FAR 7 --price 0");
+    order("correct A004 OIL 1 --price 40");
+    const double long_cash = cash("A001");
+    const double short_cash = cash("A002");
+    const double oil_cash = cash("A004");
+
+    act("close-day");
+    act("open-day");
+    act("open-day");  // The day is open, so no time passes.
+    EXPECT_EQ(contract("ACME-C100").expiry_days, 44);
+    EXPECT_EQ(reason({.symbol = "DEEP", .quantity = 1, .price = 40}), "none");
+
+    act("close-day");
+    act("open-day");
+    for (int life = 0; life < 2; ++life) {
+        EXPECT_EQ(reason({.symbol = "DEEP", .quantity = 1, .price = 40, .gateway = 1}),
+                  "restricted");
+        EXPECT_EQ(reason({}), "none");
+        EXPECT_EQ(positions("A001"), (Lots{{"ACME", 1300}, {"BOLT", -300}}));
+        EXPECT_EQ(positions("A002"), (Lots{{"ACME", -300}, {"BOLT", 1000}, {"CHIP", -300}}));
+        EXPECT_EQ(cash("A001"), long_cash - 15'000);
+        EXPECT_EQ(cash("A002"), short_cash + 15'000);
+        // One future is delivered, and half of one is paid out.
+        EXPECT_EQ(positions("A004").at("CRUDE"), -1);
+        EXPECT_NEAR(cash("A004") - oil_cash, 1500 * 120 - 500 * 80, 2000);
+        EXPECT_EQ(contract("ACME-C100").expiry_days, 43);
+        if (life == 0) restart();
+    }
+}
+
+TEST_F(Days, ExpiriesAreDatesOnceTheBusinessDateIsKnown) {
+    write("new.csv", std::string(option_header) + "SAT,ACME,,call,100,,,500,2027-03-20,0.3\n");
+    EXPECT_THAT(refusal("import --instruments new.csv"), HasSubstr("today's date is unknown"));
+    EXPECT_THAT(refusal("open-day --date 2027-03-19"), HasSubstr("close it first"));
+    act("close-day");
+    EXPECT_THAT(refusal("open-day --date 2027-02-30"), HasSubstr("like 2027-03-19"));
+    order("open-day --date 2027-03-19");
+    order("import --instruments new.csv");
+    EXPECT_EQ(contract("SAT").expiry_days, 1);
+    act("close-day");
+    EXPECT_THAT(refusal("open-day --date 2028-03-22"), HasSubstr("0 to 14 days later"));
+    EXPECT_THAT(refusal("open-day --date 2027-03-18"), HasSubstr("0 to 14 days later"));
+    order("open-day");
+    EXPECT_THAT(run("rules").output, HasSubstr("2027-03-22"));
+    EXPECT_EQ(contract("ACME-C100").expiry_days, 41);
+    EXPECT_EQ(reason({.symbol = "SAT", .quantity = 1, .price = 1}), "restricted");
+}
+
+TEST_F(Days, NewVolatilitiesAndRangesReachChargesAndLimits) {
+    order("correct A001 ACME-P100 -500 --price 4.2");
+    const Ticket put{.account = "A002", .symbol = "ACME-P100", .quantity = 1, .price = 1};
+    const Ticket stock{.account = "A002", .symbol = "CHIP", .quantity = 1, .price = 200};
+    const double put_charge = to_double(send(put).charge);
+    const double stock_charge = to_double(send(stock).charge);
+    const double before = limit("A001");
+
+    write("bad.csv", "symbol,volatility\nACME-P100,60%\nACME-C100,60\n");
+    EXPECT_THAT(refusal("risk-terms bad.csv"), HasSubstr("line 3"));
+    EXPECT_EQ(contract("ACME-P100").volatility, 0.3);
+
+    write("terms.csv", "symbol,scan_range,volatility\nACME-P100,,60%\nCHIP,0.36,\n");
+    EXPECT_THAT(order("risk-terms terms.csv"), HasSubstr("ACME-P100: volatility 0.3 -> 0.6"));
+    EXPECT_EQ(contract("CHIP-C250").scan_range, 0.36);
+    EXPECT_GT(to_double(send(put).charge), 1.3 * put_charge);
+    EXPECT_NEAR(to_double(send(stock).charge) / stock_charge, 2, 0.1);
+    // The puts are worth 4.2 more, and lose about 1.2 less in the worst scenario.
+    EXPECT_NEAR(before - limit("A001"), 50'000 * 3.0, 50'000);
+    EXPECT_THAT(run("actions").output, HasSubstr("set scan ranges and volatilities"));
+}
+
+TEST_F(Days, ALoadShowsItsDifferencesAppliesWholeAndKeepsControls) {
+    act("kill", {{"scope", "account"}, {"target", "A003"}});
+    act("cap", {{"account", "A005"}, {"amount", "300000"}});
+    act("restrict", {{"symbol", "DATA"}});
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    EXPECT_EQ(run("snapshot files").exit_code, 1);
+    EXPECT_THAT(refusal("load files --date 2027-03-19"), HasSubstr("close it first"));
+    act("close-day");
+    EXPECT_THAT(order("load files --date 2027-03-19"), Not(HasSubstr("A00")));
+
+    edit("files/positions.csv", "A002,BOLT,1000", "A002,BOLT,750");
+    append("files/instruments.csv", "NEWCO,,industry,stock,1,20,0.1,,,\n");
+    append("files/accounts.csv", "B001,equities,client,5000,yes\n");
+    append("files/positions.csv", "B001,NEWCO,100\nA001,NEWCO,-10\nA001,TYPO,1\n");
+    EXPECT_THAT(refusal("load files --date 2027-03-19 --apply"),
+                HasSubstr("'TYPO' is not a known"));
+    edit("files/positions.csv", "A001,TYPO,1\n", "");
+    const std::string shown = order("load files --date 2027-03-19");
+    EXPECT_THAT(shown, HasSubstr("A002: BOLT 1000 -> 750"));
+    EXPECT_THAT(shown, HasSubstr("B001: new"));
+    EXPECT_EQ(positions("A002").at("BOLT"), 1000);
+    EXPECT_FALSE(session_->reference()->find_instrument("NEWCO"));
+
+    const double before = cash("A002");
+    order("load files --date 2027-03-19 --apply");
+    EXPECT_THAT(order("load files --date 2027-03-19"), HasSubstr("no differences"));
+    act("open-day");
+    restart();
+    EXPECT_THAT(run("rules").output, HasSubstr("2027-03-19"));
+    EXPECT_THAT(run("rules").output, HasSubstr("A005 at 300,000.00"));
+    EXPECT_EQ(positions("A002").at("BOLT"), 750);
+    EXPECT_NEAR(cash("A002") - before, 250 * 42, 300);  // The stated equity is the same.
+    EXPECT_EQ(positions("A001").at("NEWCO"), -10);
+    EXPECT_NEAR(limit("B001"), 4800, 1);
+    EXPECT_EQ(reason({.account = "A003"}), "kill_switch");
+    EXPECT_EQ(reason({.symbol = "DATA"}), "restricted");
+    EXPECT_THAT(run("actions").output, HasSubstr("kill account A003"));
+    EXPECT_THAT(run("actions").output, HasSubstr("load the start of 2027-03-19"));
+}
+
+TEST_F(Days, ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed) {
+    order("correct A001 ACME-C100 10 --price 4");
+    const double long_limit = limit("A001");
+    const double short_limit = limit("A006");
+    EXPECT_THAT(refusal("split ACME 2:1 --price 100"), HasSubstr("close it first"));
+    act("close-day");
+    order("split ACME 2:1 --price 100 --id 5b");
+    order("split ACME 2:1 --price 100 --id 5b");
+    EXPECT_THAT(refusal("split ACME 2:1 --price 100"), HasSubstr("has been done"));
+    act("open-day");
+    EXPECT_EQ(reason({.account = "A002", .price = 45}), "restricted");
+    EXPECT_EQ(reason({.account = "A002", .symbol = "BOLT", .price = 40}), "none");
+
+    ASSERT_EQ(run("move-prices 0.5 ACME").exit_code, 0);
+    EXPECT_NEAR(limit("A001"), long_limit, 5000);
+    EXPECT_NEAR(limit("A006"), short_limit, 5000);
+    EXPECT_EQ(positions("A001"), (Lots{{"ACME", 2000}, {"ACME-C100", 20}, {"BOLT", -300}}));
+    EXPECT_EQ(positions("A006").at("ACME"), -600);
+    EXPECT_EQ(contract("ACME-C100").strike, 50);
+    EXPECT_EQ(reason({.price = 45}), "none");
+
+    // Two thirds of a share are paid out, and an option is for fewer shares.
+    const double before = cash("A001");
+    act("close-day");
+    order("split ACME 1:3 --price 50");
+    EXPECT_EQ(positions("A001"), (Lots{{"ACME", 666}, {"ACME-C100", 20}, {"BOLT", -300}}));
+    EXPECT_NEAR(cash("A001") - before, 100, 1e-5);
+    EXPECT_NEAR(contract("ACME-C100").multiplier, 100.0 / 3, 1e-9);
+    EXPECT_EQ(contract("ACME-C100").strike, 150);
+}
+
+TEST_F(Days, ADelistingPaysOutAndAnEmptyAccountCanBeClosed) {
+    order("correct A001 ACME-P100 2 --price 0");
+    const double before = cash("A001");
+    act("close-day");
+    order("delist ACME --price 30");
+    act("open-day");
+    EXPECT_EQ(positions("A001"), (Lots{{"BOLT", -300}}));
+    EXPECT_NEAR(cash("A001") - before, 1000 * 30 + 200 * 70, 1e-5);
+    EXPECT_EQ(reason({}), "restricted");
+    EXPECT_EQ(reason({.symbol = "ACME-C100", .price = 1}), "restricted");
+
+    const Ticket bolt{.symbol = "BOLT", .price = 40};
+    EXPECT_THAT(refusal("close-account A001"), HasSubstr("still has positions"));
+    order("move-position A001 A002 BOLT -300 --price 42");
+    EXPECT_EQ(positions("A002").at("BOLT"), 700);
+    wait_until_saved(send(bolt));
+    order("close-account A001");
+    EXPECT_TRUE(open_orders_become(0));
+    act("revive", {{"scope", "account"}, {"target", "A001"}});
+    EXPECT_EQ(reason(bolt), "kill_switch");
+    order("reopen-account A001");
+    EXPECT_EQ(reason(bolt), "none");
+}
+
+}  // namespace
+}  // namespace headroom::operate
