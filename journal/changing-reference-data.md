@@ -20,6 +20,7 @@ refuse what shard 0 took. Books change by differences, which commute with fills 
 | A run | The books note the account's first valid run. Earlier results are dropped, the account is stopped until a valid one completes, and no deficit is judged meanwhile. |
 | Open orders | The gateway takes them out under the old contracts and marks them under the new. The report that confirms the edition carries any debt. |
 | A silent gateway's orders | Nobody knows their instruments, so the whole shard is stopped until each gateway has confirmed or is reclaimed. That end is journalled, or every failover would stop the shard again. |
+| Fills on their way | They count at their tokens' old charges, so that stop also lasts until those reported by then are booked. |
 | The check's tables | The six fields that may change are read with relaxed atomics, and cached quotes carry their edition. Leases are off while the agent writes. An order in a stock or future that its budget covers reads nothing more than before. |
 | Another shard | A gateway takes the newest edition, and uses no lease from a shard with an older one. |
 | The feed, after a split | The stock and its holders wait until the price crosses the geometric mean of the old and the new. |

@@ -1,5 +1,6 @@
 // The moments around a change of contracts, which only simulated time can hit.
 #include "scenario.h"
+#include "venue/script.h"
 
 namespace headroom::sim {
 namespace {
@@ -22,7 +23,8 @@ protected:
     Command wider_alfa() { return change(alfa, &Contract::scan_range, 0.24); }
     double limit_of(AccountId id) { return to_double(detail(id).row.limit); }
     // Of orders for one DELTA, on each gateway that is named.
-    std::size_t approvals_during(Duration time, AccountId id, std::vector<std::uint32_t> gateways) {
+    std::size_t approvals_during(Duration time, AccountId id,
+                                 const std::vector<std::uint32_t>& gateways) {
         std::size_t approvals = 0;
         for (const Duration end = world().now() + time; world().now() < end; world().run_for(5ms)) {
             for (const auto each : gateways) approvals += ask(each, order(id, 1, delta)).approved();
@@ -86,6 +88,19 @@ TEST_F(Revising, ASilentGatewaysOrdersCountByTheNewContracts) {
     EXPECT_EQ(approvals_during(300ms, patient, {1}), 0U);
     cluster().apply(Fault::kill, cluster().leader(0));
     EXPECT_EQ(approvals_during(4s, patient, {1}), 0U);
+    EXPECT_TRUE(insist(1, order(roomy, 1), 100ms));
+}
+
+TEST_F(Revising, AFillOnItsWayDoesNotCountAtItsOldCharge) {
+    start();
+    cluster().tool().control(0, {.action = venue::ExchangeAction::stall_fills, .stall = 800ms});
+    Order filled = order(patient, 80);
+    filled.venue_data = venue::fill_after(1000, 80);
+    ASSERT_TRUE(insist(0, filled, 200ms));
+    world().run_for(30ms);
+    command(wider_alfa());
+    EXPECT_EQ(approvals_during(2s, patient, {0, 1}), 0U);
+    EXPECT_EQ(detail(patient).positions.size(), 1U);
     EXPECT_TRUE(insist(1, order(roomy, 1), 100ms));
 }
 

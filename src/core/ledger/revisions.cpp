@@ -7,8 +7,12 @@ namespace headroom::ledger {
 void Revisions::on_tick(Instant now) {
     const Turnover& turnover = office_.books.standing().turnover;
     const std::uint32_t edition = office_.books.reference().edition();
-    if (std::exchange(edition_, edition) != edition) version_ = sessions_.next_version();
-    bool changed = turnover.unconfirmed != 0 && version_ <= sessions_.confirmed_by_all();
+    if (std::exchange(edition_, edition) != edition) {
+        version_ = sessions_.next_version();
+        old_fills_.reset();
+    }
+    bool changed = turnover.unconfirmed != 0 && version_ <= sessions_.confirmed_by_all() &&
+                   old_fills_are_booked();
     if (changed) office_.commit(records::EditionConfirmed{edition});
     for (const AwaitedPrice& each : std::vector(turnover.awaited)) {
         if (now < market_.fresh_until() && each.is_met_by(market_.prices()[raw(each.underlying)])) {
@@ -17,6 +21,28 @@ void Revisions::on_tick(Instant now) {
         }
     }
     if (changed) budgets_.on_standing_changed(now);
+}
+
+// A fill on its way counts at its token's charge, which may be too little under the new contracts.
+bool Revisions::old_fills_are_booked() {
+    const Books& books = office_.books;
+    if (!old_fills_) {
+        old_fills_.emplace();
+        for (std::size_t place = 0; place < books.size(); ++place) {
+            const AccountId id = books.account_at(place);
+            for (const FillTotals& each : books.account(id).fills) {
+                if (each.reported - each.booked > Money{}) old_fills_->push_back({id, each});
+            }
+        }
+    }
+    std::erase_if(*old_fills_, [&](const Awaited& old) {
+        return std::ranges::none_of(books.account(old.account).fills, [&](const FillTotals& now) {
+            return now.seat == old.totals.seat && now.exchange == old.totals.exchange &&
+                   old.totals.reported - now.booked > Money{} &&
+                   now.reported - now.booked > Money{};
+        });
+    });
+    return old_fills_->empty();
 }
 
 bool Revisions::is_at_rest() const {

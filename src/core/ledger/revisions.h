@@ -15,6 +15,12 @@ public:
     void add_to(Instant now, ShardView& view, bool exchanges_heard) const;
 
 private:
+    struct Awaited {
+        AccountId account{};
+        FillTotals totals;
+    };
+
+    bool old_fills_are_booked();
     [[nodiscard]] bool is_at_rest() const;
 
     Office& office_;
@@ -23,6 +29,7 @@ private:
     const prices::Client& market_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;  // Gateways that have confirmed it have that edition.
+    std::optional<std::vector<Awaited>> old_fills_;  // On their way when the last one confirmed.
 };
 
 }  // namespace headroom::ledger

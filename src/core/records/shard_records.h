@@ -108,7 +108,8 @@ struct Sealed {
     std::uint64_t saved_serial = 0;
 };
 
-// Every gateway has marked its open orders by these contracts, or has been reclaimed.
+// Every gateway has marked its open orders by these contracts, or has been reclaimed, and the
+// fills that it had reported by then are booked.
 struct EditionConfirmed {
     std::uint32_t edition = 0;
 };
