@@ -10,6 +10,7 @@ have been lost with the most that can have been there to cover it.
 """
 
 import collections
+import functools
 import itertools
 import math
 import operator
@@ -96,7 +97,7 @@ def _fill_steps(fill, lot_of, filled_lot):
 def _totals(story, account, opening, lot_of, filled_lot_of):
     """Yields (approval, the least that the amounts can add up to at its answer)."""
     tape = story.tapes[account]
-    steps = [step for order in story.orders if order.account is account and _is_counted(order)
+    steps = [step for order in story.orders_of[account] if _is_counted(order)
              for step in _open_steps(order, lot_of)]
     late = []  # Nobody approved these, so they bind only once they must be known.
     for place, fill in enumerate(tape.fills):
@@ -105,7 +106,7 @@ def _totals(story, account, opening, lot_of, filled_lot_of):
             late.append((place, [max(0, amount) * fill.lots for amount in filled_lot]))
     late_totals = list(itertools.accumulate((each[1] for each in late), _plus,
                                             initial=[0] * len(opening)))
-    steps += [(each.answer["at"], each, 0) for each in story.approved if each.account is account]
+    steps += [(each.answer["at"], each, 0) for each in story.approved_of[account]]
     total = opening
     for _, step, times in sorted(steps, key=lambda step: (step[0], not step[2])):
         if times:
@@ -144,14 +145,15 @@ class _Holdings:
 def _moved(story, request):
     """A deposit may count once it is asked for, and a withdrawal must once it is in force."""
     return sum(each["amount"] for each in story.events["transfer"]
-               if each["account"] == request.account.name
+               if each["account"] == request.sent["account"]
                and (each["began"] <= request.answer["at"] if each["amount"] > 0
                     else each["at"] <= request.sent["at"]))
 
 
 def _cap(story, request):
+    name = request.sent["account"]
     return min((rule["amount"] for rule in story.events["rule"]
-                if rule["kind"] == "cap" and rule["target"] == request.account.name
+                if rule["kind"] == "cap" and rule["target"] == name
                 and decided_within([request], rule["held"], rule["undone"])), default=math.inf)
 
 
@@ -193,7 +195,7 @@ def _rooms_at(story, account, price):
                 _loses_more(story, request, lot_of), scenarios, lot_of(request), losses)]
 
 
-def rooms(story):
+def _tightest_rooms(story):
     """Yields each approval's tightest Room, with each scenario at its kindest price."""
     left = operator.attrgetter("left")
     for account in firm.ACCOUNTS.values():
@@ -204,6 +206,11 @@ def rooms(story):
         for by_price in found.values():
             if kindest := [max(each, key=left) for each in zip(*by_price) if all(each)]:
                 yield min(kindest, key=left)
+
+
+@functools.lru_cache(maxsize=1)
+def rooms(story):
+    return list(_tightest_rooms(story))
 
 
 def overspend(story):

@@ -22,6 +22,12 @@ def _bans(story):
     return [rule for rule in story.events["rule"] if rule["kind"] in REASON_OF_RULE]
 
 
+def is_killed_between(story, request, start, end):
+    """A kill switch that covers it was on its way to the gateways."""
+    return any(REASON_OF_RULE[rule["kind"]] == "kill_switch" and _forbids(rule, request)
+               and rule["began"] < end and start < rule["held"] for rule in _bans(story))
+
+
 def approval_despite_rule(story):
     for rule in _bans(story):
         for request in decided_within(story.approved, rule["held"], rule["undone"]):

@@ -5,6 +5,7 @@ import itertools
 import math
 
 import firm
+from checks.rules import is_killed_between
 from checks.story import CUTS, DEATHS, HANDICAPS, HEAD_START_S, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
@@ -74,13 +75,14 @@ def stale_order(story):
 
 
 def rejected_without_cause(story):
-    """An order expires only after a wait, or with a lease that a fault kept from being renewed."""
+    """It takes a wait, a lease that a fault cut short, or a kill that overtakes the order."""
     for order in story.orders:
         if order.was_rejected and order.sent["fate"] != "reject":
             sent_at = order.sent["at"]
             heard_at = min((each["at"] for each in order.reports("rejected")), default=math.inf)
-            if heard_at < sent_at + firm.ORDER_EXPIRY_S / 2 and not story.faults_between(
-                    sent_at - firm.LEASE_TERM_S, heard_at):
+            if not (heard_at > sent_at + firm.ORDER_EXPIRY_S / 2
+                    or story.faults_between(sent_at - firm.LEASE_TERM_S, heard_at)
+                    or is_killed_between(story, order, sent_at, heard_at)):
                 yield f"{order} was rejected after {heard_at - sent_at:.3f} s"
 
 

@@ -41,6 +41,13 @@ def _is_from_an_exchange(report, way):
     return report["kind"] in ("fill", "cancelled", "rejected", "amended")
 
 
+def _by_account(requests):
+    by_name = collections.defaultdict(list)
+    for request in requests:
+        by_name[request.sent["account"]].append(request)
+    return {account: by_name[name] for name, account in firm.ACCOUNTS.items()}
+
+
 @dataclass
 class Request:
     """A new order or an amend."""
@@ -180,6 +187,7 @@ class Story:
         self._link_amends()
         self._find_arrivals()
         self.approved = [each for each in self.requests.values() if each.is_approved]
+        self.orders_of, self.approved_of = _by_account(self.orders), _by_account(self.approved)
 
     def outages(self):
         """Faults that stopped nodes together: a list of (the faults, the set of their nodes)."""
@@ -313,8 +321,7 @@ class Story:
 
     @functools.cached_property
     def tapes(self):
-        return {account: Tape(self, [order for order in self.orders if order.account is account])
-                for account in firm.ACCOUNTS.values()}
+        return {account: Tape(self, self.orders_of[account]) for account in firm.ACCOUNTS.values()}
 
     def _gather(self, record):
         for table in ("approvals", "fills"):

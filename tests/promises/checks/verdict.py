@@ -39,11 +39,11 @@ def _coverage_of_scenes(story):
     lost = [count for _, count in approvals.readings_after_many_deaths(story)]
     short = {"readings of budgets due back with most gateways lost": sum(
         count < len(firm.GATEWAYS) for count in lost),
-        "approvals for a silent exchange": len(list(stops.sent_to_a_silent_exchange(story)))}
+        "approvals for a silent exchange": len(list(stops.sent_to_a_silent_exchange(story))),
+        "fills beyond an order's script": sum(
+            order.filled > order.sent["fill"] for order in story.orders)}
     long = {"the same, after all were lost and one returned": lost.count(len(firm.GATEWAYS)),
-            "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story)),
-            "fills beyond an order's script": sum(
-                order.filled > order.sent["fill"] for order in story.orders)}
+            "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story))}
     return {"short": short, "long": short | long}.get(story.form, {})
 
 

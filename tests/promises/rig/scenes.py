@@ -226,10 +226,9 @@ class Director:
         return [functools.partial(self.gap_and_back, next(prices), *each) for each in held]
 
     def _exchanges_misdeeds(self, form):
-        late, actions = [], ["pause"]
+        late, actions = [[("kill", self._any("gateway"))]], ["pause"]
         if form == "long":
-            late = [[("kill", self._any("gateway"))], [("kill", LEADER)],
-                    [("cut_from_ledgers", self._any("gateway"))]]
+            late += [[("kill", LEADER)], [("cut_from_ledgers", self._any("gateway"))]]
             actions.append("cut")
         return ([functools.partial(self.fill_late, faults) for faults in late]
                 + [functools.partial(self.kill_while_unreachable, each) for each in actions])
