@@ -130,6 +130,20 @@ def one_lot_closed_twice(record, story):
     request.sent["quantity"] += lots + 1
 
 
+def trimmed_with_a_position_to_spare(record, story):
+    calm_at = story.events["calm"][0]["at"]
+    order = _approved(story, lambda order: order.sent["at"] > calm_at
+                      and order.cancelled_at < math.inf and not order.cancels)
+    order.sent.update(closes=True, side="sell", life_s=order.sent["life_s"] + 1)
+
+
+def rested_with_nothing_to_close(record, story):
+    """This account is only ever long, and the order buys."""
+    _without(record, story.events["fault"])
+    _approved(story, lambda order: not order.fills and not order.cancels and order.arrived_by
+              < order.scripted_end - firm.FILL_DEADLINE_S - firm.LEASE_TERM_S).sent["closes"] = True
+
+
 def _exchange_silent(record, story, before_s, after_s):
     """Leaves one approval, and the pause of its exchange around it."""
     order = _approved(story, lambda order: "accepted" in order.at_exchange)
@@ -805,6 +819,8 @@ LIES = {
                        late_fill_ignored, cap_refilled_by_each_run),
     limits.undercharge: (charged_too_little,),
     limits.closed_twice: (one_lot_closed_twice,),
+    limits.trimmed_without_cause: (trimmed_with_a_position_to_spare,),
+    limits.not_trimmed: (rested_with_nothing_to_close,),
     stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
     stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
     stops.stale_order: (approved_for_a_silent_exchange, taken_after_its_expiry),

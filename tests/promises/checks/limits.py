@@ -18,7 +18,7 @@ from dataclasses import dataclass
 
 import firm
 import model
-from checks.story import decided_within
+from checks.story import UNDER_WAY_S_MAX, decided_within
 
 # The put's value is a double here, and comes from a table in the product.
 ROUNDING = firm.UNIT // 100
@@ -259,3 +259,43 @@ def closed_twice(story):
     for request, lots in closable_left(story):
         if lots < 0:
             yield f"{request} took reduce-only orders {-lots} lots beyond the position"
+
+
+def _positions_known(story, order, at):
+    """All that the position which it closes can have been taken to be."""
+    account, symbol, tape = order.account, order.sent["symbol"], story.tapes[order.account]
+    fewest, most = tape.known_between(at, at)
+    positions = list(itertools.accumulate(
+        (fill.bought * (fill.row["symbol"] == symbol) for fill in tape.fills[:most]),
+        initial=account.position * (symbol == account.symbol)))
+    return [-model.SIGNS[order.sent["side"]] * each for each in positions[min(fewest, most):]]
+
+
+def _lots_maybe_open(story, order, at):
+    """Of the reduce-only orders on its side, itself among them."""
+    return sum(each.sent["quantity"] for each in story.orders_of[order.account]
+               if all(each.sent[key] == order.sent[key] for key in ("closes", "symbol", "side"))
+               and each.at_exchange and not each.was_rejected and each.sent["at"] < at
+               and at <= min([each.arrived_by + each.sent["life_s"] + UNDER_WAY_S_MAX,
+                              *(request.cancelled_at for request in each.chain)]))
+
+
+def trimmed_without_cause(story):
+    for order in story.orders:
+        if (at := order.trimmed_at) < math.inf:
+            lots, position = _lots_maybe_open(story, order, at), _positions_known(story, order, at)
+            if lots <= min(position):
+                yield f"{order} was cancelled, with {lots} lots closing {min(position)} or more"
+
+
+def not_trimmed(story):
+    """A reduce-only order doesn't rest on for seconds when it has nothing left to close."""
+    for order in story.orders:
+        if order.sent["closes"] and order.has_arrived and not order.was_rejected:
+            at = min([order.scripted_end, *(each.cancelled_at for each in order.chain)])
+            since = at - firm.FILL_DEADLINE_S - firm.LEASE_TERM_S
+            if (order.arrived_by < since and order.filled < min(
+                    each.sent["quantity"] for each in order.chain)
+                    and story.is_centre_working(since - firm.LEASE_TERM_S, at)
+                    and max(_positions_known(story, order, at)) <= 0):
+                yield f"{order} rested until {at:.3f}, long after its position was gone"

@@ -63,6 +63,7 @@ class Request:
     first: "Request" = None  # For an amend: the new order.
     arrived_by: float = math.inf  # When its client can have known that it was at its exchange.
     has_arrived: bool = False
+    cancelled_at: float = math.inf  # By the exchange's history.
 
     def __str__(self):
         sent = self.sent
@@ -152,7 +153,7 @@ class Request:
 
     @property
     def is_interfered_with(self):
-        return bool(self.amends or self.cancels)
+        return bool(self.amends or self.cancels) or self.trimmed_at < math.inf
 
     @property
     def is_cancelled_from_elsewhere(self):
@@ -164,9 +165,19 @@ class Request:
         return self.sent["at"] + self.sent["life_s"]
 
     @property
-    def earliest_end(self):
-        """Before this, neither its script nor its client gave the exchange a cause to end it."""
+    def _asked_end(self):
         return min([self.scripted_end, *(cancel["at"] for cancel in self.cancels)])
+
+    @property
+    def trimmed_at(self):
+        """When the system cancelled it, if it is reduce-only: see `trimmed_without_cause`."""
+        at = min(each.cancelled_at for each in self.chain) if self.sent["closes"] else math.inf
+        return at if at < self._asked_end else math.inf
+
+    @property
+    def earliest_end(self):
+        """Before this, no script, client or lack of a position gave a cause to end it."""
+        return min(self._asked_end, self.trimmed_at)
 
 
 class Story:
@@ -341,6 +352,8 @@ class Story:
         for row in self.tables["exchanges"]:
             if request := owners.get(row["approval"]):
                 request.at_exchange.add(row["event"])
+                if row["event"] == "cancelled":
+                    request.cancelled_at = float(row["at"])
             else:
                 self.unclaimed.append(row)
 

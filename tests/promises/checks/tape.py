@@ -62,13 +62,13 @@ class Tape:
         self._latest = [fill.latest for fill in self.fills]
 
     def known_to(self, request):
-        """The fewest and the most fills that its check can have known of.
+        """The fewest and the most fills that its check can have known of."""
+        return self.known_between(request.sent["at"], request.answer["at"])
 
-        A fill is booked within its deadline, and a gateway hears of that within a lease.
-        """
-        since = request.sent["at"] - firm.LEASE_TERM_S - firm.FILL_DEADLINE_S
-        if not self._story.is_one_failure_at_most(since, request.sent["at"]):
-            faults = self._story.faults_between(since, request.sent["at"])
+    def known_between(self, start, end):
+        """A fill is booked within its deadline, and acted on within a lease of that."""
+        since = start - firm.LEASE_TERM_S - firm.FILL_DEADLINE_S
+        if not self._story.is_one_failure_at_most(since, start):
+            faults = self._story.faults_between(since, start)
             since = min(since, min(fault["began"] for fault in faults) - firm.FILL_DEADLINE_S)
-        return (bisect.bisect(self._latest, since),
-                bisect.bisect(self._earliest, request.answer["at"]))
+        return bisect.bisect(self._latest, since), bisect.bisect(self._earliest, end)

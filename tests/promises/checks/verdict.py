@@ -1,6 +1,7 @@
 """Runs every check, and makes sure that the run gave each something to judge."""
 
 import collections
+import math
 
 import firm
 from checks import approvals, fills, latency, limits, reports, rules, stops
@@ -8,6 +9,7 @@ from checks.story import Story
 
 CHECKS = (
     limits.overspend, limits.undercharge, limits.closed_twice,
+    limits.trimmed_without_cause, limits.not_trimmed,
     stops.approval_without_lease, stops.approval_on_stale_prices,
     stops.stale_order, stops.rejected_without_cause,
     stops.given_up_without_cause, stops.not_swept, stops.cancelled_without_cause, stops.stalled,
@@ -73,6 +75,8 @@ def _coverage(story):
         **{f"orders whose end was owed through {way}": owed[way] for way in WAYS},
         "amends that took effect": sum(
             each["kind"] == "amended" for each in story.events["report"]),
+        "reduce-only orders that lost their position": sum(
+            order.trimmed_at < math.inf for order in story.orders),
         "repeated ids": len(story.events["repeat"]),
         "fills": len(story.tables["fills"]),
         "readings of a position with fills due": sum(

@@ -4,12 +4,13 @@
 """
 
 import struct
+import time
 
 import firm
 from rig.layout import write_csv
 
 HEADER = struct.Struct("<8sHH36xQ8x")  # Magic, version, bytes a record, count.
-EVENT = struct.Struct("<8xQQII")  # Incarnation, kind << 56 | serial, account, quantity.
+EVENT = struct.Struct("<qQQII")  # Time, incarnation, kind << 56 | serial, account, quantity.
 SERIAL_BITS = 56
 KINDS = ("accepted", "rejected", "cancelled", "amended", "amend_rejected")
 
@@ -20,13 +21,15 @@ def _events(path):
     if form != [b"HRHIST\r\n", 1, EVENT.size]:
         raise RuntimeError(f"{path} has an unknown format: {form}")
     accounts = list(firm.ACCOUNTS)
+    suspended_s = time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()
     records = content[HEADER.size:HEADER.size + count * EVENT.size]
-    for incarnation, word, account, quantity in EVENT.iter_unpack(records):
+    for at_ns, incarnation, word, account, quantity in EVENT.iter_unpack(records):
         kind, serial = divmod(word, 1 << SERIAL_BITS)
-        yield KINDS[kind], f"{incarnation:016x}-{serial}", accounts[account], quantity
+        yield (KINDS[kind], f"{incarnation:016x}-{serial}", accounts[account], quantity,
+               at_ns / 1e9 - suspended_s)
 
 
 def export(layout):
-    write_csv(layout.record / "exchanges.csv", "event approval account quantity",
+    write_csv(layout.record / "exchanges.csv", "event approval account quantity at",
               [row for path in sorted(layout.history.glob("events-*.hist"))
                for row in _events(path)])
