@@ -20,6 +20,7 @@ LEASED_REASONS = ("none", "kill_switch")  # A gateway with no lease gives neithe
 HEAD_START_S = 0.25
 # No fault excuses a request that is older, even if no witness shows that it was over.
 UNDER_WAY_S_MAX = 5
+SCRIPT_ROUNDING_S = 2e-6  # A script counts in whole microseconds.
 
 
 def decided_within(requests, start, end):
@@ -63,7 +64,8 @@ class Request:
     first: "Request" = None  # For an amend: the new order.
     arrived_by: float = math.inf  # When its client can have known that it was at its exchange.
     has_arrived: bool = False
-    cancelled_at: float = math.inf  # By the exchange's history.
+    accepted_at: float = math.inf  # These two are by the exchange's history.
+    cancelled_at: float = math.inf
 
     def __str__(self):
         sent = self.sent
@@ -165,19 +167,19 @@ class Request:
         return self.sent["at"] + self.sent["life_s"]
 
     @property
-    def _asked_end(self):
-        return min([self.scripted_end, *(cancel["at"] for cancel in self.cancels)])
-
-    @property
     def trimmed_at(self):
         """When the system cancelled it, if it is reduce-only: see `trimmed_without_cause`."""
-        at = min(each.cancelled_at for each in self.chain) if self.sent["closes"] else math.inf
-        return at if at < self._asked_end else math.inf
+        if not self.sent["closes"]:
+            return math.inf
+        at = min(each.cancelled_at for each in self.chain)
+        # It may have waited long for the right to close, and its script ran only from its arrival.
+        expiry = self.accepted_at + self.sent["life_s"] - SCRIPT_ROUNDING_S
+        return at if at < min([expiry, *(cancel["at"] for cancel in self.cancels)]) else math.inf
 
     @property
     def earliest_end(self):
         """Before this, no script, client or lack of a position gave a cause to end it."""
-        return min(self._asked_end, self.trimmed_at)
+        return min(self.scripted_end, self.trimmed_at, *(cancel["at"] for cancel in self.cancels))
 
 
 class Story:
@@ -352,7 +354,9 @@ class Story:
         for row in self.tables["exchanges"]:
             if request := owners.get(row["approval"]):
                 request.at_exchange.add(row["event"])
-                if row["event"] == "cancelled":
+                if row["event"] == "accepted":
+                    request.accepted_at = float(row["at"])
+                elif row["event"] == "cancelled":
                     request.cancelled_at = float(row["at"])
             else:
                 self.unclaimed.append(row)
