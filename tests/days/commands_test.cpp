@@ -152,6 +152,22 @@ TEST_F(Days, ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed) {
     EXPECT_EQ(contract("ACME-C100").strike, 150);
 }
 
+TEST_F(Days, AStockThatTheFeedHasNotQuotedTakesItsPriceFromTheSplit) {
+    write("new.csv", "symbol,sector,kind,multiplier,price,scan_range\nTHIN,thin,stock,1,80,0.1\n");
+    write("accounts.csv", "account,desk,kind,equity\nB001,equities,client,50000\n");
+    write("held.csv", "account,symbol,quantity\nB001,THIN,1000\n");
+    order("import --instruments new.csv --accounts accounts.csv --positions held.csv");
+    act("close-day");
+    order("split THIN 4:1 --price 80");
+    act("open-day");
+    for (int life = 0; life < 2; ++life) {
+        EXPECT_NEAR(limit("B001"), 42'000, 1);
+        const Answer answer = send({.symbol = "THIN", .quantity = 100, .price = 20});
+        EXPECT_NEAR(to_double(answer.charge), 200, 5);
+        if (life == 0) restart();
+    }
+}
+
 TEST_F(Days, ADelistingPaysOutAndAnEmptyAccountCanBeClosed) {
     order("correct A001 ACME-P100 2 --price 0");
     const double before = cash("A001");

@@ -80,12 +80,13 @@ TEST_F(Revising, AnOptionsQuotesAreDropped) {
 
 TEST_F(Revising, ASilentGatewaysOrdersCountByTheNewContracts) {
     start();
-    ASSERT_TRUE(insist(0, order(patient, 80), 200ms));
+    ASSERT_TRUE(insist(0, order(patient, 30), 200ms));
+    ASSERT_TRUE(insist(1, order(patient, 1, delta), 200ms));
     world().run_for(20ms);
     cluster().apply(Fault::cut, gateway_node(0));
-    cluster().tool().command(wider_alfa());
+    cluster().tool().command(change(alfa, &Contract::scan_range, 0.6));
     world().run_for(20ms);
-    EXPECT_EQ(approvals_during(300ms, patient, {1}), 0U);
+    EXPECT_EQ(approvals_during(600ms, patient, {1}), 0U);
     cluster().apply(Fault::kill, cluster().leader(0));
     EXPECT_EQ(approvals_during(4s, patient, {1}), 0U);
     EXPECT_TRUE(insist(1, order(roomy, 1), 100ms));

@@ -44,6 +44,8 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
     std::vector<InstrumentId> revised;
     for (const Revised& each : next->revised_since(reference_->edition()).contracts) {
         revised.push_back(each.instrument);
+        if (!each.contract.is_option())
+            client_.set_opening(each.instrument, each.contract.opening_price);
     }
     claims.revise(next->extent().accounts, revised, [&] { guard_.revise(*next, revised); });
     for (const InstrumentId id : revised) {

@@ -22,9 +22,12 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
 
 void Budgets::on_standing_changed(Instant now) {
     const Books& books = office_.books;
-    const auto& instruments = books.reference().instruments();
-    for (std::size_t id = marks_.underlyings().instruments(); id < instruments.size(); ++id) {
-        market_.set_opening(static_cast<InstrumentId>(id), instruments[id].contract.opening_price);
+    const bool is_revised = marks_.edition() != books.reference().edition();
+    for (std::size_t index = is_revised ? 0 : marks_.underlyings().instruments();
+         index < books.reference().instruments().size(); ++index) {
+        const auto id = static_cast<InstrumentId>(index);
+        const Contract& contract = books.reference().contract(id);
+        if (!contract.is_option()) market_.set_opening(id, contract.opening_price);
     }
     marks_.extend(books.reference(), market_.prices());
     marks_.revise(books.reference());

@@ -66,7 +66,7 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
             .deficit = safety.deficit_since != Instant{},
             .killed = office_.books.halt_of(id) != Halt::none,
             .shocked = safety.is_shocked(office_.settings.price_threshold),
-            .limit_pending = safety.step == Step::frozen,
+            .limit_pending = safety.step == Step::frozen || office_.books.is_outdated(id),
             .limit = book.limit,
             .capacity = book.limit - money_near(safety.room.by_run().least - safety.valued_least),
             .held = bounded(book.claimed) + own,

@@ -32,7 +32,10 @@ void Board::grow(std::size_t size) {
 
 void Board::set_opening(InstrumentId underlying, Price price) {
     const std::uint32_t id = raw(underlying);
-    if (id < marks_.size() && !marks_[id].ticked) prices_[id] = price;
+    if (id >= marks_.size() || marks_[id].ticked || prices_[id] == price) return;
+    prices_[id] = price;
+    if (!marks_[id].changed) changed_.push_back(underlying);
+    marks_[id].changed = 1;
 }
 
 void Board::take_changed(std::vector<InstrumentId>& changed) {

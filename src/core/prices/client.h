@@ -29,7 +29,7 @@ public:
     // Call it again no later than the instant that it returns, which is at most 25 ms away.
     Instant on_tick(Instant now);
 
-    // For an underlying added while trading. It has no effect once a tick has come.
+    // For an underlying added or revised while trading. It has no effect once a tick has come.
     void set_opening(InstrumentId underlying, Price price);
 
     [[nodiscard]] std::span<const Price> prices() const;

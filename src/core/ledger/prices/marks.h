@@ -25,6 +25,7 @@ public:
 
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] Price price(Slot slot) const { return prices_[slot]; }
+    [[nodiscard]] std::uint32_t edition() const { return edition_; }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
     // It grows whenever a price changes.
