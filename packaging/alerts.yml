@@ -22,6 +22,20 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} accounts of desk {{ $labels.desk }} are over their limit"}
+      - alert: AccountsStopped
+        expr: headroom_accounts_stopped > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} accounts of desk {{ $labels.desk }} are stopped"}
+      - alert: AccountAtAlarmLevel
+        expr: headroom_accounts_alarm > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} accounts of desk {{ $labels.desk }} have little room"}
+      - alert: FillsHeld
+        expr: headroom_accounts_with_held_fills > 0
+        labels: {severity: page}
+        annotations: {summary: "Fills of desk {{ $labels.desk }} wait for an import"}
       - alert: OrdersRefused
         expr: >
           sum(rate(headroom_answers_total{verdict="refuse-unavailable"}[1m]))

@@ -42,6 +42,12 @@ std::string user_name() {
     return user != nullptr ? user->pw_name : fmt::format("user {}", getuid());
 }
 
+// Once operators have logins, a name that was only typed must not pass for one of theirs.
+void sign(const Session& session, Arguments& arguments) {
+    const auto [who, is_own] = arguments.fields.try_emplace("who", user_name());
+    if (!is_own && console::has_logins(session.file())) who->second += " via " + user_name();
+}
+
 Result<int> report(const Receipt& receipt) {
     if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);
     fmt::print("{}\n", operate::describe(receipt));
@@ -95,7 +101,7 @@ public:
     CLI::App& add_action(const std::string& name, const std::string& help,
                          const std::vector<std::pair<std::string, std::string>>& positionals) {
         CLI::App& command = add(name, help, [name](Session& session, Arguments& arguments) {
-            arguments.fields.try_emplace("who", user_name());
+            sign(session, arguments);
             return perform(session, {name, arguments.fields}, arguments.timeout()).and_then(report);
         });
         for (const auto& [field, about] : positionals) add_field(command, field, about)->required();
@@ -110,36 +116,45 @@ public:
     }
 
     CLI::Option* add_field(CLI::App& command, const std::string& option, const std::string& help) {
-        std::string field = option.substr(option.find_first_not_of('-'));
-        std::replace(field.begin(), field.end(), '-', '_');
-        const auto set = [arguments = arguments_, field](const std::string& value) {
-            arguments->fields[field] = value;
-        };
+        const auto set = [arguments = arguments_, field = field_of(option)](
+                             const std::string& value) { arguments->fields[field] = value; };
         return command.add_option_function<std::string>(option, set, help);
     }
 
+    void add_switch(CLI::App& command, const std::string& option, const std::string& help) {
+        command.add_flag_callback(
+            option,
+            [arguments = arguments_, option] { arguments->fields[field_of(option)] = "true"; },
+            help);
+    }
+
 private:
+    static std::string field_of(const std::string& option) {
+        std::string field = option.substr(option.find_first_not_of('-'));
+        std::replace(field.begin(), field.end(), '-', '_');
+        return field;
+    }
+
     Commands& commands_;
     std::shared_ptr<Arguments> arguments_ = std::make_shared<Arguments>();
 };
 
 Result<int> run_import(Session& session, Arguments& arguments) {
-    arguments.fields.try_emplace("who", user_name());
+    sign(session, arguments);
     return import_files(session, arguments.files, arguments.fields["who"], arguments.fields["why"],
                         arguments.timeout())
         .and_then(report);
 }
 
 Result<int> run_account(Session& session, Arguments& arguments) {
-    const auto detail = account_named(session, arguments.subject, arguments.timeout());
-    if (!detail) return tl::unexpected(detail.error());
-    const AccountId id = detail->row.account;
-    const std::uint32_t shard = session.file().settings.topology.shard_of(id);
-    return session.look({.shard = shard}, arguments.timeout()).map([&](const auto& reply) {
-        const std::vector<AccountNote>& notes = reply.message.notes;
-        const auto note = std::ranges::find(notes, id, &AccountNote::account);
-        return print(operate::describe(*detail, note == notes.end() ? AccountNote{} : *note,
-                                       *session.reference()));
+    return report_on(session, arguments.subject, arguments.timeout()).map([&](const auto& report) {
+        return print(operate::describe(report, *session.reference()));
+    });
+}
+
+Result<int> run_what_if(Session& session, Arguments& arguments) {
+    return what_if(session, arguments.fields, arguments.timeout()).map([](const auto& figures) {
+        return print(operate::describe(figures));
     });
 }
 
@@ -169,8 +184,13 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
             if (reference.date() != Date::unknown)
                 fmt::print("date        {}\n", date_text(reference.date()));
             fmt::print("controls    {}\n", operate::describe(view.controls));
-            for (const InstrumentId id : view.restricted)
-                fmt::print("restricted  {}\n", operate::symbol_of(reference, id));
+            for (const OwnControls& own : view.own_controls)
+                fmt::print("controls    {}\n", operate::describe(own, reference));
+            for (const InstrumentId id : view.restricted) {
+                fmt::print(
+                    "restricted  {}{}\n", operate::symbol_of(reference, id),
+                    std::ranges::count(view.closable, id) != 0 ? ", except for closing" : "");
+            }
         }
         halts.insert(view.halts.begin(), view.halts.end());
         for (const AccountNote& note : view.notes) notes[note.account] = note;
@@ -200,9 +220,13 @@ Result<int> run_archive(Session& session, Arguments& arguments) {
 
 Result<int> run_console(Session& session, Arguments& arguments) {
     const auto access = arguments.as_operator ? console::Access::operate : console::Access::read;
-    return console::sign_in_link(session.file(), access).map([](const std::string& link) {
-        return print(link + "\n");
-    });
+    const auto login = arguments.fields.find("login");
+    const auto token = login == arguments.fields.end()
+                           ? console::token_for(session.file(), access)
+                           : console::token_of_login(session.file(), login->second);
+    return token
+        .and_then([&](const auto& text) { return console::sign_in_link(session.file(), text); })
+        .map([](const std::string& link) { return print(link + "\n"); });
 }
 
 void add_actions(Builder& builder) {
@@ -213,19 +237,22 @@ void add_actions(Builder& builder) {
     CLI::App& revive = builder.add_action("revive", "Undo a kill of the same scope", {scope});
     for (CLI::App* command : {&kill, &revive})
         builder.add_field(*command, "target", "Its name or number; none for the firm");
-    kill.add_flag_callback(
-        "--cancel", [&fields = builder.arguments().fields] { fields["cancel"] = "true"; },
-        "Also cancel its open orders");
+    builder.add_switch(kill, "--cancel", "Also cancel its open orders");
     builder.add_action("deposit", "Add cash to an account",
                        {account, {"amount", "Such as 2500.50"}});
     builder.add_action("withdraw", "Take cash from an account",
                        {account, {"amount", "Such as 2500.50"}});
     builder.add_action("cap", "Cap an account's margin plus exposure",
                        {account, {"amount", "The cap, or none"}});
-    builder.add_action("restrict", "Block all orders in a symbol", {{"symbol", "The symbol"}});
+    builder.add_switch(builder.add_action("restrict", "Block orders in a symbol and its options",
+                                          {{"symbol", "The symbol"}}),
+                       "--allow-closing", "Let reduce-only orders pass");
     builder.add_action("unrestrict", "Allow a symbol again", {{"symbol", "The symbol"}});
     CLI::App& controls =
         builder.add_action("controls", "Change the controls named; 0 turns one off", {});
+    builder.add_field(controls, "--account", "This account's own, besides the firm's");
+    builder.add_field(controls, "--desk", "Those of each account on this desk");
+    builder.add_field(controls, "--symbol", "This instrument's");
     builder.add_field(controls, "--quantity-max", "The greatest quantity of an order");
     builder.add_field(controls, "--value-max", "The greatest value of an order");
     builder.add_field(controls, "--price-collar", "How far through the market, such as 0.05");
@@ -250,9 +277,19 @@ void add_operate_commands(Commands& commands) {
     Builder builder(commands);
     add_actions(builder);
     std::string& subject = builder.arguments().subject;
-    builder.add("account", "Show an account's limit, exposure, budgets and positions", run_account)
+    builder
+        .add("account", "Show an account's equity, margin, room, positions and orders", run_account)
         .add_option("name", subject)
         ->required();
+    CLI::App& what_if =
+        builder.add("what-if", "Show an account after an order or a price move", run_what_if);
+    builder.add_field(what_if, "account", "The account's name")->required();
+    builder.add_field(what_if, "side", "buy or sell");
+    builder.add_field(what_if, "symbol", "The order's symbol");
+    builder.add_field(what_if, "quantity", "The order's lots");
+    builder.add_field(what_if, "--price", "What it fills at; by default, the market");
+    builder.add_field(what_if, "--move", "A fraction, such as -0.05");
+    builder.add_field(what_if, "--underlying", "The only one that moves; by default, all do");
     builder.add("rules", "Show the day, controls, restrictions, caps and kill switches", run_rules);
     builder.add("actions", "List every operator action, with who, when and why", run_actions);
     builder.add("explain", "Say why an order was approved or denied", run_explain)
@@ -278,9 +315,11 @@ void add_operate_commands(Commands& commands) {
     archive.add_option("folder", subject)->required();
     archive.add_flag("--delete", builder.arguments().deletes,
                      "Then delete them from the keepers; the day must be closed");
-    builder.add("console", "Print a link that signs in to the web console", run_console)
-        .add_flag("--operator", builder.arguments().as_operator,
-                  "With the right to act, not only to look");
+    CLI::App& console =
+        builder.add("console", "Print a link that signs in to the web console", run_console);
+    builder.add_field(console, "--login", "As this operator, whose login is made if it is new");
+    console.add_flag("--operator", builder.arguments().as_operator,
+                     "With the right to act, not only to look");
 }
 
 }  // namespace headroom::cli

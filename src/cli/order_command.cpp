@@ -92,6 +92,8 @@ private:
                        decimal_of(answer.charge.micros), text_of(answer.token));
         } else {
             fmt::print("answer        {}: {}\n", name_of(answer.verdict), name_of(answer.reason));
+            if (answer.charge > Money{})
+                fmt::print("needed        {}\n", decimal_of(answer.charge.micros));
         }
     }
 };

@@ -66,7 +66,7 @@ Result<int> carry_out(const Arguments& arguments, const Change& change) {
     // It has the fields that every action has, and no others.
     operate::Request notes{"close-day", {{"who", arguments.who}, {"why", arguments.why}}};
     if (!arguments.id.empty()) notes.fields["id"] = arguments.id;
-    auto command = operate::command_of(notes, *session->reference(), {});
+    auto command = operate::command_of(*session, notes, timeout);
     if (!command) return tl::unexpected(command.error());
     command->kind = CommandKind::revise;
     command->desk = change.words;

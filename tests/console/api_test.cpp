@@ -79,6 +79,13 @@ protected:
                                .c_str());
     }
 
+    int browse(const std::string& story) {
+        return std::system(fmt::format("'{}' '{}/tests/console/browser.py' {} '{}' '{}'", PYTHON,
+                                       SOURCE_FOLDER, story, PROGRAM,
+                                       cluster_->file().path.string())
+                               .c_str());
+    }
+
     support::TemporaryFolder folder_;
     std::unique_ptr<cluster::LocalCluster> cluster_;
 };
@@ -247,14 +254,75 @@ TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
 
 TEST_F(Console, WorksInABrowserWithTwelveThousandAccounts) {
     start(12'000);
-    const auto link = [&](Access access) { return must(sign_in_link(cluster_->file(), access)); };
-    const std::string line = fmt::format("'{}' '{}/tests/console/browser.py' '{}' '{}'", PYTHON,
-                                         SOURCE_FOLDER, link(Access::read), link(Access::operate));
-    ASSERT_EQ(std::system(line.c_str()), 0);
+    ASSERT_EQ(browse("look_and_kill"), 0);
     const json actions = read("actions")["actions"];
     ASSERT_EQ(actions.size(), 2U);
     EXPECT_EQ(actions[1]["what"], "kill desk futures, cancelling open orders");
     EXPECT_EQ(actions[0]["what"], "revive desk futures");
+}
+
+TEST_F(Console, ShowsRiskAndTakesCommandsInABrowserUntilItsLedgersDie) {
+    start(25, {.etcd_members = 0, .second_operator = true});
+    ASSERT_EQ(browse("watch_and_act"), 0);
+    for (const char* ledger : {"ledger:0", "ledger:1", "ledger:2"}) must(cluster_->kill(ledger));
+    ASSERT_EQ(browse("see_no_ledger"), 0);
+}
+
+TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
+    start(25, {.etcd_members = 0, .second_operator = true});
+    const json deposit{{"account", "A001"}, {"amount", 5000}, {"who", "bob"}, {"why", "a wire"}};
+    EXPECT_EQ(post("deposit", deposit).status, 403);
+    const std::string ann = must(token_of_login(cluster_->file(), "ann"));
+    const std::string bob = must(token_of_login(cluster_->file(), "bob"));
+    EXPECT_FALSE(token_of_login(cluster_->file(), "../operator"));
+    const auto give = [&](const std::string& token, const std::string& action, json body) {
+        body["why"] = "a drill";
+        return call("/api/v1/commands/" + action, token, body.dump());
+    };
+    const auto settle = [&](const std::string& token, const std::string& id, const char* verb) {
+        return call(fmt::format("/api/v1/proposals/{}/{}", id, verb), token, "{}").status;
+    };
+    const double cash = read("accounts/A001")["cash"];
+    EXPECT_NE(run("deposit A001 5000 --why test"), 0);
+    const std::string id = json::parse(give(ann, "deposit", deposit).body)["id"];
+    EXPECT_EQ(read("overview")["proposals"][0]["what"], "deposit 5,000.00 to A001");
+    for (const std::string& other : {ann, token(Access::operate), token(Access::read)})
+        EXPECT_EQ(settle(other, id, "approve"), 403);
+    EXPECT_EQ(read("accounts/A001")["cash"], cash);
+    EXPECT_EQ(settle(bob, id, "approve"), 200);
+    EXPECT_EQ(settle(bob, id, "approve"), 404);
+    EXPECT_EQ(read("accounts/A001")["cash"], cash + 5000);
+    EXPECT_EQ(read("actions")["actions"][0]["who"],
+              "ann (signed in from 127.0.0.1), approved by bob");
+
+    EXPECT_EQ(give(ann, "cap", {{"account", "A001"}, {"amount", 500'000}}).status, 200);
+    EXPECT_EQ(give(ann, "controls", {{"value_max", 1000}}).status, 200);
+    EXPECT_THAT(give(ann, "controls", {{"value_max", 0}}).body, HasSubstr("proposed"));
+    const json lift{{"account", "A001"}, {"amount", "none"}, {"id", "a1"}};
+    EXPECT_THAT(give(ann, "cap", lift).body, HasSubstr("proposed"));
+    EXPECT_EQ(settle(bob, "a1", "reject"), 200);
+    EXPECT_THAT(give(ann, "cap", lift).body, HasSubstr("proposed before"));
+    EXPECT_EQ(read("accounts/A001")["cap"], 500'000);
+
+    EXPECT_EQ(post("kill", {{"scope", "gateway"}, {"target", 1}}).status, 200);
+    EXPECT_EQ(read("overview")["gateways"][1]["state"], "killed");
+    EXPECT_EQ(post("revive", {{"scope", "gateway"}, {"target", 1}}).status, 403);
+    EXPECT_EQ(call("/api/v1/overview", "bob" + ann.substr(3), "").status, 401);
+    std::filesystem::remove(cluster_->file().secrets_folder() / "operators/ann.token");
+    EXPECT_EQ(call("/api/v1/overview", ann, "").status, 401);
+}
+
+TEST_F(Console, PagesThroughEveryAction) {
+    start(25);
+    for (int cap = 1; cap <= 205; ++cap) {
+        ASSERT_EQ(post("cap", {{"account", "A001"}, {"amount", 100'000 + cap}}).status, 200);
+    }
+    EXPECT_EQ(read("actions")["older"], true);
+    const json page = read("actions?offset=200");
+    EXPECT_EQ(page["older"], false);
+    ASSERT_EQ(page["actions"].size(), 5U);
+    EXPECT_EQ(page["actions"][4]["what"], "cap A001 at 100,001.00");
+    EXPECT_EQ(get("/api/v1/actions?offset=x").status, 400);
 }
 
 }  // namespace

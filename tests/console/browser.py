@@ -1,11 +1,13 @@
-"""Uses the console in headless Chromium. Takes the viewer's link and the operator's."""
+"""Uses the console in headless Chromium. Takes a story's name, the program and a cluster file."""
 
 import os
 import shutil
+import subprocess
 import sys
 
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
@@ -26,8 +28,21 @@ def open_browser():
 
 
 class Page:
-    def __init__(self, browser):
-        self.browser = browser
+    def __init__(self, browser, program, cluster):
+        self.browser, self.program, self.cluster = browser, program, cluster
+
+    def run(self, line):
+        words = [self.program, *line.split(), "--cluster", self.cluster]
+        return subprocess.run(words, capture_output=True, text=True).stdout.strip()
+
+    def open(self, options):
+        self.browser.get("about:blank")
+        self.browser.get(self.run(f"console {options}"))
+        self.shows("#clock", "UTC")
+
+    def enter(self, form, **fields):
+        for name, value in fields.items():
+            self.find(f"{form} [name={name}]").send_keys(value)
 
     def find(self, selector):
         return self.browser.find_element(By.CSS_SELECTOR, selector)
@@ -52,7 +67,7 @@ def sign_in(page, link):
     address, token = link.split("#token=")
     page.browser.get(address)
     page.wait(page.find("#sign-in").is_displayed, "no sign-in form")
-    page.find("#sign-in input").send_keys("abc\n")
+    page.find("#sign-in input").send_keys("not it, ж\n")
     page.shows("#sign-in-error", "not this cluster's")
     page.browser.get_log("browser")
     page.find("#sign-in input").send_keys(token + "\n")
@@ -76,19 +91,21 @@ def browse_accounts(page):
     page.shows("#holders", "gateway:1")
 
 
-def use_kill_switch(page, link):
-    page.browser.get("about:blank")
-    page.browser.get(link)
+def use_kill_switch(page):
+    page.open("--operator")
     page.shows("#clock", "operator")
     assert "token" not in page.browser.current_url
     page.click("#kill")
     Select(page.find("[name=scope]")).select_by_value("desk")
     page.find("[name=target]").send_keys("futures")
+    page.wait(lambda: page.find("#names [value=equities]"), "no desk was offered")
     page.click("[name=cancel]")
     page.find("[name=who]").send_keys("tester")
-    page.find("[name=why]").send_keys("<b>drill</b>\n")
-    page.shows("#kill-result", "in force everywhere")
-    page.click("#kill-dialog [data-closes]")
+    page.find("[name=why]").send_keys("<b>drill</b>")
+    ActionChains(page.browser).double_click(page.find("#command-submit")).perform()
+    page.shows("#command-result", "in force everywhere")
+    page.find("[name=why]").send_keys("\n")
+    page.click("#command-dialog [data-closes]")
     page.shows("#actions", "<b>drill</b>")
     Select(page.find("#flag")).select_by_value("killed")
     page.shows("#range", "of 4,000")
@@ -98,12 +115,103 @@ def use_kill_switch(page, link):
     page.shows("#accounts caption:not([hidden])", "No account matches")
 
 
-def main(viewer_link, operator_link):
+def look_and_kill(page):
+    sign_in(page, page.run("console"))
+    browse_accounts(page)
+    use_kill_switch(page)
+
+
+def see_a_full_account(page):
+    order = "order buy A012 ACME 16000 --price 100.5 --fill 16000 --patience-ms 1000"
+    page.wait(lambda: "approve" in page.run(order), "the order never passed")
+    page.run("order buy A012 ACME 5 --price 90 --patience-ms 1000")
+    page.run("order buy A012 ACME 90000 --price 90")
+    page.shows("#accounts tbody tr", "A012")
+    page.shows("#notices", "1 account past 80.0% used")
+    page.shows("#desks tbody tr", "options")
+    page.click("#desks th[data-key=name] button")
+    page.shows("#desks tbody tr", "<b>")
+    page.click("#accounts tbody tr")
+    page.shows("#orders", "buy 5 ACME at 90.00")
+    page.shows("#account-denials", "buy 90,000 ACME at 90.00no headroom")
+    page.enter("#what-if", move="-20\n")
+    page.shows("#what-if-result", "Left-")
+
+
+def deposit_with_two_operators(page):
+    page.click("[data-action=deposit]")
+    page.enter("#command-form", amount="1000000", why=" \n")
+    page.shows("#command-result", "'why' is missing")
+    page.browser.get_log("browser")
+    page.enter("#command-form", why="a wire\n")
+    page.shows("#command-result", "waits for a second operator")
+    page.click("#command-dialog [data-closes]")
+    page.click("#account-dialog [data-closes]")
+    page.shows("#notices", "ann proposes to deposit 1,000,000.00 to A012")
+    assert "Approve" not in page.text("#notices")
+    page.click("#sign-out")
+    page.wait(lambda: page.find("#sign-in").is_displayed(), "still signed in")
+    page.open("--login bob")
+    page.click("#notices button")
+    page.shows("#actions", "approved by bob")
+    page.shows("#notices", "No alerts")
+
+
+def keep_rows_still(page):
+    ActionChains(page.browser).move_to_element(page.find("#accounts tbody tr")).perform()
+    first = page.text("#accounts tbody td")
+    page.run("cap A001 100 --why test")
+    page.shows("#accounts", "deficit")
+    assert page.text("#accounts tbody td") == first != "A001"
+    ActionChains(page.browser).move_to_element(page.find("h1")).perform()
+    page.shows("#accounts tbody td", "A001")
+    page.shows("#state", "with stops")
+
+
+def fit_a_phone(page):
+    page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False})
+    page.click("#accounts tbody td")
+    page.shows("#positions", "1,000")
+    assert page.browser.execute_script(
+        "const box = document.querySelector('#positions').parentElement;"
+        "return box.scrollWidth <= box.clientWidth")
+    page.click("#account-dialog [data-closes]")
+
+
+def watch_and_act(page):
+    page.run("console --login bob")
+    page.open("--login ann")
+    see_a_full_account(page)
+    deposit_with_two_operators(page)
+    keep_rows_still(page)
+    fit_a_phone(page)
+    page.run("move-prices 0.7 ACME")
+    page.shows("#prices tbody tr", "ACME")
+    for number in range(10, 20):
+        page.run(f"kill account A0{number} --why test")
+    page.run("kill firm --why test")
+    page.shows("#notices > :first-child", "Kill switch on for the whole firmRevive")
+    page.shows("#notices", "account A019Revive")
+    page.shows("#gateways tbody tr", "killed")
+
+
+def see_no_ledger(page):
+    page.open("")
+    page.shows("#state", "Trading stopped")
+    page.shows("#tiles", "Accounts in deficitUnknown")
+    page.shows("#notices", "the whole firm, when last heard")
+    page.shows("#desks tbody tr", "unknown")
+    page.browser.set_network_conditions(offline=True, latency=0, throughput=0)
+    page.shows("#state", "Unknown: no contact")
+    page.browser.get("about:blank")
+    page.browser.get_log("browser")
+
+
+def main(story, program, cluster):
+    stories = {each.__name__: each for each in [look_and_kill, watch_and_act, see_no_ledger]}
     with open_browser() as browser:
-        page = Page(browser)
-        sign_in(page, viewer_link)
-        browse_accounts(page)
-        use_kill_switch(page, operator_link)
+        stories[story](Page(browser, program, cluster))
         # This includes anything that the content security policy stopped.
         errors = [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"]
         assert not errors, errors

@@ -66,7 +66,7 @@ TEST(Check, WithoutALeaseNoRuleBlocksSinceItMayHaveBeenLifted) {
     Desk desk;
     desk.fund(5000);
     ShardLine& shard = desk.board.shards[0];
-    shard.quantity_max = 5;
+    shard.controls.quantity_max = 5;
     shard.killed = true;
     EXPECT_EQ(desk.reason_for(desk.order(6)), Reason::order_too_large);
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::kill_switch);

@@ -56,7 +56,7 @@ TEST_P(OptionCollar, AMarketOrderMayTradeOnePercentThroughTheValue) {
 }
 
 TEST_P(OptionCollar, APriceCollarPassesTheValueAndBlocksOnlyBeyondItsWidth) {
-    desk.board.shards[0].price_collar = 0.05;
+    desk.board.shards[0].controls.price_collar = 0.05;
     for (const double price : prices) {
         const double value = value_after_move_to(price);
         for (const Side side : {Side::buy, Side::sell}) {
@@ -77,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(, OptionCollar,
                                           testing::Values(80.0, 100.0, 120.0)));
 
 TEST_F(Collar, OneThatIsNarrowerThanAStocksBandPassesItsPrice) {
-    desk.board.shards[0].price_collar = 0.0005;
+    desk.board.shards[0].controls.price_collar = 0.0005;
     const double price = value_after_move_to(100.1, Desk::stock);
     EXPECT_EQ(desk.reason_for(order(Side::buy, price_near(price), Desk::stock)), Reason::none);
     EXPECT_EQ(desk.reason_for(order(Side::buy, price_near(price + 0.06), Desk::stock)),

@@ -80,7 +80,8 @@ bool trade_by_scenario(Desk& desk) {
 [[noreturn]] void trade_in_silence() {
     Desk desk(AnswerWhen::recorded, 1 << 16);
     Listener listener;
-    desk.board.shards[0].duplicates_max = 5;
+    desk.board.shards[0].controls.duplicates_max = 5;
+    desk.board.shards[0].has_more_rules = true;
     desk.list_call();
     Gaps gaps;
     gaps.fill(1000);

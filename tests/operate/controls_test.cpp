@@ -71,6 +71,8 @@ TEST_F(Floor, EachKillStopsAndCancelsOnlyItsScope) {
                       Case{{{"scope", "firm"}}, {0, 1, 2, 3}}}) {
         SCOPED_TRACE(each.fields["scope"]);
         send_all({});
+        // A kill withdraws any order that has not left its gateway yet.
+        ASSERT_TRUE(open_orders_become(tickets.size()));
         act("kill", each.fields);
         send_all(each.stopped);
         const std::uint64_t open = 2 * tickets.size() - each.stopped.size();

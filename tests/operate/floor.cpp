@@ -48,9 +48,11 @@ Answer Floor::send(const Ticket& ticket) {
                  .account = gateway.find_account(ticket.account).value_or(AccountId{UINT32_MAX}),
                  .instrument =
                      gateway.find_instrument(ticket.symbol).value_or(InstrumentId{UINT32_MAX}),
+                 .side = ticket.side,
                  .quantity = ticket.quantity,
                  .price = price_near(ticket.price),
-                 .venue_data = ticket.venue_data});
+                 .venue_data = ticket.venue_data,
+                 .closes = ticket.closes});
             return answer.verdict != Verdict::refuse_unavailable;
         },
         30s);

@@ -25,6 +25,8 @@ struct Ticket {
     double price = 90;
     std::uint64_t venue_data = 0;  // It rests.
     std::uint32_t gateway = 0;
+    Side side = Side::buy;
+    bool closes = false;
 };
 
 struct Ran {

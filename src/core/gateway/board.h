@@ -19,12 +19,25 @@
 
 namespace headroom::gateway {
 
+struct ControlLine {
+    std::atomic<Quantity> quantity_max{0};
+    std::atomic<double> value_max{0};
+    std::atomic<double> price_collar{0};
+    std::atomic<std::uint32_t> duplicates_max{0};
+    std::atomic<std::uint32_t> orders_per_s_max{0};
+};
+
+// In a shard's own controls. The first of them is always off.
+using ControlsPlace = std::uint16_t;
+
 struct alignas(64) AccountLine {
     // Both threads add to and take from it. Whoever takes it, owns it.
     std::atomic<std::int64_t> free_micros{0};
 
     std::atomic<Terms> terms{};
     std::uint32_t shard = 0;
+    std::atomic<ControlsPlace> own_controls{0};
+    std::atomic<ControlsPlace> desk_controls{0};
 
     // The check thread's own, for the duplicate and rate rules.
     std::uint64_t last_fingerprint = 0;
@@ -47,18 +60,17 @@ struct alignas(32) InstrumentLine {
     std::atomic<double> multiplier{0};                      // Set before the line is counted.
     std::atomic<std::uint32_t> restricted{~0U};             // One bit for each shard.
     bool is_option = false;  // It then has no quotes here: the check makes its own.
+    std::atomic<ControlsPlace> own_controls{0};
 };
 
 struct alignas(64) ShardLine {
     std::atomic<Instant> lease_until{};
-    std::atomic<Quantity> quantity_max{0};
-    std::atomic<double> value_max{0};
-    std::atomic<double> price_collar{0};
-    std::atomic<std::uint32_t> duplicates_max{0};
-    std::atomic<std::uint32_t> orders_per_s_max{0};
+    ControlLine controls;
+    std::atomic<bool> has_more_rules{false};  // Duplicates, a rate, or anybody's own controls.
     std::atomic<bool> killed{false};
     // The largest stretch of any price since the shard last looked, once its word is overdue.
     std::atomic<float> unguarded{0};
+    std::array<ControlLine, own_controls_max + 1> own_controls;
 };
 
 struct Board {
@@ -69,6 +81,7 @@ struct Board {
           accounts(accounts_max),
           scenario_lines(accounts_max),
           instruments(instruments_max),
+          closable(instruments_max),
           shards(topology.shards),
           values(instruments_max) {
         for (std::uint32_t id = 0; id < accounts_max; ++id) {
@@ -81,6 +94,8 @@ struct Board {
     Table<AccountLine> accounts;
     Table<ScenarioLine> scenario_lines;
     Table<InstrumentLine> instruments;
+    // One bit for each shard on which a restriction lets reduce-only orders pass.
+    Table<std::atomic<std::uint32_t>> closable;
     std::vector<ShardLine> shards;
     std::atomic<std::uint32_t> account_count{0};
     std::atomic<std::uint32_t> instrument_count{0};

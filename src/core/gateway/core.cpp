@@ -33,8 +33,12 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
     const auto on_query = [&](const GatewayQuery& query) {
         around_.host.send(from, life_->view(now, query.with_accounts != 0));
     };
+    const auto on_activity_query = [&](const ActivityQuery& query) {
+        around_.host.send(from, life_->activity(now, query.account));
+    };
     if (market_.on_message(now, from, frame)) return;
     if (around_.host.dispatch<GatewayQuery>(frame, on_query)) return;
+    if (around_.host.dispatch<ActivityQuery>(frame, on_activity_query)) return;
     life_->on_message(now, from, frame);
 }
 

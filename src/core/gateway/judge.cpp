@@ -20,14 +20,19 @@ double through_market(Side side, Price price, double mark) {
     return (to_double(price) - mark) * sign_of(side);
 }
 
-Reason check_size(const ShardLine& shard, const Order& order, double lot_value) {
-    const Quantity quantity_max = shard.quantity_max.load(relaxed);
+Reason check_size(const ControlLine& controls, const Order& order, double lot_value) {
+    const Quantity quantity_max = controls.quantity_max.load(relaxed);
     if (quantity_max != 0 && order.quantity > quantity_max) return Reason::order_too_large;
     const double value = lot_value * static_cast<double>(order.quantity);
-    const double value_max = shard.value_max.load(relaxed);
+    const double value_max = controls.value_max.load(relaxed);
     if (value_max != 0 && value > value_max) return Reason::order_too_large;
     // The ledger could not book the cost of its fill.
     return value > to_double(money_max) ? Reason::order_too_large : Reason::none;
+}
+
+// Zero is no bound.
+std::uint32_t tighter(std::uint32_t a, std::uint32_t b) {
+    return a == 0 || b == 0 ? a + b : std::min(a, b);
 }
 
 // A pending amend holds the larger quantity at the larger unit charge, as either may fill.
@@ -126,18 +131,44 @@ Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_pri
     const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
     const ShardLine& shard = board_.shards[line.shard];
     const double mark_size = std::abs(priced_by_.mark);
-    if (instrument.restricted.load(relaxed) >> line.shard & 1) return Reason::restricted;
-    const double collar = shard.price_collar.load(relaxed);
-    if (collar != 0 && is_beyond_collar(order, collar)) return Reason::price_collar;
+    if (instrument.restricted.load(acquire) >> line.shard & 1) [[unlikely]] {
+        const bool closable = board_.closable[raw(order.instrument)].load() >> line.shard & 1;
+        if (!closable || !order.closes) return Reason::restricted;
+    }
     const double lot_value =
         std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier;
-    const Reason size = check_size(shard, order, lot_value);
-    return size != Reason::none || !counts ? size : count_order(line, shard, order);
+    const Reason reason = apply_controls(shard.controls, order, lot_value);
+    if (reason != Reason::none || !shard.has_more_rules.load(relaxed)) return reason;
+    return apply_more_rules(line, order, lot_value, counts);
 }
 
-Reason Judge::count_order(AccountLine& line, const ShardLine& shard, const Order& order) {
-    const std::uint32_t duplicates_max = shard.duplicates_max.load(relaxed);
-    const std::uint32_t orders_per_s_max = shard.orders_per_s_max.load(relaxed);
+inline Reason Judge::apply_controls(const ControlLine& controls, const Order& order,
+                                    double lot_value) const {
+    const double collar = controls.price_collar.load(relaxed);
+    if (collar != 0 && is_beyond_collar(order, collar)) return Reason::price_collar;
+    return check_size(controls, order, lot_value);
+}
+
+Reason Judge::apply_more_rules(AccountLine& line, const Order& order, double lot_value,
+                               bool counts) {
+    const ShardLine& shard = board_.shards[line.shard];
+    std::uint32_t duplicates_max = shard.controls.duplicates_max.load(relaxed);
+    std::uint32_t orders_per_s_max = shard.controls.orders_per_s_max.load(relaxed);
+    for (const ControlsPlace place :
+         {line.own_controls.load(relaxed), line.desk_controls.load(relaxed),
+          board_.instruments[raw(order.instrument)].own_controls.load(relaxed)}) {
+        if (place == 0) continue;
+        const ControlLine& own = shard.own_controls[place];
+        const Reason reason = apply_controls(own, order, lot_value);
+        if (reason != Reason::none) return reason;
+        duplicates_max = tighter(duplicates_max, own.duplicates_max.load(relaxed));
+        orders_per_s_max = tighter(orders_per_s_max, own.orders_per_s_max.load(relaxed));
+    }
+    return counts ? count_order(line, order, duplicates_max, orders_per_s_max) : Reason::none;
+}
+
+Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
+                          std::uint32_t orders_per_s_max) {
     if (duplicates_max == 0 && orders_per_s_max == 0) return Reason::none;
     const Instant now = clock_();
 

@@ -39,7 +39,11 @@ private:
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
     Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
-    Reason count_order(AccountLine& line, const ShardLine& shard, const Order& order);
+    [[nodiscard]] Reason apply_controls(const ControlLine& controls, const Order& order,
+                                        double lot_value) const;
+    Reason apply_more_rules(AccountLine& line, const Order& order, double lot_value, bool counts);
+    Reason count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
+                       std::uint32_t orders_per_s_max);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
     [[nodiscard]] Reason denial(Terms terms) const;

@@ -249,6 +249,9 @@ void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
 }
 
 void Life::on_shortage(const RingRecord& record) {
+    if (record.entry != Entry::wish && raw(record.account) < around_.board.accounts.size()) {
+        around_.denials.add(record, purses_[record.account].free());
+    }
     const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere ||
                       record.reason == Reason::price_move || record.reason == Reason::recalled;
     if (!asks && record.reason != Reason::no_headroom) return;
@@ -367,6 +370,21 @@ void Life::flush(Instant now) {
         overload = Reason::journal_behind;
     }
     if (!lost_count_) publish(around_.board.overload, overload);
+}
+
+ActivityView Life::activity(Instant now, AccountId account) const {
+    ActivityView view{.account = account};
+    if (raw(account) >= around_.board.account_count.load()) return view;
+    view.denials = around_.denials.of(account, now, around_.host.wall_ns());
+    OpenOrders::Place place = purses_[account].newest;
+    while (place != SerialMap::none && view.orders.size() < ActivityView::orders_max) {
+        const OpenOrder& order = orders_.at(place);
+        view.orders.push_back({order.price, times(order.held, order.lots).value_or(money_max),
+                               order.open(), order.instrument, order.side, order.closes});
+        place = order.older;
+    }
+    view.has_more_orders = place != SerialMap::none;
+    return view;
 }
 
 GatewayView Life::view(Instant now, bool with_accounts) const {

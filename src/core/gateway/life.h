@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "gateway/denials.h"
 #include "gateway/exchange_watch.h"
 #include "gateway/foreign_cancels.h"
 #include "gateway/market.h"
@@ -25,6 +26,7 @@ struct Surroundings {
     std::deque<Report> undelivered;  // Waiting for room in the check thread's queue.
     GatewayView counts;
     std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
+    Denials denials{board};
 };
 
 class Life {
@@ -46,6 +48,7 @@ public:
         return told_dead_ || recorder_.sealed() || router_.closed() || lost_count_;
     }
     [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
+    [[nodiscard]] ActivityView activity(Instant now, AccountId account) const;
 
 private:
     void read_records(Instant now, std::uint64_t count_max);

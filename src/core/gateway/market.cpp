@@ -1,13 +1,31 @@
 #include "gateway/market.h"
 
+#include <map>
+
 #include "base/invariant.h"
 
 namespace headroom::gateway {
+namespace {
+
+void set(ControlLine& line, const Controls& controls) {
+    publish(line.quantity_max, controls.quantity_max);
+    publish(line.value_max, to_double(controls.value_max));
+    publish(line.price_collar, controls.price_collar);
+    publish(line.duplicates_max, controls.duplicates_max);
+    publish(line.orders_per_s_max, controls.orders_per_s_max);
+}
+
+void set_bit(std::atomic<std::uint32_t>& cell, std::uint32_t bit, bool on) {
+    publish(cell, (cell.load() & ~(1U << bit)) | std::uint32_t{on} << bit);
+}
+
+}  // namespace
 
 Market::Market(Host& host, const Settings& settings, Reference reference, Board& board)
     : board_(board),
       restrictions_(settings.topology.shards),
       editions_(settings.topology.shards),
+      pointed_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
       guard_(board, settings.price_grace + settings.gateway_tick()),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
@@ -26,13 +44,12 @@ void Market::on_tick(Instant now) {
 void Market::apply(std::uint32_t shard, const Rules& rules) {
     add_new(rules.additions);
     ShardLine& line = board_.shards[shard];
-    line.quantity_max = rules.controls.quantity_max;
-    line.value_max = to_double(rules.controls.value_max);
-    line.price_collar = rules.controls.price_collar;
-    line.duplicates_max = rules.controls.duplicates_max;
-    line.orders_per_s_max = rules.controls.orders_per_s_max;
+    set(line.controls, rules.controls);
+    set_own_controls(shard, rules.own_controls);
+    line.has_more_rules = rules.controls.duplicates_max != 0 ||
+                          rules.controls.orders_per_s_max != 0 || !rules.own_controls.empty();
     line.killed = rules.gateway_killed != 0;
-    restrict(shard, {rules.additions.end().instruments, rules.restricted});
+    restrict(shard, {rules.additions.end().instruments, rules.restricted, rules.closable});
 }
 
 void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims) {
@@ -49,36 +66,61 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
     }
     claims.revise(next->extent().accounts, revised, [&] { guard_.revise(*next, revised); });
     for (const InstrumentId id : revised) {
-        std::uint32_t shards = next->contract(id).retired != 0 ? ~0U : 0;
         for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {
-            const auto& [known, restricted] = restrictions_[each];
-            if (raw(id) >= known || std::ranges::binary_search(restricted, id))
-                shards |= 1U << each;
+            if (raw(id) < restrictions_[each].instruments)
+                show_restriction(each, id, next->contract(id));
         }
-        publish(board_.instruments[raw(id)].restricted, shards);
     }
     const std::lock_guard lock(reference_mutex_);
     reference_ = std::move(next);
 }
 
-// It visits only what may have changed, so that a kill switch costs no pass over the instruments.
+// Only a new entry or a new account costs a pass over the accounts.
+void Market::set_own_controls(std::uint32_t shard, const std::vector<OwnControls>& all) {
+    const Pointed next{all.size(), reference_->extent().accounts};
+    const Pointed last = std::exchange(pointed_[shard], next);
+    std::map<std::string_view, ControlsPlace> desks;
+    ControlsPlace place = 0;
+    for (const OwnControls& each : all) {
+        set(board_.shards[shard].own_controls.at(++place), each.controls);
+        if (each.scope == Scope::desk) desks[each.desk] = place;
+        if (each.scope == Scope::account) publish(board_.accounts[each.target].own_controls, place);
+        if (each.scope == Scope::instrument) {
+            publish(board_.instruments[each.target].own_controls, place);
+        }
+    }
+    if (desks.empty()) return;
+    for (std::uint32_t id = last.controls == next.controls ? last.accounts : 0; id < next.accounts;
+         ++id) {
+        const auto desk = desks.find(reference_->account(AccountId{id}).desk);
+        if (desk != desks.end()) publish(board_.accounts[id].desk_controls, desk->second);
+    }
+}
+
+// Only a change of the lists costs a pass over the instruments, so that a kill switch costs none.
 void Market::restrict(std::uint32_t shard, Restrictions next) {
     std::ranges::sort(next.restricted);
-    const auto refresh = [&](InstrumentId id) {
-        const std::uint32_t restricted =
-            std::ranges::binary_search(next.restricted, id) || reference_->contract(id).retired != 0
-                ? 1
-                : 0;
-        auto& cell = board_.instruments[raw(id)].restricted;
-        publish(cell, (cell.load() & ~(1U << shard)) | restricted << shard);
-    };
-    Restrictions& last = restrictions_[shard];
-    INVARIANT(next.restricted.empty() || raw(next.restricted.back()) < next.instruments);
-    std::ranges::for_each(next.restricted, refresh);
-    std::ranges::for_each(last.restricted, refresh);
-    for (std::uint32_t id = last.instruments; id < next.instruments; ++id)
-        refresh(InstrumentId{id});
-    last = std::move(next);
+    std::ranges::sort(next.closable);
+    const Restrictions& last = restrictions_[shard];
+    const bool is_same = next.restricted == last.restricted && next.closable == last.closable;
+    const std::uint32_t first = is_same ? last.instruments : 0;
+    restrictions_[shard] = std::move(next);
+    for (std::uint32_t id = first; id < restrictions_[shard].instruments; ++id) {
+        show_restriction(shard, InstrumentId{id}, reference_->contract(InstrumentId{id}));
+    }
+}
+
+void Market::show_restriction(std::uint32_t shard, InstrumentId id, const Contract& contract) {
+    const Restrictions& lists = restrictions_[shard];
+    bool restricted = contract.retired != 0;
+    bool closable = !restricted;
+    for (const InstrumentId named : {id, contract.underlying}) {
+        if (!std::ranges::binary_search(lists.restricted, named)) continue;
+        restricted = true;
+        closable = closable && std::ranges::binary_search(lists.closable, named);
+    }
+    set_bit(board_.closable[raw(id)], shard, closable);
+    set_bit(board_.instruments[raw(id)].restricted, shard, restricted);
 }
 
 void Market::add_new(const Additions& additions) {

@@ -39,15 +39,24 @@ private:
     // What a shard last said. An instrument stays restricted there until the shard has heard of it.
     struct Restrictions {
         std::uint32_t instruments = 0;
-        std::vector<InstrumentId> restricted;  // Ascending.
+        std::vector<InstrumentId> restricted;  // These two are ascending.
+        std::vector<InstrumentId> closable;
+    };
+    // How much of a shard's own controls the Board's lines point to, and for how many accounts.
+    struct Pointed {
+        std::size_t controls = 0;
+        std::uint32_t accounts = 0;
     };
 
     void add_new(const Additions& additions);
     void restrict(std::uint32_t shard, Restrictions next);
+    void show_restriction(std::uint32_t shard, InstrumentId id, const Contract& contract);
+    void set_own_controls(std::uint32_t shard, const std::vector<OwnControls>& all);
 
     Board& board_;
-    std::vector<Restrictions> restrictions_;  // By shard.
+    std::vector<Restrictions> restrictions_;  // These three are by shard.
     std::vector<std::uint32_t> editions_;
+    std::vector<Pointed> pointed_;
     prices::Client client_;
     PriceGuard guard_;
     std::vector<InstrumentId> changed_;

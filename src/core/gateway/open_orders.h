@@ -49,6 +49,7 @@ public:
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
     // Both of those, for an open order. The second is zero if no amend is pending.
     [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
+    [[nodiscard]] const OpenOrder& at(Place place) const { return places_[place]; }
     [[nodiscard]] std::size_t size() const { return places_.size(); }
     [[nodiscard]] Claims& claims() { return claims_; }
 

@@ -214,6 +214,8 @@ Rules Budgets::take_rules(Session& session) const {
     const Standing& standing = office_.books.standing();
     Rules rules{.controls = standing.controls,
                 .restricted = office_.books.restricted(),
+                .closable = office_.books.closable(),
+                .own_controls = standing.own_controls,
                 .additions = office_.books.reference().since(session.told),
                 .edition = office_.books.reference().revised_since(session.edition)};
     session.edition = std::max(session.edition, rules.edition.number);

@@ -22,6 +22,32 @@ Result<> check_controls(const Controls& controls) {
     return {};
 }
 
+bool has_desk(const Reference& reference, const std::string& desk) {
+    return std::any_of(reference.accounts().begin(), reference.accounts().end(),
+                       [&](const Account& account) { return account.desk == desk; });
+}
+
+Result<> check_own_controls(const Books& books, const Command& command) {
+    const Extent extent = books.reference().extent();
+    if (command.scope == Scope::desk && !has_desk(books.reference(), command.desk)) {
+        return failure("there is no desk '{}'", command.desk);
+    }
+    if (command.scope != Scope::desk &&
+        !(command.scope == Scope::account && command.target < extent.accounts) &&
+        !(command.scope == Scope::instrument && command.target < extent.instruments)) {
+        return failure("controls are for the firm, or for a known account, desk or instrument");
+    }
+    if (command.scope == Scope::instrument &&
+        (command.controls.duplicates_max != 0 || command.controls.orders_per_s_max != 0)) {
+        return failure("duplicates and rates are counted by account, so an instrument has neither");
+    }
+    if (place_in(books.standing().own_controls, command) >= own_controls_max) {
+        return failure("at most {} accounts, desks and instruments may have controls of their own",
+                       own_controls_max);
+    }
+    return check_controls(command.controls);
+}
+
 Result<> check_transfer(const AccountBook& book, Money amount) {
     if (amount > money_max || amount < Money{} - money_max) {
         return failure("a transfer may be at most {}", to_double(money_max));
@@ -135,7 +161,8 @@ Result<> Commands::check_revision(const Revision& revision) const {
 
 Result<> Commands::check_one(const Command& command) const {
     const Books& books = office_.books;
-    if (command.kind > CommandKind::revise || command.scope > Scope::firm) {
+    if (command.kind > CommandKind::set_own_controls ||
+        (command.scope > Scope::firm && command.kind != CommandKind::set_own_controls)) {
         return failure("the command is unknown");
     }
     if (command.who.empty() || command.why.empty()) {
@@ -160,12 +187,7 @@ Result<> Commands::check_one(const Command& command) const {
     switch (command.kind) {
         case CommandKind::kill:
         case CommandKind::revive: {
-            const auto& accounts = books.reference().accounts();
-            const auto is_on_desk = [&](const Account& account) {
-                return account.desk == command.desk;
-            };
-            if (command.scope == Scope::desk &&
-                std::none_of(accounts.begin(), accounts.end(), is_on_desk)) {
+            if (command.scope == Scope::desk && !has_desk(books.reference(), command.desk)) {
                 return failure("there is no desk '{}'", command.desk);
             }
             if (command.scope == Scope::gateway && command.target >= gateways_max) {
@@ -192,6 +214,8 @@ Result<> Commands::check_one(const Command& command) const {
             [[fallthrough]];
         case CommandKind::open_day:
             return command.revision.empty() ? Result<>{} : check_revision(command.revision.front());
+        case CommandKind::set_own_controls:
+            return check_own_controls(books, command);
         default:
             return {};
     }

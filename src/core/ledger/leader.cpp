@@ -91,6 +91,7 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
     view.reports = reports_;
     revisions_.add_to(now, view,
                       drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
+    view.prices_fresh = now < prices_.fresh_until();
     view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
     office_.send(from, view);
 }

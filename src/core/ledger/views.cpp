@@ -7,6 +7,9 @@ constexpr std::uint32_t additions_per_view = 4096;
 // A reach is shown as the move that it allows in a stock with a scan range of 12%.
 constexpr double usual_move_per_stretch = 0.12 / 1.12;
 
+// A move from a price of zero is infinite.
+constexpr double move_shown_max = 1e6;
+
 // It hides the margin that the room keeps for rounding.
 Money money_near(double amount) { return money_above(std::round(amount * 1e4) / 1e4 - 1e-7); }
 
@@ -55,26 +58,57 @@ Money Views::own_use(AccountId id) const {
     return money_near(to_double(office_.books.account(id).limit) - least);
 }
 
+// Open orders' uses add up exactly in the probes, and gateways' maxima need not.
+Money Views::proved_use(AccountId id) const {
+    const auto& [safety, allocation] = budgets_.state(id);
+    const AccountBook& book = office_.books.account(id);
+    double most = -to_double(money_max);
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double open = std::max(0.0, allocation.open[probe] - to_double(book.counted_twice));
+        most = std::max(most, to_double(book.limit) - safety.room.by_run().probes[probe] + open);
+    }
+    return money_near(most);
+}
+
 AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
     const AccountBook& book = office_.books.account(id);
     const auto& [safety, allocation] = budgets_.state(id);
-    const Money own = own_use(id);
     const auto bounded = [](WideMicros micros) {
         return Money{static_cast<std::int64_t>(std::min<WideMicros>(micros, 2 * money_max.micros))};
     };
+    const bool is_reviewed = safety.stop_version != 0;
+    const bool is_frozen = safety.step == Step::frozen;
+    const Money own = own_use(id);
+    const Money open = bounded(book.claimed - allocation.free);
+    const double drift = safety.room.drift();
+    const Money price_cost =
+        money_near(std::max(0.0, safety.room.by_run().least - safety.valued_least + drift));
+    const Money proved = is_reviewed && !is_frozen ? std::max(own, proved_use(id)) : own;
+    const auto held_fills = office_.books.held_counts().find(id);
     return {.account = id,
             .deficit = safety.deficit_since != Instant{},
             .killed = office_.books.halt_of(id) != Halt::none,
             .shocked = safety.is_shocked(office_.settings.price_threshold),
-            .limit_pending = safety.step == Step::frozen || office_.books.is_outdated(id),
+            .limit_pending = is_frozen || office_.books.is_outdated(id),
             .limit = book.limit,
-            .capacity = book.limit - money_near(safety.room.by_run().least - safety.valued_least),
+            .capacity = book.limit - price_cost,
             .held = bounded(book.claimed) + own,
-            .exposure = bounded(book.claimed - allocation.free) + own,
+            .exposure = open + own,
             .unabsorbed = own,
             .cash = book.cash,
             .cover = safety.terms.reach * usual_move_per_stretch,
-            .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns}};
+            .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns},
+            .equity = book.outcome.equity + book.transfers_since_run,
+            .margin = margin_of(book.outcome),
+            .cap = book.cap,
+            .exposure_min = std::min(proved, open + own),
+            // While it is frozen, the room already rests on the limit that is to come.
+            .room = (is_frozen ? money_near(safety.least - drift) : book.limit - price_cost - own) -
+                    open,
+            .move = std::min(safety.room.largest_move(), move_shown_max),
+            .held_fills = held_fills == office_.books.held_counts().end() ? 0 : held_fills->second,
+            .stop = is_reviewed ? safety.terms.stop : Reason::none,
+            .valued = book.run_completed != 0};
 }
 
 std::vector<HolderRow> Views::empty_holders(Instant now) const {
@@ -114,10 +148,19 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .extent = books.reference().extent(),
                    .halts = halts_of(books.standing()),
                    .restricted = books.restricted(),
+                   .closable = books.closable(),
+                   .own_controls = books.standing().own_controls,
                    .query = query};
     if (query.with_commands != 0) view.commands = books.commands().kept_from(query.first_command);
     if (query.with_additions != 0) {
         view.additions = books.reference().since(query.known, additions_per_view);
+    }
+    if (query.with_marks != 0) {
+        const Marks& marks = budgets_.marks();
+        view.marks.resize(marks.underlyings().snapshot().size());
+        for (Marks::Slot slot = 0; slot < view.marks.size(); ++slot) {
+            view.marks[slot] = marks.price(slot);
+        }
     }
     if (query.brief != 0) return view;
     view.holders = empty_holders(now);
@@ -144,6 +187,10 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
         if (!office_.books.owns(id)) continue;
         AccountDetail detail{row_of(id, wall_ns), empty_holders(now),
                              office_.books.account(id).positions()};
+        for (const Holding& holding : office_.books.account(id).holdings) {
+            if (holding.quantity == 0) continue;
+            detail.run_prices.push_back(holding.in_run == 0 ? Price{} : holding.run_price);
+        }
         add_to_holders(id, detail.holders);
         drop_vacant(detail.holders);
         view.accounts.push_back(std::move(detail));

@@ -16,6 +16,7 @@ public:
 
 private:
     [[nodiscard]] Money own_use(AccountId id) const;
+    [[nodiscard]] Money proved_use(AccountId id) const;
     AccountRow row_of(AccountId id, std::int64_t wall_ns) const;
     // One row for each seat, and then one for what the ledger holds itself.
     std::vector<HolderRow> empty_holders(Instant now) const;

@@ -47,8 +47,8 @@ Portfolio opening_portfolio(const Reference& reference, const Account& account);
 // The full run. It costs 200 ms to 2 s of CPU.
 Outcome run(const Portfolio& portfolio);
 
-// The same numbers as run(), from tables that all portfolios share. Only for opening runs, the
-// audit and tests. Safe to call from several threads.
+// The same numbers as run(), from tables that all portfolios share. Only for opening runs,
+// what-ifs, the audit and tests. Safe to call from several threads.
 Outcome run_from_tables(const Portfolio& portfolio);
 Money limit_from_tables(const Portfolio& portfolio);
 

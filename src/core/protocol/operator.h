@@ -2,6 +2,7 @@
 // answers. Repeat a request until it is answered.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <utility>
@@ -9,11 +10,9 @@
 
 #include "protocol/node.h"
 #include "protocol/revision.h"
-#include "protocol/settings.h"
+#include "protocol/rules.h"
 
 namespace headroom {
-
-enum class Scope : std::uint8_t { account, desk, gateway, firm };
 
 // Those marked "one" go to the account's shard. The others go to every shard.
 enum class CommandKind : std::uint8_t {
@@ -21,14 +20,17 @@ enum class CommandKind : std::uint8_t {
     revive,        // scope, target (or desk). One, for an account.
     transfer,      // One. target: account. amount: a deposit, or a withdrawal if negative.
     cap_limit,     // One. target: account. amount: the cap, or money_max for none.
-    restrict,      // target: instrument. flag: restricted or not.
+    restrict,      // target: instrument. flag: a Restriction.
     set_controls,  // controls.
     add_accounts,  // accounts. target: the id of the first, which must be the next free one.
-    add_instruments,  // instruments. target: likewise.
-    close_day,        // Stops trading and cancels every open order.
-    open_day,         // It may have a revision, which comes first.
-    revise,           // revision. desk: what it does, in words.
+    add_instruments,   // instruments. target: likewise.
+    close_day,         // Stops trading and cancels every open order.
+    open_day,          // It may have a revision, which comes first.
+    revise,            // revision. desk: what it does, in words.
+    set_own_controls,  // scope, target (or desk), controls.
 };
+
+enum class Restriction : std::uint8_t { none, all, opening };
 
 struct Command {
     std::uint64_t id = 0;  // Random. A repeat takes effect once.
@@ -83,6 +85,15 @@ inline bool names_one_account(const Command& command) {
            (halts && command.scope == Scope::account);
 }
 
+// The entry that a set_own_controls changes, or the list's size if it adds one.
+inline std::size_t place_in(const std::vector<OwnControls>& list, const Command& command) {
+    const auto found = std::ranges::find_if(list, [&](const OwnControls& each) {
+        return each.scope == command.scope && each.target == command.target &&
+               each.desk == command.desk;
+    });
+    return found - list.begin();
+}
+
 struct CommandRequest {
     static constexpr MessageType type = 600;
     std::uint32_t shard = 0;
@@ -119,8 +130,19 @@ struct AccountRow {
     Money exposure;    // The spent part, as gateways last reported it.
     Money unabsorbed;  // The part of that from fills which no completed run has seen.
     Money cash;
-    double cover = 0;  // The price move that its budgets are good for.
+    double cover = 0;  // How far prices may go while the shard is silent.
     Duration run_age{};
+
+    Money equity;  // The latest run's, with the transfers since.
+    Money margin;  // The latest run's.
+    Money cap = money_max;
+    Money exposure_min;  // Gateways' uses may be in different scenarios. This much is proved.
+    Money room;          // What is left in the worst scenario, at present prices too.
+    double move = 0;     // The largest of any underlying that it holds, since its run.
+    std::uint32_t held_fills = 0;
+    Reason stop = Reason::none;
+    std::uint8_t valued = 0;  // Until its first run, it has no figures.
+    std::uint8_t padding[2]{};
 };
 
 enum class HolderState : std::uint8_t {
@@ -166,7 +188,8 @@ struct ShardQuery {
     std::uint64_t first_command = 0;  // Leave out so many of the oldest.
     Extent known;                     // The additions start here.
     std::uint32_t edition = 0;        // With the last of them come the contracts revised since.
-    std::uint32_t with_market = 0;
+    std::uint16_t with_market = 0;
+    std::uint16_t with_marks = 0;
 
     friend bool operator==(const ShardQuery&, const ShardQuery&) = default;
 };
@@ -193,6 +216,10 @@ struct ShardView {
     std::vector<AccountNote> notes;
     std::vector<HaltRow> halts;
     std::vector<InstrumentId> restricted;
+    std::vector<InstrumentId> closable;
+    std::vector<OwnControls> own_controls;
+    std::vector<Price> marks;  // The stocks' and futures' prices, in order, even if stale.
+    std::uint8_t prices_fresh = 0;
     ShardQuery query;  // What this answers.
     Edition edition;
     std::uint8_t day_is_dated = 0;  // The day is closed, and the next one's date is set.
@@ -211,6 +238,8 @@ struct AccountDetail {
     AccountRow row;
     std::vector<HolderRow> holders;
     std::vector<Position> positions;
+    std::vector<Price>
+        run_prices;  // Of each position's underlying. Zero if the run did not see it.
 };
 struct AccountView {
     static constexpr MessageType type = 605;
@@ -242,6 +271,45 @@ struct GatewayView {
     std::array<std::uint64_t, 40> check_ns{};
     std::array<std::uint64_t, 40> saved_ns{};
     std::vector<GatewayAccountRow> accounts;
+};
+
+// Sent to a gateway, for what it has of one account.
+struct ActivityQuery {
+    static constexpr MessageType type = 608;
+    AccountId account{};
+};
+struct OpenOrderRow {
+    Price price;
+    Money held;  // As if it stood alone.
+    Quantity open = 0;
+    InstrumentId instrument{};
+    Side side = Side::buy;
+    std::uint8_t closes = 0;
+    std::uint8_t padding[2]{};
+};
+struct DenialRow {
+    Incarnation incarnation{};
+    std::uint64_t sequence = 0;
+    std::int64_t wall_ns = 0;
+    Price price;
+    Money charge;
+    Money free;  // The gateway's own unspent budget.
+    // The most that the account had left where the order loses. money_max unless it lacked room.
+    Money room = money_max;
+    std::uint32_t connection = 0;
+    InstrumentId instrument{};
+    std::int32_t quantity = 0;
+    Side side = Side::buy;
+    Reason reason = Reason::none;
+    std::uint8_t padding[2]{};
+};
+struct ActivityView {
+    static constexpr MessageType type = 609;
+    static constexpr std::size_t orders_max = 100;
+    AccountId account{};
+    std::uint8_t has_more_orders = 0;
+    std::vector<OpenOrderRow> orders;  // Newest first.
+    std::vector<DenialRow> denials;
 };
 
 }  // namespace headroom

@@ -8,10 +8,24 @@
 
 namespace headroom {
 
+enum class Scope : std::uint8_t { account, desk, gateway, firm, instrument };
+
+// Controls that an account, each account of a desk, or an instrument must pass besides the firm's.
+// An entry is zeroed and never removed, so its place is the same on every shard.
+struct OwnControls {
+    Scope scope = Scope::account;
+    std::uint32_t target = 0;
+    std::string desk;
+    Controls controls{.quantity_max = 0};
+};
+inline constexpr std::size_t own_controls_max = 1024;
+
 struct Rules {
     Controls controls;
     std::uint8_t gateway_killed = 0;
-    std::vector<InstrumentId> restricted;
+    std::vector<InstrumentId> restricted;  // Each with the options on it.
+    std::vector<InstrumentId> closable;    // Those of them in which reduce-only orders pass.
+    std::vector<OwnControls> own_controls;
     // Those that the session has not carried yet. They end at the last that the shard knows.
     Additions additions;
     Edition edition;  // The shard's, with the contracts that the gateway lacks of it.

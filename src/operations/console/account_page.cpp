@@ -11,27 +11,36 @@ namespace {
 using Row = const AccountRow&;
 constexpr std::size_t rows_max = 1000;
 
+// Accounts with no room come first, by how much they lack.
+double rank_by_usage(Row row) {
+    if (row.valued == 0) return -1;
+    return row.room < Money{} ? 1 - to_double(row.room) : operate::usage_of(row);
+}
+
 // Ties go by name, so a key that is always the same sorts by name.
 const std::map<std::string, double (*)(Row)> sort_keys{
     {"name", [](Row) { return 0.0; }},
-    {"usage", usage_of},
+    {"usage", rank_by_usage},
+    {"equity", [](Row row) { return to_double(row.equity); }},
+    {"margin", [](Row row) { return to_double(row.margin); }},
+    {"move", [](Row row) { return row.move; }},
     {"limit", [](Row row) { return to_double(row.limit); }},
     {"exposure", [](Row row) { return to_double(row.exposure); }},
     {"held", [](Row row) { return to_double(row.held); }},
-    {"room", [](Row row) { return to_double(row.limit - row.exposure); }},
+    {"room", [](Row row) { return to_double(row.room); }},
     {"run_age_s", [](Row row) { return seconds_in(row.run_age); }}};
 
-bool has_flag(Row row, std::string_view flag) {
-    const auto flags = operate::flags_of(row);
-    return std::find(flags.begin(), flags.end(), flag) != flags.end();
+bool has_flag(Row row, const Levels& levels, std::string_view flag) {
+    return std::ranges::count(flags_of(row, levels), flag) != 0;
 }
 
 }  // namespace
 
-double usage_of(const AccountRow& row) {
-    const double spent = to_double(row.exposure);
-    if (row.limit > Money{}) return spent / to_double(row.limit);
-    return row.exposure > row.limit ? 2 : 1;
+std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels) {
+    auto flags = operate::flags_of(row);
+    if (levels.warns(row)) flags.emplace_back("warning");
+    if (levels.alarms(row)) flags.emplace_back("alarm");
+    return flags;
 }
 
 Result<AccountPage> select_accounts(const Snapshot& snapshot,
@@ -46,14 +55,16 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
     if (!ascending && query["order"] != "desc") return failure("'order' must be asc or desc");
     if (!offset) return failure("'offset' must be a whole number");
     if (!count || *count > rows_max) return failure("'count' must be from 0 to {}", rows_max);
-    if (!flag.empty() && !has_flag({{}, 1, 1, 1, 1}, flag))
+    if (!flag.empty() && flag != "warning" && flag != "alarm" &&
+        std::ranges::count(operate::flag_names, flag) == 0)
         return failure("there is no flag '{}'", flag);
 
     const Reference& reference = *snapshot.reference;
     std::vector<const AccountRow*> rows;
     for (Row row : snapshot.accounts) {
         const Account& account = reference.account(row.account);
-        if ((desk.empty() || account.desk == desk) && (flag.empty() || has_flag(row, flag)) &&
+        if ((desk.empty() || account.desk == desk) &&
+            (flag.empty() || has_flag(row, snapshot.levels, flag)) &&
             (search.empty() || boost::icontains(account.name, search))) {
             rows.push_back(&row);
         }

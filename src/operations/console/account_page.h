@@ -14,7 +14,7 @@ struct AccountPage {
 Result<AccountPage> select_accounts(const Snapshot& snapshot,
                                     std::map<std::string, std::string> query);
 
-// The share of the limit that is spent. Above 1 only in deficit.
-double usage_of(const AccountRow& row);
+// Those of operate::flags_of(), and `warning` and `alarm`.
+std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels);
 
 }  // namespace headroom::console

@@ -1,38 +1,42 @@
 #include "console/documents.h"
 
-#include <nlohmann/json.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 
+#include "client/names.h"
 #include "console/account_page.h"
+#include "console/json.h"
+#include "model/run.h"
 #include "operate/words.h"
 
 namespace headroom::console {
 namespace {
 
-using Json = nlohmann::json;
-
 constexpr Duration recent_span = 10s;
-
-std::string text_of(const Json& json) {
-    return json.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
-template <class Items, class Convert>
-Json list_of(const Items& items, Convert convert) {
-    Json list = Json::array();
-    for (const auto& item : items) list.push_back(convert(item));
-    return list;
-}
+constexpr std::size_t prices_listed_max = 50;
 
 Json json_of(const Totals& totals) {
     return {{"accounts", totals.accounts},
+            {"unknown", totals.unknown},
             {"deficits", totals.deficits},
             {"killed", totals.killed},
+            {"stopped", totals.stopped},
+            {"warnings", totals.warnings},
+            {"alarms", totals.alarms},
+            {"with_held_fills", totals.with_held_fills},
             {"shocked", totals.shocked},
             {"limits_pending", totals.limits_pending},
+            {"equity", totals.equity},
+            {"margin", totals.margin},
             {"limit", totals.limit},
             {"held", totals.held},
             {"exposure", totals.exposure},
+            {"price_cost", totals.price_cost},
+            {"room", totals.room},
+            {"shortfall", totals.shortfall},
+            {"usage", known_if(totals.unknown == 0,
+                               operate::usage_of(totals.backing, totals.room - totals.shortfall))},
             {"deficit", totals.deficit},
+            {"move", totals.move},
             {"oldest_run_s", seconds_in(totals.oldest_run)}};
 }
 
@@ -83,9 +87,10 @@ Json gateways_of(const Snapshot& snapshot) {
         Json json =
             rates_of(traffic == snapshot.gateway_traffic.end() ? Traffic{} : traffic->second);
         json.update({{"gateway", index},
-                     {"state", !view              ? "down"
-                               : known.ready != 0 ? "ready"
-                                                  : "not_ready"},
+                     {"state", !view                       ? "down"
+                               : snapshot.is_killed(index) ? "killed"
+                               : known.ready != 0          ? "ready"
+                                                           : "not_ready"},
                      {"open_orders", known.open_orders},
                      {"held", holding.held},
                      {"free", holding.free}});
@@ -111,57 +116,118 @@ Json held_of(const Snapshot& snapshot) {
     return list;
 }
 
+Json json_of(const Controls& controls) {
+    return {{"quantity_max", controls.quantity_max},
+            {"value_max", to_double(controls.value_max)},
+            {"price_collar", controls.price_collar},
+            {"duplicates_max", controls.duplicates_max},
+            {"orders_per_s_max", controls.orders_per_s_max}};
+}
+
+Json kills_of(const Snapshot& snapshot) {
+    return list_of(snapshot.halts, [&](const HaltRow& halt) {
+        return Json{{"scope", operate::scope_names.at(raw(halt.scope))},
+                    {"target", operate::target_of(halt, *snapshot.reference)},
+                    {"cancel", halt.cancels != 0}};
+    });
+}
+
 Json rules_of(const Snapshot& snapshot) {
     const ShardView* view = snapshot.standing();
     if (view == nullptr) return nullptr;
     const Reference& reference = *snapshot.reference;
-    const Controls& controls = view->controls;
-    return {
-        {"day", view->day},
-        {"day_closed", view->day_closed != 0},
-        {"controls",
-         {{"quantity_max", controls.quantity_max},
-          {"value_max", to_double(controls.value_max)},
-          {"price_collar", controls.price_collar},
-          {"duplicates_max", controls.duplicates_max},
-          {"orders_per_s_max", controls.orders_per_s_max}}},
-        {"restricted", list_of(view->restricted,
-                               [&](InstrumentId id) { return operate::symbol_of(reference, id); })},
-        {"kills", list_of(snapshot.halts, [&](const HaltRow& halt) {
-             return Json{{"scope", operate::scope_names.at(raw(halt.scope))},
-                         {"target", operate::target_of(halt, reference)},
-                         {"cancel", halt.cancels != 0}};
-         })}};
+    const auto symbol = [&](InstrumentId id) { return operate::symbol_of(reference, id); };
+    const auto own_json = [&](const OwnControls& own) {
+        return Json{{"scope", operate::scope_names.at(raw(own.scope))},
+                    {"target", operate::target_of(own, reference)},
+                    {"controls", json_of(own.controls)}};
+    };
+    return {{"day", view->day},
+            {"day_closed", view->day_closed != 0},
+            {"controls", json_of(view->controls)},
+            {"own_controls", list_of(view->own_controls, own_json)},
+            {"restricted", list_of(view->restricted, symbol)},
+            {"closable", list_of(view->closable, symbol)},
+            {"kills", kills_of(snapshot)}};
+}
+
+Json json_of(const Proposal& proposal) {
+    return {{"id", operate::id_text(proposal.id)},
+            {"time", operate::time_text(proposal.wall_ns)},
+            {"who", proposal.login},
+            {"what", proposal.what},
+            {"why", proposal.request.fields.at("why")}};
 }
 
 Json json_of(const Shard& shard) {
     return {{"leader", shard.leader ? Json(node_name(*shard.leader)) : Json()},
             {"opened", shard.view.opened != 0},
+            {"prices_fresh", shard.view.prices_fresh != 0},
             {"epoch", shard.view.epoch},
             {"risk_workers", shard.view.risk_workers},
             {"commands_lacking", shard.commands_lacking}};
 }
 
-Json json_of(const AccountRow& row, const Reference& reference) {
+Json json_of(const AccountRow& row, const Reference& reference, const Levels& levels) {
     const Account& account = reference.account(row.account);
+    const auto figure = [&](Money amount) { return known_if(row.valued != 0, to_double(amount)); };
     return {{"name", account.name},
             {"desk", account.desk},
-            {"flags", operate::flags_of(row)},
+            {"flags", flags_of(row, levels)},
+            {"stop", known_if(row.stop != Reason::none, name_of(row.stop))},
+            {"equity", figure(row.equity)},
+            {"cap", known_if(row.cap != money_max, to_double(row.cap))},
+            {"margin", figure(row.margin)},
             {"limit", to_double(row.limit)},
             {"capacity", to_double(row.capacity)},
             {"held", to_double(row.held)},
             {"exposure", to_double(row.exposure)},
-            {"room", to_double(row.limit - row.exposure)},
-            {"usage", usage_of(row)},
+            {"exposure_min", to_double(row.exposure_min)},
+            {"price_cost", to_double(row.limit - row.capacity)},
+            {"move", row.move},
+            {"room", to_double(row.room)},
+            {"usage", operate::usage_of(row)},
             {"unabsorbed", to_double(row.unabsorbed)},
+            {"held_fills", row.held_fills},
             {"cash", to_double(row.cash)},
             {"cover", row.cover},
             {"run_age_s", seconds_in(row.run_age)}};
 }
 
+Json json_of(const operate::Activity& activity, const Reference& reference) {
+    const auto order_json = [&](const std::pair<std::uint32_t, OpenOrderRow>& each) {
+        const auto& [gateway, order] = each;
+        return Json{{"gateway", gateway},
+                    {"side", side_name(order.side)},
+                    {"quantity", order.open},
+                    {"symbol", operate::symbol_of(reference, order.instrument)},
+                    {"price", to_double(order.price)},
+                    {"closes", order.closes != 0},
+                    {"held", to_double(order.held)}};
+    };
+    const auto denial_json = [&](const DenialRow& denial) {
+        return Json{{"order", client::text_of(operate::order_id_of(denial))},
+                    {"time", operate::time_text(denial.wall_ns)},
+                    {"side", side_name(denial.side)},
+                    {"quantity", denial.quantity},
+                    {"symbol", operate::symbol_of(reference, denial.instrument)},
+                    {"price", to_double(denial.price)},
+                    {"reason", name_of(denial.reason)},
+                    {"meaning", operate::meaning_of(denial.reason)},
+                    {"needed", to_double(denial.charge)},
+                    {"gateway_free", to_double(denial.free)},
+                    {"room", known_if(denial.room != money_max, to_double(denial.room))}};
+    };
+    return {{"open_orders", list_of(activity.orders, order_json)},
+            {"more_open_orders", activity.has_more_orders},
+            {"denials", list_of(activity.denials, denial_json)},
+            {"gateways_silent", activity.silent}};
+}
+
 }  // namespace
 
-std::string overview_json(const Snapshot& snapshot, Access access) {
+std::string overview_json(const Snapshot& snapshot, const Caller& caller,
+                          const std::vector<Proposal>& proposals) {
     const auto desk_json = [](const auto& each) {
         Json json = json_of(each.second);
         json["name"] = each.first;
@@ -178,7 +244,11 @@ std::string overview_json(const Snapshot& snapshot, Access access) {
     };
     return text_of(
         {{"time", operate::time_text(snapshot.wall_ns)},
-         {"role", access == Access::operate ? "operator" : "viewer"},
+         {"role", caller.access == Access::operate ? "operator" : "viewer"},
+         {"login", known_if(!caller.login.empty(), caller.login)},
+         {"levels", {{"warn_at", snapshot.levels.warn_at}, {"alarm_at", snapshot.levels.alarm_at}}},
+         {"kills", kills_of(snapshot)},
+         {"proposals", list_of(proposals, [](const Proposal& each) { return json_of(each); })},
          {"firm", json_of(snapshot.firm)},
          {"storm", {{"shocked", snapshot.firm.shocked}, {"peak", snapshot.storm_peak}}},
          {"rules", rules_of(snapshot)},
@@ -194,25 +264,71 @@ std::string overview_json(const Snapshot& snapshot, Access access) {
 Result<std::string> accounts_json(const Snapshot& snapshot, const Query& query) {
     return select_accounts(snapshot, query).map([&](const AccountPage& page) {
         const auto row_json = [&](const AccountRow* row) {
-            return json_of(*row, *snapshot.reference);
+            return json_of(*row, *snapshot.reference, snapshot.levels);
         };
         return text_of({{"matching", page.matching}, {"accounts", list_of(page.rows, row_json)}});
     });
 }
 
-std::string account_json(const AccountDetail& detail, const Reference& reference) {
-    Json json = json_of(detail.row, reference);
-    json["holders"] = list_of(detail.holders, [](const HolderRow& row) {
+std::string account_json(const operate::AccountReport& report, const Reference& reference,
+                         const Levels& levels) {
+    Json json = json_of(report.detail.row, reference, levels);
+    json.update(json_of(report.activity, reference));
+    json["holders"] = list_of(report.detail.holders, [](const HolderRow& row) {
         return holder_json(row.incarnation, row.state, {to_double(row.held), to_double(row.free)});
     });
-    json["positions"] = list_of(detail.positions, [&](const Position& position) {
-        return Json{{"symbol", operate::symbol_of(reference, position.instrument)},
-                    {"quantity", position.quantity}};
+    json["positions"] = list_of(report.positions, [&](const operate::PricedPosition& each) {
+        return Json{{"symbol", operate::symbol_of(reference, each.position.instrument)},
+                    {"quantity", each.position.quantity}};
     });
+    json["prices"] = list_of(report.positions, [&](const operate::PricedPosition& each) {
+        return Json{{"price", each.price},
+                    {"value", each.value},
+                    {"move", known_if(each.move.has_value(), each.move.value_or(0))}};
+    });
+    json["prices_fresh"] = report.prices.are_fresh();
     return text_of(json);
 }
 
-std::string actions_json(const Snapshot& snapshot) {
+Result<std::string> prices_json(const Snapshot& snapshot, Query query) {
+    const std::string search = query["search"];
+    if (query.size() != 1) return failure("prices take only 'search'");
+    const auto move_of = [&](const Instrument* each) {
+        return operate::move_from(each->contract.opening_price, snapshot.prices.of(each->contract))
+            .value_or(0);
+    };
+    std::vector<const Instrument*> found;
+    for (const Instrument& each : snapshot.reference->instruments()) {
+        if (search.empty() ? !each.contract.is_option() : boost::icontains(each.symbol, search))
+            found.push_back(&each);
+    }
+    const std::size_t count =
+        snapshot.standing() == nullptr ? 0 : std::min(found.size(), prices_listed_max);
+    std::ranges::partial_sort(found, found.begin() + count, {}, [&](const Instrument* each) {
+        return std::pair<double, std::string_view>(-std::abs(move_of(each)), each->symbol);
+    });
+    const auto price_json = [&](const Instrument* each) {
+        return Json{{"symbol", each->symbol},
+                    {"price", model::value_of(each->contract, snapshot.prices.of(each->contract))},
+                    {"move", move_of(each)}};
+    };
+    return text_of({{"fresh", snapshot.prices.are_fresh()},
+                    {"prices", list_of(std::span(found).first(count), price_json)}});
+}
+
+std::string what_if_json(const operate::WhatIf& what_if) {
+    const auto figures_json = [](const operate::Figures& figures) {
+        return Json{{"equity", to_double(figures.equity)},
+                    {"margin", to_double(figures.margin)},
+                    {"room", to_double(figures.room)},
+                    {"usage", figures.usage}};
+    };
+    return text_of({{"now", figures_json(what_if.now)},
+                    {"then", figures_json(what_if.then)},
+                    {"prices_fresh", what_if.prices_fresh}});
+}
+
+std::string actions_json(const ActionPage& page) {
     const auto action_json = [](const Action& action) {
         return Json{{"id", operate::id_text(action.id)},
                     {"time", operate::time_text(action.wall_ns)},
@@ -220,7 +336,11 @@ std::string actions_json(const Snapshot& snapshot) {
                     {"what", action.what},
                     {"why", action.why}};
     };
-    return text_of({{"actions", list_of(snapshot.actions, action_json)}});
+    return text_of({{"actions", list_of(page.actions, action_json)}, {"older", page.has_older}});
+}
+
+std::string state_json(std::uint64_t id, std::string_view state, std::string_view message) {
+    return text_of({{"id", operate::id_text(id)}, {"state", state}, {"message", message}});
 }
 
 std::string receipt_json(const operate::Receipt& receipt) {
@@ -230,6 +350,8 @@ std::string receipt_json(const operate::Receipt& receipt) {
                               : in_force     ? "in_force"
                                              : "saved"},
                     {"shards_waiting", receipt.shards_waiting},
+                    {"still_stopped_by",
+                     known_if(!receipt.still_stopped_by.empty(), receipt.still_stopped_by)},
                     {"message", operate::describe(receipt)}});
 }
 

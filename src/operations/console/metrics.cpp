@@ -103,6 +103,7 @@ void add_shard(Families& out, const std::string& index, const Shard& shard, bool
                   "Operator commands that shard 0 has and this one has not.",
                   shard.commands_lacking, labels);
     }
+    out.gauge("shard_prices_fresh", "Its leader has fresh prices.", view.prices_fresh, labels);
     out.gauge("risk_workers", "Risk workers that its leader hears.", view.risk_workers, labels);
     out.counter("fills_total", "Fills booked.", view.fills, labels);
     out.counter("runs_total", "Risk runs completed.", view.runs, labels);
@@ -116,9 +117,20 @@ void add_desk(Families& out, const std::string& name, const Totals& desk) {
               labels);
     out.gauge("accounts_limit_pending", "Accounts whose lower limit waits for recalls.",
               desk.limits_pending, labels);
+    out.gauge("accounts_stopped", "Accounts stopped by prices or for want of room.", desk.stopped,
+              labels);
+    out.gauge("accounts_warning", "Accounts that use warn_at of their equity.", desk.warnings,
+              labels);
+    out.gauge("accounts_alarm", "Accounts that use alarm_at of their equity.", desk.alarms, labels);
+    out.gauge("accounts_with_held_fills", "Accounts whose fills wait for an import.",
+              desk.with_held_fills, labels);
+    out.gauge("equity", "The sum of the accounts' equity.", desk.equity, labels);
+    out.gauge("margin", "The sum of the accounts' margin.", desk.margin, labels);
+    out.gauge("room", "What is left, in the accounts that have any.", desk.room, labels);
+    out.gauge("shortfall", "What the others lack, at present prices.", desk.shortfall, labels);
     out.gauge("limit", "The sum of the accounts' limits.", desk.limit, labels);
     out.gauge("exposure", "The sum of the accounts' exposures.", desk.exposure, labels);
-    out.gauge("deficit", "Exposure above the limit, summed.", desk.deficit, labels);
+    out.gauge("deficit", "What the accounts in deficit lack, summed.", desk.deficit, labels);
 }
 
 void add_budgets(Families& out, const Snapshot& snapshot) {

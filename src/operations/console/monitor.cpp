@@ -1,6 +1,5 @@
 #include "console/monitor.h"
 
-#include "operate/words.h"
 #include "runtime/clock.h"
 #include "runtime/ping.h"
 
@@ -10,7 +9,6 @@ namespace {
 constexpr Duration fresh_for = 900ms;
 constexpr Duration patience = 400ms;
 constexpr Duration etcd_every = 5s;
-constexpr std::size_t actions_max = 200;
 
 }  // namespace
 
@@ -66,26 +64,25 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
 }
 
 void Monitor::look_at_shards(Snapshot& snapshot) {
+    bool has_prices = false;
     for (std::uint32_t index = 0; index < session_.shards(); ++index) {
         Shard& shard = snapshot.shards.emplace_back();
-        if (auto reply = session_.look({.shard = index, .with_accounts = 1}, patience))
-            shard = {reply->from, std::move(reply->message), session_.commands_lacking(index)};
+        auto reply = session_.look({.shard = index, .with_accounts = 1, .with_marks = !has_prices},
+                                   patience);
+        if (!reply) continue;
+        shard = {reply->from, std::move(reply->message), session_.commands_lacking(index)};
+        if (!std::exchange(has_prices, true)) snapshot.prices = {*session_.reference(), shard.view};
     }
     snapshot.reference = session_.reference();
-    const auto actions = session_.actions();
-    for (auto each = actions.rbegin();
-         each != actions.rend() && snapshot.actions.size() < actions_max; ++each) {
-        const Command& command = **each;
-        snapshot.actions.push_back({command.id, command.wall_ns, command.who,
-                                    operate::describe(command, *snapshot.reference), command.why});
-    }
+    snapshot.actions = actions_of(session_, 0);
 }
 
 std::shared_ptr<const Snapshot> Monitor::latest() {
     const std::lock_guard lock(mutex_);
     if (!expired_.exchange(false) && runtime::now() < fresh_until_) return snapshot_;
     const Instant counted_before = counted_at_;
-    auto snapshot = std::make_shared<Snapshot>(Snapshot{.wall_ns = runtime::wall_ns()});
+    auto snapshot = std::make_shared<Snapshot>(
+        Snapshot{.wall_ns = runtime::wall_ns(), .levels = Levels::of(session_.file())});
     look_at_directory(*snapshot);
     look_at_nodes(*snapshot);
     look_at_shards(*snapshot);

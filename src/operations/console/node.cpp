@@ -3,7 +3,9 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/parse.h"
 #include "console/assets.h"
+#include "console/commands.h"
 #include "console/documents.h"
 #include "console/http.h"
 #include "console/metrics.h"
@@ -15,8 +17,7 @@ namespace {
 
 using operate::Session;
 
-constexpr Duration command_timeout = 5s;
-constexpr Duration account_timeout = 2s;
+constexpr Duration ledger_timeout = 2s;
 constexpr Duration repair_every = 2s;
 
 std::optional<HttpResponse> asset_at(const std::string& path) {
@@ -35,6 +36,10 @@ std::optional<std::string> after(const std::string& path, std::string_view prefi
     return path.starts_with(prefix) ? std::optional(path.substr(prefix.size())) : std::nullopt;
 }
 
+HttpResponse page_of(Result<std::string> page) {
+    return page ? HttpResponse{200, std::move(*page)} : error_response(400, page.error());
+}
+
 class Console final : public Node {
 public:
     Console(Host& host, Tokens tokens, Session watching, Session repairing)
@@ -43,6 +48,7 @@ public:
           founding_(watching.reference()),
           tokens_(std::move(tokens)),
           monitor_(std::move(watching)),
+          commands_(file_, founding_, monitor_),
           repairing_(std::move(repairing)),
           repairer_([this](const std::stop_token& stop) { repair_until(stop); }) {}
 
@@ -77,54 +83,60 @@ private:
                 return {503, R"({"ready":false})"};
             }
         }
-        const Access access = tokens_.access_of(request.token);
-        if (access == Access::none)
+        const Caller caller = tokens_.caller_of(file_, request.token);
+        if (caller.access == Access::none)
             return error_response(401, "send 'Authorization: Bearer TOKEN'");
-        if (request.method == "GET") return read(request, access);
+        if (request.method == "GET") return read(request, caller);
         const auto action = after(request.path, "/api/v1/commands/");
-        if (!action) return error_response(404, "commands go to /api/v1/commands/ACTION");
-        if (access != Access::operate) return error_response(403, "this token may only read");
-        return act(*action, request);
+        const auto proposal = after(request.path, "/api/v1/proposals/");
+        if (!action && !proposal)
+            return error_response(404, "commands go to /api/v1/commands/ACTION");
+        if (caller.access != Access::operate)
+            return error_response(403, "this token may only read");
+        if (action) return commands_.give(*action, request, caller);
+        return commands_.settle(proposal.value_or(""), caller);
     }
 
-    HttpResponse read(const HttpRequest& request, Access access) {
+    HttpResponse read(const HttpRequest& request, const Caller& caller) {
         const std::string& path = request.path;
         if (path == "/metrics")
             return {200, metrics_text(*monitor_.latest()), "text/plain; version=0.0.4"};
-        if (path == "/api/v1/overview") return {200, overview_json(*monitor_.latest(), access)};
-        if (path == "/api/v1/actions") return {200, actions_json(*monitor_.latest())};
-        if (path == "/api/v1/accounts") {
-            auto page = accounts_json(*monitor_.latest(), request.query);
-            return page ? HttpResponse{200, std::move(*page)} : error_response(400, page.error());
-        }
-        if (const auto name = after(path, "/api/v1/accounts/")) return read_account(*name);
-        return error_response(404, "there is nothing at this path");
-    }
+        if (path == "/api/v1/overview")
+            return {200, overview_json(*monitor_.latest(), caller, commands_.proposals())};
+        if (path == "/api/v1/accounts")
+            return page_of(accounts_json(*monitor_.latest(), request.query));
+        if (path == "/api/v1/prices")
+            return page_of(prices_json(*monitor_.latest(), request.query));
+        if (path == "/api/v1/actions" && request.query.empty())
+            return {200, actions_json(monitor_.latest()->actions)};
+        const auto name = after(path, "/api/v1/accounts/");
+        if (!name && path != "/api/v1/what-if" && path != "/api/v1/actions")
+            return error_response(404, "there is nothing at this path");
 
-    HttpResponse read_account(const std::string& name) {
         auto session = Session::open(file_, founding_);
         if (!session) return error_response(503, session.error());
-        const auto detail = account_named(*session, name, account_timeout);
-        if (detail) return {200, account_json(*detail, *session->reference())};
-        const bool unknown = !session->is_cut_off() && !session->reference()->find_account(name);
-        return error_response(unknown ? 404 : 503, detail.error());
+        if (name) return read_account(*session, *name);
+        if (path == "/api/v1/actions") return read_actions(*session, request.query);
+        const auto figures = what_if(*session, request.query, ledger_timeout);
+        if (!figures) return session_error(*session, 400, figures.error());
+        return {200, what_if_json(*figures)};
     }
 
-    // Each command has a session of its own, so a kill never waits behind another request.
-    HttpResponse act(const std::string& action, const HttpRequest& request) {
-        auto fields = parse_fields(request.body);
-        if (!fields) return error_response(400, fields.error());
-        if (std::string& who = (*fields)["who"]; !who.empty()) who += " via " + request.peer;
-        auto session = Session::open(file_, founding_);
-        if (!session) return error_response(503, session.error());
-        const auto receipt = perform(*session, {action, std::move(*fields)}, command_timeout);
-        if (!receipt) return error_response(session->is_cut_off() ? 503 : 400, receipt.error());
-        if (receipt->state == CommandState::rejected) return error_response(400, receipt->error);
-        monitor_.expire();
-        const int status = !receipt->state                         ? 504
-                           : receipt->state == CommandState::saved ? 202
-                                                                   : 200;
-        return {status, receipt_json(*receipt)};
+    HttpResponse read_account(Session& session, const std::string& name) const {
+        const auto report = report_on(session, name, ledger_timeout);
+        if (report) return {200, account_json(*report, *session.reference(), Levels::of(file_))};
+        return session_error(session, session.reference()->find_account(name) ? 503 : 404,
+                             report.error());
+    }
+
+    // These may take a pass over the shards' journals.
+    static HttpResponse read_actions(Session& session, Query query) {
+        const auto offset = parse_number<std::size_t>(query["offset"]);
+        if (!offset || query.size() != 1)
+            return error_response(400, "give only 'offset', a whole number");
+        if (auto all = session.refresh_every_shard(ledger_timeout); !all)
+            return error_response(503, all.error());
+        return {200, actions_json(actions_of(session, *offset))};
     }
 
     Host& host_;
@@ -132,6 +144,7 @@ private:
     const std::shared_ptr<const Reference> founding_;
     const Tokens tokens_;
     Monitor monitor_;
+    Commands commands_;
     Session repairing_;
     std::jthread repairer_;
     std::unique_ptr<HttpServer> server_;

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "operate/words.h"
+
 namespace headroom::console {
 namespace {
 
@@ -26,28 +28,42 @@ void add(Counts& counts, const Counts& more) {
     std::transform(counts.begin(), counts.end(), more.begin(), counts.begin(), std::plus{});
 }
 
+void count_unknown(Snapshot& snapshot) {
+    const Topology placement{.shards = static_cast<std::uint32_t>(snapshot.shards.size())};
+    std::uint32_t id = 0;
+    for (const Account& account : snapshot.reference->accounts()) {
+        if (snapshot.shards[placement.shard_of(AccountId{id++})].leader) continue;
+        ++snapshot.firm.unknown;
+        ++snapshot.desks[account.desk].unknown;
+    }
+}
+
 void sum_up(Snapshot& snapshot) {
     const Reference& reference = *snapshot.reference;
     for (Shard& shard : snapshot.shards) {
         for (const AccountRow& row : std::exchange(shard.view.accounts, {})) {
             if (raw(row.account) >= reference.accounts().size()) continue;
             snapshot.accounts.push_back(row);
-            snapshot.firm.add(row);
-            snapshot.desks[reference.account(row.account).desk].add(row);
+            snapshot.firm.add(row, snapshot.levels);
+            snapshot.desks[reference.account(row.account).desk].add(row, snapshot.levels);
         }
         for (const HolderRow& holder : shard.view.holders) {
             Holding& holding = snapshot.holdings[{holder.incarnation, holder.state}];
             holding.held += to_double(holder.held);
             holding.free += to_double(holder.free);
         }
-        snapshot.halts.insert(shard.view.halts.begin(), shard.view.halts.end());
+        snapshot.halts.insert(shard.last_halts.begin(), shard.last_halts.end());
     }
+    count_unknown(snapshot);
 }
 
 void add_sample(Snapshot& snapshot, const Snapshot& before, Duration elapsed) {
     Sample sample{.wall_ns = snapshot.wall_ns,
                   .traffic = {.seconds = seconds_in(elapsed)},
                   .shocked = snapshot.firm.shocked};
+    // A silent shard would look like a storm that is passing.
+    if (snapshot.firm.unknown != 0 && !before.trend.empty())
+        sample.shocked = std::max(sample.shocked, before.trend.back().shocked);
     for (const auto& [index, view] : snapshot.gateways) {
         const auto earlier = before.gateways.find(index);
         if (!view || earlier == before.gateways.end() || !earlier->second) continue;
@@ -109,8 +125,42 @@ Duration quantile(const Histogram& histogram, double share) {
     return {};
 }
 
-void Totals::add(const AccountRow& row) {
+ActionPage actions_of(const operate::Session& session, std::size_t offset) {
+    auto commands = session.actions();
+    commands.resize(commands.size() - std::min(offset, commands.size()));
+    ActionPage page;
+    for (; !commands.empty() && page.actions.size() < ActionPage::size_max; commands.pop_back()) {
+        const Command& command = *commands.back();
+        page.actions.push_back({command.id, command.wall_ns, command.who,
+                                operate::describe(command, *session.reference()), command.why});
+    }
+    page.has_older = !commands.empty();
+    return page;
+}
+
+// An empty account uses nothing, though it has nothing left.
+bool Levels::warns(const AccountRow& row) const {
+    const bool is_empty = operate::backing_of(row) == 0 && row.room == Money{};
+    return row.valued != 0 && !is_empty && operate::usage_of(row) >= warn_at;
+}
+
+bool Levels::alarms(const AccountRow& row) const {
+    return warns(row) && operate::usage_of(row) >= alarm_at;
+}
+
+void Totals::add(const AccountRow& row, const Levels& levels) {
     ++accounts;
+    unknown += row.valued == 0;
+    stopped += operate::is_stopped(row);
+    warnings += levels.warns(row);
+    alarms += levels.alarms(row);
+    with_held_fills += row.held_fills != 0;
+    equity += to_double(row.equity);
+    backing += operate::backing_of(row);
+    margin += to_double(row.margin);
+    price_cost += to_double(row.limit - row.capacity);
+    room += std::max(0.0, to_double(row.room));
+    shortfall += std::max(0.0, -to_double(row.room));
     deficits += row.deficit;
     killed += row.killed;
     shocked += row.shocked;
@@ -118,11 +168,16 @@ void Totals::add(const AccountRow& row) {
     limit += to_double(row.limit);
     held += to_double(row.held);
     exposure += to_double(row.exposure);
-    if (row.deficit != 0) deficit += std::max(0.0, to_double(row.exposure - row.limit));
+    if (row.deficit != 0) deficit += std::max(0.0, -to_double(row.room));
+    move = std::max(move, row.move);
     oldest_run = std::max(oldest_run, row.run_age);
 }
 
 void Snapshot::derive(const Snapshot& before, Duration elapsed) {
+    for (std::size_t i = 0; i < shards.size(); ++i) {
+        const bool recalls = !shards[i].leader && i < before.shards.size();
+        shards[i].last_halts = recalls ? before.shards[i].last_halts : shards[i].view.halts;
+    }
     sum_up(*this);
     storm_peak = firm.shocked == 0 ? 0 : std::max(firm.shocked, before.storm_peak);
     // After a long time with nobody looking, an average would pass for the present rate.
@@ -135,6 +190,15 @@ const ShardView* Snapshot::standing() const {
         if (shard.leader) return &shard.view;
     }
     return nullptr;
+}
+
+bool Snapshot::is_killed(std::uint32_t gateway) const {
+    const ShardView* view = standing();
+    return (view != nullptr && view->day_closed != 0) ||
+           std::ranges::any_of(halts, [&](const HaltRow& halt) {
+               return halt.scope == Scope::firm ||
+                      (halt.scope == Scope::gateway && halt.target == gateway);
+           });
 }
 
 bool Snapshot::can_trade() const {

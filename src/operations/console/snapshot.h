@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "operate/session.h"
+#include "operate/account.h"
 
 namespace headroom::console {
 
@@ -50,10 +50,30 @@ struct Action {
     std::string why;
 };
 
+// Newest first.
+struct ActionPage {
+    static constexpr std::size_t size_max = 200;
+    std::vector<Action> actions;
+    bool has_older = false;
+};
+// Of those that the session knows, without the `offset` newest.
+ActionPage actions_of(const operate::Session& session, std::size_t offset);
+
+// The parts of an account's equity at which the desk is warned.
+struct Levels {
+    double warn_at = 1;
+    double alarm_at = 1;
+
+    static Levels of(const config::ClusterFile& file) { return {file.warn_at, file.alarm_at}; }
+    [[nodiscard]] bool warns(const AccountRow& row) const;  // Also if it alarms.
+    [[nodiscard]] bool alarms(const AccountRow& row) const;
+};
+
 struct Shard {
     std::optional<NodeId> leader;  // If none answered, the view is empty.
     ShardView view;
     std::size_t commands_lacking = 0;
+    std::vector<HaltRow> last_halts;  // They stand while it is silent.
 };
 
 // Doubles, since a sum over the firm may be beyond money_max.
@@ -63,13 +83,27 @@ struct Totals {
     std::uint32_t killed = 0;
     std::uint32_t shocked = 0;
     std::uint32_t limits_pending = 0;
+    std::uint32_t stopped = 0;
+    std::uint32_t warnings = 0;
+    std::uint32_t alarms = 0;
+    std::uint32_t with_held_fills = 0;
+    std::uint32_t unknown =
+        0;  // Their shard is silent or they have had no run, so no sum has them.
+    double equity = 0;
+    double backing = 0;
+    double margin = 0;
+    double price_cost = 0;
+    // One account's room can't cover another's lack of it, so they are summed apart.
+    double room = 0;
+    double shortfall = 0;
     double limit = 0;
     double held = 0;
     double exposure = 0;
     double deficit = 0;
+    double move = 0;  // The largest since an account's run.
     Duration oldest_run{};
 
-    void add(const AccountRow& row);
+    void add(const AccountRow& row, const Levels& levels);
 };
 
 struct Holding {
@@ -83,14 +117,16 @@ struct Snapshot {
     std::vector<NodeHealth> nodes;
     std::vector<Shard> shards;
     std::map<std::uint32_t, std::optional<GatewayView>> gateways;  // Empty if it did not answer.
-    std::vector<Action> actions;                                   // The latest, newest first.
+    ActionPage actions;
+    Levels levels;
+    operate::Prices prices;
 
     // These follow from the above and from the snapshot before.
     std::vector<AccountRow> accounts;
     Totals firm;
     std::map<std::string, Totals> desks;
     std::map<std::pair<Incarnation, HolderState>, Holding> holdings;  // Summed over the shards.
-    std::set<HaltRow> halts;                                          // On any shard.
+    std::set<HaltRow> halts;  // On any shard, as it last said.
     std::map<std::uint32_t, Traffic> gateway_traffic;
     std::deque<Sample> trend;      // Oldest first.
     std::uint32_t storm_peak = 0;  // The most accounts shocked since none was.
@@ -98,6 +134,7 @@ struct Snapshot {
     void derive(const Snapshot& before, Duration elapsed);
     // What is the same on every shard, from the first that answered. Null if none did.
     [[nodiscard]] const ShardView* standing() const;
+    [[nodiscard]] bool is_killed(std::uint32_t gateway) const;
     // Every shard is open and some gateway is ready.
     [[nodiscard]] bool can_trade() const;
 };

@@ -4,25 +4,79 @@
 
 namespace headroom::console {
 
-Result<std::string> token_for(const config::ClusterFile& file, Access access) {
-    const config::Path path =
-        file.secrets_folder() / (access == Access::operate ? "operator.token" : "viewer.token");
-    return config::create_secret(path)
-        .and_then([&] { return config::read_secret(path); })
-        .map([](const runtime::Secret& secret) { return config::hex_of(secret); });
+namespace {
+
+constexpr std::size_t login_bytes_max = 40;
+
+config::Path logins_folder(const config::ClusterFile& file) {
+    return file.secrets_folder() / "operators";
 }
 
-Result<std::string> sign_in_link(const config::ClusterFile& file, Access access) {
-    if (file.consoles == 0) return failure("{} sets consoles = 0", file.path.string());
-    return token_for(file, access).map([&](const std::string& token) {
-        return fmt::format("http://{}/#token={}", file.console_address().text(), token);
+// In lower case only, so that no two logins look like one person's.
+bool is_login(std::string_view name) {
+    return !name.empty() && name.size() <= login_bytes_max &&
+           name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_") ==
+               std::string_view::npos;
+}
+
+config::Path path_of(const config::ClusterFile& file, std::string_view login) {
+    return logins_folder(file) / fmt::format("{}.token", login);
+}
+
+Result<std::string> read_token(const config::Path& path) {
+    return config::read_secret(path).map(
+        [](const runtime::Secret& secret) { return config::hex_of(secret); });
+}
+
+Result<std::string> make_token(const config::Path& path) {
+    return config::create_secret(path).and_then([&] { return read_token(path); });
+}
+
+}  // namespace
+
+Result<std::string> token_for(const config::ClusterFile& file, Access access) {
+    return make_token(file.secrets_folder() /
+                      (access == Access::operate ? "operator.token" : "viewer.token"));
+}
+
+Result<std::string> token_of_login(const config::ClusterFile& file, const std::string& login) {
+    if (!is_login(login)) {
+        return failure("a login is 1 to {} lower-case letters, digits, '-' or '_'",
+                       login_bytes_max);
+    }
+    return make_token(path_of(file, login)).map([&](const std::string& secret) {
+        return login + "." + secret;
     });
 }
 
-Access Tokens::access_of(std::string_view token) const {
+// The folder outlasts the last login, so deleting them all gives the shared token nothing back.
+bool has_logins(const config::ClusterFile& file) {
+    std::error_code error;
+    return std::filesystem::exists(logins_folder(file), error) || error;
+}
+
+Result<std::string> sign_in_link(const config::ClusterFile& file, const std::string& token) {
+    if (file.consoles == 0) return failure("{} sets consoles = 0", file.path.string());
+    return fmt::format("http://{}/#token={}", file.console_address().text(), token);
+}
+
+Result<std::string> sign_in_link(const config::ClusterFile& file, Access access) {
+    return token_for(file, access).and_then([&](const std::string& token) {
+        return sign_in_link(file, token);
+    });
+}
+
+Caller Tokens::caller_of(const config::ClusterFile& file, std::string_view token) const {
+    if (const std::size_t dot = token.find('.'); dot != std::string_view::npos) {
+        const std::string_view login = token.substr(0, dot);
+        if (!is_login(login)) return {};
+        const auto right = read_token(path_of(file, login));
+        if (!right || !config::is_same_secret(token.substr(dot + 1), *right)) return {};
+        return {Access::operate, std::string(login)};
+    }
     const bool reads = config::is_same_secret(token, viewer);
     const bool operates = config::is_same_secret(token, operator_token);
-    return operates ? Access::operate : reads ? Access::read : Access::none;
+    return {operates ? Access::operate : reads ? Access::read : Access::none};
 }
 
 Result<Tokens> load_tokens(const config::ClusterFile& file) {

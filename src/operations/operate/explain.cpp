@@ -79,7 +79,8 @@ Result<> search_further(Session& session, const OrderId& id, Story& story) {
     return {};
 }
 
-bool halts(const Command& command, const Record& answer, const Reference& reference) {
+bool covers(const Command& command, const Record& answer, const Reference& reference) {
+    if (command.scope == Scope::instrument) return command.target == raw(answer.instrument);
     if (command.scope == Scope::account) return command.target == raw(answer.account);
     if (command.scope == Scope::gateway)
         return command.target == gateway_of(answer.token.incarnation);
@@ -93,14 +94,18 @@ bool bears_on(const Command& command, const Record& answer, const Reference& ref
         case Reason::kill_switch:
             return kind == CommandKind::close_day || kind == CommandKind::open_day ||
                    ((kind == CommandKind::kill || kind == CommandKind::revive) &&
-                    halts(command, answer, reference));
+                    covers(command, answer, reference));
         case Reason::restricted:
-            return kind == CommandKind::restrict && command.target == raw(answer.instrument);
+            return kind == CommandKind::restrict &&
+                   (command.target == raw(answer.instrument) ||
+                    (raw(answer.instrument) < reference.instruments().size() &&
+                     command.target == raw(reference.contract(answer.instrument).underlying)));
         case Reason::order_too_large:
         case Reason::price_collar:
         case Reason::duplicate_order:
         case Reason::message_rate:
-            return kind == CommandKind::set_controls;
+            return kind == CommandKind::set_controls ||
+                   (kind == CommandKind::set_own_controls && covers(command, answer, reference));
         default:
             return (kind == CommandKind::transfer || kind == CommandKind::cap_limit) &&
                    command.target == raw(answer.account);
@@ -152,6 +157,17 @@ Result<std::string> describe_books(Session& session, const Record& answer) {
     return text;
 }
 
+// Only its gateway knows, and only while the denial is among the account's last few.
+std::string describe_room(Session& session, const Record& answer) {
+    if (answer.reason == Reason::none) return {};
+    const NodeId gateway{Role::gateway, gateway_of(answer.token.incarnation)};
+    for (const DenialRow& denial : activity_of(session, answer.account, {gateway}).denials) {
+        if (operate::order_id_of(denial) == order_id_of(answer))
+            return fmt::format("room      {}\n", describe(denial));
+    }
+    return {};
+}
+
 std::string describe_story(const Story& story, const Record& answer, const Reference& reference) {
     const bool approved = answer.reason == Reason::none;
     std::string text = fmt::format(
@@ -200,8 +216,8 @@ Result<std::string> explain(Session& session, const OrderId& id) {
     if (!found) return tl::unexpected(found.error());
     const Record answer = story.answer.value_or(Record{});
     return describe_books(session, answer).map([&](const std::string& books) {
-        return describe_story(story, answer, *session.reference()) + books +
-               describe_actions(session, answer);
+        return describe_story(story, answer, *session.reference()) +
+               describe_room(session, answer) + books + describe_actions(session, answer);
     });
 }
 

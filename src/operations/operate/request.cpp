@@ -4,6 +4,7 @@
 
 #include "base/parse.h"
 #include "client/names.h"
+#include "operate/fields.h"
 #include "operate/plans.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
@@ -11,55 +12,7 @@
 namespace headroom::operate {
 namespace {
 
-constexpr std::int64_t one = 1'000'000;
-
-// Takes each field once. The first error sticks, as in csv::Reader.
-class Fields {
-public:
-    explicit Fields(std::map<std::string, std::string> fields) : fields_(std::move(fields)) {}
-
-    [[nodiscard]] bool has(const std::string& name) const { return fields_.contains(name); }
-    std::string text(const std::string& name) {
-        auto field = fields_.extract(name);
-        if (field && !field.mapped().empty()) return std::move(field.mapped());
-        fail(fmt::format("'{}' is missing", name));
-        return {};
-    }
-    std::int64_t micros(const std::string& name, std::int64_t max) {
-        const std::string value = text(name);
-        const std::int64_t micros = client::parse_decimal(value).value_or(-1);
-        if (micros >= 0 && micros <= max) return micros;
-        fail(fmt::format("'{}' must be a number from 0 to {} with at most six decimals, not '{}'",
-                         name, client::decimal_of(max), value));
-        return 0;
-    }
-    std::uint32_t count(const std::string& name, std::int64_t max) {
-        const std::int64_t value = micros(name, max * one);
-        if (value % one != 0) fail(fmt::format("'{}' must be a whole number", name));
-        return static_cast<std::uint32_t>(value / one);
-    }
-    bool flag(const std::string& name) {
-        const std::string value = has(name) ? text(name) : "false";
-        if (value != "true" && value != "false")
-            fail(fmt::format("'{}' must be true or false", name));
-        return value == "true";
-    }
-    bool take_if(const std::string& name, std::string_view word) {
-        return has(name) && fields_[name] == word && fields_.erase(name) != 0;
-    }
-    void fail(const std::string& cause) {
-        if (status_) status_ = failure("{}", cause);
-    }
-    Result<> finish() {
-        if (!fields_.empty())
-            fail(fmt::format("'{}' does not belong here", fields_.begin()->first));
-        return status_;
-    }
-
-private:
-    std::map<std::string, std::string> fields_;
-    Result<> status_;
-};
+constexpr std::int64_t one = Fields::one;
 
 Command new_command(std::string who, std::string why) {
     std::random_device device;
@@ -75,23 +28,54 @@ std::uint64_t read_id(Fields& fields) {
     return id.value_or(0);
 }
 
-std::uint32_t read_account(Fields& fields, const std::string& field, const Reference& reference) {
-    const std::string name = fields.text(field);
-    const auto account = reference.find_account(name);
-    if (!account) fields.fail(fmt::format("there is no account '{}'", name));
-    return raw(account.value_or(AccountId{}));
-}
-
 void read_halt(Fields& fields, const Reference& reference, Command& command) {
     const std::string scope = fields.text("scope");
     const auto* found = std::find(scope_names.begin(), scope_names.end(), scope);
-    if (found == scope_names.end())
-        return fields.fail("'scope' must be account, desk, gateway or firm");
     command.scope = static_cast<Scope>(found - scope_names.begin());
-    if (command.scope == Scope::account) command.target = read_account(fields, "target", reference);
+    if (command.scope > Scope::firm)
+        return fields.fail("'scope' must be account, desk, gateway or firm");
+    if (command.scope == Scope::account) command.target = raw(fields.account("target", reference));
     if (command.scope == Scope::desk) command.desk = fields.text("target");
     if (command.scope == Scope::gateway) command.target = fields.count("target", gateways_max - 1);
     if (command.kind == CommandKind::kill) command.flag = fields.flag("cancel");
+}
+
+// A second of these is left over, and so is an error.
+void read_owner(Fields& fields, const Reference& reference, Command& command) {
+    command.kind = CommandKind::set_own_controls;
+    if (fields.has("account")) {
+        command.target = raw(fields.account("account", reference));
+    } else if (fields.has("desk")) {
+        command.scope = Scope::desk;
+        command.desk = fields.text("desk");
+    } else if (fields.has("symbol")) {
+        command.scope = Scope::instrument;
+        command.target = raw(fields.instrument("symbol", reference));
+    } else {
+        command.kind = CommandKind::set_controls;
+    }
+}
+
+bool sets_controls(const Command& command) {
+    return command.kind == CommandKind::set_controls ||
+           command.kind == CommandKind::set_own_controls;
+}
+
+Controls controls_before(const Command& command, const Session& session) {
+    if (command.kind == CommandKind::set_controls) return session.controls();
+    const std::vector<OwnControls>& all = session.own_controls();
+    const std::size_t place = place_in(all, command);
+    return (place < all.size() ? all[place] : OwnControls{}).controls;
+}
+
+bool loosens(const Controls& before, const Controls& after) {
+    const auto loosens_one = [&]<class Value>(Value Controls::*field) {
+        return before.*field != Value{} &&
+               (after.*field == Value{} || after.*field > before.*field);
+    };
+    return loosens_one(&Controls::quantity_max) || loosens_one(&Controls::value_max) ||
+           loosens_one(&Controls::price_collar) || loosens_one(&Controls::duplicates_max) ||
+           loosens_one(&Controls::orders_per_s_max);
 }
 
 Controls read_controls(Fields& fields, Controls controls) {
@@ -109,10 +93,9 @@ Controls read_controls(Fields& fields, Controls controls) {
     return controls;
 }
 
-}  // namespace
-
-Result<Command> command_of(Request request, const Reference& reference, const Controls& controls) {
-    Fields fields(std::move(request.fields));
+Result<Command> parse(const Request& request, const Session& session) {
+    const Reference& reference = *session.reference();
+    Fields fields(request.fields);
     std::string who = fields.text("who");
     Command command = new_command(std::move(who), fields.text("why"));
     if (fields.has("id")) command.id = read_id(fields);
@@ -122,24 +105,23 @@ Result<Command> command_of(Request request, const Reference& reference, const Co
         read_halt(fields, reference, command);
     } else if (action == "deposit" || action == "withdraw") {
         command.kind = CommandKind::transfer;
-        command.target = read_account(fields, "account", reference);
+        command.target = raw(fields.account("account", reference));
         command.amount = {fields.micros("amount", money_max.micros) *
                           (action == "deposit" ? 1 : -1)};
     } else if (action == "cap") {
         command.kind = CommandKind::cap_limit;
-        command.target = read_account(fields, "account", reference);
+        command.target = raw(fields.account("account", reference));
         const bool lifts = fields.take_if("amount", "none");
         command.amount = lifts ? money_max : Money{fields.micros("amount", money_max.micros)};
     } else if (action == "restrict" || action == "unrestrict") {
-        const std::string symbol = fields.text("symbol");
-        const auto instrument = reference.find_instrument(symbol);
-        if (!instrument) fields.fail(fmt::format("there is no symbol '{}'", symbol));
         command.kind = CommandKind::restrict;
-        command.target = raw(instrument.value_or(InstrumentId{}));
-        command.flag = action == "restrict";
+        command.target = raw(fields.instrument("symbol", reference));
+        if (action == "restrict")
+            command.flag =
+                raw(fields.flag("allow_closing") ? Restriction::opening : Restriction::all);
     } else if (action == "controls") {
-        command.kind = CommandKind::set_controls;
-        command.controls = read_controls(fields, controls);
+        read_owner(fields, reference, command);
+        command.controls = read_controls(fields, controls_before(command, session));
     } else if (action == "close-day" || action == "open-day") {
         command.kind = action == "open-day" ? CommandKind::open_day : CommandKind::close_day;
         if (action == "open-day" && fields.has("date") && !parse_date(fields.text("date")))
@@ -150,15 +132,50 @@ Result<Command> command_of(Request request, const Reference& reference, const Co
     return fields.finish().map([&] { return std::move(command); });
 }
 
+// Empty if there is none, or if the shard does not say.
+std::string wider_stop(Session& session, const Command& undo) {
+    const bool for_one = names_one_account(undo);
+    const AccountId account{undo.target};
+    const std::uint32_t shard = for_one ? session.file().settings.topology.shard_of(account) : 0;
+    const auto reply = session.look({.shard = shard, .brief = 1}, 1s);
+    if (!reply) return {};
+    if (reply->message.day_closed != 0) return "the close of the day";
+    const Reference& reference = *session.reference();
+    for (const HaltRow& halt : reply->message.halts) {
+        if (halt.scope == Scope::firm ||
+            (for_one && halt.scope == Scope::desk && halt.desk == reference.account(account).desk))
+            return "the kill of " + describe(halt, reference);
+    }
+    return {};
+}
+
+}  // namespace
+
+// Shard 0 is asked only if need be, so that a kill works while it has no leader.
+Result<Command> command_of(Session& session, const Request& request, Duration timeout) {
+    auto command = parse(request, session);
+    if (command && !sets_controls(*command)) return command;
+    return session.refresh(timeout).and_then([&] { return parse(request, session); });
+}
+
+Result<bool> needs_second_operator(Session& session, const Command& command, Duration timeout) {
+    if (!session.file().second_operator) return false;
+    if (sets_controls(command)) return loosens(controls_before(command, session), command.controls);
+    if (command.kind == CommandKind::transfer) return command.amount > Money{};
+    if (command.kind != CommandKind::cap_limit) return false;
+    const AccountId id{command.target};
+    return session.details(session.file().settings.topology.shard_of(id), {id}, timeout)
+        .map([&](const auto& details) { return command.amount > details.front().row.cap; });
+}
+
 Result<Receipt> perform(Session& session, const Request& request, Duration timeout) {
-    const auto parse = [&] {
-        return command_of(request, *session.reference(), session.controls());
-    };
-    // Shard 0 is asked only if need be, so that a kill works while it has no leader.
-    auto command = parse();
-    if (!command || command->kind == CommandKind::set_controls)
-        command = session.refresh(timeout).and_then(parse);
+    auto command = command_of(session, request, timeout);
     if (!command) return tl::unexpected(command.error());
+    if (!request.seconded) {
+        const auto needs = needs_second_operator(session, *command, timeout);
+        if (!needs) return tl::unexpected(needs.error());
+        if (*needs) return failure("this needs a second operator: propose it in the console");
+    }
     if (command->kind == CommandKind::open_day) {
         const auto date = request.fields.find("date");
         const auto dated = add_next_day(
@@ -171,12 +188,20 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
         command->target >= session.file().count(Role::gateway)) {
         return failure("{} has no gateway {}", session.file().path.string(), command->target);
     }
-    return session.submit({.command = std::move(*command)}, timeout, request.fields.contains("id"));
+    Receipt receipt = session.submit({.command = *command}, timeout, request.fields.contains("id"));
+    const bool undoes =
+        command->kind == CommandKind::revive || command->kind == CommandKind::open_day;
+    if (undoes && receipt.state == CommandState::in_force)
+        receipt.still_stopped_by = wider_stop(session, *command);
+    return receipt;
 }
 
 Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
                              const std::string& who, const std::string& why, Duration timeout) {
-    if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
+    Fields notes({{"who", who}, {"why", why}});
+    for (const char* name : {"who", "why"}) notes.text(name);
+    if (auto fresh = notes.finish().and_then([&] { return session.refresh(timeout); }); !fresh)
+        return tl::unexpected(fresh.error());
     const auto base = session.reference();
     const auto all = csv::extend_reference(*base, files, session.file().reference_folder);
     if (!all) return tl::unexpected(all.error());
@@ -197,14 +222,6 @@ Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
     if (commands.empty()) return failure("there are no accounts or instruments to import");
     return session.submit(
         {.command = commands.back(), .before = {commands.begin(), commands.end() - 1}}, timeout);
-}
-
-Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout) {
-    if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
-    const auto id = session.reference()->find_account(name);
-    if (!id) return failure("there is no account '{}'", name);
-    return session.details(session.file().settings.topology.shard_of(*id), {*id}, timeout)
-        .map([](const std::vector<AccountDetail>& details) { return details.front(); });
 }
 
 }  // namespace headroom::operate

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "csv/reference_files.h"
-#include "operate/session.h"
+#include "operate/account.h"
 
 namespace headroom::operate {
 
@@ -11,16 +11,17 @@ namespace headroom::operate {
 struct Request {
     std::string action;
     std::map<std::string, std::string> fields;
+    bool seconded = false;  // A second operator has approved it.
 };
 
 // Fails, naming the field, on one that is missing, unfit or not the action's.
-Result<Command> command_of(Request request, const Reference& reference, const Controls& controls);
+Result<Command> command_of(Session& session, const Request& request, Duration timeout);
+// Whether the cluster file asks for one, and the command would raise a limit or loosen a control.
+Result<bool> needs_second_operator(Session& session, const Command& command, Duration timeout);
 
 // An error means that nothing was sent.
 Result<Receipt> perform(Session& session, const Request& request, Duration timeout);
 Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
                              const std::string& who, const std::string& why, Duration timeout);
-
-Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout);
 
 }  // namespace headroom::operate

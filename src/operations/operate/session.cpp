@@ -42,6 +42,7 @@ Result<> Session::learn(ShardView& view) {
     lists_[view.shard].add(std::exchange(view.commands, {}), view.span);
     if (view.shard != 0) return {};
     controls_ = view.controls;
+    own_controls_ = view.own_controls;
     const Additions additions = std::exchange(view.additions, {});
     const Edition edition = std::exchange(view.edition, {});
     const bool is_revised = edition.number > reference_->edition();

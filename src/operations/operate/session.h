@@ -30,6 +30,7 @@ struct Receipt {
     std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
     std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
     Duration elapsed{};
+    std::string still_stopped_by;  // After an undo: a wider stop that covers the same orders.
 };
 
 // One thread at a time.
@@ -59,9 +60,10 @@ public:
     // The latest look got no answer.
     [[nodiscard]] bool is_cut_off() const { return cut_off_; }
     runtime::Client& client() { return client_; }
-    // These four are as of the latest look at each shard.
+    // These five are as of the latest look at each shard.
     [[nodiscard]] const std::shared_ptr<const Reference>& reference() const { return reference_; }
     [[nodiscard]] const Controls& controls() const { return controls_; }
+    [[nodiscard]] const std::vector<OwnControls>& own_controls() const { return own_controls_; }
     [[nodiscard]] std::vector<const Command*> actions()
         const;  // Oldest first, until the next look.
     [[nodiscard]] std::size_t commands_lacking(std::uint32_t shard) const;
@@ -85,6 +87,7 @@ private:
     runtime::Client client_;
     std::shared_ptr<const Reference> reference_;
     Controls controls_;
+    std::vector<OwnControls> own_controls_;
     std::vector<History> lists_;  // By shard.
     bool cut_off_ = false;
 };

@@ -52,11 +52,13 @@ std::string_view why_held(HolderState state) {
 }
 
 std::vector<std::string_view> flags_of(const AccountRow& row) {
+    const std::array<bool, flag_names.size()> raised{
+        row.deficit != 0, row.killed != 0,        is_stopped(row), row.held_fills != 0,
+        row.shocked != 0, row.limit_pending != 0, row.valued == 0};
     std::vector<std::string_view> flags;
-    if (row.deficit != 0) flags.emplace_back("deficit");
-    if (row.killed != 0) flags.emplace_back("killed");
-    if (row.shocked != 0) flags.emplace_back("shocked");
-    if (row.limit_pending != 0) flags.emplace_back("limit_pending");
+    for (std::size_t place = 0; place < raised.size(); ++place) {
+        if (raised[place]) flags.push_back(flag_names[place]);
+    }
     return flags;
 }
 
@@ -70,7 +72,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::no_headroom: return "Its charge was more than the account had left.";
         case Reason::deficit: return "The account's exposure was already above its limit.";
         case Reason::kill_switch: return "A kill switch was on, or the day was closed.";
-        case Reason::restricted: return "The symbol was restricted, had expired or was delisted.";
+        case Reason::restricted: return "The symbol or its underlying was restricted, had expired or was delisted.";
         case Reason::order_too_large: return "It was above the greatest quantity or value.";
         case Reason::price_collar: return "Its price was too far through the market.";
         case Reason::duplicate_order: return "It repeated the order before it too many times.";
@@ -103,6 +105,22 @@ std::string describe(const Controls& controls) {
         controls.duplicates_max, controls.orders_per_s_max);
 }
 
+std::string target_of(const OwnControls& own, const Reference& reference) {
+    if (own.scope == Scope::instrument) return symbol_of(reference, InstrumentId{own.target});
+    return own.scope == Scope::desk ? own.desk : account_name(reference, AccountId{own.target});
+}
+
+std::string describe(const OwnControls& own, const Reference& reference) {
+    return fmt::format("for {} {}: {}", scope_names.at(raw(own.scope)), target_of(own, reference),
+                       describe(own.controls));
+}
+
+std::string describe(const DenialRow& denial) {
+    return fmt::format(
+        "needed {}; the gateway had {} free{}", money_text(denial.charge), money_text(denial.free),
+        denial.room == money_max ? "" : ", and the account at most " + money_text(denial.room));
+}
+
 std::string target_of(const HaltRow& halt, const Reference& reference) {
     if (halt.scope == Scope::account) return account_name(reference, AccountId{halt.target});
     return halt.scope == Scope::gateway ? std::to_string(halt.target) : halt.desk;
@@ -133,7 +151,12 @@ std::string describe(const Command& command, const Reference& reference) {
             return fmt::format("cap {} at {}", account, money_text(command.amount));
         case CommandKind::restrict:
             return (command.flag != 0 ? "restrict " : "unrestrict ") +
-                   symbol_of(reference, InstrumentId{command.target});
+                   symbol_of(reference, InstrumentId{command.target}) +
+                   (command.flag == raw(Restriction::opening) ? ", except for closing" : "");
+        case CommandKind::set_own_controls:
+            return "set " + describe(OwnControls{command.scope, command.target, command.desk,
+                                                 command.controls},
+                                     reference);
         case CommandKind::set_controls:
             return "set " + describe(command.controls);
         case CommandKind::add_accounts:
@@ -162,6 +185,8 @@ std::string describe(const Receipt& receipt) {
                            id_text(receipt.id));
     }
     if (*receipt.state == CommandState::rejected) return receipt.error;
+    if (!receipt.still_stopped_by.empty())
+        return "undone everywhere, but its orders stay blocked by " + receipt.still_stopped_by;
     if (*receipt.state == CommandState::in_force)
         return fmt::format("in force everywhere after {:.1f} ms",
                            seconds_in(receipt.elapsed) * 1e3);
@@ -179,46 +204,6 @@ std::string describe(const AccountNote& note, const Reference& reference) {
     if (note.held_fills != 0) {
         text += fmt::format("blocked     {}, until an import lets its held fills be booked: {}\n",
                             name, note.held_fills);
-    }
-    return text;
-}
-
-std::string describe(const AccountDetail& detail, const AccountNote& note,
-                     const Reference& reference) {
-    const AccountRow& row = detail.row;
-    const Account& account = reference.account(row.account);
-    auto flags = flags_of(row);
-    if (note.held_fills != 0) flags.emplace_back("blocked by fills that wait for an import");
-    std::string text =
-        fmt::format("account   {} on desk {}: {}\n", account.name, account.desk,
-                    flags.empty() ? "trading" : fmt::format("{}", fmt::join(flags, ", ")));
-    const auto line = [&](std::string_view name, Money amount, const std::string& about) {
-        text += fmt::format("{:<9} {:>18}  {}\n", name, money_text(amount), about);
-    };
-    if (note.cap != money_max)
-        line("cap", note.cap,
-             fmt::format("on margin and exposure; margin takes {}", money_text(note.margin)));
-    line("limit", row.limit, fmt::format("from a run {:.1f} s old", seconds_in(row.run_age)));
-    line("capacity", row.capacity, "may be leased at present prices");
-    line("held", row.held, fmt::format("all budgets; good for a move of {:.1f}%", row.cover * 100));
-    line("exposure", row.exposure, money_text(row.unabsorbed) + " of it is fills since the run");
-    line("room", row.limit - row.exposure, "limit less exposure");
-    line("cash", row.cash, "after all fills and transfers");
-    constexpr std::string_view holder_row = "{:<12} {:<16} {:>18} {:>18}  {}\n";
-    text += "\n" + fmt::format(holder_row, "HOLDER", "INCARNATION", "HELD", "FREE", "STATE");
-    for (const HolderRow& holder : detail.holders) {
-        if (holder.held == Money{}) continue;
-        const bool adopted = holder.state == HolderState::adopted;
-        text += fmt::format(
-            holder_row,
-            adopted ? "ledger" : fmt::format("gateway:{}", gateway_of(holder.incarnation)),
-            adopted ? "" : id_text(raw(holder.incarnation)), money_text(holder.held),
-            money_text(holder.free), why_held(holder.state));
-    }
-    text += fmt::format("\n{:<29} {:>18}\n", "SYMBOL", "POSITION");
-    for (const Position& position : detail.positions) {
-        text += fmt::format("{:<29} {:>18}\n", symbol_of(reference, position.instrument),
-                            position.quantity);
     }
     return text;
 }

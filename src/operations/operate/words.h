@@ -1,14 +1,15 @@
 // How commands, states and amounts are put to people.
 #pragma once
 
-#include "operate/session.h"
+#include "operate/what_if.h"
 
 #include "protocol/names.h"
 
 namespace headroom::operate {
 
 // In the order of Scope.
-inline constexpr std::array<std::string_view, 4> scope_names{"account", "desk", "gateway", "firm"};
+inline constexpr std::array<std::string_view, 5> scope_names{"account", "desk", "gateway", "firm",
+                                                             "symbol"};
 
 std::string money_text(Money money);          // 1,234.50
 std::string time_text(std::int64_t wall_ns);  // 2027-01-05T12:00:00.000000Z
@@ -20,6 +21,8 @@ std::string symbol_of(const Reference& reference, InstrumentId id);
 
 std::string_view state_name(HolderState state);
 std::string_view why_held(HolderState state);
+inline constexpr std::array<std::string_view, 7> flag_names{
+    "deficit", "killed", "stopped", "held_fills", "shocked", "limit_pending", "opening"};
 std::vector<std::string_view> flags_of(const AccountRow& row);
 std::string_view meaning_of(Reason reason);
 
@@ -27,11 +30,15 @@ std::string describe(const Controls& controls);
 std::string describe(const Command& command, const Reference& reference);
 std::string describe(const HaltRow& halt, const Reference& reference);
 std::string describe(const Receipt& receipt);
+std::string describe(const OwnControls& own, const Reference& reference);
+// What the order needed, and what was left.
+std::string describe(const DenialRow& denial);
+std::string target_of(const OwnControls& own, const Reference& reference);
 // The name, number or nothing that a request gives as its `target`.
 std::string target_of(const HaltRow& halt, const Reference& reference);
-// Several lines: the limit, the run's age, the exposure, the holders and the positions.
+// These are whole lines.
 std::string describe(const AccountNote& note, const Reference& reference);
-std::string describe(const AccountDetail& detail, const AccountNote& note,
-                     const Reference& reference);
+std::string describe(const AccountReport& report, const Reference& reference);
+std::string describe(const WhatIf& what_if);
 
 }  // namespace headroom::operate

@@ -34,6 +34,14 @@ struct ClusterFile {
     std::uint32_t risk_slots = 1;      // Runs at once on each risk worker.
     std::uint32_t ticks_per_s = 1000;  // Of the simulated feed.
 
+    // The console warns of an account that uses these parts of its equity.
+    double warn_at = 0.8;
+    double alarm_at = 0.95;
+    // Raising a limit needs a second operator, so that no one person can. It is off because a new
+    // cluster has no logins: turn it on once two people have theirs. See
+    // journal/risk-desk-figures.md.
+    bool second_operator = false;
+
     Path data_folder = "data";
     Path reference_folder = "reference";  // instruments.csv, accounts.csv and positions.csv.
     Path history_folder;                  // Empty: no history is recorded.

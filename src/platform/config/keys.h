@@ -43,6 +43,9 @@ void visit_keys(File& file, Visitor&& visit) {
 
     visit("gateway", "spin", file.gateway_spin);
     visit("gateway", "clients_file", file.clients_file);
+    visit("desk", "warn_at", file.warn_at);
+    visit("desk", "alarm_at", file.alarm_at);
+    visit("desk", "second_operator", file.second_operator);
     visit("risk", "slots", file.risk_slots);
     visit("feed", "ticks_per_s", file.ticks_per_s);
     visit("testing", "fault_hooks", file.fault_hooks);

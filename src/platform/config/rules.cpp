@@ -46,6 +46,8 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     const std::uint32_t members = file.etcd_members;
     rules.require(members == 0 || (members % 2 == 1 && members <= etcd_ports.nodes_max),
                   {"topology.etcd_members"}, "topology.etcd_members must be 0, 1, 3 or 5");
+    rules.within("desk.alarm_at", file.alarm_at, 0, 1);
+    rules.within("desk.warn_at", file.warn_at, 0, file.alarm_at);
     rules.within("risk.slots", file.risk_slots, 1, 1024);
     rules.within("feed.ticks_per_s", file.ticks_per_s, 1, 10'000'000);
 }

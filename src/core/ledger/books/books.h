@@ -53,6 +53,8 @@ struct Standing {
     Controls controls;
     bool controls_set = false;  // Until then they are those of the settings.
     std::vector<InstrumentId> restricted;
+    std::vector<InstrumentId> closable;
+    std::vector<OwnControls> own_controls;
     Halt firm = Halt::none;
     bool day_closed = false;
     std::uint32_t day = 1;
@@ -113,6 +115,7 @@ public:
     [[nodiscard]] bool awaits_price(AccountId id) const;
     // By an operator, or until a price arrives.
     [[nodiscard]] std::vector<InstrumentId> restricted() const;
+    [[nodiscard]] std::vector<InstrumentId> closable() const;
 
     [[nodiscard]] const std::vector<Holder>& holders() const { return state_.holders; }
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;

@@ -22,6 +22,8 @@ struct Appendix {
     Pairs<AccountId, std::vector<Position>> unopened;
     std::vector<Controls> controls;  // One, if an operator has set them.
     std::vector<InstrumentId> restricted;
+    std::vector<InstrumentId> closable;
+    std::vector<OwnControls> own_controls;
     Halt firm = Halt::none;
     std::uint8_t day_closed = 0;
     std::uint32_t day = 0;
@@ -50,6 +52,8 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                        .unopened = pairs_of(unopened_),
                        .controls = std::vector(standing_.controls_set ? 1 : 0, standing_.controls),
                        .restricted = standing_.restricted,
+                       .closable = standing_.closable,
+                       .own_controls = standing_.own_controls,
                        .firm = standing_.firm,
                        .day_closed = standing_.day_closed,
                        .day = standing_.day,
@@ -68,6 +72,8 @@ bool Books::restore_current(Bytes bytes) {
     standing_ = {.controls = rest.controls.empty() ? standing_.controls : rest.controls.front(),
                  .controls_set = !rest.controls.empty(),
                  .restricted = rest.restricted,
+                 .closable = rest.closable,
+                 .own_controls = rest.own_controls,
                  .firm = rest.firm,
                  .day_closed = rest.day_closed != 0,
                  .day = rest.day,

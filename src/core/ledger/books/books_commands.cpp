@@ -45,7 +45,18 @@ void Books::apply_standing(const Command& command) {
             std::erase(standing_.restricted, InstrumentId{command.target});
             if (command.flag != 0) standing_.restricted.push_back(InstrumentId{command.target});
             if (command.flag == 0) apply(records::PriceArrived{InstrumentId{command.target}});
+            std::erase(standing_.closable, InstrumentId{command.target});
+            if (command.flag == raw(Restriction::opening)) {
+                standing_.closable.push_back(InstrumentId{command.target});
+            }
             break;
+        case CommandKind::set_own_controls: {
+            std::vector<OwnControls>& all = standing_.own_controls;
+            const std::size_t place = place_in(all, command);
+            if (place == all.size()) all.push_back({command.scope, command.target, command.desk});
+            all[place].controls = command.controls;
+            break;
+        }
         case CommandKind::set_controls:
             standing_.controls = command.controls;
             standing_.controls_set = true;

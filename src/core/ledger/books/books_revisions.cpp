@@ -156,4 +156,15 @@ std::vector<InstrumentId> Books::restricted() const {
     return all;
 }
 
+// Nothing may trade on a price from before a split, not even to close.
+std::vector<InstrumentId> Books::closable() const {
+    std::vector<InstrumentId> all = standing_.closable;
+    for (const AwaitedPrice& each : standing_.turnover.awaited) {
+        std::erase_if(all, [&](InstrumentId id) {
+            return reference_.contract(id).underlying == each.underlying;
+        });
+    }
+    return all;
+}
+
 }  // namespace headroom::ledger

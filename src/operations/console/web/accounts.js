@@ -1,103 +1,57 @@
-// The list of accounts, which the server filters and pages, and the dialog for one account.
+// The list of accounts, which the server filters and pages.
 
+import { openAccount } from "./account.js";
 import { call } from "./api.js";
-import { age, compact, percent, whole } from "./format.js";
-import { openKillDialog } from "./kill.js";
-import { byId, element, fill, meter, pills, table, tile, toned } from "./widgets.js";
+import { age, percent, whole } from "./format.js";
+import { markSorted, sortedBy, table } from "./table.js";
+import { byId, element, fill, meter, pills, signed } from "./widgets.js";
 
 const view = { sort: "usage", order: "desc", offset: 0, count: 50 };
 let latestRequest = 0;
-let chosen = "";
+let shownQuery = "";
+
+const figure = (show) => (each) => (each.flags.includes("opening") ? "–" : show(each));
 
 const showAccounts = table(
   "accounts",
   [
     ["Account", "name", (each) => each.name, "name"],
-    ["Desk", "name quiet", (each) => each.desk],
-    ["Limit", "number", (each) => whole(each.limit), "limit"],
-    ["Leased", "number", (each) => whole(each.held), "held"],
-    ["Exposure", "number", (each) => whole(each.exposure), "exposure"],
-    ["Room", "number", (each) => toned(each.room < 0 ? "bad" : "", whole(each.room)), "room"],
-    ["Limit used", "number", (each) => meter(each.usage), "usage"],
-    ["Run age", "number", (each) => age(each.run_age_s), "run_age_s"],
-    ["State", "", (each) => pills(each.flags)],
+    ["Desk", "name quiet spare", (each) => each.desk],
+    ["Equity", "number spare", (each) => whole(each.equity), "equity"],
+    ["Cap", "number spare", (each) => (each.cap === null ? "" : whole(each.cap))],
+    ["Margin", "number spare", (each) => whole(each.margin), "margin"],
+    ["Exposure", "number spare", figure((each) => whole(each.exposure)), "exposure"],
+    ["Lost to prices", "number spare", figure((each) => whole(each.price_cost))],
+    ["Left", "number", figure((each) => signed(each.room)), "room"],
+    ["Used", "number", figure((each) => meter(each.usage)), "usage"],
+    ["Move", "number spare", figure((each) => percent(each.move)), "move"],
+    ["Run age", "number spare", figure((each) => age(each.run_age_s)), "run_age_s"],
+    ["State", "state", (each) => pills(each.flags)],
   ],
   {
     empty: "No account matches",
-    onPick: (account) => {
-      chosen = account.name;
-      refreshAccount().then(() => byId("account-dialog").showModal());
-    },
-    onSort: (sort) => {
-      const ascending = view.sort === sort ? view.order === "desc" : sort === "name";
-      change({ sort, order: ascending ? "asc" : "desc" });
-    },
+    onPick: (account) => openAccount(account.name),
+    onSort: (sort) => change(sortedBy(view, sort)),
   },
 );
-
-export const holderName = (holder) =>
-  holder.gateway === null ? "ledger" : `gateway:${holder.gateway}`;
-
-const showHolders = table(
-  "holders",
-  [
-    ["Holder", "", holderName],
-    ["Budget", "number", (each) => whole(each.held)],
-    ["Unspent", "number", (each) => whole(each.free)],
-    ["Why", "prose quiet", (each) => each.why],
-  ],
-  { empty: "Nobody holds budget" },
-);
-
-const showPositions = table(
-  "positions",
-  [
-    ["Symbol", "name", (each) => each.symbol],
-    ["Position", "number", (each) => whole(each.quantity)],
-  ],
-  { empty: "No positions" },
-);
-
-async function refreshAccount() {
-  const account = await call(`accounts/${encodeURIComponent(chosen)}`);
-  fill(
-    byId("account-name"),
-    account.name,
-    toned("quiet", ` on ${account.desk} `),
-    ...pills(account.flags),
-  );
-  fill(
-    byId("account-tiles"),
-    tile("Limit", compact(account.limit), `from a run ${age(account.run_age_s)} old`),
-    tile("Exposure", compact(account.exposure), `${compact(account.unabsorbed)} from fills since`),
-    tile("Room", compact(account.room), "limit less exposure", account.room < 0 ? "bad" : ""),
-    tile("Leased", compact(account.held), `good for a ${percent(account.cover)} move`),
-    tile("Capacity", compact(account.capacity), "at present prices"),
-    tile("Cash", compact(account.cash), "after fills and transfers"),
-  );
-  showHolders(account.holders.filter((each) => each.held !== 0).sort((a, b) => b.held - a.held));
-  showPositions(account.positions);
-}
 
 export async function refreshAccounts() {
   const request = ++latestRequest;
   const filters = Object.fromEntries(["search", "desk", "flag"].map((id) => [id, byId(id).value]));
-  const page = await call(`accounts?${new URLSearchParams({ ...view, ...filters })}`);
+  const query = new URLSearchParams({ ...view, ...filters }).toString();
+  const page = await call(`accounts?${query}`);
   if (request !== latestRequest) return;
   if (page.accounts.length === 0 && view.offset > 0) return change({});
   const last = view.offset + page.accounts.length;
-  showAccounts(page.accounts);
+  showAccounts(page.accounts, { reorder: query !== shownQuery });
+  shownQuery = query;
   fill(
     byId("range"),
     `${whole(Math.min(view.offset + 1, last))}–${whole(last)} of ${whole(page.matching)}`,
   );
   byId("previous").disabled = view.offset === 0;
   byId("next").disabled = last >= page.matching;
-  for (const head of document.querySelectorAll("#accounts th")) {
-    if (head.dataset.key === view.sort) head.setAttribute("aria-sort", `${view.order}ending`);
-    else head.removeAttribute("aria-sort");
-  }
-  if (byId("account-dialog").open) await refreshAccount();
+  markSorted("accounts", view);
 }
 
 function change(changes) {
@@ -120,7 +74,11 @@ export function showDesk(name) {
   change({});
 }
 
+export function showFlag(flag) {
+  byId("flag").value = flag;
+  change({});
+}
+
 byId("search").oninput = byId("desk").onchange = byId("flag").onchange = () => change({});
 byId("previous").onclick = () => change({ offset: Math.max(0, view.offset - view.count) });
 byId("next").onclick = () => change({ offset: view.offset + view.count });
-byId("kill-account").onclick = () => openKillDialog("kill", { scope: "account", target: chosen });

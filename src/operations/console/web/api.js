@@ -15,7 +15,8 @@ export async function call(path, body) {
   const response = await fetch(`api/v1/${path}`, {
     method: body ? "POST" : "GET",
     headers: {
-      Authorization: `Bearer ${sessionStorage.getItem("token")}`,
+      // A mistyped token may have letters that no header can carry.
+      Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}`,
       "Content-Type": "application/json",
     },
     body: body && JSON.stringify(body),

@@ -1,28 +1,24 @@
 // Signs in, and refreshes the page once a second while it is visible, and after each command.
 
+import { refreshAccount } from "./account.js";
 import { refreshAccounts } from "./accounts.js";
+import { refreshActions } from "./actions.js";
+import { showAlerts, showNoContact } from "./alerts.js";
 import { call, hasToken, setToken, takeTokenFromLink } from "./api.js";
-import { openKillDialog } from "./kill.js";
+import { openCommandDialog, showRights } from "./commands.js";
+import { learnNames } from "./names.js";
 import { showOverview } from "./overview.js";
-import { byId, fill, table } from "./widgets.js";
+import { refreshPrices } from "./prices.js";
+import { holdHeights } from "./table.js";
+import { byId, fill, levels } from "./widgets.js";
 
 const refreshEveryMs = 1000;
 const main = document.querySelector("main");
 
-const showActions = table(
-  "actions",
-  [
-    ["When", "quiet", (each) => each.time.slice(0, 19).replace("T", " ")],
-    ["Who", "name", (each) => each.who],
-    ["What", "prose", (each) => each.what],
-    ["Why", "prose quiet", (each) => each.why],
-  ],
-  { empty: "No operator has acted yet" },
-);
-
 function showSignIn(shown) {
   byId("sign-in").hidden = !shown;
-  main.hidden = shown;
+  main.hidden = byId("signed-in").hidden = byId("state").hidden = byId("clock").hidden = shown;
+  if (shown) for (const dialog of document.querySelectorAll("dialog")) dialog.close();
 }
 
 async function refresh() {
@@ -30,15 +26,17 @@ async function refresh() {
   try {
     const overview = await call("overview");
     showSignIn(false);
-    showOverview(overview);
-    await Promise.all([
-      refreshAccounts(),
-      call("actions").then((reply) => showActions(reply.actions)),
-    ]);
+    holdHeights();
+    Object.assign(levels, overview.levels);
+    for (const show of [showRights, showAlerts, showOverview, learnNames]) show(overview);
+    await Promise.all([refreshAccounts(), refreshAccount(), refreshPrices(), refreshActions()]);
     byId("offline").hidden = true;
   } catch (error) {
     byId("offline").hidden = error.status === 401;
     fill(byId("offline"), `These figures are out of date: ${error.message}`);
+    showNoContact();
+    byId("account-figures").hidden = true;
+    fill(byId("account-note"), `Its figures are unknown: ${error.message}`);
     if (error.status === 401) {
       setToken("");
       fill(byId("sign-in-error"), "That token is not this cluster's.");
@@ -63,8 +61,13 @@ byId("sign-in").onsubmit = (event) => {
   event.target.reset();
   refreshInTurn();
 };
-byId("kill-form").addEventListener("commanded", refreshInTurn);
-byId("kill").onclick = () => openKillDialog("kill", { scope: "firm" });
+document.addEventListener("commanded", refreshInTurn);
+byId("kill").onclick = () => openCommandDialog("kill");
+byId("act").onclick = () => openCommandDialog("deposit");
+byId("sign-out").onclick = () => {
+  sessionStorage.clear();
+  location.reload();
+};
 for (const button of document.querySelectorAll("[data-closes]")) {
   button.onclick = () => button.closest("dialog").close();
 }

@@ -5,12 +5,24 @@ const compactFormat = new Intl.NumberFormat("en", {
   maximumSignificantDigits: 3,
 });
 const wholeFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const priceFormat = new Intl.NumberFormat("en", {
+  minimumFractionDigits: 2,
+  maximumFractionDigits: 4,
+});
 
-export const whole = (value) => wholeFormat.format(Math.round(value) || 0);
+// The API gives null for what is unknown.
+export const whole = (value) => (value === null ? "–" : wholeFormat.format(Math.round(value) || 0));
+export const price = (value) =>
+  priceFormat.format(Math.abs(value) < 1 ? value : Number(value.toFixed(2)));
+export const signedPercent = (share) =>
+  share === null ? "–" : `${share > 0 ? "+" : ""}${(share * 100).toFixed(2)}%`;
+export const clock = (time) => time.slice(11, 23);
 export const compact = (value) =>
   Math.abs(value) < 1000 ? whole(value) : compactFormat.format(value);
 export const percent = (share) => `${(share * 100).toFixed(1)}%`;
 export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const few = (names) =>
+  names.slice(0, 4).join(", ") + (names.length > 4 ? ` and ${names.length - 4} more` : "");
 export const spaced = (name) => name.replaceAll("_", " ");
 
 // Gateways count durations in buckets that double, so a quantile is only an upper bound.

@@ -1,17 +1,19 @@
-// Draws /api/v1/overview: the firm, its alerts, desks, gateways and nodes.
+// Draws /api/v1/overview: the firm, its desks, gateways and nodes.
 
-import { holderName, listDesks, showDesk } from "./accounts.js";
-import { age, compact, latency, percent, plural, spaced, whole } from "./format.js";
-import { openKillDialog, scopeName } from "./kill.js";
-import { byId, chart, element, fill, meter, pill, table, tile, toned } from "./widgets.js";
+import { holderName } from "./account.js";
+import { listDesks, showDesk } from "./accounts.js";
+import { age, compact, few, latency, percent, spaced, whole } from "./format.js";
+import { markSorted, sortedBy, table } from "./table.js";
+import { byId, chart, element, fill, meter, pill, tile, toned } from "./widgets.js";
 
-const killsListedMax = 8;
+const deskView = { sort: "usage", order: "desc" };
+let latestDesks = [];
 
 const ordersOf = (rates) => rates.approved_per_s + rates.blocked_per_s + rates.refused_per_s;
-const usageOf = (totals) => (totals.limit > 0 ? totals.exposure / totals.limit : 0);
 const flagged = (count, tone) => toned(count > 0 ? tone : "quiet", whole(Math.ceil(count)));
-const few = (names) =>
-  names.slice(0, 4).join(", ") + (names.length > 4 ? ` and ${names.length - 4} more` : "");
+// A sum that lacks some accounts would pass for the whole.
+const ifWhole = (show) => (totals) => (totals.unknown > 0 ? "–" : show(totals));
+const ifUp = (show) => (gateway) => (gateway.state === "down" ? "–" : show(gateway));
 
 const showDenials = table(
   "denials",
@@ -34,30 +36,47 @@ const showDenials = table(
 const showDesks = table(
   "desks",
   [
-    ["Desk", "name", (each) => each.name],
-    ["Accounts", "number", (each) => whole(each.accounts)],
-    ["Exposure", "number", (each) => compact(each.exposure)],
-    ["Limit used", "number", (each) => meter(usageOf(each))],
-    ["Deficits", "number", (each) => flagged(each.deficits, "bad")],
+    ["Desk", "name", (each) => each.name, "name"],
+    ["Accounts", "number spare", ifWhole((each) => whole(each.accounts)), "accounts"],
+    ["Equity", "number spare", ifWhole((each) => compact(each.equity)), "equity"],
+    ["Margin", "number spare", ifWhole((each) => compact(each.margin)), "margin"],
+    ["Exposure", "number spare", ifWhole((each) => compact(each.exposure)), "exposure"],
+    ["Left", "number", ifWhole((each) => compact(each.room)), "room"],
+    ["Lacking", "number", ifWhole((each) => flagged(each.shortfall, "bad")), "shortfall"],
+    ["Used", "number", (each) => meter(each.usage), "usage"],
+    ["Deficits", "number spare", ifWhole((each) => flagged(each.deficits, "bad")), "deficits"],
   ],
-  { onPick: (desk) => showDesk(desk.name) },
+  {
+    onPick: (desk) => showDesk(desk.name),
+    onSort: (sort) => {
+      Object.assign(deskView, sortedBy(deskView, sort));
+      sortDesks();
+    },
+  },
 );
 
+function sortDesks() {
+  const { sort, order } = deskView;
+  const compare = (a, b) => {
+    if (sort === "name") return a.name.localeCompare(b.name);
+    return (sort === "usage" && a.deficit - b.deficit) || a[sort] - b[sort];
+  };
+  showDesks([...latestDesks].sort((a, b) => (order === "asc" ? compare(a, b) : compare(b, a))));
+  markSorted("desks", deskView);
+}
+
+const gatewayTones = { ready: "good", not_ready: "warn", killed: "bad", down: "bad" };
 const showGateways = table("gateways", [
-  ["Gateway", "", (each) => `gateway:${each.gateway}`],
-  [
-    "State",
-    "",
-    (each) => pill({ ready: "good", not_ready: "warn", down: "bad" }[each.state], each.state),
-  ],
-  ["Orders/s", "number", (each) => whole(ordersOf(each))],
-  ["Blocked/s", "number", (each) => flagged(each.blocked_per_s, "")],
-  ["Refused/s", "number", (each) => flagged(each.refused_per_s, "warn")],
+  ["Gateway", "", holderName],
+  ["State", "", (each) => pill(gatewayTones[each.state], each.state)],
+  ["Orders/s", "number", ifUp((each) => whole(ordersOf(each)))],
+  ["Blocked/s", "number", ifUp((each) => flagged(each.blocked_per_s, ""))],
+  ["Refused/s", "number", ifUp((each) => flagged(each.refused_per_s, "warn"))],
   ["Check p99", "number", (each) => latency(each.check_p99_ns)],
   ["Saved p99", "number", (each) => latency(each.saved_p99_ns)],
-  ["Open orders", "number", (each) => whole(each.open_orders)],
-  ["Budget", "number", (each) => compact(each.held)],
-  ["Spent", "number", (each) => meter(each.held > 0 ? 1 - each.free / each.held : 0)],
+  ["Open orders", "number", ifUp((each) => whole(each.open_orders))],
+  ["Budget", "number", ifUp((each) => compact(each.held))],
+  ["Spent", "number", ifUp((each) => meter(each.held > 0 ? 1 - each.free / each.held : 0))],
 ]);
 
 const lamp = (node) =>
@@ -78,121 +97,68 @@ const showHeld = table(
     ["Held", "number", (each) => compact(each.held)],
     ["Why", "prose quiet", (each) => each.why],
   ],
-  { empty: "Live gateways hold all the budget" },
+  { empty: "None that a ledger has told of" },
 );
 
-function killNotices({ rules, role }) {
-  const kills = rules?.kills ?? [];
-  const notices = kills.slice(0, killsListedMax).map((kill) => {
-    const text = `Kill switch on for ${scopeName(kill)}${kill.cancel ? ", cancelling its orders" : ""}`;
-    const undo = element("button", { onclick: () => openKillDialog("revive", kill) }, "Revive");
-    return element("div", { className: "notice bad" }, text, role === "operator" ? undo : "");
-  });
-  if (kills.length > notices.length)
-    notices.push(toned("notice bad", `and ${kills.length - notices.length} more`));
-  return notices;
-}
-
-function faults({ shards, nodes, gateways }) {
-  const down = nodes.filter((node) => !node.up).map((node) => node.name);
-  const unready = gateways.filter((each) => each.state === "not_ready").map(holderName);
+function riskTiles({ firm, recent }) {
+  const sum = (name, value, note, tone) =>
+    firm.unknown > 0
+      ? tile(name, "Unknown", `for ${whole(firm.unknown)} accounts`, "warn")
+      : tile(name, value, note, tone);
+  const lacks = firm.shortfall > 0 ? `; some lack ${compact(firm.shortfall)}` : "";
   return [
-    ...shards.map((shard, index) => {
-      if (!shard.leader) return `Shard ${index} has no leader: its accounts are left out below`;
-      if (!shard.opened) return `Shard ${index} is doing its opening runs`;
-      if (shard.risk_workers === 0) return `Shard ${index} has no risk worker`;
-      return (
-        shard.commands_lacking > 0 &&
-        `Shard ${index} lacks ${plural(shard.commands_lacking, "command")}`
-      );
-    }),
-    down.length > 0 && `Down: ${few(down)}`,
-    unready.length > 0 && `Not ready: ${few(unready)}`,
-  ].filter(Boolean);
-}
-
-function showTiles({ firm, recent, held }) {
-  const orders = ordersOf(recent);
-  const refused = orders > 0 ? (recent.refused_per_s / orders) * 1e6 : 0;
-  const stuck = held
-    .filter((each) => each.state !== "adopted")
-    .reduce((sum, each) => sum + each.held, 0);
-  fill(
-    byId("tiles"),
-    tile("Orders per second", compact(orders), `${compact(recent.fills_per_s)} fills per second`),
-    tile(
-      "Refused per million",
-      whole(refused),
-      "neither yes nor no",
-      refused >= 1000 ? "warn" : "",
-    ),
-    tile(
-      "Check, 99th percentile",
-      latency(recent.check_p99_ns),
-      `median ${latency(recent.check_p50_ns)}`,
-    ),
-    tile(
-      "Saved, 99th percentile",
-      latency(recent.saved_p99_ns),
-      `median ${latency(recent.saved_p50_ns)}`,
-    ),
-    tile(
-      "Exposure",
-      compact(firm.exposure),
-      `${percent(usageOf(firm))} of ${compact(firm.limit)} in limits`,
-    ),
-    tile(
+    sum("Equity", compact(firm.equity), `in ${whole(firm.accounts)} accounts`),
+    sum("Margin", compact(firm.margin), `oldest run ${age(firm.oldest_run_s)}`),
+    sum("Exposure", compact(firm.exposure), "open orders and new fills"),
+    sum("Lost to prices", compact(firm.price_cost), `${recent.runs_per_s.toFixed(1)} runs a second`),
+    sum("Left", compact(firm.room), `${percent(firm.usage)} is used${lacks}`),
+    sum(
       "Accounts in deficit",
       whole(firm.deficits),
-      firm.deficits > 0
-        ? `${compact(firm.deficit)} over their limits`
-        : `of ${whole(firm.accounts)}`,
-      firm.deficits > 0 ? "bad" : "",
+      `and ${whole(firm.stopped)} stopped`,
+      firm.deficits + firm.stopped > 0 ? "bad" : "",
     ),
-    tile(
-      "Risk runs per second",
-      recent.runs_per_s.toFixed(1),
-      `oldest result ${age(firm.oldest_run_s)}`,
-    ),
-    tile("Budget held back", compact(stuck), "of lost gateways", stuck > 0 ? "warn" : ""),
-  );
+  ];
 }
 
-function stormText({ storm, recent }) {
+function trafficTiles({ recent }) {
+  const orders = ordersOf(recent);
+  const refused = orders > 0 ? (recent.refused_per_s / orders) * 1e6 : 0;
+  const rate = (value) => (recent.seconds > 0 ? compact(value) : "–");
+  return [
+    tile("Orders per second", rate(orders), `${rate(recent.fills_per_s)} fills per second`),
+    tile("Refused per million", rate(refused), "neither yes nor no", refused >= 1000 ? "warn" : ""),
+    tile("Check p99", latency(recent.check_p99_ns), `median ${latency(recent.check_p50_ns)}`),
+    tile("Saved p99", latency(recent.saved_p99_ns), `median ${latency(recent.saved_p50_ns)}`),
+  ];
+}
+
+function stormText({ storm, recent, firm }) {
+  if (firm.unknown > 0) return "unknown";
   if (storm.shocked === 0) return "none awaits a run";
   const left = recent.runs_per_s > 0 ? `, about ${age(storm.shocked / recent.runs_per_s)}` : "";
   return toned("warn", `${whole(storm.shocked)} of ${whole(storm.peak)} await a run${left}`);
 }
 
-function rulesText({ controls, restricted }) {
-  const each = Object.entries(controls).map(
-    ([name, value]) => `${spaced(name)} ${value === 0 ? "off" : value.toLocaleString("en")}`,
-  );
-  return `Controls: ${each.join(" · ")} · restricted symbols: ${few(restricted) || "none"}`;
+const controlsText = (controls) =>
+  Object.entries(controls)
+    .filter(([, value]) => value !== 0)
+    .map(([name, value]) => `${spaced(name)} ${value.toLocaleString("en")}`)
+    .join(", ") || "none";
+
+function ruleLines({ controls, own_controls, restricted, closable }) {
+  const symbols = restricted.map((each) => (closable.includes(each) ? `${each} (may close)` : each));
+  return [
+    `Controls: ${controlsText(controls)}`,
+    ...own_controls.map((each) => `For ${each.scope} ${each.target}: ${controlsText(each.controls)}`),
+    `Restricted, with their options: ${symbols.join(", ") || "none"}`,
+  ].map((line) => element("div", {}, line));
 }
 
 export function showOverview(overview) {
   const { rules, shards, nodes, desks, trend } = overview;
-  const problems = faults(overview);
-  const stopped = rules?.day_closed || rules?.kills.some((kill) => kill.scope === "firm");
-  const day = rules?.day_closed ? "closed" : stopped ? "stopped" : "open";
-  fill(
-    byId("state"),
-    rules ? pill(stopped ? "bad" : "good", `Day ${rules.day}: ${day}`) : "",
-    problems.length > 0 ? pill("warn", "Degraded") : pill("good", `All ${nodes.length} nodes up`),
-  );
-  fill(byId("clock"), `${overview.time.slice(11, 19)} UTC · ${overview.role}`);
-  byId("kill").hidden = false;
-  byId("kill").disabled = byId("kill-account").hidden = overview.role !== "operator";
-  byId("kill").title = byId("kill").disabled
-    ? "Needs the link from: headroom console --operator"
-    : "";
-  fill(
-    byId("notices"),
-    ...killNotices(overview),
-    ...problems.map((text) => toned("notice warn", text)),
-  );
-  showTiles(overview);
+  fill(byId("clock"), `${overview.time.slice(11, 19)} UTC · ${overview.login ?? overview.role}`);
+  fill(byId("tiles"), ...riskTiles(overview), ...trafficTiles(overview));
   chart("orders-chart", trend, {
     blocked: "blocked_per_s",
     refused: "refused_per_s",
@@ -202,12 +168,13 @@ export function showOverview(overview) {
   fill(byId("storm"), stormText(overview));
   showDenials(overview.recent.denials.sort((a, b) => b.per_s - a.per_s));
   listDesks(desks.map((desk) => desk.name));
-  showDesks(desks.sort((a, b) => b.exposure - a.exposure));
+  latestDesks = desks;
+  sortDesks();
   showGateways(overview.gateways);
   const roles = {};
   for (const node of nodes) (roles[node.name.split(":")[0]] ??= []).push(node);
   showNodes(Object.entries(roles));
   fill(byId("leaders"), `shards led by ${few(shards.map((shard) => shard.leader ?? "nobody"))}`);
   showHeld(overview.held);
-  fill(byId("controls"), rules ? rulesText(rules) : "");
+  fill(byId("controls"), ...(rules ? ruleLines(rules) : ["The controls are unknown"]));
 }

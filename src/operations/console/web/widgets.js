@@ -1,6 +1,6 @@
-// Tables, tiles and charts. All text goes in as text nodes, so no name can become markup.
+// Tiles, meters and charts. All text goes in as text nodes, so no name can become markup.
 
-import { compact, percent, spaced } from "./format.js";
+import { compact, percent, spaced, whole } from "./format.js";
 
 export const byId = (id) => document.getElementById(id);
 
@@ -19,11 +19,20 @@ export function fill(parent, ...children) {
 
 export const toned = (tone, text) => element("span", { className: tone }, text);
 export const pill = (tone, text) => toned(`pill ${tone}`, spaced(text));
+export const signed = (amount) => toned(amount < 0 ? "bad" : "", whole(amount));
+
+const badFlags = ["deficit", "killed", "stopped", "held_fills", "alarm"];
 export const pills = (flags) =>
-  flags.map((flag) => pill(flag === "deficit" || flag === "killed" ? "bad" : "warn", flag));
+  flags
+    .filter((flag) => flag !== "warning" || !flags.includes("alarm"))
+    .map((flag) => pill(badFlags.includes(flag) ? "bad" : "warn", flag));
+
+export const levels = { warn_at: 1, alarm_at: 1 };
 
 export function meter(share) {
-  const bar = element("i", { className: share > 1 ? "bad" : share > 0.85 ? "warn" : "approved" });
+  if (share === null) return "unknown";
+  const tone = share >= levels.alarm_at ? "bad" : share >= levels.warn_at ? "warn" : "approved";
+  const bar = element("i", { className: tone });
   bar.style.width = `${Math.min(100, Math.max(0, share * 100)).toFixed(0)}%`;
   return [share > 1 ? "over" : percent(share), element("span", { className: "meter" }, bar)];
 }
@@ -36,39 +45,6 @@ export const tile = (name, value, note, tone = "") =>
     element("b", { className: tone }, value),
     element("span", {}, note),
   );
-
-// A column is [title, class, item => content, sort key]. Returns a function that shows a list.
-export function table(id, columns, { empty = "None", onPick, onSort } = {}) {
-  const root = byId(id);
-  const caption = Object.assign(root.createCaption(), { textContent: empty });
-  root
-    .createTHead()
-    .insertRow()
-    .append(
-      ...columns.map(([title, className, , key]) => {
-        const label = key ? element("button", { onclick: () => onSort(key) }, title) : title;
-        const head = element("th", { className, scope: "col" }, label);
-        if (key) head.dataset.key = key;
-        return head;
-      }),
-    );
-  const body = root.createTBody();
-  return (items) => {
-    caption.hidden = items.length > 0;
-    while (body.rows.length > items.length) body.deleteRow(-1);
-    items.forEach((item, place) => {
-      const row = body.rows[place] ?? body.insertRow();
-      columns.forEach(([, className, content], column) => {
-        const cell = row.cells[column] ?? Object.assign(row.insertCell(), { className });
-        fill(cell, ...[content(item)].flat());
-      });
-      if (!onPick) return;
-      row.tabIndex = 0;
-      row.onclick = () => onPick(item);
-      row.onkeyup = (event) => event.key === "Enter" && onPick(item);
-    });
-  };
-}
 
 function shape(tag, attributes, ...children) {
   const made = document.createElementNS("http://www.w3.org/2000/svg", tag);

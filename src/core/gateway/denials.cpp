@@ -1,0 +1,59 @@
+#include "gateway/denials.h"
+
+namespace headroom::gateway {
+
+void Denials::add(const RingRecord& denial, Money free) {
+    List& list = lists_[raw(denial.account) % lists_.size()];
+    Kept& kept = list.kept[list.count++ % list.kept.size()];
+    kept = {denial, free};
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        kept.advice[probe] =
+            board_.scenario_lines[raw(denial.account)].room[probe].load(std::memory_order_relaxed);
+    }
+}
+
+// The shard's advice in the probe where the order goes furthest beyond it.
+Money Denials::room_of(const Kept& kept) const {
+    const RingRecord& order = kept.record;
+    if (order.reason == Reason::deficit) return {};
+    // The advice had no part in any other answer, and may be far above the room.
+    if (order.reason != Reason::no_headroom || order.unit_charge <= Money{}) return money_max;
+    const Values& values = board_.values;
+    model::CellLosses losses;
+    model::reliefs_for(values.contract(order.instrument), values.underlying_price(order.instrument),
+                       order.side)
+        .losses(order.unit_charge, to_double(order.charge) / to_double(order.unit_charge), losses);
+    double room = HUGE_VAL;
+    double furthest = -HUGE_VAL;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double loss = losses[values.cells(order.instrument)[board_.model.probes[probe]]];
+        if (loss <= 0 || loss - kept.advice[probe] <= furthest) continue;
+        room = kept.advice[probe];
+        furthest = loss - room;
+    }
+    // A block that the advice does not explain was the shard's word that the account is full.
+    return furthest > 0 ? money_above(std::max(0.0, room)) : Money{};
+}
+
+std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t wall_ns) const {
+    std::vector<DenialRow> rows;
+    for (const Kept& kept : lists_[raw(account) % lists_.size()].kept) {
+        const RingRecord& record = kept.record;
+        if (record.reason == Reason::none || record.account != account) continue;
+        rows.push_back({.incarnation = record.incarnation,
+                        .sequence = record.sequence,
+                        .wall_ns = wall_ns - (now - record.decided).count(),
+                        .price = record.price,
+                        .charge = record.charge,
+                        .free = kept.free,
+                        .room = room_of(kept),
+                        .connection = record.connection,
+                        .instrument = record.instrument,
+                        .quantity = record.quantity,
+                        .side = record.side,
+                        .reason = record.reason});
+    }
+    return rows;
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,42 @@
+// The last few denials of each account, for the risk desk. An approval costs it nothing.
+//
+// Accounts share a fixed number of short lists, so one that is denied all day pushes out only its
+// own and those of a few others.
+#pragma once
+
+#include "gateway/board.h"
+#include "gateway/ring.h"
+#include "protocol/operator.h"
+
+namespace headroom::gateway {
+
+class Denials {
+public:
+    explicit Denials(const Board& board)
+        : board_(board), lists_(std::clamp<std::size_t>(board.accounts.size(), 1, lists_max)) {}
+
+    // For a known account.
+    void add(const RingRecord& denial, Money free);
+    [[nodiscard]] std::vector<DenialRow> of(AccountId account, Instant now,
+                                            std::int64_t wall_ns) const;
+
+private:
+    static constexpr std::size_t lists_max = 512;
+
+    struct Kept {
+        RingRecord record;
+        Money free;
+        Probes advice{};
+    };
+    struct List {
+        std::uint64_t count = 0;
+        std::array<Kept, 8> kept;
+    };
+
+    [[nodiscard]] Money room_of(const Kept& kept) const;
+
+    const Board& board_;
+    std::vector<List> lists_;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,39 @@
+// The API's commands: who may give them, under what name they are saved, and who must second them.
+//
+// Each has a session of its own, so a kill never waits behind another request.
+#pragma once
+
+#include "console/http.h"
+#include "console/monitor.h"
+#include "console/proposals.h"
+#include "console/tokens.h"
+
+namespace headroom::console {
+
+// For any thread.
+class Commands {
+public:
+    Commands(const config::ClusterFile& file, std::shared_ptr<const Reference> founding,
+             Monitor& monitor)
+        : file_(file), founding_(std::move(founding)), monitor_(monitor) {}
+
+    HttpResponse give(const std::string& action, const HttpRequest& request, const Caller& caller);
+    // `path` is ID/approve or ID/reject.
+    HttpResponse settle(const std::string& path, const Caller& caller);
+    [[nodiscard]] std::vector<Proposal> proposals() { return proposals_.list(); }
+
+private:
+    HttpResponse propose(operate::Request request, const Command& command, const Caller& caller,
+                         const Reference& reference);
+    HttpResponse carry_out(operate::Session& session, const operate::Request& request);
+
+    const config::ClusterFile& file_;
+    const std::shared_ptr<const Reference> founding_;
+    Monitor& monitor_;
+    Proposals proposals_;
+};
+
+// 503 if the ledger was silent, and otherwise `status`.
+HttpResponse session_error(const operate::Session& session, int status, const std::string& cause);
+
+}  // namespace headroom::console

@@ -1,0 +1,39 @@
+// Commands that wait for a second operator. They have changed nothing yet, so they are kept only in
+// memory: a console that restarts drops them, which is the safe way to fail.
+#pragma once
+
+#include <mutex>
+
+#include "operate/request.h"
+
+namespace headroom::console {
+
+struct Proposal {
+    std::uint64_t id = 0;  // Its command's, so that it takes effect once.
+    std::int64_t wall_ns = 0;
+    std::string login;
+    std::string what;
+    operate::Request request;
+};
+
+// For any thread.
+class Proposals {
+public:
+    static constexpr std::size_t count_max = 100;
+    static constexpr Duration age_max = 3600s;
+
+    // A repeat changes nothing, and an id can't be given to anything else.
+    Result<> add(Proposal proposal);
+    void remove(std::uint64_t id);
+    [[nodiscard]] std::optional<Proposal> find(std::uint64_t id);
+    [[nodiscard]] std::vector<Proposal> list();  // Oldest first.
+
+private:
+    std::unique_lock<std::mutex> lock_unexpired();
+
+    std::mutex mutex_;
+    std::vector<Proposal> waiting_;
+    std::set<std::uint64_t> used_ids_;
+};
+
+}  // namespace headroom::console

@@ -1,0 +1,135 @@
+// The dialog for one account.
+
+import { call } from "./api.js";
+import { openCommandDialog } from "./commands.js";
+import { age, clock, percent, price, signedPercent, spaced, whole } from "./format.js";
+import { table } from "./table.js";
+import { byId, element, fill, pills, tile, toned } from "./widgets.js";
+
+const dialog = byId("account-dialog");
+let chosen = "";
+
+export const holderName = (holder) =>
+  holder.gateway === null ? "ledger" : `gateway:${holder.gateway}`;
+const orderText = (each) =>
+  `${each.side} ${whole(each.quantity)} ${each.symbol} at ${price(each.price)}`;
+
+const showHolders = table(
+  "holders",
+  [
+    ["Holder", "", holderName],
+    ["Budget", "number", (each) => whole(each.held)],
+    ["Unspent", "number", (each) => whole(each.free)],
+    ["Why", "quiet", (each) => each.why],
+  ],
+  { empty: "Nobody holds budget" },
+);
+
+const showPositions = table(
+  "positions",
+  [
+    ["Symbol", "name", (each) => each.symbol],
+    ["Position", "number", (each) => whole(each.quantity)],
+    ["Price", "number", (each) => price(each.price)],
+    ["Underlying", "number", (each) => signedPercent(each.move)],
+    ["Value", "number spare", (each) => whole(each.value)],
+  ],
+  { empty: "No positions" },
+);
+
+const showOrders = table(
+  "orders",
+  [
+    ["Order", "", orderText],
+    ["Holds", "number", (each) => whole(each.held)],
+    ["Gateway", "number spare", (each) => String(each.gateway)],
+  ],
+  { empty: "No open orders" },
+);
+
+const showDenials = table(
+  "account-denials",
+  [
+    ["When", "quiet", (each) => element("span", { title: each.order }, clock(each.time))],
+    ["Order", "", orderText],
+    ["Reason", "", (each) => element("span", { title: each.meaning }, spaced(each.reason))],
+    ["Needed", "number", (each) => whole(each.needed)],
+    ["Room left, at most", "number", (each) => whole(each.room)],
+    ["Free at its gateway", "number", (each) => whole(each.gateway_free)],
+  ],
+  { empty: "No recent denials" },
+);
+
+function showFigures(account) {
+  const { equity, cap, margin, exposure, room } = account;
+  fill(
+    byId("account-tiles"),
+    tile("Equity", whole(equity), cap === null ? "no cap" : `capped at ${whole(cap)}`),
+    tile("Margin", whole(margin), `from a run ${age(account.run_age_s)} old`),
+    tile("Exposure", whole(exposure), `${whole(account.unabsorbed)} from fills since`),
+    tile("Lost to prices", whole(account.price_cost), `largest move ${percent(account.move)}`),
+    tile("Left", whole(room), `${percent(account.usage)} is used`, room < 0 ? "bad" : ""),
+    tile("Cash", whole(account.cash), "after fills and transfers"),
+  );
+  fill(byId("cover"), `if the shard falls silent, prices may go ${percent(account.cover)}`);
+  showHolders(account.holders.filter((each) => each.held !== 0).sort((a, b) => b.held - a.held));
+  showPositions(account.positions.map((each, place) => ({ ...each, ...account.prices[place] })));
+  showOrders(account.open_orders);
+  showDenials(account.denials);
+}
+
+const notesOn = (account) =>
+  [
+    account.stop && `Its orders are stopped: ${spaced(account.stop)}.`,
+    account.held_fills > 0 && `Fills that wait for an import: ${account.held_fills}.`,
+    !account.prices_fresh && "Its prices are stale.",
+    account.more_open_orders && "Only each gateway's newest orders are listed.",
+    account.gateways_silent.length > 0 &&
+      `The orders of gateway ${account.gateways_silent.join(", ")} are unknown.`,
+  ].filter(Boolean);
+
+async function load() {
+  const name = chosen;
+  const account = await call(`accounts/${encodeURIComponent(name)}`).catch((error) => ({ error }));
+  if (name !== chosen) return;
+  byId("account-figures").hidden = Boolean(account.error);
+  if (account.error) {
+    fill(byId("account-name"), name);
+    return fill(byId("account-note"), `Its figures are unknown: ${account.error.message}`);
+  }
+  fill(byId("account-name"), name, toned("quiet", ` on ${account.desk} `), ...pills(account.flags));
+  fill(byId("account-note"), notesOn(account).join(" "));
+  showFigures(account);
+}
+
+export const refreshAccount = () => dialog.open && load();
+
+export async function openAccount(name) {
+  chosen = name;
+  fill(byId("what-if-result"));
+  await load();
+  if (!dialog.open) dialog.showModal();
+}
+
+async function workOut(form) {
+  const asked = Object.fromEntries([...new FormData(form)].filter(([, value]) => value !== ""));
+  if (!asked.symbol && !asked.quantity) delete asked.side;
+  if (asked.move) asked.move = (asked.move / 100).toFixed(6);
+  const { now, then } = await call(`what-if?${new URLSearchParams({ ...asked, account: chosen })}`);
+  return [
+    tile("Equity", whole(then.equity), `from ${whole(now.equity)}`),
+    tile("Margin", whole(then.margin), `from ${whole(now.margin)}`),
+    tile("Left", whole(then.room), `from ${whole(now.room)}`, then.room < 0 ? "bad" : ""),
+    tile("Used", percent(then.usage), `from ${percent(now.usage)}`),
+  ];
+}
+
+byId("what-if").onsubmit = async (event) => {
+  event.preventDefault();
+  const shown = await workOut(event.target).catch((error) => [toned("bad", error.message)]);
+  fill(byId("what-if-result"), ...shown);
+};
+for (const button of byId("account-actions").children) {
+  button.onclick = () =>
+    openCommandDialog(button.dataset.action, { scope: "account", target: chosen });
+}

@@ -1,0 +1,109 @@
+#include "operate/account.h"
+
+#include "model/run.h"
+
+namespace headroom::operate {
+namespace {
+
+constexpr Duration gateway_patience = 400ms;
+constexpr std::size_t denials_max = 50;
+
+}  // namespace
+
+Prices::Prices(const Reference& reference, const ShardView& view) : fresh_(view.prices_fresh != 0) {
+    auto next = view.marks.begin();
+    for (const Instrument& instrument : reference.instruments()) {
+        if (next == view.marks.end()) break;
+        by_id_.push_back(instrument.contract.is_option() ? Price{} : *next++);
+    }
+}
+
+Price Prices::of(const Contract& contract) const {
+    const std::size_t id = raw(contract.underlying);
+    return id < by_id_.size() ? by_id_[id] : contract.opening_price;
+}
+
+double backing_of(const AccountRow& row) { return to_double(std::min(row.equity, row.cap)); }
+
+double usage_of(double backing, double room) {
+    if (backing > 0) return std::max(0.0, 1 - room / backing);
+    return room < 0 ? 2 : 1;
+}
+
+double usage_of(const AccountRow& row) { return usage_of(backing_of(row), to_double(row.room)); }
+
+bool is_stopped(const AccountRow& row) {
+    return row.stop != Reason::none && row.stop != Reason::kill_switch && row.deficit == 0 &&
+           row.limit_pending == 0;
+}
+
+std::optional<double> move_from(Price from, Price to) {
+    if (from == Price{}) return std::nullopt;
+    return (to_double(to) - to_double(from)) / std::abs(to_double(from));
+}
+
+OrderId order_id_of(const DenialRow& denial) {
+    return {{denial.incarnation, denial.connection}, denial.sequence};
+}
+
+Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout) {
+    if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
+    const auto id = session.reference()->find_account(name);
+    if (!id) return failure("there is no account '{}'", name);
+    return session.details(session.file().settings.topology.shard_of(*id), {*id}, timeout)
+        .map([](const std::vector<AccountDetail>& details) { return details.front(); });
+}
+
+Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& gateways) {
+    const auto views =
+        session.client().ask_each<ActivityView>(gateways, ActivityQuery{id}, gateway_patience);
+    Activity activity;
+    for (const NodeId gateway : gateways) {
+        const auto found = views.find(gateway);
+        if (found == views.end() || found->second.account != id) {
+            activity.silent.push_back(gateway.index);
+            continue;
+        }
+        const ActivityView& view = found->second;
+        for (const OpenOrderRow& order : view.orders)
+            activity.orders.emplace_back(gateway.index, order);
+        activity.has_more_orders = activity.has_more_orders || view.has_more_orders != 0;
+        activity.denials.insert(activity.denials.end(), view.denials.begin(), view.denials.end());
+    }
+    std::ranges::sort(activity.denials, std::greater{}, &DenialRow::wall_ns);
+    activity.denials.resize(std::min(activity.denials.size(), denials_max));
+    return activity;
+}
+
+Result<AccountReport> value_account(Session& session, const std::string& name, Duration timeout) {
+    auto detail = account_named(session, name, timeout);
+    if (!detail) return tl::unexpected(detail.error());
+    const std::uint32_t shard = session.file().settings.topology.shard_of(detail->row.account);
+    const auto reply = session.look({.shard = shard, .brief = 1, .with_marks = 1}, timeout);
+    if (!reply) return tl::unexpected(reply.error());
+    const Reference& reference = *session.reference();
+    AccountReport report{std::move(*detail), Prices(reference, reply->message)};
+    for (const Position& position : report.detail.positions) {
+        if (raw(position.instrument) >= reference.instruments().size()) {
+            return failure("an import came while '{}' was read; ask again", name);
+        }
+        const Contract& contract = reference.contract(position.instrument);
+        const Price now = report.prices.of(contract);
+        const double price = model::value_of(contract, now);
+        const Price then = report.detail.run_prices.at(report.positions.size());
+        report.positions.push_back(
+            {position, price, price * contract.multiplier * static_cast<double>(position.quantity),
+             move_from(then, now)});
+    }
+    return report;
+}
+
+Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout) {
+    return value_account(session, name, timeout).map([&](AccountReport report) {
+        report.activity =
+            activity_of(session, report.detail.row.account, session.file().nodes(Role::gateway));
+        return report;
+    });
+}
+
+}  // namespace headroom::operate

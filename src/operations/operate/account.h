@@ -1,0 +1,61 @@
+// All that the risk desk is shown of one account, from its shard and from every gateway.
+#pragma once
+
+#include "operate/session.h"
+
+namespace headroom::operate {
+
+// A shard's latest prices.
+class Prices {
+public:
+    Prices() = default;
+    Prices(const Reference& reference, const ShardView& view);
+
+    // Of the instrument's underlying.
+    [[nodiscard]] Price of(const Contract& contract) const;
+    [[nodiscard]] bool are_fresh() const { return fresh_; }
+
+private:
+    std::vector<Price> by_id_;
+    bool fresh_ = false;
+};
+
+struct PricedPosition {
+    Position position;
+    double price = 0;  // Of one unit.
+    double value = 0;
+    std::optional<double> move;  // Its underlying's, since a run that saw the position.
+};
+
+struct Activity {
+    std::vector<std::pair<std::uint32_t, OpenOrderRow>> orders;  // With their gateways.
+    bool has_more_orders = false;
+    std::vector<DenialRow> denials;     // Newest first.
+    std::vector<std::uint32_t> silent;  // What these gateways have is left out.
+};
+
+struct AccountReport {
+    AccountDetail detail;
+    Prices prices;
+    std::vector<PricedPosition> positions;
+    Activity activity;
+};
+
+// What margin, exposure and prices draw on: equity, or a lower cap.
+double backing_of(const AccountRow& row);
+// The part of that which they take. Above 1 only if the room is negative.
+double usage_of(double backing, double room);
+double usage_of(const AccountRow& row);
+// By prices or a lack of room, and not by a kill, a deficit or a new limit.
+bool is_stopped(const AccountRow& row);
+// The move from one price to another, as a signed fraction. Empty from a price of zero.
+std::optional<double> move_from(Price from, Price to);
+OrderId order_id_of(const DenialRow& denial);
+
+Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout);
+Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& gateways);
+// Without the activity.
+Result<AccountReport> value_account(Session& session, const std::string& name, Duration timeout);
+Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout);
+
+}  // namespace headroom::operate

@@ -1,0 +1,112 @@
+// The text of `headroom account` and `headroom what-if`.
+#include <fmt/format.h>
+
+#include "client/names.h"
+#include "operate/words.h"
+
+namespace headroom::operate {
+namespace {
+
+std::string figures_text(const AccountRow& row) {
+    if (row.valued == 0) return "It has no figures until its first risk run.\n";
+    std::string text;
+    const auto line = [&](std::string_view name, Money amount, const std::string& about) {
+        text += fmt::format("{:<9} {:>18}  {}\n", name, money_text(amount), about);
+    };
+    line("equity", row.equity, "in its latest run, with the transfers since");
+    if (row.cap != money_max) line("cap", row.cap, "on margin and exposure together");
+    line("margin", row.margin, "for the positions that the run saw");
+    line("limit", row.limit, fmt::format("from a run {:.1f} s old", seconds_in(row.run_age)));
+    line("exposure", row.exposure,
+         fmt::format("at most, and {} at least; {} is fills since the run",
+                     money_text(row.exposure_min), money_text(row.unabsorbed)));
+    line("moves", row.limit - row.capacity,
+         fmt::format("what prices have cost since; the largest moved {:.2f}%", row.move * 100));
+    line("room", row.room, fmt::format("what is left; {:.1f}% is used", usage_of(row) * 100));
+    line("capacity", row.capacity, "the limit at present prices");
+    line("held", row.held,
+         fmt::format("all budgets; if the shard falls silent, prices may go {:.1f}%",
+                     row.cover * 100));
+    line("cash", row.cash, "after all fills and transfers");
+    return text;
+}
+
+std::string holders_text(const std::vector<HolderRow>& holders) {
+    constexpr std::string_view row = "{:<12} {:<16} {:>18} {:>18}  {}\n";
+    std::string text = "\n" + fmt::format(row, "HOLDER", "INCARNATION", "HELD", "FREE", "STATE");
+    for (const HolderRow& holder : holders) {
+        if (holder.held == Money{}) continue;
+        const bool adopted = holder.state == HolderState::adopted;
+        text += fmt::format(
+            row, adopted ? "ledger" : fmt::format("gateway:{}", gateway_of(holder.incarnation)),
+            adopted ? "" : id_text(raw(holder.incarnation)), money_text(holder.held),
+            money_text(holder.free), why_held(holder.state));
+    }
+    return text;
+}
+
+std::string positions_text(const AccountReport& report, const Reference& reference) {
+    std::string text = fmt::format("\n{:<29} {:>18}\n", "SYMBOL", "POSITION");
+    std::string prices;
+    for (const auto& [position, price, value, move] : report.positions) {
+        const std::string symbol = symbol_of(reference, position.instrument);
+        text += fmt::format("{:<29} {:>18}\n", symbol, position.quantity);
+        prices += fmt::format("price     {} at {:.2f}{}{}\n", symbol, price,
+                              move ? fmt::format(", {:+.2f}% since the run", *move * 100) : "",
+                              report.prices.are_fresh() ? "" : " (stale)");
+    }
+    return text + "\n" + prices;
+}
+
+std::string activity_text(const Activity& activity, const Reference& reference) {
+    const auto order_text = [&](Side side, Quantity quantity, InstrumentId id, Price price) {
+        return fmt::format("{} {} {} at {}", side_name(side), quantity, symbol_of(reference, id),
+                           client::decimal_of(price.micros));
+    };
+    std::string text;
+    for (const auto& [gateway, order] : activity.orders) {
+        text += fmt::format("open      {} on gateway {}, holding {}\n",
+                            order_text(order.side, order.open, order.instrument, order.price),
+                            gateway, money_text(order.held));
+    }
+    if (activity.has_more_orders) text += "open      and older ones\n";
+    for (const DenialRow& denial : activity.denials) {
+        text +=
+            fmt::format("denied    {} {}: {}, {}; {}\n", time_text(denial.wall_ns),
+                        client::text_of(order_id_of(denial)),
+                        order_text(denial.side, denial.quantity, denial.instrument, denial.price),
+                        name_of(denial.reason), describe(denial));
+    }
+    if (!activity.silent.empty()) {
+        text += fmt::format("unknown   the orders of gateway {}, which gave no answer\n",
+                            fmt::join(activity.silent, ", "));
+    }
+    return text;
+}
+
+}  // namespace
+
+std::string describe(const AccountReport& report, const Reference& reference) {
+    const AccountRow& row = report.detail.row;
+    const Account& account = reference.account(row.account);
+    auto flags = flags_of(row);
+    std::ranges::replace(flags, "held_fills", "blocked by fills that wait for an import");
+    return fmt::format("account   {} on desk {}: {}\n", account.name, account.desk,
+                       flags.empty() ? "trading" : fmt::format("{}", fmt::join(flags, ", "))) +
+           figures_text(row) + holders_text(report.detail.holders) +
+           positions_text(report, reference) + activity_text(report.activity, reference);
+}
+
+std::string describe(const WhatIf& what_if) {
+    constexpr std::string_view row = "{:<9} {:>18} {:>18}\n";
+    const auto& [now, then, prices_fresh] = what_if;
+    const auto percent = [](double usage) { return fmt::format("{:.1f}%", usage * 100); };
+    return fmt::format(row, "", "NOW", "THEN") +
+           fmt::format(row, "equity", money_text(now.equity), money_text(then.equity)) +
+           fmt::format(row, "margin", money_text(now.margin), money_text(then.margin)) +
+           fmt::format(row, "room", money_text(now.room), money_text(then.room)) +
+           fmt::format(row, "used", percent(now.usage), percent(then.usage)) +
+           (prices_fresh ? "" : "The shard's prices are stale.\n");
+}
+
+}  // namespace headroom::operate

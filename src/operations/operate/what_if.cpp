@@ -1,0 +1,84 @@
+#include "operate/what_if.h"
+
+#include "ledger/books/account_book.h"
+#include "model/model.h"
+#include "operate/fields.h"
+
+namespace headroom::operate {
+namespace {
+
+void add_fill(Fields& fields, const Reference& reference, const Prices& prices,
+              model::Portfolio& portfolio) {
+    const bool sells = fields.take_if("side", "sell");
+    if (!sells && !fields.take_if("side", "buy")) fields.fail("'side' must be buy or sell");
+    const Quantity lots = Quantity{fields.count("quantity", order_quantity_max)} * (sells ? -1 : 1);
+    const InstrumentId id = fields.instrument("symbol", reference);
+    if (raw(id) >= reference.instruments().size()) return;
+    const Contract& contract = reference.contract(id);
+    const double price =
+        fields.has("price")
+            ? to_double(Price{fields.micros("price", money_max.micros, -money_max.micros)})
+            : model::value_of(contract, prices.of(contract));
+    const double cost = static_cast<double>(lots) * contract.multiplier * price;
+    if (std::abs(cost) > to_double(money_max)) return fields.fail("the order is worth too much");
+    portfolio.cash = std::clamp(portfolio.cash - money_above(cost), Money{} - cash_max, cash_max);
+    const auto held = std::ranges::find(portfolio.holdings, id, &model::Holding::instrument);
+    if (held != portfolio.holdings.end()) {
+        held->quantity += lots;
+    } else {
+        portfolio.holdings.push_back({id, 0, lots, prices.of(contract), contract});
+    }
+}
+
+void move_prices(Fields& fields, const Reference& reference, model::Portfolio& portfolio) {
+    const double move =
+        static_cast<double>(fields.micros("move", 10 * Fields::one, 1 - Fields::one)) / Fields::one;
+    const bool moves_all = !fields.has("underlying");
+    const InstrumentId only =
+        moves_all ? InstrumentId{} : fields.instrument("underlying", reference);
+    if (!moves_all && raw(only) < reference.instruments().size() &&
+        reference.contract(only).is_option()) {
+        fields.fail("'underlying' must be a stock or a future");
+    }
+    for (model::Holding& holding : portfolio.holdings) {
+        if (!moves_all && holding.contract.underlying != only) continue;
+        const double price = to_double(holding.underlying_price);
+        holding.underlying_price = price_near(price + move * std::abs(price));
+    }
+}
+
+Figures figures_of(const model::Portfolio& portfolio, AccountRow row) {
+    const model::Outcome outcome = model::stand_in.opening_run(portfolio);
+    row.equity = outcome.equity;
+    row.room = ledger::limit_of(outcome, {}, row.cap) - (row.exposure - row.unabsorbed);
+    return {row.equity, ledger::margin_of(outcome), row.room, usage_of(row)};
+}
+
+}  // namespace
+
+Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> texts,
+                       Duration timeout) {
+    Fields fields(std::move(texts));
+    if (!fields.has("account")) return failure("'account' is missing");
+    const auto report = value_account(session, fields.text("account"), timeout);
+    if (!report) return tl::unexpected(report.error());
+    const Reference& reference = *session.reference();
+    const AccountRow& row = report->detail.row;
+    if (row.valued == 0) return failure("the account has had no risk run yet");
+
+    model::Portfolio now{.cash = row.cash};
+    for (const auto& [id, padding, quantity] : report->detail.positions) {
+        const Contract& contract = reference.contract(id);
+        now.holdings.push_back({id, 0, quantity, report->prices.of(contract), contract});
+    }
+    model::Portfolio then = now;
+    const bool trades = fields.has("symbol") || fields.has("quantity");
+    if (!trades && !fields.has("move")) fields.fail("give an order, a move, or both");
+    if (trades) add_fill(fields, reference, report->prices, then);
+    if (fields.has("move")) move_prices(fields, reference, then);
+    return fields.finish().map([&] {
+        return WhatIf{figures_of(now, row), figures_of(then, row), report->prices.are_fresh()};
+    });
+}
+
+}  // namespace headroom::operate

@@ -1,0 +1,165 @@
+// What the risk desk is told of an account, and the rules that are not the whole firm's.
+#include "client/names.h"
+#include "operate/floor.h"
+#include "operate/words.h"
+#include "venue/script.h"
+
+namespace headroom::operate {
+namespace {
+
+using testing::ContainsRegex;
+
+// A012 has 250,000, and is long FUND and short 300 ACME.
+TEST_F(Floor, AnAccountThatHasFilledUpReadsAsFullBeforeAndAfterItsRun) {
+    const AccountRow before = account("A012").row;
+    EXPECT_LT(usage_of(before), 0.1);
+    const WhatIf foreseen = must(what_if(*session_,
+                                         {{"account", "A012"},
+                                          {"side", "buy"},
+                                          {"symbol", "ACME"},
+                                          {"quantity", "16000"},
+                                          {"price", "100.5"}},
+                                         30s));
+    ASSERT_TRUE(eventually([&] {
+        return reason({"A012", "ACME", 16'000, 100.5, venue::fill_after(0, 16'000)}) == "none";
+    }));
+    ASSERT_TRUE(eventually([&] { return account("A012").row.cash != before.cash; }));
+    EXPECT_GT(usage_of(account("A012").row), 0.8);
+    AccountRow row;
+    ASSERT_TRUE(eventually([&] {
+        row = account("A012").row;
+        return row.margin > money_above(150'000) && row.exposure == Money{};
+    }));
+    EXPECT_NEAR(usage_of(row), 0.87, 0.07);
+    EXPECT_EQ(row.room, row.capacity);
+    EXPECT_EQ(row.limit, row.equity - row.margin);
+    // The feed wanders a little.
+    EXPECT_NEAR(to_double(foreseen.then.margin), to_double(row.margin), 4000);
+    EXPECT_NEAR(to_double(foreseen.now.margin), to_double(before.margin), 500);
+    EXPECT_THAT(run("account A012").output, ContainsRegex("room +[0-9,.]+  what is left; [89]"));
+}
+
+TEST_F(Floor, AFallShowsAsLostRoomAndAStopWhileNoRunCanTellOfIt) {
+    ASSERT_TRUE(eventually([&] {
+        return reason({"A012", "ACME", 12'000, 100, venue::fill_after(0, 12'000)}) == "none";
+    }));
+    ASSERT_TRUE(eventually([&] { return account("A012").row.margin > money_above(100'000); }));
+    for (const NodeId worker : cluster_->file().nodes(Role::risk))
+        must(cluster_->kill(node_name(worker)));
+    const WhatIf foreseen = must(what_if(*session_, {{"account", "A012"}, {"move", "-0.3"}}, 30s));
+    EXPECT_LT(foreseen.then.room, money_below(-150'000));
+    ASSERT_EQ(run("move-prices 0.7").exit_code, 0);
+    AccountRow row;
+    ASSERT_TRUE(eventually([&] {
+        const auto rows = must(cluster_->view({.shard = 2, .with_accounts = 1}, 30s)).accounts;
+        row = *std::ranges::find(rows, AccountId{11}, &AccountRow::account);
+        return is_stopped(row) && row.move > 0.25;
+    }));
+    EXPECT_GT(row.limit, Money{});
+    EXPECT_NEAR(to_double(row.room), to_double(foreseen.then.room), 30'000);
+    EXPECT_GT(usage_of(row), 1);
+    EXPECT_THAT(run("account A012").output,
+                testing::AllOf(HasSubstr(": stopped"),
+                               ContainsRegex("ACME at [67].*, -[23][0-9].*% since")));
+}
+
+TEST_F(Floor, AnAccountListsItsOpenOrdersAndWhatEachDenialLacked) {
+    ASSERT_EQ(reason({.quantity = 7, .gateway = 1}), "none");
+    const Answer denied = send({.quantity = 200'000});
+    ASSERT_EQ(denied.reason, Reason::no_headroom);
+    AccountReport report;
+    ASSERT_TRUE(eventually([&] {
+        report = must(report_on(*session_, "A001", 30s));
+        const Activity& activity = report.activity;
+        return !activity.orders.empty() && !activity.denials.empty() &&
+               order_id_of(activity.denials.front()) == last_id_;
+    }));
+    ASSERT_EQ(report.activity.orders.size(), 1U);
+    EXPECT_EQ(report.activity.orders[0].first, 1U);
+    EXPECT_EQ(report.activity.orders[0].second.open, 7);
+    const DenialRow& denial = report.activity.denials.front();
+    EXPECT_EQ(denial.charge, denied.charge);
+    EXPECT_GE(denial.room, report.detail.row.room) << "it is an upper bound";
+    EXPECT_LT(denial.room, denial.charge) << "and it explains the block";
+    EXPECT_TRUE(eventually([&] {
+        return run("explain " + client::text_of(last_id_)).output.find(describe(denial)) !=
+               std::string::npos;
+    }));
+    EXPECT_THAT(must(report_on(*session_, "A002", 30s)).activity.denials, testing::IsEmpty());
+    entrances_[1] = {};
+    EXPECT_THAT(run("account A001").output,
+                HasSubstr("the orders of gateway 1, which gave no answer"));
+}
+
+TEST_F(Floor, ARestrictionCoversOptionsAndMayLetAPositionClose) {
+    const Ticket call{.symbol = "ACME-C100", .quantity = 1, .price = 1};
+    const Ticket sale{.price = 110, .side = Side::sell};
+    const Ticket closing{.price = 110, .side = Side::sell, .closes = true};
+    act("restrict", {{"symbol", "ACME"}});
+    EXPECT_EQ(reason(call), "restricted");
+    EXPECT_EQ(reason(closing), "restricted");
+    EXPECT_EQ(reason({.symbol = "CHIP-C250", .quantity = 1, .price = 1}), "none");
+    ASSERT_EQ(run("restrict ACME --allow-closing --why test").exit_code, 0);
+    restart();
+    EXPECT_EQ(reason(call), "restricted");
+    EXPECT_EQ(reason(sale), "restricted");
+    EXPECT_EQ(reason(closing), "none");
+    EXPECT_THAT(run("rules").output, HasSubstr("restricted  ACME, except for closing"));
+    act("unrestrict", {{"symbol", "ACME"}});
+    EXPECT_EQ(reason(call), "none");
+    act("restrict", {{"symbol", "ACME-C100"}});
+    EXPECT_EQ(reason(call), "restricted");
+    EXPECT_EQ(reason(sale), "none");
+}
+
+// A001 and A004 are on the equities desk, and A002 on futures.
+TEST_F(Floor, OwnControlsBindOnlyTheirOwnersAndNeverLoosenTheFirms) {
+    act("controls", {{"quantity_max", "100"}});
+    act("controls", {{"account", "A001"}, {"quantity_max", "20"}});
+    act("controls", {{"account", "A001"}, {"price_collar", "0.1"}});
+    act("controls", {{"account", "A002"}, {"quantity_max", "500"}});
+    act("controls", {{"desk", "equities"}, {"quantity_max", "50"}});
+    act("controls", {{"symbol", "BOLT"}, {"value_max", "300"}});
+    write("a.csv", "account,desk,kind,equity\nN1,equities,client,50000\n");
+    ASSERT_EQ(run("import --accounts a.csv --why new --timeout 30").exit_code, 0);
+    const auto check = [&] {
+        for (const auto& [name, most] : std::map<std::string, Quantity>{
+                 {"A001", 20}, {"A004", 50}, {"N1", 50}, {"A002", 100}}) {
+            EXPECT_EQ(reason({.account = name, .quantity = most}), "none") << name;
+            EXPECT_EQ(reason({.account = name, .quantity = most + 1}), "order_too_large") << name;
+        }
+        EXPECT_EQ(reason({.price = 130}), "price_collar");
+        EXPECT_EQ(reason({.account = "A004", .price = 130}), "none");
+        EXPECT_EQ(reason({"A003", "BOLT", 5, 40}), "none");
+        EXPECT_EQ(reason({"A003", "BOLT", 10, 40}), "order_too_large");
+    };
+    check();
+    restart();
+    check();
+    EXPECT_THAT(run("rules").output, HasSubstr("for desk equities: quantity_max 50,"));
+
+    act("controls", {{"account", "A001"}, {"quantity_max", "0"}});
+    EXPECT_EQ(reason({.quantity = 50}), "none");
+    act("controls", {{"desk", "futures"}, {"orders_per_s_max", "2"}});
+    EXPECT_TRUE(eventually([&] { return reason({"A002"}) == "message_rate"; }));
+    for (int order = 0; order < 10; ++order) EXPECT_EQ(reason({"A003"}), "none");
+    for (const auto& [arguments, cause] : std::map<std::string, std::string>{
+             {"--desk bonds", "no desk 'bonds'"},
+             {"--desk futures --account A001", "'desk' does not belong"},
+             {"--symbol ACME --orders-per-s-max 5", "an instrument has neither"}}) {
+        EXPECT_THAT(run("controls --why test " + arguments).output, HasSubstr(cause));
+    }
+}
+
+TEST_F(Floor, AnUndoSaysWhatStillStopsTheOrdersAndNeedsAReason) {
+    act("kill", {{"scope", "desk"}, {"target", "equities"}});
+    act("kill", {{"scope", "account"}, {"target", "A001"}});
+    EXPECT_THAT(run("revive account A001 --why ' '").output, HasSubstr("'why' is missing"));
+    EXPECT_THAT(run("revive account A001 --why over").output,
+                HasSubstr("stay blocked by the kill of desk equities"));
+    EXPECT_THAT(run("revive account A002 --why over").output, HasSubstr("in force everywhere"));
+    EXPECT_THAT(run("kill symbol ACME --why test").output, HasSubstr("'scope' must be"));
+}
+
+}  // namespace
+}  // namespace headroom::operate
