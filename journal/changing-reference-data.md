@@ -25,6 +25,15 @@ refuse what shard 0 took. Books change by differences, which commute with fills 
 | Another shard | A gateway takes the newest edition, and uses no lease from a shard with an older one. |
 | The feed, after a split | The stock and its holders wait until the price crosses the geometric mean of the old and the new. |
 
+With 12,000 accounts, 22,000 instruments, 227,568 positions and two idle gateways, on a busy 32-core machine, a new day that
+expired 8,000 options was in force after 471 ms, and a load that changed about 800 prices after 127 ms. No shard lost its leader.
+
+## Mistakes on the way
+
+- The first version left fills on their way at their old charges. A stalled drop copy then let a full account trade.
+- A stock that the feed had never quoted kept its price from before the split.
+- Options that expired on the night of a split were settled at the feed's old price against their new strikes.
+
 ## Options not taken
 
 These were judged by reading the code. None was built or measured.

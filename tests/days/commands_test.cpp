@@ -152,6 +152,27 @@ TEST_F(Days, ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed) {
     EXPECT_EQ(contract("ACME-C100").strike, 150);
 }
 
+TEST_F(Days, OptionsThatExpireOnTheNightOfASplitAreSettledInNewShares) {
+    write(
+        "new.csv",
+        "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,volatility\n"
+        "C150,ACME,,call,100,,,150,0,0.3\nP150,ACME,,put,100,,,150,0,0.3\n");
+    order("import --instruments new.csv");
+    order("correct A002 C150 1 --price 0");
+    order("correct A003 P150 1 --price 0");
+    act("close-day");
+    order("split ACME 2:1 --price 100");
+    act("open-day");
+    EXPECT_FALSE(positions("A002").contains("ACME"));
+    EXPECT_EQ(positions("A003").at("ACME"), -200);
+
+    // The new price never comes, and whoever no longer holds the stock need not wait for it.
+    act("close-day");
+    order("delist ACME --price 50");
+    act("open-day");
+    EXPECT_EQ(reason({.symbol = "BOLT", .price = 40}), "none");
+}
+
 TEST_F(Days, AStockThatTheFeedHasNotQuotedTakesItsPriceFromTheSplit) {
     write("new.csv", "symbol,sector,kind,multiplier,price,scan_range\nTHIN,thin,stock,1,80,0.1\n");
     write("accounts.csv", "account,desk,kind,equity\nB001,equities,client,50000\n");

@@ -72,6 +72,10 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
     if (now >= market_.fresh_until()) return;
     const auto prices = market_.prices().first(reference.instruments().size());
     view.prices.assign(prices.begin(), prices.end());
+    // The feed's price is still for the old shares, and the strikes are for the new.
+    for (const AwaitedPrice& each : office_.books.standing().turnover.awaited) {
+        view.prices[raw(each.underlying)] = reference.contract(each.underlying).opening_price;
+    }
 }
 
 }  // namespace headroom::ledger

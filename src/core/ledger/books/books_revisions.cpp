@@ -135,7 +135,7 @@ void Books::apply(const records::PriceArrived& record) {
 
 bool Books::holds_any_on(AccountId id, InstrumentId underlying) const {
     return std::ranges::any_of(account(id).holdings, [&](const Holding& each) {
-        return reference_.contract(each.instrument).underlying == underlying;
+        return each.quantity != 0 && reference_.contract(each.instrument).underlying == underlying;
     });
 }
 
