@@ -128,8 +128,11 @@ TEST(Claims, LeaveNothingInATallyOfOrdersThatHaveEnded) {
         while (blotter.cancel_oldest()) continue;
         ASSERT_EQ(blotter.purse().charges, 0) << seed;
         Gaps gaps;
-        blotter.purse().tally->fill_gaps(Money{1'000'000}, gaps);
-        for (const float gap : gaps) ASSERT_NEAR(std::abs(gap), 1, 1e-6 + 1e-13 * most) << seed;
+        blotter.purse().tally->fill_gaps(money_above(1 + most), gaps);
+        // A tally is kept in floats, and takes twice its rounding off every gap.
+        for (const float gap : gaps) {
+            ASSERT_NEAR(std::abs(gap), 1 + most, 1e-6 + 1e-4 * most) << seed;
+        }
     }
 }
 

@@ -67,9 +67,16 @@ class Wanting : public testing::Test {
 protected:
     static constexpr Duration hold = 10ms;
 
-    bool refuse(Wants::Refusal refusal) {
+    struct Refusal {
+        records::Seat seat = 0;
+        double charge = 0;
+        bool waiting = false;
+    };
+
+    bool refuse(Refusal refusal) {
         wants.expire(now);
-        wants.on_refusal(now, refusal, flow, 10, hold);
+        const Want want{.seat = refusal.seat, .cost = refusal.charge, .charge = refusal.charge};
+        wants.on_refusal(now, want, refusal.waiting, flow, 10, hold);
         return served(refusal.seat);
     }
     bool served(records::Seat seat) {
@@ -82,7 +89,7 @@ protected:
         int count = 0;
         for (int turn = 0; turn < 1000; ++turn) {
             now += hold;
-            const Wants::Refusal refusal{static_cast<records::Seat>(turn % 7), 2 + turn % 3 * 0.5};
+            const Refusal refusal{static_cast<records::Seat>(turn % 7), 2 + turn % 3 * 0.5};
             if (!refuse(refusal)) continue;
             ++count;
             if (retried) wants.on_spent(refusal.seat, refusal.charge);

@@ -6,7 +6,7 @@ namespace {
 // An order that is marked again gets this part of its scan range on top, so that a slide doesn't
 // ring its alarm at every tick. An account with room to spare can afford more.
 constexpr double spare_if_counted = 0.04;
-constexpr double spare_if_roomy = 0.15;
+constexpr double spare_if_roomy = 0.12;
 // With so many such orders open here, an account's next has that from the start.
 constexpr int busy_orders = 30;
 

@@ -11,9 +11,8 @@ constexpr double price_max = 1e9;
 
 // The agent books a smaller rise as a debt, a moment later.
 constexpr double rise_ignored = 0.03;
-// While the agent is held up, prices are taken to stretch this fast: a usual stock's scan range in
-// a second.
-constexpr double unseen_stretch_per_s = 1;
+// While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
+constexpr double unseen_stretch_per_s = 4;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {

@@ -11,7 +11,7 @@ constexpr std::uint32_t batches_per_turn = 20;
 
 // An account is counted by scenario once its charges are so many times what is free, and then for
 // at least so many turns.
-constexpr int pressed_times_free = 16;
+constexpr int pressed_times_free = 10;
 constexpr std::uint8_t turns_pressed = 3;
 
 // A tally is worked out again once that could free this part of what is free.

@@ -59,6 +59,7 @@ void check_times(Rules& rules, const Settings& settings) {
     rules.within("settings.leader_timeout", settings.leader_timeout, 2ms, 60s);
     rules.within("settings.tick", settings.tick, 10us, 100ms);
     rules.within("settings.price_age_max", settings.price_age_max, 50ms, 60s);
+    rules.within("settings.price_grace", settings.price_grace, 2ms, 1s);
     rules.within("settings.answer_deadline", settings.answer_deadline, 10us, 60s);
     rules.within("settings.unsaved_age_max", settings.unsaved_age_max, 1ms, 1h);
     rules.within("settings.run_age_max", settings.run_age_max, 1s, 24h);
