@@ -123,7 +123,7 @@ TEST(Claims, LeaveNothingInATallyOfOrdersThatHaveEnded) {
         double most = blotter.used();
         for (int step = 0; step < 40; ++step) {
             blotter.dice.chance(0.3) ? blotter.open() : blotter.move();
-            most = std::max(most, blotter.used());
+            most = std::max({most, blotter.used(), to_double(blotter.purse().stand_alone())});
         }
         while (blotter.cancel_oldest()) continue;
         ASSERT_EQ(blotter.purse().charges, 0) << seed;
@@ -131,7 +131,7 @@ TEST(Claims, LeaveNothingInATallyOfOrdersThatHaveEnded) {
         blotter.purse().tally->fill_gaps(money_above(1 + most), gaps);
         // A tally is kept in floats, and takes twice its rounding off every gap.
         for (const float gap : gaps) {
-            ASSERT_NEAR(std::abs(gap), 1 + most, 1e-6 + 1e-4 * most) << seed;
+            ASSERT_NEAR(std::abs(gap), 1 + most, 1e-6 + 3e-5 * most) << seed;
         }
     }
 }

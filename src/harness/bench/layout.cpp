@@ -7,6 +7,10 @@ namespace {
 // limits a run.
 constexpr double exchange_orders_per_s = 500'000;
 
+// Three leaders fall behind the prices at a firm's peak. See journal/prices-in-money.md.
+constexpr double peak_orders_per_s = 1'500'000;
+constexpr std::uint32_t peak_shards = 5;
+
 }  // namespace
 
 Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
@@ -21,9 +25,6 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
     const Duration least(std::llround(options.round_trip_min_us * 1e3));
     file->round_trip_min = std::max(file->round_trip_min, least);
     if (options.sockets) file->shared_memory = false;
-    // What docs/operations.md advises for a firm's peak: a standby that leads nothing.
-    if (options.config.empty()) topology.ledgers = std::min(2 * topology.shards, shards_max);
-    topology.ledgers = std::max(topology.ledgers, 3U);
     topology.keepers = std::max(topology.keepers, 3U);
     topology.price_relays = std::max(topology.price_relays, 2U);
     topology.risk_workers = std::max(topology.risk_workers, 2U);
@@ -39,6 +40,13 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     topology.gateways = prepared.orders_by_gateway.size();
     const double orders_per_s =
         static_cast<double>(prepared.orders()) * 1e6 / std::max<double>(1e6, prepared.length_us);
+    // What docs/operations.md advises for a firm's peak: more shards, and standbys that lead
+    // nothing.
+    if (options.config.empty()) {
+        if (options.shards == 0 && orders_per_s >= peak_orders_per_s) topology.shards = peak_shards;
+        topology.ledgers = std::min(2 * topology.shards, shards_max);
+    }
+    topology.ledgers = std::max(topology.ledgers, 3U);
     const auto needed =
         static_cast<std::uint32_t>(std::lround(orders_per_s / exchange_orders_per_s));
     topology.exchanges = options.exchanges != 0
