@@ -1,10 +1,8 @@
 // The risk desk's commands.
-#include <pwd.h>
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/signature.h"
 #include "client/names.h"
 #include "config/terms.h"
 #include "console/tokens.h"
@@ -37,15 +35,9 @@ struct Arguments {
 
 using Run = std::function<Result<int>(Session&, Arguments&)>;
 
-std::string user_name() {
-    const passwd* user = getpwuid(getuid());
-    return user != nullptr ? user->pw_name : fmt::format("user {}", getuid());
-}
-
-// Once operators have logins, a name that was only typed must not pass for one of theirs.
 void sign(const Session& session, Arguments& arguments) {
-    const auto [who, is_own] = arguments.fields.try_emplace("who", user_name());
-    if (!is_own && console::has_logins(session.file())) who->second += " via " + user_name();
+    std::string& who = arguments.fields["who"];
+    who = signature(session.file(), who);
 }
 
 Result<int> report(const Receipt& receipt) {

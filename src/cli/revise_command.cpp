@@ -1,10 +1,8 @@
 // The commands that change contracts and books while the cluster runs.
-#include <pwd.h>
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/signature.h"
 #include "client/names.h"
 #include "config/terms.h"
 #include "csv/reference_files.h"
@@ -64,7 +62,8 @@ Result<int> carry_out(const Arguments& arguments, const Change& change) {
     auto session = connect(arguments);
     if (!session) return tl::unexpected(session.error());
     // It has the fields that every action has, and no others.
-    operate::Request notes{"close-day", {{"who", arguments.who}, {"why", arguments.why}}};
+    operate::Request notes{
+        "close-day", {{"who", signature(session->file(), arguments.who)}, {"why", arguments.why}}};
     if (!arguments.id.empty()) notes.fields["id"] = arguments.id;
     auto command = operate::command_of(*session, notes, timeout);
     if (!command) return tl::unexpected(command.error());
@@ -202,8 +201,6 @@ struct Adder {
     std::pair<CLI::App&, Arguments&> operator()(const char* name, const char* help,
                                                 Result<Change> (*change)(const Arguments&)) const {
         const auto given = std::make_shared<Arguments>();
-        const passwd* user = getpwuid(getuid());
-        given->who = user != nullptr ? user->pw_name : fmt::format("user {}", getuid());
         CLI::App& command = add_connected(commands, *given, name, help, [=] {
             return change(*given).and_then(
                 [&](const Change& each) { return carry_out(*given, each); });

@@ -304,6 +304,11 @@ TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
     EXPECT_THAT(give(ann, "cap", lift).body, HasSubstr("proposed before"));
     EXPECT_EQ(read("accounts/A001")["cap"], 500'000);
 
+    ASSERT_EQ(run("restrict BOLT --who bob --why test"), 0);
+    EXPECT_TRUE(eventually([&] {
+        return read("actions")["actions"][0]["who"].get<std::string>().starts_with("bob via ");
+    }));
+
     EXPECT_EQ(post("kill", {{"scope", "gateway"}, {"target", 1}}).status, 200);
     EXPECT_EQ(read("overview")["gateways"][1]["state"], "killed");
     EXPECT_EQ(post("revive", {{"scope", "gateway"}, {"target", 1}}).status, 403);

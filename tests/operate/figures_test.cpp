@@ -112,6 +112,19 @@ TEST_F(Floor, ARestrictionCoversOptionsAndMayLetAPositionClose) {
     EXPECT_EQ(reason(sale), "none");
 }
 
+TEST_F(Floor, NothingClosesOnAPriceFromBeforeASplit) {
+    act("restrict", {{"symbol", "ACME"}, {"allow_closing", "true"}});
+    act("close-day");
+    const Ran split = run("split ACME 2:1 --price 100 --why test --timeout 30");
+    ASSERT_EQ(split.exit_code, 0) << split.output;
+    act("open-day");
+    const Ticket closing{.price = 55, .side = Side::sell, .closes = true};
+    EXPECT_EQ(reason(closing), "restricted");
+    ASSERT_EQ(run("move-prices 0.5 ACME").exit_code, 0);
+    EXPECT_TRUE(eventually([&] { return reason(closing) == "none"; }));
+    EXPECT_EQ(reason({.price = 45}), "restricted");
+}
+
 // A001 and A004 are on the equities desk, and A002 on futures.
 TEST_F(Floor, OwnControlsBindOnlyTheirOwnersAndNeverLoosenTheFirms) {
     act("controls", {{"quantity_max", "100"}});
