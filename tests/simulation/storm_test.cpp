@@ -213,6 +213,46 @@ TEST_F(Storm, ALeveragedAccountKeepsOnlyWhatASmallFallHasLeftIt) {
     EXPECT_EQ(reason(0, order(geared, 140), 100ms), Reason::none);
 }
 
+// A lost gateway's purchase holds 1,080 of the limit of 1,300, and needs 1,555 after a fall of 6%.
+class LostOrders : public Storm {
+protected:
+    void SetUp() override {
+        start();
+        ASSERT_EQ(reason(0, order(tight, 90), 100ms), Reason::none);
+        world().run_for(50ms);
+        cluster().apply(Fault::power_loss, gateway_node(0));
+    }
+
+    void expect_no_room_under_the_next_leader() {
+        const NodeId leader = cluster().leader(0);
+        cluster().apply(Fault::kill, leader);
+        for (int step = 0; step < 100; ++step, world().run_for(10ms)) {
+            EXPECT_NE(reason(1, order(tight, 1)), Reason::none) << step;
+        }
+        EXPECT_NE(cluster().leader(0), leader);
+        EXPECT_EQ(reason(1, order(investor, 10), 100ms), Reason::none);
+        cluster().apply(Fault::start, leader);
+        cluster().apply(Fault::start, gateway_node(0));
+    }
+};
+
+TEST_F(LostOrders, KeepTheirRiseThroughAChangeOfLeader) {
+    move(alfa, 0.94);
+    world().run_for(700ms);
+    expect_no_room_under_the_next_leader();
+}
+
+TEST_F(LostOrders, RiseUnderALeaderThatNeverHeardTheirGateway) {
+    move(alfa, 0.94);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    world().run_for(blueprint.settings.leader_timeout + 100ms);
+    EXPECT_NE(cluster().leader(0), leader);
+    EXPECT_FALSE(insist(1, order(tight, 1), 500ms));
+    cluster().apply(Fault::start, leader);
+    cluster().apply(Fault::start, gateway_node(0));
+}
+
 // The market falls by 5% in a quarter of a second. The geared account has no room left after 3.5%.
 class FaultInAFall : public Storm {
 protected:

@@ -39,6 +39,10 @@ inline constexpr double stretch_between_looks_stopped = 0.07;
 inline constexpr double leeway_for_fills = 0.15;
 inline constexpr double leeway_for_drift = 0.5;
 
+// A new leader waits for gateways' first reports as for any other, unless prices have stretched
+// this far from those that their orders may be marked at.
+inline constexpr double stretch_awaiting_reports_max = 0.1;
+
 // A room is valued again once its bound may be off by this part of the spare, but unless a stop
 // depends on it, after a rest that grows with its holdings, and at the latest after
 // `valuation_age_max`.

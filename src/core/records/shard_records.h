@@ -118,10 +118,23 @@ struct PriceArrived {
     InstrumentId underlying{};
 };
 
+// An underlying, by its place among them.
+struct PriceSpan {
+    std::uint32_t slot = 0;
+    float low = 0;
+    float high = 0;
+};
+// The prices at which gateways may have last marked their open orders, for the underlyings where
+// those have changed, and all the gateways that have fallen silent.
+struct MarksNoted {
+    std::vector<PriceSpan> spans;
+    std::vector<Incarnation> silent;
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
-                 FillsReported, EditionConfirmed, PriceArrived>;
+                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

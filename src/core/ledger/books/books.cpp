@@ -109,6 +109,20 @@ void Books::apply(const records::SlackLent& record) {
     edit(record.account).slack_lent = record.slack;
 }
 
+void Books::apply(const records::MarksNoted& record) {
+    auto& [lows, highs, silent] = noted_marks_;
+    for (const records::PriceSpan& span : record.spans) {
+        INVARIANT(span.slot <= lows.size());
+        if (span.slot == lows.size()) {
+            lows.emplace_back();
+            highs.emplace_back();
+        }
+        lows[span.slot] = span.low;
+        highs[span.slot] = span.high;
+    }
+    silent = record.silent;
+}
+
 void Books::apply(const records::ClosingMoved& record) {
     ClosingStake& stake = edit(record.key.account).closing_stake(record.key, record.incarnation);
     stake.granted += record.granted;

@@ -48,6 +48,13 @@ struct Turnover {
     std::vector<AwaitedPrice> awaited;
 };
 
+// What a new leader needs to tell how far the orders of a gateway that it can't hear have risen.
+struct NotedMarks {
+    std::vector<float> lows;  // These two are by underlying.
+    std::vector<float> highs;
+    std::vector<Incarnation> silent;
+};
+
 // What operators have set, apart from what belongs to one account. It follows from the commands.
 struct Standing {
     Controls controls;
@@ -89,6 +96,7 @@ public:
     void apply(const records::HeldFillsBooked& record);
     void apply(const records::EditionConfirmed& record);
     void apply(const records::PriceArrived& record);
+    void apply(const records::MarksNoted& record);
 
     // What the records applied since the last call have to tell a history, once they are saved.
     std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
@@ -120,6 +128,7 @@ public:
     [[nodiscard]] const std::vector<Holder>& holders() const { return state_.holders; }
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
     [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
+    [[nodiscard]] const NotedMarks& noted_marks() const { return noted_marks_; }
     [[nodiscard]] const DropCursor& cursor(std::uint32_t exchange) const {
         return state_.cursors[exchange];
     }
@@ -181,6 +190,7 @@ private:
     std::map<AccountId, std::vector<Position>> unopened_;  // Its own imported accounts.
     std::map<AccountId, std::uint32_t> held_counts_;
     Standing standing_;
+    NotedMarks noted_marks_;
     boost::unordered_flat_map<Incarnation, Seat> seats_;
     std::vector<Trace> traces_;
 };

@@ -31,6 +31,7 @@ struct Appendix {
     Pairs<std::uint32_t, Halt> gateways;
     Turnover turnover;
     Edition edition;
+    NotedMarks noted_marks;
 };
 
 }  // namespace
@@ -60,7 +61,8 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                        .desks = pairs_of(standing_.desks),
                        .gateways = pairs_of(standing_.gateways),
                        .turnover = standing_.turnover,
-                       .edition = reference_.revised_since(0)});
+                       .edition = reference_.revised_since(0),
+                       .noted_marks = noted_marks_});
     return true;
 }
 
@@ -68,6 +70,7 @@ bool Books::restore_current(Bytes bytes) {
     Appendix rest;
     if (!wire::take(bytes, state_) || !wire::take(bytes, rest) || !bytes.empty()) return false;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
+    noted_marks_ = rest.noted_marks;
     unopened_ = {rest.unopened.begin(), rest.unopened.end()};
     standing_ = {.controls = rest.controls.empty() ? standing_.controls : rest.controls.front(),
                  .controls_set = !rest.controls.empty(),
