@@ -122,6 +122,23 @@ TEST_F(NewDeficit, LetsAPurchaseShrinkButNotChaseThePriceOnItsOldCharge) {
     EXPECT_EQ(reason(0, amend), Reason::none);
 }
 
+// The purchase could be cancelled at any moment, long before gateways would hear of it.
+TEST_F(NewDeficit, LendsNoDepthThatRestsOnAnAdoptedOrder) {
+    const AccountId kept = add_account(blueprint.firm, 3000, {{alfa, 0, 1000}}, false);
+    start();
+    ASSERT_EQ(reason(0, order(kept, 200), 100ms), Reason::none);
+    world().run_for(50ms);
+    cluster().apply(Fault::power_loss, gateway_node(0));
+    world().run_for(3s);
+    command({.kind = CommandKind::transfer, .target = raw(kept), .amount = money_below(-2900)});
+    world().run_for(100ms);
+    ASSERT_EQ(detail(kept).row.deficit, 1);
+    // The positions alone leave 24,100 where the stock rises, and the purchase is 2,300 over.
+    EXPECT_NE(reason(1, sale(kept, 2050), 100ms), Reason::none);
+    EXPECT_EQ(reason(1, sale(kept, 1800), 100ms), Reason::none);
+    cluster().apply(Fault::start, gateway_node(0));
+}
+
 TEST_F(NewDeficit, CancelsTheSaleOfAHedge) {
     const AccountId hedged =
         add_account(blueprint.firm, 9000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});

@@ -61,7 +61,9 @@ private:
         bool must_look = true;
         double excused = 0;  // The part of that which is about to be reported as counted twice.
 
-        [[nodiscard]] double own_deficit() const { return std::max(0.0, -safety.least); }
+        [[nodiscard]] double own_deficit() const {
+            return std::clamp(-safety.least, 0.0, safety.room.depth_max());
+        }
         // What is left beside these claims: in every scenario, and where slack is lent.
         [[nodiscard]] double left(SlackLoan::Capacity capacity) const;
         [[nodiscard]] double left_where_lent(SlackLoan::Capacity capacity) const;

@@ -131,10 +131,12 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
 // There are two rooms, the run's and the one at present prices, and an order must fit both. Where
 // one is in deficit it may use what can't deepen that deficit, but not what only the other's
 // allows.
-void Room::take_costs(const model::Losses& costs, double unsure) {
-    const double run_deficit = std::max(0.0, -by_run_.least);
-    const double deficit_now = std::max(0.0, unsure - prospect_);
-    const double deficit = std::max(run_deficit, deficit_now);
+void Room::take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure) {
+    const double run_deficit = std::max(0.0, -by_run_.least_without_adopted);
+    const double deficit_now = std::max(0.0, unsure + model::most_of([&](std::size_t s) {
+                                                 return costs[s] - room_[s] - adopted[s];
+                                             }));
+    const double deficit = depth_max_ = std::max(run_deficit, deficit_now);
     is_cut_ = deficit > 0;
     model::for_scenarios([&](std::size_t scenario) {
         const double by_run = room_[scenario] + run_deficit;
@@ -179,10 +181,11 @@ void Room::value(const Basis& basis, Marks& marks) {
     }
     const auto take_use = [&] {
         model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= use[scenario]; });
-        use = {};
         return model::least(room_);
     };
     by_run_.least = by_run_.least_without_adopted = take_use();
+    depth_max_ = std::max(0.0, -by_run_.least);
+    use = {};
     for (const Lot& lot : book.resting) {
         if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use);
     }
@@ -198,12 +201,13 @@ void Room::value(const Basis& basis, Marks& marks) {
     model::for_scenarios([&](std::size_t scenario) { costs[scenario] -= spared; });
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
-    if (counts && largest_move_ > 0) take_costs(costs, at_risk_ * prices::conflation);
+    if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * prices::conflation);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) {
         by_run_ = {-to_double(money_max), -to_double(money_max)};
         by_run_.probes.fill(by_run_.least);
         room_.fill(by_run_.least);
+        depth_max_ = 0;
     }
 }
 

@@ -52,6 +52,9 @@ public:
     // As of the valuation and the fills since.
     [[nodiscard]] const model::Losses& by_scenario() const { return room_; }
     [[nodiscard]] const ByRun& by_run() const { return by_run_; }
+    // How much of a deficit orders may use. What adopted orders add to one can end with a cancel
+    // that no gateway hears of, so it is left out.
+    [[nodiscard]] double depth_max() const { return depth_max_; }
     // About the least room that a new run would find.
     [[nodiscard]] double prospect() const { return prospect_; }
 
@@ -81,7 +84,7 @@ private:
     void watch(Slopes& slopes, const Contract& contract, double lots, bool margin_counts,
                const Marks& marks);
     Moved value_moves(const Basis& basis, Marks& marks);
-    void take_costs(const model::Losses& costs, double unsure);
+    void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
                   model::Losses& use);
     void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use);
@@ -99,6 +102,7 @@ private:
     double let_pass_ = 0;
     double largest_move_ = 0;
     double prospect_ = 0;
+    double depth_max_ = 0;
     bool is_cut_ = false;
     bool is_capped_ = false;
 
