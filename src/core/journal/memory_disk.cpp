@@ -50,6 +50,16 @@ void MemoryDisk::share_with_neighbour(std::uint32_t operations) {
     idle_at_ = std::max(now_, idle_at_) + operations * Duration(1s) / operations_per_s_;
 }
 
+void MemoryDisk::restore_speed() {
+    latency_ = usual_latency;
+    operations_per_s_ = 0;
+    idle_at_ = now_;
+    for (auto& lane : lanes_) {
+        Instant due = now_;
+        for (Queued& queued : lane) queued.due = std::min(queued.due, due += latency_);
+    }
+}
+
 bool MemoryDisk::advance(Instant now) {
     now_ = now;
     bool finished = false;

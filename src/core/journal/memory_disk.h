@@ -37,6 +37,8 @@ public:
     void set_operations_per_s(std::uint32_t rate) { operations_per_s_ = rate; }
     // Under the cap, another program queues this many operations ahead of all later jobs.
     void share_with_neighbour(std::uint32_t operations);
+    // Ends a cap or a slow spell for the jobs that are already queued too.
+    void restore_speed();
     // While it is full, changes other than removals fail, and a write may leave a part behind.
     void set_full(bool full) { full_ = full; }
 
@@ -56,6 +58,8 @@ private:
         Instant due;
     };
 
+    static constexpr Duration usual_latency = 200us;
+
     void perform(DiskJob& job);
     void tear(const DiskJob& job);
     void put(const std::string& name, std::uint64_t offset, Bytes data);
@@ -64,7 +68,7 @@ private:
     std::array<std::deque<Queued>, lane_count> lanes_;
     std::mt19937_64 random_;
     Instant now_;
-    Duration latency_ = 200us;
+    Duration latency_ = usual_latency;
     std::uint32_t operations_per_s_ = 0;
     Instant idle_at_;  // Under the cap.
     bool full_ = false;

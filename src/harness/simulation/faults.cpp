@@ -233,7 +233,7 @@ void Faults::cap_disks(Duration length) {
         if (random_.chance(0.3)) {
             disk.share_with_neighbour(static_cast<std::uint32_t>(rate * seconds_in(length)));
         }
-        heal_later(*node, length, [&disk] { disk.set_operations_per_s(0); });
+        heal_later(*node, length, [&disk] { disk.restore_speed(); });
     }
 }
 
@@ -248,7 +248,7 @@ void Faults::degrade_disk(Duration length) {
     if (!full) disk.set_latency(random_.spread(5ms, 300ms));
     heal_later(*node, length, [&disk] {
         disk.set_full(false);
-        disk.set_latency(200us);
+        disk.restore_speed();
     });
 }
 
