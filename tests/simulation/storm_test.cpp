@@ -55,7 +55,7 @@ TEST_F(Storm, AccountsThatHoldNothingAffectedDoNotSuffer) {
         EXPECT_EQ(reason(0, order(farmer, 1, delta)), Reason::none) << step;
         world().run_for(2ms);
     }
-    EXPECT_EQ(detail(farmer).row.shocked, 0);
+    EXPECT_LE(detail(farmer).row.move, cluster().settings().price_threshold);
 }
 
 TEST_F(Storm, ABadPrintStopsAnAccountOnlyWhileItStands) {

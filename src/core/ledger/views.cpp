@@ -7,6 +7,9 @@ constexpr std::uint32_t additions_per_view = 4096;
 // A reach is shown as the move that it allows in a stock with a scan range of 12%.
 constexpr double usual_move_per_stretch = 0.12 / 1.12;
 
+// Most accounts are past the threshold all day, so only a move of this size is news.
+constexpr double storm_move = 0.02;
+
 // A move from a price of zero is infinite.
 constexpr double move_shown_max = 1e6;
 
@@ -88,7 +91,7 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
     return {.account = id,
             .deficit = safety.deficit_since != Instant{},
             .killed = office_.books.halt_of(id) != Halt::none,
-            .shocked = safety.is_shocked(office_.settings.price_threshold),
+            .shocked = safety.is_shocked(std::max(office_.settings.price_threshold, storm_move)),
             .limit_pending = is_frozen || office_.books.is_outdated(id),
             .limit = book.limit,
             .capacity = book.limit - price_cost,

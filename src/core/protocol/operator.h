@@ -122,7 +122,7 @@ struct AccountRow {
     AccountId account{};
     std::uint8_t deficit = 0;
     std::uint8_t killed = 0;
-    std::uint8_t shocked = 0;        // Prices are past the threshold since its run.
+    std::uint8_t shocked = 0;        // Prices are past 2% and the threshold since its run.
     std::uint8_t limit_pending = 0;  // A lower limit waits for recalls.
     Money limit;
     Money capacity;    // What may be leased now: the limit, less what prices have done since.

@@ -90,7 +90,8 @@ std::optional<Order> large_order(Cluster& cluster, const Traders& traders,
 std::optional<Order> closing_order(Cluster& cluster, const Traders& traders,
                                    const AccountDetail& detail, Random& random) {
     const AccountRow& row = detail.row;
-    if (detail.positions.empty() || row.shocked != 0 || row.unabsorbed != Money{}) return {};
+    const bool has_moved = row.move > cluster.settings().price_threshold;
+    if (detail.positions.empty() || has_moved || row.unabsorbed != Money{}) return {};
     const Position& held = random.pick(detail.positions);
     // A move inside the threshold may have made its slack another than the run's.
     if (cluster.firm().contract(held.instrument).scan_range <

@@ -18,7 +18,7 @@ enum class ShockShape : std::uint8_t {
     drift,       // All prices fall slowly, over a third of the run.
     second_leg,  // They fall, and half a second later fall as far again.
     rebound,     // They fall, and half a second later come back.
-    hover,       // They keep crossing 2%, the default threshold.
+    hover,       // They keep crossing 2%.
     bad_print,   // The busiest underlying prints six times as far down, for a millisecond.
     gap,         // The busiest sector is halted for a second, and reopens twice as far down.
 };

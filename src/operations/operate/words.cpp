@@ -80,7 +80,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::not_permitted: return "The client may not trade this account.";
         case Reason::would_open: return "It may only close, and the position is smaller or is being closed already.";
         case Reason::no_price: return "There was no price to collar a market order with.";
-        case Reason::budget_elsewhere: return "The account had room, but this gateway held too little of it.";
+        case Reason::budget_elsewhere: return "The account may have room, but this gateway held too little.";
         case Reason::lease_expired: return "The gateway had no lease from the account's shard.";
         case Reason::prices_stale: return "The gateway's prices were too old.";
         case Reason::price_move: return "Prices had moved further than the account's budget was good for.";

@@ -8,8 +8,6 @@ import { few, percent, plural } from "./format.js";
 import { byId, element, fill, pill, toned } from "./widgets.js";
 
 const widestFirst = ["firm", "desk", "gateway", "account"];
-// Some accounts await a run all day, so only a move of this size is news.
-const largeMove = 0.02;
 let shownKey = "";
 
 const notice = (tone, ...parts) => element("div", { className: `notice ${tone}` }, ...parts);
@@ -47,14 +45,13 @@ function proposalNotices({ proposals, login }) {
 }
 
 function riskNotices({ firm, levels }) {
-  const shocked = firm.move >= largeMove ? firm.shocked : 0;
   return [
     [firm.deficits, "bad", "deficit", "in deficit"],
     [firm.stopped, "bad", "stopped", "stopped"],
     [firm.with_held_fills, "bad", "held_fills", "with fills that wait for an import"],
     [firm.alarms, "bad", "alarm", `past ${percent(levels.alarm_at)} used`],
     [firm.warnings, "warn", "warning", `past ${percent(levels.warn_at)} used`],
-    [shocked, "warn", "shocked", `awaiting a run after moves of up to ${percent(firm.move)}`],
+    [firm.shocked, "warn", "shocked", `awaiting a run after moves of up to ${percent(firm.move)}`],
   ]
     .filter(([count]) => count > 0)
     .map(([count, tone, flag, text]) => {
@@ -91,7 +88,7 @@ function tradingState({ rules, kills, gateways, shards, firm }) {
   if (!gateways.some((each) => each.state === "ready")) return day("bad", "no gateway is ready");
   const halted = firm.deficits + firm.stopped + firm.killed;
   if (halted > 0 || kills.length > 0) return day("bad", "open, with stops");
-  const warns = firm.warnings > 0 || firm.move >= largeMove;
+  const warns = firm.warnings > 0 || firm.shocked > 0;
   return warns ? day("warn", "open, with warnings") : day("good", "open");
 }
 
