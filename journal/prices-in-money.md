@@ -80,6 +80,9 @@ still held for prices.
   and 140,000 on a full machine.
 - When the slopes were split into the run's holdings and the rest, the run's went into the wrong list, so that their gains
   became room. It was timed before it was simulated. One bench run had 14 overspends, and the simulator then failed 16 seeds of 750.
+- A new leader counted a silent gateway's rise from its own first prices, and so forgot a gap that came before it. The check
+  from outside caught an approval 19,000 over a limit of 130,000, with a gateway and a leader paused across a 5% rise. The
+  books now keep the prices that the rise is counted from.
 - We tried assuming that prices move one scan range a second while an agent is held up, not four. That trades safety for
   denials, and a test caught it. It is four.
 - Starting to count by scenario at 16 times the free budget, not 6, refused the second side of a quote once. It is 10.
@@ -89,4 +92,6 @@ still held for prices.
 - A gateway that has no word from its shard judges by the worst of all 8,000 names. Its own valuation of the few tight accounts
   that it serves would remove most of what is held for prices.
 - While an agent is held up, the check sees no prices. Between 5 ms and `price_grace` it can approve over the true limit.
+- A gateway counts as silent only after 250 ms, because a quiet one speaks only every 100 ms. If its reports named the place in
+  the feed that they cover, the ledger could allow for its rise at once.
 - A name that has stopped ticking is charged at its last price.
