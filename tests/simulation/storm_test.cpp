@@ -40,8 +40,8 @@ TEST_F(Storm, AGatewayThatHasLostTheLedgerStopsByItself) {
     for (std::uint32_t index = 0; index < 3; ++index)
         world().cut({Role::ledger, index}, gateway_node(0));
     cluster().record(Fault::cut, gateway_node(0));
-    move(alfa, 0.95);
-    world().run_for(blueprint.settings.price_grace);
+    cluster().market().move({alfa}, 0.95);
+    world().run_for(30ms);
     EXPECT_EQ(reason(0, order(geared, 1)), Reason::price_move);
     cluster().apply(Fault::heal, gateway_node(0));
 }
@@ -259,7 +259,7 @@ protected:
     // Returns how many of the investor's orders were denied on gateways 1 and 2.
     std::size_t trade_through_the_fall() {
         const Duration no_room_at = world().now() + 175ms;
-        const Duration stopped_by = no_room_at + blueprint.settings.price_grace + 10ms;
+        const Duration stopped_by = no_room_at + 30ms;
         cluster().market().move(cluster().market().underlyings(), 0.95, 250ms);
         std::size_t denials = 0;
         for (int step = 0; step < 200; ++step, world().run_for(5ms)) {
