@@ -54,12 +54,52 @@ TEST(Version1, ACheckpointGivesTheBooksThatWereWritten) {
     EXPECT_EQ(wire::encode(books.holders()), wire::encode(expected.holders()));
     EXPECT_EQ(wire::encode(books.commands().kept_from(0)),
               wire::encode(expected.commands().kept_from(0)));
-    EXPECT_EQ(wire::encode(books.cursor(1)), wire::encode(expected.cursor(1)));
+    for (const std::uint32_t exchange : {0, 1}) {
+        EXPECT_EQ(wire::encode(books.cursor(exchange)), wire::encode(expected.cursor(exchange)));
+    }
+    EXPECT_EQ(books.runs(), expected.runs());
     EXPECT_EQ(books.fills(), expected.fills());
     EXPECT_EQ(books.account(AccountId{0}).positions().at(0).quantity, 8);
     EXPECT_EQ(books.halt_of(AccountId{1}), Halt::stop_and_cancel);
     EXPECT_EQ(books.seat_of(Incarnation{7}), 0U);
     EXPECT_TRUE(books.was_reclaimed(Incarnation{8}));
+}
+
+TEST(Version1, ACheckpointGivesEachSeatWhatItHeld) {
+    Books books = story::new_books();
+    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    const Books expected = told_today();
+    for (const AccountId id : {AccountId{0}, AccountId{1}}) {
+        for (Seat seat = 0; seat < 2; ++seat) {
+            const Stake stake = books.account(id).stake_of(seat);
+            EXPECT_EQ(stake.budget(), Money{raw(id) == 0 && seat == 0 ? 550 : 0});
+            EXPECT_EQ(stake.claim(), stake.budget());
+            EXPECT_EQ(stake.budget(), expected.account(id).stake_of(seat).budget());
+        }
+    }
+}
+
+TEST(Version1, ACheckpointGivesTheRulesAndTheReferenceData) {
+    Books books = story::new_books();
+    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    const Books expected = told_today();
+    const Standing& standing = books.standing();
+    EXPECT_EQ(wire::encode(standing.controls), wire::encode(expected.standing().controls));
+    EXPECT_EQ(standing.controls.quantity_max, 11);
+    EXPECT_TRUE(standing.controls_set);
+    EXPECT_TRUE(standing.own_controls.empty());
+    EXPECT_EQ(books.restricted(), std::vector{InstrumentId{1}});
+    EXPECT_EQ(books.closable(), expected.closable());
+    EXPECT_EQ(standing.firm, expected.standing().firm);
+    EXPECT_EQ(standing.desks, expected.standing().desks);
+    EXPECT_EQ(standing.gateways, expected.standing().gateways);
+
+    ASSERT_EQ(books.reference().extent(), (Extent{.instruments = 2, .accounts = 2}));
+    EXPECT_EQ(wire::encode(books.reference().since({})),
+              wire::encode(expected.reference().since({})));
+    EXPECT_EQ(books.founding(), expected.founding());
+    EXPECT_EQ(wire::encode(books.opening_of(AccountId{1})),
+              wire::encode(expected.opening_of(AccountId{1})));
 }
 
 // It kept no quantities for its runs, so they are worked out from the fills since, closing or not.
