@@ -82,3 +82,12 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Over a tenth of the accounts still await a run after a price move"}
+      - alert: DiskLow
+        expr: headroom_disk_free_bytes / headroom_disk_size_bytes < 0.1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} has under a tenth of its disk free"}
+      - alert: DiskFilling
+        expr: predict_linear(headroom_disk_free_bytes[15m], 3600) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "At this rate {{ $labels.node }}'s disk is full within an hour"}

@@ -131,6 +131,7 @@ void add_bench(Commands& commands) {
     }
     add_choice(command, "--answer-when", options.answer_when, moments,
                "How safe an approval is when it is answered");
+    command.add_flag("--archive", options.archives, "Archive and trim the journals during the run");
     command.add_flag("--live", options.live, "Start the console, and print a line each second");
 }
 

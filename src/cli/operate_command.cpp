@@ -29,6 +29,7 @@ struct Arguments {
     std::string subject;
     bool as_operator = false;
     bool deletes = false;
+    bool is_cl_ord_id = false;
 
     [[nodiscard]] Duration timeout() const { return timeout_s * 1s; }
 };
@@ -76,7 +77,13 @@ public:
                 })
                 .and_then([&](Session session) {
                     return config::check_welcome(session.file(), session.client()).and_then([&] {
-                        return run(session, *arguments);
+                        auto code = run(session, *arguments);
+                        if (session.losses() != 0) {
+                            fmt::print(stderr,
+                                       "warning: this leaves out old records that no keeper or "
+                                       "archiver has\n");
+                        }
+                        return code;
                     });
                 });
         };
@@ -194,6 +201,7 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_explain(Session& session, Arguments& arguments) {
+    if (arguments.is_cl_ord_id) return explain_cl_ord_id(session, arguments.subject).map(print);
     const auto id = client::parse_order_id(arguments.subject);
     if (!id)
         return failure("an order id is INCARNATION-CONNECTION-SEQUENCE, not '{}'",
@@ -203,8 +211,8 @@ Result<int> run_explain(Session& session, Arguments& arguments) {
 
 Result<int> run_archive(Session& session, Arguments& arguments) {
     using operate::Originals;
-    return archive(session, arguments.subject,
-                   arguments.deletes ? Originals::remove : Originals::keep)
+    return archive_to(session, arguments.subject,
+                      arguments.deletes ? Originals::remove : Originals::keep)
         .map([&](std::uint64_t records) {
             return print(fmt::format("added {} records to {}\n", records, arguments.subject));
         });
@@ -284,9 +292,11 @@ void add_operate_commands(Commands& commands) {
     builder.add_field(what_if, "--underlying", "The only one that moves; by default, all do");
     builder.add("rules", "Show the day, controls, restrictions, caps and kill switches", run_rules);
     builder.add("actions", "List every operator action, with who, when and why", run_actions);
-    builder.add("explain", "Say why an order was approved or denied", run_explain)
-        .add_option("order", subject, "INCARNATION-CONNECTION-SEQUENCE")
-        ->required();
+    CLI::App& explain =
+        builder.add("explain", "Say why an order was approved or denied", run_explain);
+    explain.add_option("order", subject, "INCARNATION-CONNECTION-SEQUENCE")->required();
+    explain.add_flag("--cl-ord-id", builder.arguments().is_cl_ord_id,
+                     "It is a FIX ClOrdID instead; run this on its gateway's machine");
 
     CLI::App& exports = commands.add("export", "Write records to a CSV file", {});
     const auto add_export = [&](const char* name, const char* help, auto* write) {
@@ -303,10 +313,14 @@ void add_operate_commands(Commands& commands) {
     add_export("fills", "Every fill, once", operate::export_fills);
     add_export("positions", "Every account's present positions", operate::export_positions);
     CLI::App& archive =
-        builder.add("archive", "Copy the gateways' records to a folder", run_archive);
+        builder.add("archive", "Copy the gateways' records to a folder, as CSV", run_archive);
     archive.add_option("folder", subject)->required();
-    archive.add_flag("--delete", builder.arguments().deletes,
-                     "Then delete them from the keepers; the day must be closed");
+    archive.add_flag("--delete", builder.arguments().deletes, "Also delete them from the keepers");
+    builder.add(
+        "trim", "Archive all that is saved now, and free the keepers' disks",
+        [](Session& session, Arguments&) {
+            return operate::trim(session).map([] { return print("archived and trimmed\n"); });
+        });
     CLI::App& console =
         builder.add("console", "Print a link that signs in to the web console", run_console);
     builder.add_field(console, "--login", "As this operator, whose login is made if it is new");

@@ -7,7 +7,7 @@ target_link_libraries(quickfix_initiator PUBLIC quickfix Threads::Threads)
 
 foreach(name binary_live fix_live examples)
     add_executable(test_${name} ${name}_test.cpp)
-    target_link_libraries(test_${name} PRIVATE hr_cluster hr_fix hr_venue quickfix_initiator
+    target_link_libraries(test_${name} PRIVATE hr_cluster hr_fix hr_operate hr_venue quickfix_initiator
                           GTest::gmock GTest::gtest_main)
     target_compile_definitions(test_${name} PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}"
                                BUILD_FOLDER="${PROJECT_BINARY_DIR}" SANITIZERS="${HEADROOM_SANITIZE}")

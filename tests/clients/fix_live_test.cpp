@@ -6,6 +6,7 @@
 #include "clients/live_cluster.h"
 #include "fix/tags.h"
 #include "frontend/fix_rig.h"
+#include "operate/explain.h"
 #include "venue/script.h"
 
 namespace headroom::frontend {
@@ -71,6 +72,23 @@ TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
     send("D", "huge", {{tag::order_qty, "100000000"}});
     expect_story("huge", "8");
     EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("block: no_headroom"));
+}
+
+TEST_F(FixLive, AnOrderIsExplainedByAnyOfItsClOrdIds) {
+    send("D", "a", {{tag::ord_type, "2"}, {tag::price, "57.5"}});
+    expect_story("a", "A0");
+    send("G", "b", {{tag::orig_cl_ord_id, "a"}, {tag::ord_type, "2"}, {tag::price, "57"}});
+    expect_story("b", "E5");
+    auto session = must(operate::Session::open(live.nodes->file()));
+    std::string text;
+    wait([&] {
+        text = must(operate::explain_cl_ord_id(session, "a"));
+        return text.find("amends") != std::string::npos;
+    });
+    EXPECT_THAT(text,
+                testing::AllOf(HasSubstr("buy 1 EMBR at 57.5 for A001"), HasSubstr("ClOrdID   b"),
+                               HasSubstr("buy 1 EMBR at 57 for A001")));
+    EXPECT_FALSE(operate::explain_cl_ord_id(session, "c"));
 }
 
 TEST_F(FixLive, AnOrderIsCancelledAfterItsGatewayWasKilled) {

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "disk/reserve.h"
 #include "disk/watched_syncs.h"
 #include "support/temporary_folder.h"
 
@@ -44,6 +45,18 @@ protected:
     support::TemporaryFolder root;
     std::unique_ptr<FileDisk> disk;
 };
+
+TEST_F(RealDisk, AReserveIsHeldGivenUpAndTakenBack) {
+    const auto held = [&] { return file_size(folder() / Reserve::file_name); };
+    Reserve reserve(folder(), 3 * block_bytes);
+    EXPECT_EQ(held(), 3 * block_bytes);
+    EXPECT_TRUE(reserve.release(2 * block_bytes));
+    EXPECT_EQ(held(), block_bytes);
+    EXPECT_TRUE(reserve.release(2 * block_bytes));
+    EXPECT_FALSE(reserve.release(block_bytes));
+    reserve.refill();
+    EXPECT_EQ(held(), 3 * block_bytes);
+}
 
 TEST_F(RealDisk, ReadsBackWhatWasWritten) {
     EXPECT_EQ(run({.action = DiskAction::reserve, .file = "a", .size = 3 * block_bytes})->error,

@@ -22,17 +22,20 @@ public:
     void on_tick(Instant /*now*/) override {}
     std::optional<journal::Entry> next() override {
         if (stalled_ || next_ > entries_.size()) return std::nullopt;
-        while (entries_[next_ - 1].empty()) ++next_;  // Deleted.
+        for (; entries_[next_ - 1].empty(); ++next_) ++losses_;  // Deleted.
         ++next_;
         return journal::Entry{next_ - 1, entries_[next_ - 2]};
     }
     [[nodiscard]] bool at_end() const override { return !stalled_ && next_ > end_; }
+    [[nodiscard]] std::size_t losses() const override { return losses_; }
+    [[nodiscard]] bool has_sifted() const override { return false; }
 
 private:
     const std::vector<Buffer>& entries_;
     std::size_t end_;
     journal::Index next_;
     const bool& stalled_;
+    std::size_t losses_ = 0;
 };
 
 class Inquests : public testing::Test {
@@ -95,10 +98,10 @@ protected:
     std::map<JournalId, std::vector<Buffer>> journals;
     std::map<JournalId, bool> stalled;
     Instant now;
-    Inquest inquest{settings, dead, [this](JournalId journal, journal::Index first) {
-                        return std::make_unique<ListReader>(journals[journal], first,
-                                                            stalled[journal]);
-                    }};
+    Inquest inquest{
+        settings, dead, [this](JournalId journal, journal::Index first, const journal::Sieve&) {
+            return std::make_unique<ListReader>(journals[journal], first, stalled[journal]);
+        }};
 };
 
 TEST_F(Inquests, ASavedAnswerIsGivenAtOnceButOnlyForItsAccount) {
@@ -219,7 +222,7 @@ TEST_F(Inquests, AQuestionAboutAnotherShardsAccountHidesNothing) {
     EXPECT_EQ(ask(1).fate, Fate::approved);
 }
 
-TEST_F(Inquests, AnIdThatMayHaveBeenArchivedIsNotCalledAbsent) {
+TEST_F(Inquests, AnIdThatMayHaveBeenDeletedIsNotCalledAbsent) {
     to_journal(dead, Kind::approval, 1);
     to_journal(dead, Kind::approval, 2);
     journals[journal::journal_of(dead)].front().clear();

@@ -6,9 +6,10 @@
 
 namespace headroom::operate {
 
-Floor::Floor(std::uint32_t ledgers) {
+Floor::Floor(std::uint32_t ledgers, std::uint32_t archivers) {
     config::ClusterFile file{.etcd_members = 0, .consoles = 0};
     file.settings.topology.ledgers = ledgers;
+    file.settings.archivers = archivers;
     file.settings.tick = 2ms;
     file.settings.ring_records = 1 << 14;
     must(csv::write_reference(cluster::sample_reference(), folder_ / "reference"));

@@ -36,7 +36,7 @@ struct Ran {
 
 class Floor : public testing::Test {
 protected:
-    explicit Floor(std::uint32_t ledgers = 3);
+    explicit Floor(std::uint32_t ledgers = 3, std::uint32_t archivers = 1);
 
     // Kills every process and starts them again.
     void restart();

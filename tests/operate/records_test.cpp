@@ -3,12 +3,15 @@
 #include "config/files.h"
 #include "csv/reader.h"
 #include "operate/floor.h"
+#include "operate/journals.h"
 #include "venue/script.h"
 
 namespace headroom::operate {
 namespace {
 
 using testing::AllOf;
+using testing::ElementsAre;
+using testing::StartsWith;
 using testing::UnorderedElementsAreArray;
 
 std::vector<std::string> column_of(const config::Path& file, std::string_view name) {
@@ -88,7 +91,90 @@ TEST_F(Floor, ExportsEachApprovalAndFillOnceThoughFillsRepeatAndKeepersMissedSom
     EXPECT_THAT(run("export fills missing/f.csv").output, HasSubstr("missing"));
 }
 
-TEST_F(Floor, ArchivesEachRecordOnceAndDeletesOnlyAfterTheClose) {
+TEST_F(Floor, TrimmedRecordsAreStillExplainedAndExportedWithAllTheirParticulars) {
+    wait_until_saved(
+        send({.account = "A002", .price = 101.5, .venue_data = venue::fill_after(0, 4)}));
+    const std::string order = client::text_of(last_id_);
+    wait_until_saved(send({}));
+    const auto is_explained = [&] {
+        const std::string text = run("explain " + order).output;
+        return text.find("booked    4 filled") != std::string::npos &&
+               text.find("exchange  fill") != std::string::npos;
+    };
+    ASSERT_TRUE(eventually(is_explained));
+    // The cancel comes in a later file than its approval.
+    ASSERT_EQ(run("archive old").exit_code, 0);
+    act("close-day");
+    ASSERT_TRUE(eventually([&] {
+        return run("explain " + order).output.find("exchange  cancel") != std::string::npos;
+    }));
+    ASSERT_EQ(run("archive old --delete").exit_code, 0);
+    ASSERT_TRUE(
+        eventually([&] { return must(list_gateway_journals(*session_)).front().dropped > 0; }));
+    EXPECT_TRUE(is_explained());
+
+    ASSERT_EQ(run("export fills f.csv").exit_code, 0);
+    EXPECT_THAT(column_of(folder_ / "f.csv", "order"), ElementsAre(order));
+    EXPECT_THAT(column_of(folder_ / "f.csv", "time"), ElementsAre(StartsWith("20")));
+    std::vector<std::string> rows;
+    for (const auto& file : std::filesystem::directory_iterator(folder_ / "old")) {
+        EXPECT_THAT(column_of(file, "time"), testing::Each(StartsWith("20")));
+        const auto ids = column_of(file, "order");
+        for (std::size_t row = 0; row < ids.size(); ++row) {
+            if (ids[row] != order) continue;
+            rows.push_back(column_of(file, "event")[row] + " " + column_of(file, "account")[row] +
+                           " " + column_of(file, "symbol")[row]);
+        }
+    }
+    EXPECT_THAT(rows, testing::IsSupersetOf(
+                          {"approve A002 ACME", "fill A002 ACME", "cancelled A002 ACME"}));
+}
+
+TEST_F(Floor, ABackupOfTheStoppedClusterRestoresPositionsKillsAndArchivedOrders) {
+    namespace fs = std::filesystem;
+    const auto buy = [&] {
+        wait_until_saved(send({"A001", "FUND", 2, 140, venue::fill_after(0, 2)}));
+        ASSERT_TRUE(eventually(
+            [&] { return exchanges().open_orders == 0 && exchanges().drop_backlog == 0; }));
+    };
+    const auto positions = [&] {
+        EXPECT_EQ(run("export positions p.csv").exit_code, 0);
+        return must(config::read_file(folder_ / "p.csv"));
+    };
+    const auto stop = [&] {
+        entrances_ = {};
+        for (const std::string& name : cluster_->file().process_names()) must(cluster_->stop(name));
+    };
+    buy();
+    const std::string order = client::text_of(last_id_);
+    buy();
+    act("kill", {{"scope", "account"}, {"target", "A002"}});
+    ASSERT_EQ(run("trim").exit_code, 0);
+    const std::string before = positions();
+    stop();
+    fs::copy(folder_ / "data", folder_ / "backup", fs::copy_options::recursive);
+    restart();
+    buy();
+    ASSERT_NE(positions(), before);
+
+    stop();
+    fs::remove_all(folder_ / "data");
+    fs::remove_all(cluster_->file().rings_root());
+    fs::rename(folder_ / "backup", folder_ / "data");
+    restart();
+    EXPECT_EQ(positions(), before);
+    EXPECT_EQ(reason({"A002"}), "kill_switch");
+    EXPECT_THAT(run("explain " + order).output, HasSubstr("booked    2 filled"));
+    buy();
+    EXPECT_EQ(run("trim").exit_code, 0);
+    EXPECT_THAT(run("status").output, HasSubstr("GiB free"));
+}
+
+struct FloorWithoutArchiver : Floor {
+    FloorWithoutArchiver() : Floor(3, 0) {}
+};
+
+TEST_F(FloorWithoutArchiver, ArchivesEachRecordOnceAndDeletesOnlyAfterTheClose) {
     std::vector<std::string> orders;
     const auto trade = [&] {
         for (int i = 0; i < 5; ++i) {

@@ -52,6 +52,18 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
     return store->log_->install().map([&] { return std::move(store); });
 }
 
+Result<std::optional<Ticket>> Store::look_up(const std::filesystem::path& log,
+                                             const std::string& name) {
+    std::optional<Ticket> found;
+    const auto visit = [&](Bytes record) {
+        Kind kind{};
+        if (!wire::take(record, kind) || kind != Kind::ticket) return;
+        auto ticket = wire::decode<Ticket>(record);
+        if (ticket && std::ranges::count(ticket->names, name) != 0) found = std::move(ticket);
+    };
+    return MappedLog::read({log, {}}, visit).map([&](bool) { return std::move(found); });
+}
+
 void Store::start_clock(Moment moment, bool same_boot) {
     const std::int64_t elapsed_ns = nanos(moment.now);
     if (counters_.clock_ns == 0) {

@@ -36,6 +36,10 @@ public:
     static Result<std::unique_ptr<Store>> open(const LogPaths& paths, bool witnesses_whole,
                                                Moment moment);
 
+    // The order with this ClOrdID, if the file remembers one. The file may be in use.
+    static Result<std::optional<Ticket>> look_up(const std::filesystem::path& log,
+                                                 const std::string& name);
+
     void keep(int sequence, const std::string& text);
     [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const;
     void reset();

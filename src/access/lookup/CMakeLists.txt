@@ -1,1 +1,1 @@
-headroom_module(lookup hr_records hr_journal hr_runtime)
+headroom_module(lookup hr_archive hr_records hr_journal hr_runtime)

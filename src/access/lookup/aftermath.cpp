@@ -36,6 +36,7 @@ Result<> Aftermath::apply(Bytes entry) {
 
 void Aftermath::on_joined(Incarnation incarnation) {
     if (incarnation == incarnation_) {
+        whole_ = whole_ || !joined_;
         joined_ = true;
     } else if (joined_ && gateway_of(incarnation) == gateway_of(incarnation_)) {
         successors_.push_back(incarnation);

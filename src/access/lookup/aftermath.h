@@ -24,8 +24,13 @@ public:
     // Takes the journal's entries in order.
     Result<> apply(Bytes entry);
 
+    // Entries are missing here. That matters unless the incarnation joined after them.
+    void note_loss() { whole_ = false; }
+
     // Its journal is sealed and every exchange has closed its login and listed its orders.
-    [[nodiscard]] bool reclaimed() const { return sealed_ && closed_.size() >= exchanges_; }
+    [[nodiscard]] bool reclaimed() const {
+        return whole_ && sealed_ && closed_.size() >= exchanges_;
+    }
     // Later incarnations of the same gateway, oldest first. They may have salvaged its ring.
     [[nodiscard]] const std::vector<Incarnation>& successors() const { return successors_; }
     // An order that reached an exchange although its approval was not saved.
@@ -50,6 +55,7 @@ private:
     Incarnation incarnation_;
     std::uint32_t exchanges_;
     bool joined_ = false;
+    bool whole_ = true;
     bool sealed_ = false;
     std::set<std::uint32_t> closed_;
     std::vector<Incarnation> successors_;

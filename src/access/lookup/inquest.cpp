@@ -1,9 +1,12 @@
 #include "lookup/inquest.h"
 
+#include "archive/topics.h"
+
 namespace headroom::lookup {
 namespace {
 
-constexpr Duration scan_every = 50ms;
+constexpr Duration scan_every = 10ms;
+constexpr std::size_t serial_ranges_max = 256;
 
 Answer answer_of(const records::Record& record) {
     return {.verdict = verdict_of(record.reason),
@@ -22,17 +25,26 @@ Reply Inquest::ask(const Question& question) {
     Search& search = searches_[question.id];
     search.shards.set(number);
     search.vouched = search.vouched || question.vouched;
-    search.with_amends = search.with_amends || question.with_amends;
+    if (question.with_amends && !std::exchange(search.with_amends, true)) {
+        // Earlier scans sifted the amends out.
+        search.next = 1;
+        search.scanned.reclaimed.reset();
+    }
     if (!shards_.contains(number)) {
-        shards_.emplace(number, Shard{Aftermath(incarnation_, settings_.topology.exchanges),
-                                      open_(journal::journal_of_shard(number), 1)});
+        shards_.emplace(number, Shard{open_pass(number, {archive::about_life(incarnation_)})});
     }
 
-    const Shard& shard = shards_.at(number);
+    const Pass& shard = shards_.at(number).pass;
     const DropEvent* listed = shard.aftermath.unsaved(question.id);
     std::optional<records::Record> record = search.record;
     if (!record && listed != nullptr) record = approval_of(*listed);
     if (record && record->account != question.account) return {};
+    if (record && record->reason == Reason::none && shard.reclaimed()) {
+        const std::uint64_t serial = record->token.serial;
+        const std::uint64_t last = question.with_amends ? UINT64_MAX : serial;
+        if (!shards_.at(number).knows(archive::about_serials(incarnation_, serial, last)))
+            return {};
+    }
     const Fate fate = fate_of(search, listed != nullptr, number);
     if (fate == Fate::unknown) return {};
 
@@ -46,6 +58,50 @@ Reply Inquest::ask(const Question& question) {
     return reply;
 }
 
+Inquest::Pass Inquest::open_pass(std::uint32_t shard, journal::Sieve sieve) const {
+    journal::condense(sieve, serial_ranges_max);
+    return {Aftermath(incarnation_, settings_.topology.exchanges), sieve,
+            open_(journal::journal_of_shard(shard), 1, sieve)};
+}
+
+bool Inquest::Shard::knows(const journal::Mark& trades) {
+    if (!pass.reader->has_sifted() || journal::covers(pass.sieve, trades)) return true;
+    if (!wider) wanted.push_back(trades);
+    return false;
+}
+
+Result<std::size_t> Inquest::Pass::advance(Instant now, std::size_t entries_max) {
+    std::size_t read = 0;
+    for (; read < entries_max; ++read) {
+        const auto entry = reader->next();
+        if (reader->losses() > losses) aftermath.note_loss();
+        losses = reader->losses();
+        if (!entry) break;
+        if (auto applied = aftermath.apply(entry->bytes); !applied) {
+            return tl::unexpected(applied.error());
+        }
+    }
+    reader->on_tick(now);
+    caught_up = caught_up || reader->at_end();
+    return read;
+}
+
+Result<std::size_t> Inquest::advance(Instant now, std::uint32_t number, std::size_t entries_max) {
+    Shard& shard = shards_.at(number);
+    if (!shard.wanted.empty()) {
+        shard.wanted.insert(shard.wanted.end(), shard.pass.sieve.begin(), shard.pass.sieve.end());
+        shard.wider = open_pass(number, std::exchange(shard.wanted, {}));
+    }
+    auto read = shard.pass.advance(now, entries_max);
+    if (!read || !shard.wider) return read;
+    const auto more = shard.wider->advance(now, entries_max);
+    if (more && shard.wider->reclaimed()) {
+        shard.pass = std::move(*shard.wider);
+        shard.wider.reset();
+    }
+    return more.map([&](std::size_t count) { return *read + count; });
+}
+
 // `listed` says that an exchange got the order, although the journal did not say that it would.
 Fate Inquest::fate_of(const Search& search, bool listed, std::uint32_t shard) const {
     if (search.record && search.decided) {
@@ -53,10 +109,11 @@ Fate Inquest::fate_of(const Search& search, bool listed, std::uint32_t shard) co
     }
     const bool complete = search.scanned.reclaimed[shard];
     if (!search.record && !listed) {
-        return (complete || search.scanned.vouched) && !archived_ ? Fate::absent : Fate::unknown;
+        return (complete || search.scanned.vouched) && !lost_ ? Fate::absent : Fate::unknown;
     }
     if (!complete) return Fate::unknown;
-    const bool sent = listed || shards_.at(shard).aftermath.has_traded(search.record->token.serial);
+    const bool sent =
+        listed || shards_.at(shard).pass.aftermath.has_traded(search.record->token.serial);
     return sent ? Fate::approved : Fate::unsent;
 }
 
@@ -91,7 +148,8 @@ bool Inquest::Search::needs_scan() const {
 
 bool Inquest::on_message(Instant now, NodeId from, Frame frame) {
     for (auto& [number, shard] : shards_) {
-        if (shard.reader->on_message(now, from, frame)) return true;
+        if (shard.pass.reader->on_message(now, from, frame)) return true;
+        if (shard.wider && shard.wider->reader->on_message(now, from, frame)) return true;
     }
     return scan_ && scan_->on_message(now, from, frame);
 }
@@ -99,15 +157,9 @@ bool Inquest::on_message(Instant now, NodeId from, Frame frame) {
 Result<std::size_t> Inquest::on_tick(Instant now, std::size_t entries_max) {
     std::size_t read = 0;
     for (auto& [number, shard] : shards_) {
-        for (std::size_t count = 0; count < entries_max; ++count, ++read) {
-            const auto entry = shard.reader->next();
-            if (!entry) break;
-            if (auto applied = shard.aftermath.apply(entry->bytes); !applied) {
-                return tl::unexpected(applied.error());
-            }
-        }
-        shard.reader->on_tick(now);
-        shard.caught_up = shard.caught_up || shard.reader->at_end();
+        auto count = advance(now, number, entries_max);
+        if (!count) return count;
+        read += *count;
     }
     if (!scan_ && now >= scan_due_) start_scan(now);
     if (!scan_) return read;
@@ -118,15 +170,18 @@ Result<std::size_t> Inquest::on_tick(Instant now, std::size_t entries_max) {
 void Inquest::start_scan(Instant now) {
     scan_due_ = now + scan_every;
     Shards reclaimed;
-    for (const auto& [number, shard] : shards_) reclaimed[number] = shard.reclaimed();
+    for (const auto& [number, shard] : shards_) reclaimed[number] = shard.pass.reclaimed();
+    journal::Sieve sieve{archive::about_voidings(incarnation_)};
     std::optional<journal::Index> first;
     for (auto& [id, search] : searches_) {
         if (!search.needs_scan()) continue;
-        search.scanning = {search.vouched, reclaimed};
+        search.scanning = {search.vouched, reclaimed, search.with_amends};
+        sieve.push_back(archive::about_order(id));
+        if (search.with_amends) sieve.push_back(archive::about_amends(incarnation_));
         first = std::min(first.value_or(search.next), search.next);
     }
     if (!first) return;
-    scan_ = open_(journal::journal_of(incarnation_), *first);
+    scan_ = open_(journal::journal_of(incarnation_), *first, std::move(sieve));
     scan_next_ = *first;
 }
 
@@ -139,9 +194,9 @@ Result<std::size_t> Inquest::continue_scan(std::size_t entries_max) {
         if (!found) return tl::unexpected(found.error());
         decided_serial_ = records::read_header(entry->bytes)->last_serial;
         for (const records::Record& record : *found) note(record);
-        archived_ = archived_ || entry->index != scan_next_;
         scan_next_ = entry->index + 1;
     }
+    lost_ = lost_ || scan_->losses() != 0;
     if (scan_->at_end()) end_scan();
     return read;
 }
@@ -150,8 +205,10 @@ void Inquest::end_scan() {
     scan_.reset();
     for (auto& [id, search] : searches_) {
         if (!search.scanning) continue;
-        search.scanned = *search.scanning;
+        const Proof proof = *search.scanning;
         search.scanning.reset();
+        if (proof.with_amends != search.with_amends) continue;
+        search.scanned = proof;
         search.next = std::max(search.next, scan_next_);
         if (search.record && search.record->token.serial <= decided_serial_) search.decided = true;
     }

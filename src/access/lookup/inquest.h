@@ -8,6 +8,9 @@
 // A fate must never change, so it rests only on what can't: the incarnation's own journal and the
 // exchanges' lists. What a later incarnation salvages from the ring may be saved at any time, and
 // had reached no exchange unless one listed it, so it is left out.
+//
+// Every reading has a sieve, so that its cost does not grow with the history. A shard is first read
+// for the incarnation's life alone, and again once it is known whose trades are wanted.
 #pragma once
 
 #include <bitset>
@@ -20,8 +23,8 @@
 
 namespace headroom::lookup {
 
-using OpenReader =
-    std::function<std::unique_ptr<journal::Reader>(journal::JournalId, journal::Index first)>;
+using OpenReader = std::function<std::unique_ptr<journal::Reader>(
+    journal::JournalId, journal::Index first, journal::Sieve)>;
 
 // A part of a node, like the readers that it owns.
 class Inquest {
@@ -46,6 +49,7 @@ private:
     struct Proof {
         bool vouched = false;
         Shards reclaimed;
+        bool with_amends = false;
     };
 
     struct Search {
@@ -60,14 +64,28 @@ private:
 
         [[nodiscard]] bool needs_scan() const;
     };
-    struct Shard {
+    // One reading of a shard's journal, which goes on to follow it.
+    struct Pass {
         Aftermath aftermath;
+        journal::Sieve sieve;
         std::unique_ptr<journal::Reader> reader;
+        std::size_t losses = 0;
         bool caught_up = false;
 
         [[nodiscard]] bool reclaimed() const { return caught_up && aftermath.reclaimed(); }
+        Result<std::size_t> advance(Instant now, std::size_t entries_max);
+    };
+    struct Shard {
+        Pass pass;
+        std::optional<Pass> wider;  // It takes over once it has caught up.
+        journal::Sieve wanted;
+
+        // If not, a wider pass will.
+        bool knows(const journal::Mark& trades);
     };
 
+    [[nodiscard]] Pass open_pass(std::uint32_t shard, journal::Sieve sieve) const;
+    Result<std::size_t> advance(Instant now, std::uint32_t number, std::size_t entries_max);
     [[nodiscard]] Fate fate_of(const Search& search, bool listed, std::uint32_t shard) const;
     [[nodiscard]] std::vector<Amendment> amends_of(std::uint64_t serial,
                                                    const Aftermath& aftermath) const;
@@ -87,7 +105,8 @@ private:
     std::map<std::uint32_t, Shard> shards_;
 
     std::unique_ptr<journal::Reader> scan_;
-    bool archived_ = false;  // Entries have been deleted, so a missing record proves nothing.
+    bool lost_ =
+        false;  // Entries are neither kept nor archived, so a missing record proves nothing.
     journal::Index scan_next_ = 1;
     std::uint64_t decided_serial_ = 0;  // From the header of the entry that was read last.
     Instant scan_due_;

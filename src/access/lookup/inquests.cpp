@@ -7,8 +7,9 @@ Reply Inquests::ask(Instant now, const Question& question) {
     if (!open_.contains(incarnation)) {
         const bool possible = keepers_of(incarnation) >= journal::copy_count;
         if (!possible || !shares_.take(question.asker)) return {};
-        const auto open_reader = [this](journal::JournalId journal, journal::Index first) {
-            return journal::make_reader(host_, settings_, journal, first);
+        const auto open_reader = [this](journal::JournalId journal, journal::Index first,
+                                        journal::Sieve sieve) {
+            return journal::make_reader(host_, settings_, journal, first, std::move(sieve));
         };
         open_.emplace(incarnation,
                       Open{Inquest(settings_, incarnation, open_reader), question.asker});

@@ -13,6 +13,10 @@ constexpr std::size_t questions_max = 1 << 15;
 constexpr std::size_t replies_max = 1 << 14;
 constexpr int replies_per_asking_max = 256;
 constexpr Duration tick_every = 10ms;
+// A search takes several steps. A few questions are repeated on this thread for a while, so that
+// the client's next asking finds the reply.
+constexpr std::size_t repeated_max = 64;
+constexpr Duration repeated_for = 100ms;
 
 class ThreadedLookup final : public Lookup, private Node {
 public:
@@ -55,18 +59,33 @@ private:
         Mailbox* mailbox = nullptr;
     };
 
+    struct Repeat {
+        Mailbox* mailbox = nullptr;
+        Instant until;
+    };
+
     void on_message(Instant now, NodeId from, Frame frame) override {
         inquests_.on_message(now, from, frame);
     }
 
     Instant on_tick(Instant now) override {
+        std::erase_if(repeated_, [&](const auto& each) {
+            const auto& [question, repeat] = each;
+            return now > repeat.until || answer(now, {question, repeat.mailbox});
+        });
         questions_.consume_all([&](const Asked& asked) {
-            const Reply reply = inquests_.ask(now, asked.question);
-            if (reply.outcome.fate == Fate::unknown) return;
-            asked.mailbox->replies.push({asked.question, reply});
+            if (answer(now, asked) || repeated_.size() >= repeated_max) return;
+            repeated_[asked.question] = {asked.mailbox, now + repeated_for};
         });
         rounds_.fetch_add(1, std::memory_order_relaxed);
         return inquests_.on_tick(now) ? now : now + tick_every;
+    }
+
+    bool answer(Instant now, const Asked& asked) {
+        const Reply reply = inquests_.ask(now, asked.question);
+        if (reply.outcome.fate == Fate::unknown) return false;
+        asked.mailbox->replies.push({asked.question, reply});
+        return true;
     }
 
     const Settings settings_;
@@ -80,6 +99,7 @@ private:
     std::map<Asker, Mailbox> mailboxes_;
     // The other thread's.
     Inquests inquests_{*loop_, settings_};
+    std::map<Question, Repeat> repeated_;
     std::thread thread_;
 };
 

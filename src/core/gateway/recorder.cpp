@@ -64,7 +64,8 @@ void Recorder::flush(Instant now, std::uint64_t serial) {
     const bool due = unsaved_.empty() || now - unsaved_.back().appended >= gather_max_ ||
                      entry_.size() > entry_bytes_enough;
     if (due && (serial > appended_serial_ || entry_.size() > sizeof(records::EntryHeader))) {
-        const Bytes bytes = entry_.finish(held_.empty() ? serial : *held_.begin() - 1);
+        const Bytes bytes = entry_.finish(held_.empty() ? serial : *held_.begin() - 1,
+                                          (nanos(now) + wall_offset_ns_) / 1000);
         counts_.journal_bytes += bytes.size();
         unsaved_.push_back({writer_->append(now, bytes), serial, now});
         appended_serial_ = serial;

@@ -52,15 +52,18 @@ void Checkpoints::drop_draft() {
     parts_drafted_ = 0;
 }
 
-// A checkpoint only shortens a replay, so nothing waits for it. Peers ask for the one in memory,
-// and the disk's matters only when all of them have restarted, so most are never written.
+// A checkpoint shortens a replay and lets the journal be trimmed, so nothing waits for it. Peers
+// ask for the one in memory, and the disk's matters only when all of them have restarted, so most
+// are never written.
 void Checkpoints::keep(Buffer record) {
-    if (kept_++ % saved_one_in != 0 || job_) {
+    if ((kept_++ % saved_one_in != 0 && !must_save_) || job_) {
         record_ = std::make_shared<Buffer>(std::move(record));
     } else {
         job_ =
             disk_.start({.action = DiskAction::replace, .file = file_, .data = std::move(record)});
         record_ = {job_, &job_->data};
+        saving_ = index_;
+        must_save_ = false;
     }
 }
 
@@ -84,10 +87,14 @@ void Checkpoints::search() {
 void Checkpoints::on_tick(Instant now) {
     if (job_ && job_->done()) {
         const Job job = std::move(job_);
+        saved_at_ = now;
         if (stage_ == Stage::reading) {
             if (job->error.empty() && adopt(job->data)) record_ = {job, &job->data};
+            on_disk_ = index_;
             stage_ = Stage::starting;
-        } else if (!job->error.empty()) {
+        } else if (job->error.empty()) {
+            on_disk_ = saving_;
+        } else {
             host_.log(Severity::warning, fmt::format("Can't save a checkpoint: {}", job->error));
         }
     }
@@ -127,7 +134,7 @@ bool Checkpoints::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Checkpoints::answer(NodeId from, const CheckpointQuery& query) {
-    CheckpointPart part{query.client, index_, record().size(), query.offset};
+    CheckpointPart part{query.client, index_, record().size(), query.offset, on_disk_};
     if (query.index == index_ && query.offset < record().size()) {
         const Bytes rest = record().subspan(query.offset);
         wire::put_bytes(part.bytes, rest.data(), std::min(rest.size(), part_bytes));

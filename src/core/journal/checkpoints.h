@@ -23,6 +23,13 @@ public:
     [[nodiscard]] Index index() const { return index_; }
     [[nodiscard]] Bytes state() const;  // Empty if there is no checkpoint.
 
+    [[nodiscard]] Index on_disk() const { return on_disk_; }
+    // When the last one was read from the disk or written to it, or failed to be.
+    [[nodiscard]] Instant saved_at() const { return saved_at_; }
+    // The next checkpoint is to go to the disk, whether or not it is its turn.
+    void save_next() { must_save_ = !job_; }
+    [[nodiscard]] bool must_save() const { return must_save_; }
+
     // A checkpoint is tens of megabytes, and the same thread may be leading another shard. So it is
     // drafted one part at a time, while the state stands still. True once it is whole and kept.
     bool draft(Index index, const StateMachine& state, std::size_t bytes_expected);
@@ -48,6 +55,10 @@ private:
     std::shared_ptr<Buffer> record_;  // It may lie inside the job that read or saves it.
     Index index_ = 0;
     Job job_;
+    Index saving_ = 0;
+    Index on_disk_ = 0;
+    Instant saved_at_;
+    bool must_save_ = false;
     std::uint64_t kept_ = 0;
     Buffer draft_;
     std::size_t parts_drafted_ = 0;

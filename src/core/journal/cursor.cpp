@@ -1,5 +1,7 @@
 #include "journal/cursor.h"
 
+#include <utility>
+
 #include "base/invariant.h"
 
 namespace headroom::journal {
@@ -12,11 +14,14 @@ constexpr Duration reply_timeout_max = 4s;
 constexpr Duration shun_for = 1s;
 }  // namespace
 
-Cursor::Cursor(Host& host, const Topology& topology, JournalId journal, Index first)
+Cursor::Cursor(Host& host, const Topology& topology, JournalId journal, Index first,
+               Archives archives)
     : host_(host),
       journal_(journal),
       placement_(topology, journal),
       client_(host.random()),
+      recaller_(host, client_, journal, archives.archivers, std::move(archives.sieve)),
+      on_loss_(archives.on_loss),
       wanted_(std::max<Index>(first, 1)),
       copy_(client_ % copy_count),
       reply_timeout_(reply_timeout_min) {
@@ -35,6 +40,8 @@ void Cursor::prefer(std::size_t copy) {
 }
 
 bool Cursor::on_message(Instant now, NodeId from, Frame frame) {
+    const auto recalled = [&](Recalled& reply) { on_recalled(now, from, reply); };
+    if (dispatch_reply<Recalled>(host_, client_, frame, recalled)) return true;
     return dispatch_reply<Fetched>(host_, client_, frame, [&](Fetched& reply) {
         const auto copy = placement_.copy_on(from);
         if (!copy || !reply.state.valid()) return host_.reject_frame();
@@ -42,17 +49,30 @@ bool Cursor::on_message(Instant now, NodeId from, Frame frame) {
     });
 }
 
+void Cursor::on_recalled(Instant now, NodeId from, Recalled& reply) {
+    if (recaller_.on_reply(now, from, wanted_, reply)) {
+        sifted_ = sifted_ || reply.first > wanted_;
+        wanted_ = std::max(wanted_, reply.first);
+        for (Buffer& entry : reply.entries) push(reply.epoch, std::move(entry));
+    }
+    on_tick(now);
+}
+
+void Cursor::push(Epoch epoch, Buffer entry) {
+    ready_bytes_ += entry.size() + sizeof(Item);
+    ready_.push_back({{epoch, wanted_++}, std::move(entry), std::exchange(lost_, false)});
+}
+
 void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     shunned_until_[copy] = {};
     adapt_timeout(now, reply);
+    note_dropped(reply.state.dropped);
     if (reply.first != wanted_) return;
     const Lineage& lineage = reply.state.lineage;
     const Index usable = std::max(reply.state.saved, common_prefix(accepted_, lineage));
     for (Buffer& entry : reply.entries) {
         if (wanted_ > usable) break;
-        ready_bytes_ += entry.size() + sizeof(Item);
-        ready_.push_back({{lineage.epoch_at(wanted_), wanted_}, std::move(entry)});
-        ++wanted_;
+        push(lineage.epoch_at(wanted_), std::move(entry));
     }
     // A late reply is as good as any if it brings entries.
     const bool progressed = wanted_ > reply.first;
@@ -61,6 +81,8 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     waiting_ = false;
     ask_at_ = progressed && wanted_ <= usable ? now : now + poll_interval;
     if (!progressed) turn_to_next_copy(now);
+    holes_ = !progressed && wanted_ <= reply.state.saved ? holes_ + 1 : 0;
+    if (holes_ > 0 && holes_ % (2 * copy_count) == 0) recaller_.note_hole(now);
     on_tick(now);
 }
 
@@ -78,7 +100,17 @@ void Cursor::adapt_timeout(Instant now, const Fetched& reply) {
 }
 
 void Cursor::on_tick(Instant now) {
-    if (now < ask_at_ || ready_bytes_ >= read_ahead_bytes) return;
+    if (ready_bytes_ >= read_ahead_bytes) return;
+    if (const auto end = recaller_.end_of_loss(wanted_); end && on_loss_ == OnLoss::skip) {
+        wanted_ = *end;
+        lost_ = true;
+    }
+    if (recaller_.is_in_charge(now, wanted_)) {
+        waiting_ = false;
+        ask_at_ = {};
+        return recaller_.ask(now, wanted_);
+    }
+    if (now < ask_at_) return;
     if (waiting_) {
         shunned_until_[copy_] = now + shun_for;
         turn_to_next_copy(now);

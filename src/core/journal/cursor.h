@@ -1,20 +1,31 @@
-// Pulls a journal's entries in order, from whichever keeper has them.
+// Pulls a journal's entries in order, from whichever keeper or archiver has them.
 #pragma once
 
 #include <deque>
 
-#include "journal/messages.h"
+#include "journal/recaller.h"
 
 namespace headroom::journal {
+
+// What to do about entries that are neither kept nor archived.
+enum class OnLoss : std::uint8_t { wait, skip };
+
+struct Archives {
+    std::uint32_t archivers = 0;
+    OnLoss on_loss = OnLoss::wait;
+    Sieve sieve;
+};
 
 class Cursor {
 public:
     struct Item {
         Stamp stamp;
         Buffer bytes;
+        bool follows_loss = false;
     };
 
-    Cursor(Host& host, const Topology& topology, JournalId journal, Index first);
+    Cursor(Host& host, const Topology& topology, JournalId journal, Index first,
+           Archives archives = {});
 
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
@@ -22,7 +33,12 @@ public:
     [[nodiscard]] Index next_index() const {
         return ready_.empty() ? wanted_ : ready_.front().stamp.index;
     }
-    void skip_to(Index first) { wanted_ = std::max(wanted_, first); }
+    [[nodiscard]] bool next_follows_loss() const {
+        return ready_.empty() ? lost_ : ready_.front().follows_loss;
+    }
+    [[nodiscard]] bool has_sifted() const { return sifted_; }
+    void note_dropped(Index dropped) { recaller_.note_dropped(dropped); }
+    [[nodiscard]] bool is_behind_keepers() const { return recaller_.is_dropped(wanted_); }
 
     // Besides the entries that a keeper knows to be saved, takes those of this lineage.
     void accept(Lineage lineage);
@@ -31,6 +47,8 @@ public:
 
 private:
     void on_fetched(Instant now, std::size_t copy, Fetched& reply);
+    void on_recalled(Instant now, NodeId from, Recalled& reply);
+    void push(Epoch epoch, Buffer entry);
     void adapt_timeout(Instant now, const Fetched& reply);
     void turn_to_next_copy(Instant now);
 
@@ -38,6 +56,11 @@ private:
     JournalId journal_;
     Placement placement_;
     ClientId client_;
+    Recaller recaller_;
+    OnLoss on_loss_;
+    bool lost_ = false;  // The entry before `wanted_` was.
+    bool sifted_ = false;
+    std::size_t holes_ = 0;  // Replies in a row that lacked a saved entry.
     Lineage accepted_;
     Index wanted_;
     std::deque<Item> ready_;

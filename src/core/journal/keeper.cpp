@@ -198,7 +198,9 @@ private:
 
     void on_drop(Instant now, NodeId from, const Drop& drop) {
         Copy& copy = store_.copy(drop.journal);
-        store_.drop(copy, std::min(drop.last, copy.state.droppable()));
+        const bool keeps_last =
+            !is_shard(drop.journal) && !(drop.wholly != 0 && copy.state.sealed());
+        store_.drop(copy, keeps_last ? std::min(drop.last, copy.state.droppable()) : drop.last);
         vote(now, {from, drop.client}, copy);
     }
 
@@ -206,8 +208,10 @@ private:
         Listing listing{list.client, peers_.all_reported()};
         for (const auto& [journal, copy] : store_.copies()) {
             const bool sealed = !is_shard(journal) && copy.state.sealed();
-            listing.journals.push_back(
-                {journal, copy.state.dropped, copy.state.lineage.last, copy.bytes, sealed});
+            const ListedJournal row{
+                journal, copy.state.dropped, copy.state.lineage.last, copy.bytes,
+                sealed,  copy.state.saved};
+            if (list.with_spent != 0 || !row.is_spent()) listing.journals.push_back(row);
         }
         host_.send(from, listing);
     }

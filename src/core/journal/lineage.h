@@ -51,7 +51,7 @@ Index common_prefix(const Lineage& left, const Lineage& right);
 struct CopyState {
     Epoch promised = 0;  // No append from a lower epoch will be acknowledged.
     Index saved = 0;     // All up to here is known to be saved. More may be.
-    Index dropped = 0;   // An operator has given up the entries up to here.
+    Index dropped = 0;   // The entries up to here have been archived and given up.
     Lineage lineage;
 
     [[nodiscard]] bool valid() const {

@@ -135,7 +135,11 @@ void Log::close_segment(States states) {
 }
 
 bool Log::finish_write(Instant now) {
-    if (!write_.finish(now)) return false;
+    if (!write_.finish(now)) {
+        if (write_.failing()) empty_retired_segments();
+        return false;
+    }
+    emptied_.clear();
     writing_bytes_ = 0;
     last_write_took_ = now - write_began_at_;
     if (last_write_took_ >= alarming_write && now >= warn_after_) {
@@ -152,6 +156,17 @@ bool Log::finish_write(Instant now) {
         closed_.back().stage = Stage::synced;
     }
     return true;
+}
+
+// On a full disk the write that would let them go can't succeed until they have gone. Their
+// summaries stay meanwhile, so a restart still finds every journal's state.
+void Log::empty_retired_segments() {
+    for (const auto* numbers : {&retired_, &removed_after_write_}) {
+        for (const std::uint32_t number : *numbers) {
+            if (!emptied_.insert(number).second) continue;
+            disk_.start({.action = DiskAction::reserve, .file = segment_file(number)});
+        }
+    }
 }
 
 void Log::tend_segments(Instant now) {

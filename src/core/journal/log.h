@@ -18,6 +18,8 @@ public:
 
     void start(DiskRequest request) { job_ = disk_.start(std::move(request)); }
     [[nodiscard]] bool busy() const { return job_ != nullptr; }
+    [[nodiscard]] bool failing() const { return failing_; }
+    [[nodiscard]] Bytes data() const { return job_->data; }  // Only while busy.
     // True once, when the job has succeeded.
     bool finish(Instant now);
 
@@ -77,6 +79,7 @@ private:
 
     [[nodiscard]] std::uint64_t unwritten() const { return open_.bytes.size() - written_; }
     [[nodiscard]] std::uint64_t end_of_write(std::uint64_t offset) const;
+    void empty_retired_segments();
     void summarize(Instant now, Closed& closed);
 
     Host& host_;
@@ -97,6 +100,7 @@ private:
     Buffer spare_;
     std::vector<std::uint32_t> retired_;
     std::vector<std::uint32_t> removed_after_write_;
+    std::set<std::uint32_t> emptied_;
     std::map<std::uint32_t, std::vector<std::pair<JournalId, std::uint64_t>>> table_offsets_;
 };
 

@@ -111,7 +111,8 @@ bool MemoryDisk::corrupt_byte() {
 }
 
 void MemoryDisk::perform(DiskJob& job) {
-    const bool needs_room = job.action == DiskAction::write || job.action == DiskAction::reserve ||
+    const bool needs_room = job.action == DiskAction::write ||
+                            (job.action == DiskAction::reserve && job.size != 0) ||
                             job.action == DiskAction::replace;
     if (full_ && needs_room) {
         tear(job);

@@ -39,7 +39,7 @@ public:
     void share_with_neighbour(std::uint32_t operations);
     // Ends a cap or a slow spell for the jobs that are already queued too.
     void restore_speed();
-    // While it is full, changes other than removals fail, and a write may leave a part behind.
+    // While it is full, changes that need room fail, and a write may leave a part behind.
     void set_full(bool full) { full_ = full; }
 
     // The next three drop all unfinished jobs, so destroy the node with them.

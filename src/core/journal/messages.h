@@ -99,6 +99,7 @@ struct Report {
 struct List {
     static constexpr MessageType type = 208;
     ClientId client = 0;
+    std::uint64_t with_spent = 1;
 };
 struct ListedJournal {
     JournalId journal{};
@@ -106,6 +107,10 @@ struct ListedJournal {
     Index last = 0;
     std::uint64_t bytes = 0;
     std::uint64_t sealed = 0;
+    Index saved = 0;
+
+    // It has ended, and all of it is dropped.
+    [[nodiscard]] bool is_spent() const { return sealed != 0 && dropped >= saved; }
 };
 struct Listing {
     static constexpr MessageType type = 209;
@@ -114,12 +119,33 @@ struct Listing {
     std::vector<ListedJournal> journals;
 };
 
-// Gives up an incarnation's entries up to `last`. It is answered with a Vote.
+// Gives up a journal's entries up to `last`. It is answered with a Vote.
 struct Drop {
     static constexpr MessageType type = 212;
     ClientId client = 0;
     JournalId journal{};
     Index last = 0;
+    std::uint64_t wholly = 0;  // A sealed journal need not keep its writer's last entry.
+};
+
+// To an archiver: the next entries that may pass the sieve.
+struct Recall {
+    static constexpr MessageType type = 214;
+    ClientId client = 0;
+    JournalId journal{};
+    Index first = 0;
+    Index dropped = 0;  // By the keepers, as far as the asker knew when it asked.
+    Sieve sieve;
+};
+struct Recalled {
+    static constexpr MessageType type = 215;
+    ClientId client = 0;
+    Index asked = 0;  // These two repeat the question.
+    Index dropped = 0;
+    Index first = 0;  // The entries before this one were sifted out.
+    Epoch epoch = 0;
+    Index resumes = 0;  // If there are no entries: where this archive may have some again.
+    std::vector<Buffer> entries;
 };
 
 // From a shard's leader to a standby: take over without waiting for silence.
@@ -143,6 +169,7 @@ struct CheckpointPart {
     Index index = 0;  // Of the sender's checkpoint, or zero if it has none.
     std::uint64_t size = 0;
     std::uint64_t offset = 0;
+    Index on_disk = 0;  // The index of the sender's newest checkpoint that is synced.
     Buffer bytes;
 };
 

@@ -47,8 +47,12 @@ public:
             if (!listing) continue;
             for (const ListedJournal& row : listing->journals) {
                 JournalInfo& info = merged[row.journal];
-                info = {row.journal, std::max(info.last, row.last), std::max(info.bytes, row.bytes),
-                        info.sealed || row.sealed != 0, std::max(info.dropped, row.dropped)};
+                info = {row.journal,
+                        std::max(info.last, row.last),
+                        std::max(info.bytes, row.bytes),
+                        info.sealed || row.sealed != 0,
+                        std::max(info.dropped, row.dropped),
+                        std::max(info.saved, row.saved)};
             }
         }
         std::vector<JournalInfo> journals;
@@ -66,8 +70,10 @@ private:
 
 class JournalReader final : public Reader {
 public:
-    JournalReader(Host& host, const Topology& topology, JournalId journal, Index first)
-        : ballot_(host, topology, journal, ask_interval), cursor_(host, topology, journal, first) {}
+    JournalReader(Host& host, const Settings& settings, JournalId journal, Index first, Sieve sieve)
+        : ballot_(host, settings.topology, journal, ask_interval),
+          cursor_(host, settings.topology, journal, first,
+                  {settings.archivers, OnLoss::skip, std::move(sieve)}) {}
 
     bool on_message(Instant now, NodeId from, Frame frame) override {
         if (!ballot_.on_message(now, from, frame)) return cursor_.on_message(now, from, frame);
@@ -83,6 +89,7 @@ public:
     std::optional<Entry> next() override {
         while (auto item = cursor_.next()) {
             epoch_read_ = item->stamp.epoch;
+            losses_ += item->follows_loss;
             if (!item->bytes.empty()) return Entry{item->stamp.index, std::move(item->bytes)};
         }
         return std::nullopt;
@@ -92,9 +99,14 @@ public:
         return end_ && (cursor_.next_index() > end_->index || epoch_read_ > end_->epoch);
     }
 
+    [[nodiscard]] std::size_t losses() const override {
+        return losses_ + (at_end() && cursor_.next_follows_loss() ? 1 : 0);
+    }
+    [[nodiscard]] bool has_sifted() const override { return cursor_.has_sifted(); }
+
 private:
     void on_vote() {
-        for (const Vote& vote : ballot_.votes()) cursor_.skip_to(vote.state.dropped + 1);
+        for (const Vote& vote : ballot_.votes()) cursor_.note_dropped(vote.state.dropped);
         const auto best = ballot_.best_of_quorum([](const Vote&) { return true; });
         if (!best) return;
         Lineage lineage = ballot_.votes()[*best].state.lineage;
@@ -108,6 +120,7 @@ private:
     Cursor cursor_;
     std::optional<Stamp> end_;
     Epoch epoch_read_ = 0;
+    std::size_t losses_ = 0;
 };
 
 class JournalDropper final : public Dropper {
@@ -154,8 +167,8 @@ std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings) {
 }
 
 std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,
-                                    Index first) {
-    return std::make_unique<JournalReader>(host, settings.topology, journal, first);
+                                    Index first, Sieve sieve) {
+    return std::make_unique<JournalReader>(host, settings, journal, first, std::move(sieve));
 }
 
 }  // namespace headroom::journal

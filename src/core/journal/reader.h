@@ -6,6 +6,7 @@
 
 #include "journal/journal.h"
 #include "journal/placement.h"
+#include "journal/sieve.h"
 
 namespace headroom::journal {
 
@@ -14,7 +15,8 @@ struct JournalInfo {
     Index last = 0;  // On the longest copy, so the last few entries may not be saved.
     std::uint64_t bytes = 0;
     bool sealed = false;
-    Index dropped = 0;  // Entries up to here are gone, and a Reader starts after them.
+    Index dropped = 0;  // The keepers no longer have the entries up to here.
+    Index saved = 0;
 };
 
 class Lister {
@@ -33,7 +35,8 @@ struct Entry {
     Buffer bytes;
 };
 
-// Streams saved entries in order, from whichever copies answer, and follows a live journal.
+// Streams saved entries in order, from whichever copies answer, and follows a live journal. What
+// the keepers have dropped comes from an archiver.
 class Reader {
 public:
     virtual ~Reader() = default;
@@ -45,9 +48,15 @@ public:
     // next() has given every entry that was reported saved before this reader was made. If a
     // takeover was left half done, that is not known until another has finished.
     [[nodiscard]] virtual bool at_end() const = 0;
+    // How often it has passed over entries that are neither kept nor archived, up to what next()
+    // gave last or, at the end, up to there.
+    [[nodiscard]] virtual std::size_t losses() const = 0;
+    // Whether it has passed over any because of its sieve.
+    [[nodiscard]] virtual bool has_sifted() const = 0;
 };
+// With a sieve it may leave out entries that have none of its marks, but never the last entry.
 std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,
-                                    Index first = 1);
+                                    Index first = 1, Sieve sieve = {});
 
 // Deletes an incarnation's oldest entries for good, so archive them first. The journal may be live.
 // Its last saved entry and its fence stay. A file is freed once no journal needs any of it.

@@ -20,6 +20,10 @@ enum class RecordKind : std::uint8_t {
     state = 2,       // A CopyState, which replaces all earlier ones.
     summary = 3,     // A SegmentSummary, alone in its file.
     checkpoint = 4,  // A state machine's bytes as of `index`, alone in its file.
+    // In the archive's packs.
+    block_marks = 5,
+    block_entries = 6,
+    pack_contents = 7,
 };
 
 struct RecordHeader {

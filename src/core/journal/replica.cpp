@@ -50,6 +50,9 @@ public:
     void on_tick(Instant now) override {
         if (started_at_ == Instant{}) started_at_ = now;
         checkpoints_.on_tick(now);
+        if (settings_.archivers != 0 && now - checkpoints_.saved_at() >= checkpoint_age_max()) {
+            checkpoints_.save_next();
+        }
         if (takeover_) run_takeover(now);
         if (leading_) invite_standby(now);
         if (leading_ || checkpoints_.searching()) return;
@@ -121,7 +124,8 @@ private:
         state_.restore(now, checkpoints_.state());
         applied_ = checkpoints_.index();
         bytes_since_checkpoint_ = 0;
-        cursor_.emplace(host_, settings_.topology, journal_, applied_ + 1);
+        cursor_.emplace(host_, settings_.topology, journal_, applied_ + 1,
+                        Archives{settings_.archivers});
     }
 
     [[nodiscard]] bool is_leaderless() const {
@@ -154,13 +158,17 @@ private:
             if (!ahead_of_keepers(now) && (promised != 0 || had_time_to_found(now))) {
                 bid(now, Succession::after_silence);
             }
-        } else if (saved > applied_ + sizes_.lag_entries_max && now >= search_at_) {
+        } else if (is_far_behind(saved) && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
         } else if ((checkpoints_.drafting() || checkpoint_due()) && !is_leaderless() &&
                    checkpoints_.draft(applied_, state_, 4 * sizes_.checkpoint_every_bytes)) {
             bytes_since_checkpoint_ = 0;
         }
+    }
+
+    [[nodiscard]] bool is_far_behind(Index saved) const {
+        return saved > applied_ + sizes_.lag_entries_max || cursor_->is_behind_keepers();
     }
 
     // The keepers have lost saved entries, or the checkpoint is from another cluster.
@@ -191,8 +199,13 @@ private:
         return now - started_at_ >= patience(now, 0);
     }
 
+    [[nodiscard]] Duration checkpoint_age_max() const {
+        return sizes_.checkpoint_age_max - rank_ * sizes_.checkpoint_age_max / 8;
+    }
+
     // Ranks differ, so that both standbys are never busy with one at the same moment.
     [[nodiscard]] bool checkpoint_due() const {
+        if (checkpoints_.must_save() && applied_ > checkpoints_.on_disk()) return true;
         const std::uint64_t every =
             std::max<std::uint64_t>(sizes_.checkpoint_every_bytes, checkpoints_.state().size() / 2);
         return bytes_since_checkpoint_ >=

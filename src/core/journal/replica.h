@@ -12,6 +12,9 @@ struct ReplicaSizes {
     std::uint64_t applied_per_tick_bytes = 128 << 10;
     // A standby this far behind looks for a peer's checkpoint instead of replaying.
     Index lag_entries_max = 100'000;
+    // With an archive, the one on disk is renewed this often. The shards share their files on a
+    // keeper, so a quiet one would otherwise keep a busy one's from being freed.
+    Duration checkpoint_age_max = 60s;
 };
 
 std::unique_ptr<Replica> make_replica(Host& host, Disk& disk, const Settings& settings,

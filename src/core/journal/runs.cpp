@@ -43,6 +43,13 @@ void Runs::erase(Stamp first, Index count) {
     }
 }
 
+void Runs::erase_up_to(Index last) {
+    std::erase_if(runs_, [&](const Run& run) { return run.end().index <= last + 1; });
+    for (Run& run : runs_) {
+        if (run.first.index <= last) run = run.from(last + 1);
+    }
+}
+
 std::optional<Run> Runs::find(Stamp stamp) const {
     const auto at = first_ending_after(stamp);
     if (at == runs_.end() || at->first > stamp) return std::nullopt;

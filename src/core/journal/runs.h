@@ -23,6 +23,7 @@ public:
     // It replaces any older place of the same entries.
     void add(const Run& run);
     void erase(Stamp first, Index count);
+    void erase_up_to(Index last);  // In every epoch.
 
     // The rest of the run that holds this entry.
     [[nodiscard]] std::optional<Run> find(Stamp stamp) const;

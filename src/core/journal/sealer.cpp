@@ -61,7 +61,8 @@ private:
         done_ = lineage.epoch_at(1) != first_epoch;
         if (done_) return;
         lineage.truncate(lineage.term_end(1));
-        cursor_.emplace(host_, settings_.topology, journal_, lineage.last);
+        cursor_.emplace(host_, settings_.topology, journal_, lineage.last,
+                        Archives{settings_.archivers});
         cursor_->accept(std::move(lineage));
         cursor_->prefer(copy);
     }

@@ -108,24 +108,25 @@ void Store::forget(Copy& copy, Stamp first, std::uint32_t count) {
 }
 
 void Store::drop(Copy& copy, Index last) {
-    if (last == 0 || is_shard(copy.journal)) return;
-    copy.runs.erase({first_epoch, 1}, last);
+    // Beyond what it knows to be saved, this copy may not be the journal that was archived.
+    last = std::max(copy.state.dropped, std::min(last, copy.state.saved));
+    if (last == 0) return;
+    copy.runs.erase_up_to(last);
     dropped_ = true;
-    mark_saved(copy, std::min(last, copy.state.lineage.last));  // Only saved entries are dropped.
     if (last <= copy.state.dropped) return;
     copy.state.dropped = last;
     put_state(copy);
 }
 
-void Store::retire_segments() {
+void Store::retire_segments(std::uint32_t id) {
     std::set<std::uint32_t> needed;
     for (const auto& [journal, copy] : copies_) {
         for (const Run& run : copy.runs.all()) {
-            if (run.log == bulk_log) needed.insert(run.segment);
+            if (run.log == id) needed.insert(run.segment);
         }
     }
-    for (const JournalId journal : logs_[bulk_log].retire_segments(needed)) {
-        if (home_log(journal) == bulk_log) put_state(copy(journal));
+    for (const JournalId journal : logs_[id].retire_segments(needed)) {
+        if (home_log(journal) == id) put_state(copy(journal));
     }
 }
 
@@ -147,8 +148,9 @@ void Store::await_write(Copy& copy) {
 
 const std::vector<Copy*>& Store::on_tick(Instant now) {
     synced_.clear();
-    if (std::exchange(dropped_, false)) retire_segments();
+    const bool dropped = std::exchange(dropped_, false);
     for (std::uint32_t id = 0; id < log_count; ++id) {
+        if (dropped) retire_segments(id);
         if (logs_[id].finish_write(now)) {
             for (const Writing& written : writing_[id]) {
                 written.copy->fenced = written.promised;

@@ -58,7 +58,7 @@ public:
     // These entries can't be read back. If they may be unsaved, the copy now ends before them.
     void forget(Copy& copy, Stamp first, std::uint32_t count);
 
-    // Gives up an incarnation's entries up to `last`, and any segment that this leaves unused.
+    // Gives up the saved entries up to `last`, and any segment that this leaves unused.
     void drop(Copy& copy, Index last);
 
     // Tends the logs, and returns the copies of which more has just become durable.
@@ -77,7 +77,7 @@ private:
     void put(Copy& copy, std::uint32_t log, const RecordHeader& header, Bytes payload);
     void await_write(Copy& copy);
     void write(Instant now, std::uint32_t id);
-    void retire_segments();
+    void retire_segments(std::uint32_t id);
 
     KeeperSizes sizes_;
     std::array<Log, log_count> logs_;

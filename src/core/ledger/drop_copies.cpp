@@ -57,6 +57,7 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
 void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events) {
     const Books& books = office_.books;
     records::Dropped record{exchange, {events.begin(), events.end()}};
+    record.wall_ns = office_.host.wall_ns();
     std::vector<std::pair<Incarnation, Seat>> closing;
     for (DropEvent& event : record.events) {
         if (event.kind == DropKind::fill) charge_if_tokenless(event);

@@ -24,8 +24,10 @@ enum class Role : std::uint32_t {
     exchange,
     feed,
     console,
-    tool
+    tool,
+    archiver,  // Histories store these numbers, so new roles come last.
 };
+inline constexpr std::uint32_t role_count = 10;
 
 struct NodeId {
     Role role = Role::tool;

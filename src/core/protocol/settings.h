@@ -44,6 +44,7 @@ struct Topology {
 inline constexpr std::uint32_t shards_max = 32;
 inline constexpr std::uint32_t gateways_max = 1024;
 inline constexpr std::uint32_t exchanges_max = 32;
+inline constexpr std::uint32_t archivers_max = 2;
 
 // The rules that every order must pass besides margin. Zero turns a rule off.
 struct Controls {
@@ -63,6 +64,11 @@ enum class AnswerWhen : std::uint8_t {
 
 struct Settings {
     Topology topology;
+    // Each keeps a whole archive. With none, the keepers hold everything. A cluster's file says 1.
+    std::uint32_t archivers = 0;
+    // Entries stay on the keepers for this long after they are archived, so that recovery and
+    // look-ups don't need an archiver, and a backup can take a second copy first.
+    Duration trim_after = 300s;
     Controls controls;  // Those in force until an operator changes them.
 
     Duration lease_term = 1s;

@@ -30,6 +30,13 @@ constexpr std::uint64_t spread(std::uint64_t bits) {
     return (bits & 0x007f'007f'007f'007f) | (bits & 0x3f80'3f80'3f80'3f80) << 1;
 }
 
+constexpr std::uint64_t gather(std::uint64_t bytes) {
+    bytes = (bytes & 0x007f'007f'007f'007f) | (bytes & 0x7f00'7f00'7f00'7f00) >> 1;
+    bytes = (bytes & 0x0000'3fff'0000'3fff) | (bytes & 0x3fff'0000'3fff'0000) >> 2;
+    return (bytes & 0x0000'0000'0fff'ffff) | (bytes & 0x0fff'ffff'0000'0000) >> 4;
+}
+static_assert(gather(spread(0x00fe'dcba'9876'5432)) == 0x00fe'dcba'9876'5432);
+
 // Lengths can't be predicted, so a loop over the bytes would spend its time on wrong branches.
 // This may overwrite seven bytes beyond the end that it returns.
 [[gnu::always_inline]] inline std::uint8_t* put_number(std::uint8_t* out, std::uint64_t number) {
@@ -67,14 +74,30 @@ struct Take {
     bool whole = true;
 
     template <class Field>
-    void operator()(Field& field, std::uint64_t base = 0) {
+    [[gnu::always_inline]] void operator()(Field& field, std::uint64_t base = 0) {
+        const std::uint64_t value = number();
+        field = static_cast<Field>(base + (value >> 1 ^ (0 - (value & 1))));
+    }
+
+    // The archiver reads every record, so this too avoids a branch for each byte.
+    [[gnu::always_inline]] std::uint64_t number() {
+        std::uint64_t bytes = 0;
+        if (in.size() < sizeof bytes) return number_bytewise();
+        std::memcpy(&bytes, in.data(), sizeof bytes);
+        const std::uint64_t ends = ~bytes & 0x8080'8080'8080'8080;
+        if (ends == 0) return number_bytewise();
+        in = in.subspan(std::countr_zero(ends) / 8 + 1);
+        return gather(bytes & (ends ^ (ends - 1)));
+    }
+
+    std::uint64_t number_bytewise() {
         std::uint64_t value = 0;
         std::uint8_t byte = 128;
         for (int shift = 0; whole && byte >= 128; shift += 7) {
             whole = shift < 64 && wire::take(in, byte);
             if (whole) value |= std::uint64_t{byte & 127U} << shift;
         }
-        field = static_cast<Field>(base + (value >> 1 ^ (0 - (value & 1))));
+        return value;
     }
 };
 
@@ -171,8 +194,9 @@ void EntryWriter::add(const Record& record) {
     size_ = static_cast<std::size_t>(put.out - bytes_.data());
 }
 
-Bytes EntryWriter::finish(std::uint64_t last_serial) {
-    const EntryHeader header{.incarnation = incarnation_, .last_serial = last_serial};
+Bytes EntryWriter::finish(std::uint64_t last_serial, std::int64_t wall_us) {
+    const EntryHeader header{
+        .wall_us = wall_us, .incarnation = incarnation_, .last_serial = last_serial};
     std::memcpy(bytes_.data(), &header, sizeof header);
     return {bytes_.data(), size_};
 }
@@ -182,20 +206,28 @@ Result<EntryHeader> read_header(Bytes entry) {
     if (!wire::take(entry, header)) return failure("a gateway's journal entry has no header");
     if (header.version == 0 || header.version > EntryHeader{}.version) {
         return failure("a gateway's journal entry has format {}, which this release can't read",
-                       header.version);
+                       std::uint64_t{header.version});
     }
     return header;
 }
 
-Result<std::vector<Record>> read_entry(Bytes entry) {
+Result<> visit_entry(Bytes entry, const std::function<void(const Record&)>& visit) {
     const auto header = read_header(entry);
     if (!header) return tl::unexpected(header.error());
     Take take{entry.subspan(sizeof(EntryHeader))};
     Record previous{.token = {.incarnation = header->incarnation}};
+    while (!take.in.empty()) {
+        const Record record = read_record(take, previous);
+        if (!take.whole) return failure("a gateway's journal entry ends inside a record");
+        visit(record);
+    }
+    return {};
+}
+
+Result<std::vector<Record>> read_entry(Bytes entry) {
     std::vector<Record> found;
-    while (take.whole && !take.in.empty()) found.push_back(read_record(take, previous));
-    if (!take.whole) return failure("a gateway's journal entry ends inside a record");
-    return found;
+    const auto keep = [&](const Record& record) { found.push_back(record); };
+    return visit_entry(entry, keep).map([&] { return std::move(found); });
 }
 
 }  // namespace headroom::records

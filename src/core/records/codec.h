@@ -4,6 +4,7 @@
 // record before, which keeps an order and its release to about 24 bytes.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/result.h"
@@ -37,26 +38,29 @@ struct Record {
     Price price;
     std::uint64_t replaces = 0;  // For an amend, the serial that it replaces.
     Money charge;
-    std::int64_t wall_us = 0;  // For approvals and denials.
+    std::int64_t wall_us = 0;  // For approvals and denials. The others have their entry's.
 
     friend bool operator==(const Record&, const Record&) = default;
 };
 
 struct EntryHeader {
-    std::uint8_t version = 2;  // Version 1 is the same, but has no short sales.
-    std::uint8_t padding[7]{};
+    std::uint64_t version : 8 = 2;  // Version 1 is the same, but has no short sales and no time.
+    // When the entry was closed, which is within a few ticks of its reports' arrival.
+    std::int64_t wall_us : 56 = 0;
     Incarnation incarnation{};
     // This entry and those before it hold all approvals up to here, and any voiding of them. One
     // above it was still held back by a stricter answer setting, and may have gone either way.
     std::uint64_t last_serial = 0;
 };
 
+static_assert(sizeof(EntryHeader) == 24);
+
 class EntryWriter {
 public:
     void begin(Incarnation incarnation);
     void add(const Record& record);
     // Valid until the next begin().
-    [[nodiscard]] Bytes finish(std::uint64_t last_serial);
+    [[nodiscard]] Bytes finish(std::uint64_t last_serial, std::int64_t wall_us = 0);
     [[nodiscard]] std::size_t size() const { return size_; }
 
 private:
@@ -68,5 +72,7 @@ private:
 
 Result<EntryHeader> read_header(Bytes entry);
 Result<std::vector<Record>> read_entry(Bytes entry);
+// After a failure, it has visited the records before the damage.
+Result<> visit_entry(Bytes entry, const std::function<void(const Record&)>& visit);
 
 }  // namespace headroom::records

@@ -68,6 +68,7 @@ struct Dropped {
     // A fill in an account or instrument that is not imported yet is held. Version 1 left it out,
     // and its entries must still give the books that its checkpoints have.
     std::uint8_t holds_fills = 1;
+    std::int64_t wall_ns = 0;  // When the leader booked them. Version 1 did not say.
 };
 // Books the first held fills that can now be booked, one for each charge, as fills with no token.
 struct HeldFillsBooked {

@@ -30,6 +30,8 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
     topology.risk_workers = std::max(topology.risk_workers, 2U);
     file->etcd_members = std::max(file->etcd_members, 3U);
     file->feeds = 1;
+    file->settings.archivers = options.archives ? 1 : 0;
+    file->settings.trim_after = {};
     if (!options.live) file->consoles = 0;
     return file;
 }

@@ -21,7 +21,8 @@ struct RunOptions {
     double round_trip_ms = 0;
     double round_trip_min_us = 10;  // Two network cards and a switch can hardly do better.
     bool sockets = false;
-    bool live = false;  // Starts the console, and prints a line each second.
+    bool archives = false;  // Runs an archiver that trims as soon as it may.
+    bool live = false;      // Starts the console, and prints a line each second.
 };
 
 // Returns whether every promise was kept. The caller must have no other thread.

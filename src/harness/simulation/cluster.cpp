@@ -149,6 +149,11 @@ void Cluster::add_nodes() {
         world_->add({Role::gateway, index},
                     [&terminal](Host& host) { return terminal.boot(host); });
     }
+    for (std::uint32_t index = 0; index < settings().archivers; ++index) {
+        add_with_disk({Role::archiver, index}, [this, index](Host& host, journal::Disk& disk) {
+            return archive::make_archiver(host, disk, settings(), index, blueprint_.archiver_sizes);
+        });
+    }
 }
 
 void Cluster::add_with_disk(NodeId node, const DiskFactory& make) {

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <set>
 
+#include "archive/archiver.h"
 #include "audit/findings.h"
 #include "journal/keeper.h"
 #include "journal/memory_disk.h"
@@ -28,6 +29,7 @@ struct Blueprint {
     journal::ReplicaSizes replica_sizes{8 << 10};
     Duration run_time = 200ms;  // Of a risk run with no holdings.
     Duration run_time_per_holding = 20ms;
+    archive::ArchiverSizes archiver_sizes{1 << 10, 4 << 10, 200ms};
     ledger::Policies policies = ledger::best_policies;
     // If set, each ledger node runs inside what this returns, such as a stopwatch.
     std::function<std::unique_ptr<Node>(std::unique_ptr<Node>)> wrap_ledger;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulation/archiving.h"
 #include "simulation/checks.h"
 #include "simulation/drills.h"
 #include "simulation/faults.h"
@@ -17,9 +18,11 @@ constexpr Duration shock_margin = 1s;  // No move starts nearer than this to the
 
 // Half of the seeds have the markets and the traders of a real day too.
 bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
+// A third of them trim their journals as soon as they may, behind one archiver or two.
+std::uint32_t archivers_of(std::uint64_t seed) { return seed % 3 != 0 ? 0 : seed % 9 == 0 ? 2 : 1; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 
-Blueprint draw_blueprint(Random& random, bool varied) {
+Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
     Blueprint blueprint;
     Settings& settings = blueprint.settings;
     Topology& topology = settings.topology;
@@ -39,6 +42,8 @@ Blueprint draw_blueprint(Random& random, bool varied) {
     if (random.chance(0.3)) blueprint.network.loss_chance = random.between(0.0, 0.005);
     if (random.chance(0.5)) blueprint.keeper_sizes = {64 << 10, 4 << 10};
     if (random.chance(0.5)) blueprint.replica_sizes = {2 << 10, 1 << 10, 50};
+    settings.archivers = archivers;
+    settings.trim_after = {};
     blueprint.run_time_per_holding = random.spread(1ms, 300ms);
     return blueprint;
 }
@@ -119,6 +124,7 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
     Faults faults(cluster);
     // A few runs are long enough for the slowest timeouts, such as that of a risk run.
     const Duration stormy_time = random.chance(0.04) ? 24s : 4s;
+    harass_archivers(cluster, random, stormy_time);
     traders.trade(stormy_time, random.spread(3ms, 15ms));
     for (std::uint32_t left = random.below(4); left > 0; --left) {
         const Duration lasting = random.spread(10ms, 500ms);
@@ -168,7 +174,7 @@ void count_events(Cluster& cluster, Outcome& outcome) {
 
 Outcome simulate(std::uint64_t seed, std::FILE* log) {
     Random random(seed);
-    Blueprint blueprint = draw_blueprint(random, is_varied(seed));
+    Blueprint blueprint = draw_blueprint(random, is_varied(seed), archivers_of(seed));
     if (imports_late(seed)) add_late_entries(blueprint);
     blueprint.log = log;
     Cluster cluster(random.next(), std::move(blueprint));

@@ -37,6 +37,13 @@ std::optional<directory::Listing> add_etcd(Status& status, const config::Cluster
     return listing;
 }
 
+std::string describe(const runtime::DiskSpace& disk) {
+    if (disk.size_bytes == 0) return {};
+    constexpr double gib = 1 << 30;
+    return fmt::format(", {:.1f} of {:.1f} GiB free{}", static_cast<double>(disk.free_bytes) / gib,
+                       static_cast<double>(disk.size_bytes) / gib, disk.is_low() ? " (LOW)" : "");
+}
+
 void add_nodes(Status& status, runtime::Client& client,
                const std::map<NodeId, runtime::Address>& addresses) {
     std::vector<NodeId> nodes, gateways;
@@ -57,6 +64,7 @@ void add_nodes(Status& status, runtime::Client& client,
         }
         std::string detail =
             fmt::format("pid {}, for {} s", pong->second.pid, pong->second.uptime / 1s);
+        detail += describe(pong->second.disk);
         const bool is_gateway = node.role == Role::gateway;
         if (is_gateway) detail += fmt::format(", {} open orders", views[node].open_orders);
         add_row(status, node_name(node), address,

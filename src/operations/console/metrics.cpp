@@ -173,8 +173,14 @@ void add_sums(Families& out, const Snapshot& snapshot) {
 
 std::string metrics_text(const Snapshot& snapshot) {
     Families out;
-    for (const NodeHealth& node : snapshot.nodes)
+    for (const NodeHealth& node : snapshot.nodes) {
         out.gauge("node_up", "The node answers.", node.up, {{"node", node.name}});
+        if (node.disk.size_bytes == 0) continue;
+        out.gauge("disk_free_bytes", "On the node's disk, besides a keeper's reserve.",
+                  static_cast<double>(node.disk.free_bytes), {{"node", node.name}});
+        out.gauge("disk_size_bytes", "Of the node's disk.",
+                  static_cast<double>(node.disk.size_bytes), {{"node", node.name}});
+    }
     for (const auto& [index, view] : snapshot.gateways) {
         out.gauge("gateway_ready", "It has fresh prices and a lease from every shard.",
                   view ? view->ready : 0, {{"gateway", std::to_string(index)}});

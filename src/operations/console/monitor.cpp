@@ -53,6 +53,7 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
         const auto pong = pongs.find(node);
         const bool up = pong != pongs.end();
         snapshot.nodes.push_back({node_name(node), up, up ? pong->second.uptime : 0s});
+        if (up) snapshot.nodes.back().disk = pong->second.disk;
         if (node.role != Role::gateway) continue;
         snapshot.gateways[node.index] = std::nullopt;
         if (up) gateways.push_back(node);

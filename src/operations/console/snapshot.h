@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "operate/account.h"
+#include "runtime/ping.h"
 
 namespace headroom::console {
 
@@ -40,6 +41,7 @@ struct NodeHealth {
     std::string name;
     bool up = false;
     Duration uptime{};
+    runtime::DiskSpace disk;
 };
 
 struct Action {

@@ -1,4 +1,5 @@
 headroom_module(node
+    hr_archive
     hr_cluster
     hr_console
     hr_disk

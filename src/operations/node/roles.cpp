@@ -1,7 +1,9 @@
 #include "node/roles.h"
 
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
+#include "archive/archiver.h"
 #include "console/node.h"
 #include "csv/reference_files.h"
 #include "directory/member.h"
@@ -31,9 +33,11 @@ struct Stage {
         return csv::load_reference(file.reference_folder);
     }
 
-    [[nodiscard]] Result<std::unique_ptr<disk::FileDisk>> open_disk() const {
-        auto disk = disk::open_file_disk(file.disk_folder(loop.self()),
-                                         [&host = loop] { return host.disk_delay(); });
+    [[nodiscard]] Result<std::unique_ptr<disk::FileDisk>> open_disk(
+        std::uint64_t reserve_bytes = 0) const {
+        auto disk = disk::open_file_disk(
+            file.disk_folder(loop.self()), [&host = loop] { return host.disk_delay(); },
+            reserve_bytes);
         if (!disk) return disk;
         const int descriptor = (*disk)->wake_descriptor();
         loop.watch(descriptor, [descriptor] {
@@ -55,7 +59,8 @@ Result<> run_keeper(const Stage& stage) {
         warming = runtime::warm_heap_behind(journal::KeeperSizes{}.image_bytes() * 2 *
                                             journal::log_count);
     }
-    return stage.open_disk().map([&](const auto& disk) {
+    constexpr std::uint64_t reserve_bytes = 64 << 20;
+    return stage.open_disk(reserve_bytes).map([&](const auto& disk) {
         stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()),
                        stage.settings.centre_gather());
     });
@@ -73,6 +78,18 @@ Result<> run_ledger(const Stage& stage) {
         stage.loop.run(
             *ledger::make_node(stage.loop, *disk, stage.settings, *reference, stage.index()),
             stage.settings.centre_gather());
+    });
+}
+
+Result<> run_archiver(const Stage& stage) {
+    // Nothing waits for it, so on shared cores it gives way to all. Its disk's threads inherit
+    // this.
+    constexpr int least_priority = 19;
+    if (stage.file.cpus_of(node_name(stage.loop.self())).empty()) {
+        setpriority(PRIO_PROCESS, 0, least_priority);
+    }
+    return stage.open_disk().map([&](const auto& disk) {
+        stage.loop.run(*archive::make_archiver(stage.loop, *disk, stage.settings, stage.index()));
     });
 }
 
@@ -134,6 +151,8 @@ Result<> run_role(const config::ClusterFile& file, NodeId self) {
             return run_on_loop(file, self, run_keeper);
         case Role::ledger:
             return run_on_loop(file, self, run_ledger);
+        case Role::archiver:
+            return run_on_loop(file, self, run_archiver);
         case Role::risk:
             return run_on_loop(file, self, run_risk_worker);
         case Role::prices:

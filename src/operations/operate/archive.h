@@ -1,4 +1,4 @@
-// Moves gateways' records out of the keepers, which otherwise keep them for ever.
+// What an operator can do about storage by hand.
 #pragma once
 
 #include "operate/session.h"
@@ -7,9 +7,13 @@ namespace headroom::operate {
 
 enum class Originals : std::uint8_t { keep, remove };
 
+// Frees the keepers' disks now: all that is saved is archived, and dropped without waiting for
+// `trim_after`.
+Result<> trim(Session& session);
+
 // Writes the records that `folder` does not have yet to INCARNATION-LAST_ENTRY.csv.zst, and gives
-// their number. Originals are removed only once their copies are synced, and only while the day is
-// closed: a client that asks about an open order must still find its approval.
-Result<std::uint64_t> archive(Session& session, const config::Path& folder, Originals originals);
+// their number. With archivers, removing the originals is trim(). With none, it happens once their
+// copies are synced, and only on a closed day, as nothing can look an order up in those.
+Result<std::uint64_t> archive_to(Session& session, const config::Path& folder, Originals originals);
 
 }  // namespace headroom::operate

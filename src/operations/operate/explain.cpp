@@ -1,6 +1,8 @@
 #include "operate/explain.h"
 
+#include "archive/topics.h"
 #include "client/names.h"
+#include "fix/store.h"
 #include "lookup/aftermath.h"
 #include "operate/journals.h"
 #include "operate/table.h"
@@ -17,11 +19,11 @@ using records::Record;
 struct Story {
     std::optional<Record> answer;
     std::string source;
-    std::vector<Record> reports;
+    std::vector<Record> reports;  // With their entries' times.
 };
 
 Result<> search_journal(Session& session, Incarnation writer, const OrderId& id, Story& story) {
-    const auto last = read_gateway_records(session, writer, [&](const Record& record, auto) {
+    const auto visit = [&](const Record& record, const records::EntryHeader& header) {
         if (record.token.incarnation != id.connection.incarnation) return;
         if (record.kind == Kind::approval || record.kind == Kind::denial) {
             if (story.answer || order_id_of(record) != id) return;
@@ -29,9 +31,18 @@ Result<> search_journal(Session& session, Incarnation writer, const OrderId& id,
             story.source = "saved in journal " + id_text(raw(writer));
         } else if (story.answer && record.token.serial == story.answer->token.serial) {
             if (record.kind == Kind::voided) story.answer->reason = Reason::deadline_passed;
-            if (record.kind == Kind::report) story.reports.push_back(record);
+            if (record.kind != Kind::report) return;
+            story.reports.push_back(record);
+            story.reports.back().wall_us = header.wall_us;
         }
-    });
+    };
+    auto last = read_gateway_records(session, writer, visit, {archive::about_order(id)});
+    if (last && story.answer) {
+        // Only now is it known which serial's reports to look for.
+        story.reports.clear();
+        last = read_gateway_records(session, writer, visit,
+                                    {archive::about_token(story.answer->token)});
+    }
     return last.map([&](const records::EntryHeader& header) {
         if (!story.answer || story.answer->reason != Reason::none) return;
         if (writer != id.connection.incarnation || !story.reports.empty()) return;
@@ -41,17 +52,12 @@ Result<> search_journal(Session& session, Incarnation writer, const OrderId& id,
 }
 
 // Always an error.
-Result<> explain_absence(Session& session, const OrderId& id, bool reclaimed) {
-    return list_gateway_journals(session).and_then([&](const auto& journals) -> Result<> {
-        const bool archived = std::any_of(journals.begin(), journals.end(), [&](const auto& each) {
-            return each.journal == journal::journal_of(id.connection.incarnation) &&
-                   each.dropped != 0;
-        });
-        return failure("there is no record of order {}: {}", client::text_of(id),
-                       archived    ? "its gateway's older records were moved to an archive"
-                       : reclaimed ? "its gateway has ended, and it never reached an exchange"
-                                   : "it was not checked, or its record is not saved yet");
-    });
+Result<> explain_absence(const Session& session, const OrderId& id, bool reclaimed) {
+    return failure("there is no record of order {}: {}", client::text_of(id),
+                   session.losses() != 0
+                       ? "older records were moved to an archive that no archiver has"
+                   : reclaimed ? "its gateway has ended, and it never reached an exchange"
+                               : "it was not checked, or its record is not saved yet");
 }
 
 // For an order that its own journal did not have. The shards are read first and that journal
@@ -63,8 +69,10 @@ Result<> search_further(Session& session, const OrderId& id, Story& story) {
     bool reclaimed = true;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         lookup::Aftermath aftermath(incarnation, session.file().settings.topology.exchanges);
-        auto read = read_entries(session, journal::journal_of_shard(shard),
-                                 [&](Bytes entry) { return aftermath.apply(entry); });
+        auto read = read_entries(
+            session, journal::journal_of_shard(shard),
+            [&](Bytes entry) { return aftermath.apply(entry); },
+            {archive::about_life(incarnation), archive::about_joinings(gateway_of(incarnation))});
         if (!read) return read;
         reclaimed = reclaimed && aftermath.reclaimed();
         writers.insert(aftermath.successors().begin(), aftermath.successors().end());
@@ -129,22 +137,45 @@ std::string describe_actions(const Session& session, const Record& answer) {
     return text;
 }
 
+// The account's last run before the order. It looks ever further back, as most are recent.
+Result<std::string> describe_run(Session& session, journal::JournalId shard, const Record& answer) {
+    constexpr std::int64_t first_reach_ms = 2000;
+    constexpr std::int64_t widening = 8;
+    const std::int64_t order_ms = answer.wall_us / 1000;
+    std::string text;
+    for (std::int64_t reach_ms = first_reach_ms, from_ms = order_ms; text.empty() && from_ms > 0;
+         reach_ms *= widening) {
+        from_ms = std::max<std::int64_t>(0, order_ms - reach_ms);
+        const auto on_run = [&](const records::RunCompleted& run) {
+            if (run.account != answer.account || run.snapshot_wall_ns > answer.wall_us * 1000 ||
+                run.snapshot_wall_ns < from_ms * 1'000'000) {
+                return;
+            }
+            text = fmt::format("limit     {}, from the last run begun before it, at {}\n",
+                               money_text(run.limit), time_text(run.snapshot_wall_ns));
+        };
+        const auto visit = [&](Bytes entry) {
+            return for_each<records::RunCompleted>(entry, on_run);
+        };
+        const auto read =
+            read_entries(session, shard, visit, {archive::about_runs(from_ms, order_ms)});
+        if (!read) return tl::unexpected(read.error());
+    }
+    return text;
+}
+
 // What the account's shard adds: the run before the order, and the fills that it booked.
 Result<std::string> describe_books(Session& session, const Record& answer) {
     const Topology& topology = session.file().settings.topology;
     lookup::Aftermath aftermath(answer.token.incarnation, topology.exchanges);
-    std::string text;
-    const auto on_run = [&](const records::RunCompleted& run) {
-        if (run.account != answer.account || run.snapshot_wall_ns > answer.wall_us * 1000) return;
-        text = fmt::format("limit     {}, from the last run begun before it, at {}\n",
-                           money_text(run.limit), time_text(run.snapshot_wall_ns));
-    };
     const auto shard = journal::journal_of_shard(topology.shard_of(answer.account));
-    const auto read = read_entries(session, shard, [&](Bytes entry) {
-        return aftermath.apply(entry).and_then(
-            [&] { return for_each<records::RunCompleted>(entry, on_run); });
-    });
-    if (!read || answer.reason != Reason::none) return read.map([&] { return text; });
+    auto run = describe_run(session, shard, answer);
+    if (!run || answer.reason != Reason::none) return run;
+    std::string text = std::move(*run);
+    const auto read = read_entries(
+        session, shard, [&](Bytes entry) { return aftermath.apply(entry); },
+        {archive::about_life(answer.token.incarnation), archive::about_token(answer.token)});
+    if (!read) return tl::unexpected(read.error());
     Outcome outcome{.answer = {.token = answer.token}};
     aftermath.add_trading(outcome);
     if (outcome.filled != 0) {
@@ -196,6 +227,7 @@ std::string describe_story(const Story& story, const Record& answer, const Refer
         if (report.report == ReportKind::fill)
             text +=
                 fmt::format(" {} at {}", report.quantity, client::decimal_of(report.price.micros));
+        if (report.wall_us != 0) text += ", " + time_text(report.wall_us * 1000);
         text += "\n";
     }
     return text;
@@ -219,6 +251,35 @@ Result<std::string> explain(Session& session, const OrderId& id) {
         return describe_story(story, answer, *session.reference()) +
                describe_room(session, answer) + books + describe_actions(session, answer);
     });
+}
+
+Result<std::string> explain_cl_ord_id(Session& session, const std::string& name) {
+    std::string text;
+    for (const NodeId gateway : session.file().nodes(Role::gateway)) {
+        std::error_code absent;
+        const config::Path folder = session.file().disk_folder(gateway) / "fix";
+        for (const auto& file : std::filesystem::directory_iterator(folder, absent)) {
+            if (file.path().extension() != ".fix") continue;
+            const auto found = fix::Store::look_up(file.path(), name);
+            if (!found) return tl::unexpected(found.error());
+            const std::optional<fix::Ticket>& ticket = *found;
+            if (!ticket) continue;
+            text += fmt::format("FIX       client {} on {}, OrderID {}\n",
+                                file.path().stem().string(), node_name(gateway), ticket->number);
+            if (!ticket->text.empty()) text += fmt::format("told      {}\n", ticket->text);
+            for (const fix::Leg& leg : ticket->legs) {
+                if (leg.id == OrderId{}) continue;
+                const auto story = explain(session, leg.id);
+                text += fmt::format("ClOrdID   {}\n{}", leg.name,
+                                    story ? *story : story.error() + "\n");
+            }
+        }
+    }
+    if (!text.empty()) return text;
+    return failure(
+        "no gateway on this machine remembers the ClOrdID '{}'; use the SecondaryOrderID (198) of "
+        "its execution report",
+        name);
 }
 
 }  // namespace headroom::operate

@@ -3,6 +3,7 @@
 #include "client/names.h"
 #include "ledger/books/books.h"
 #include "lookup/aftermath.h"
+#include "operate/approvals.h"
 #include "operate/journals.h"
 #include "operate/table.h"
 #include "operate/words.h"
@@ -16,14 +17,13 @@ using records::Record;
 // A leader answers for this many accounts in well under a millisecond.
 constexpr std::size_t accounts_per_query = 128;
 
-using DropVisitor =
-    std::function<void(std::uint32_t shard, std::uint32_t exchange, const DropEvent&)>;
+using DropVisitor = std::function<void(const DropEvent&)>;
 
 Result<> read_drop_copies(Session& session, const DropVisitor& visit) {
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         auto read = read_entries(session, journal::journal_of_shard(shard), [&](Bytes entry) {
             return for_each<records::Dropped>(entry, [&](const records::Dropped& dropped) {
-                for (const DropEvent& event : dropped.events) visit(shard, dropped.exchange, event);
+                for (const DropEvent& event : dropped.events) visit(event);
             });
         });
         if (!read) return read;
@@ -45,7 +45,7 @@ struct Strays {
 
 Result<Strays> find_strays(Session& session, const std::vector<journal::JournalInfo>& journals) {
     Strays strays;
-    auto read = read_drop_copies(session, [&](auto, auto, const DropEvent& event) {
+    auto read = read_drop_copies(session, [&](const DropEvent& event) {
         if (event.kind != DropKind::unsaved) return;
         strays.approvals[Strays::key_of(event.token)] = {lookup::approval_of(event), "exchange"};
         strays.listed.insert(Strays::key_of(event.token));
@@ -85,6 +85,34 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
     return {};
 }
 
+struct Fill {
+    std::uint32_t shard = 0;
+    std::uint32_t exchange = 0;
+    std::int64_t wall_ns = 0;
+    DropEvent event;
+};
+
+Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& table) {
+    Approvals approvals;
+    for (const Fill& fill : fills) approvals.want(fill.event.token);
+    if (auto found = approvals.search(session); !found) return found;
+    const Reference& reference = *session.reference();
+    for (const auto& [shard, exchange, wall_ns, event] : fills) {
+        table.out.text(fmt::format("{}-{}-{}", exchange, shard, event.id)).integer(exchange);
+        table.out.text(account_name(reference, event.account));
+        table.out.text(symbol_of(reference, event.instrument)).text(side_name(event.side));
+        table.out.integer(event.quantity).micros(event.price.micros);
+        table.out.text(event.token.incarnation == Incarnation{} ? ""
+                                                                : client::text_of(event.token));
+        table.out.text(short_sale_name(event.short_sale));
+        table.out.text(wall_ns == 0 ? "" : time_text(wall_ns));
+        const Record* approval = approvals.find(event.token);
+        table.out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
+        table.end_row();
+    }
+    return {};
+}
+
 }  // namespace
 
 Result<std::uint64_t> export_approvals(Session& session, const config::Path& file) {
@@ -103,23 +131,30 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
 
 Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
     if (auto fresh = session.refresh(ledger_patience); !fresh) return tl::unexpected(fresh.error());
-    const Reference& reference = *session.reference();
     std::map<std::pair<std::uint32_t, std::uint32_t>, ledger::DropCursor> seen;
-    const Header header{"fill",     "exchange", "account", "symbol",    "side",
-                        "quantity", "price",    "token",   "short_sale"};
-    return write_table(file, header, [&](Table& table) {
-        return read_drop_copies(session, [&](auto shard, auto exchange, const DropEvent& event) {
-            if (event.kind != DropKind::fill || !seen[{shard, exchange}].note_fill(event.id))
-                return;
-            table.out.text(fmt::format("{}-{}-{}", exchange, shard, event.id)).integer(exchange);
-            table.out.text(account_name(reference, event.account));
-            table.out.text(symbol_of(reference, event.instrument)).text(side_name(event.side));
-            table.out.integer(event.quantity).micros(event.price.micros);
-            table.out.text(event.token.incarnation == Incarnation{} ? ""
-                                                                    : client::text_of(event.token));
-            table.out.text(short_sale_name(event.short_sale));
-            table.end_row();
-        });
+    const Header header{"fill",  "exchange", "account",    "symbol", "side", "quantity",
+                        "price", "token",    "short_sale", "time",   "order"};
+    return write_table(file, header, [&](Table& table) -> Result<> {
+        for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+            std::vector<Fill> fills;
+            const auto collect = [&](const records::Dropped& dropped) {
+                for (const DropEvent& event : dropped.events) {
+                    if (event.kind == DropKind::fill &&
+                        seen[{shard, dropped.exchange}].note_fill(event.id)) {
+                        fills.push_back({shard, dropped.exchange, dropped.wall_ns, event});
+                    }
+                }
+            };
+            auto written = read_in_batches(
+                session, journal::journal_of_shard(shard), 1,
+                [&](const journal::Entry& entry) {
+                    return for_each<records::Dropped>(entry.bytes, collect);
+                },
+                [&] { return fills.size() >= Approvals::batch_rows; },
+                [&] { return write_fills(session, std::exchange(fills, {}), table); });
+            if (!written) return written;
+        }
+        return {};
     });
 }
 

@@ -29,6 +29,31 @@ struct Alone final : Node {
     std::unique_ptr<Part> part;
 };
 
+// Gives the number of losses.
+Result<std::size_t> read_counting(Session& session, journal::JournalId journal,
+                                  journal::Index first,
+                                  const std::function<Result<>(const journal::Entry&)>& visit,
+                                  const std::function<bool()>& has_enough, journal::Sieve sieve) {
+    runtime::Loop& loop = session.client().loop();
+    Alone reader(
+        journal::make_reader(loop, session.file().settings, journal, first, std::move(sieve)));
+    Instant deadline = runtime::now() + silence_max;
+    for (bool busy = true; !reader.part->at_end();) {
+        if (runtime::now() > deadline)
+            return failure("too few keepers or archivers answer to read journal {:016x}",
+                           raw(journal));
+        loop.turn(reader, busy ? Instant{} : runtime::now() + tick_every);
+        busy = false;
+        while (const auto entry = reader.part->next()) {
+            if (auto visited = visit(*entry); !visited) return tl::unexpected(visited.error());
+            if (has_enough && has_enough()) return reader.part->losses();
+            busy = true;
+        }
+        if (busy) deadline = runtime::now() + silence_max;
+    }
+    return reader.part->losses();
+}
+
 }  // namespace
 
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session) {
@@ -42,28 +67,33 @@ Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session
 
 Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
                    const std::function<Result<>(const journal::Entry&)>& visit,
-                   const std::function<bool()>& has_enough) {
-    runtime::Loop& loop = session.client().loop();
-    Alone reader(journal::make_reader(loop, session.file().settings, journal, first));
-    Instant deadline = runtime::now() + silence_max;
-    for (bool busy = true; !reader.part->at_end();) {
-        if (runtime::now() > deadline)
-            return failure("too few keepers answer to read journal {:016x}", raw(journal));
-        loop.turn(reader, busy ? Instant{} : runtime::now() + tick_every);
-        busy = false;
-        while (const auto entry = reader.part->next()) {
-            if (auto visited = visit(*entry); !visited) return visited;
-            if (has_enough && has_enough()) return {};
-            busy = true;
-        }
-        if (busy) deadline = runtime::now() + silence_max;
+                   const std::function<bool()>& has_enough, journal::Sieve sieve) {
+    return read_counting(session, journal, first, visit, has_enough, std::move(sieve))
+        .map([&](std::size_t losses) { session.note_losses(losses); });
+}
+
+Result<> read_in_batches(Session& session, journal::JournalId journal, journal::Index first,
+                         const std::function<Result<>(const journal::Entry&)>& visit,
+                         const std::function<bool()>& is_full,
+                         const std::function<Result<>()>& flush) {
+    const auto visit_and_count = [&](const journal::Entry& entry) {
+        first = entry.index + 1;
+        return visit(entry);
+    };
+    for (bool has_more = true; has_more;) {
+        if (auto read = read_from(session, journal, first, visit_and_count, is_full); !read)
+            return read;
+        has_more = is_full();
+        if (auto flushed = flush(); !flushed) return flushed;
     }
     return {};
 }
 
 Result<> read_entries(Session& session, journal::JournalId journal,
-                      const std::function<Result<>(Bytes)>& visit) {
-    return read_from(session, journal, 1, [&](const auto& entry) { return visit(entry.bytes); });
+                      const std::function<Result<>(Bytes)>& visit, journal::Sieve sieve) {
+    return read_from(
+        session, journal, 1, [&](const auto& entry) { return visit(entry.bytes); }, {},
+        std::move(sieve));
 }
 
 Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last) {
@@ -74,14 +104,18 @@ Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index 
 }
 
 Result<records::EntryHeader> read_gateway_records(Session& session, Incarnation incarnation,
-                                                  const RecordVisitor& visit) {
+                                                  const RecordVisitor& visit,
+                                                  journal::Sieve sieve) {
     records::EntryHeader header;
-    const auto read = read_entries(session, journal::journal_of(incarnation), [&](Bytes entry) {
-        return records::read_entry(entry).map([&](const std::vector<records::Record>& all) {
-            header = records::read_header(entry).value();
-            for (const records::Record& record : all) visit(record, header);
-        });
-    });
+    const auto read = read_entries(
+        session, journal::journal_of(incarnation),
+        [&](Bytes entry) {
+            return records::read_entry(entry).map([&](const std::vector<records::Record>& all) {
+                header = records::read_header(entry).value();
+                for (const records::Record& record : all) visit(record, header);
+            });
+        },
+        std::move(sieve));
     return read.map([&] { return header; });
 }
 

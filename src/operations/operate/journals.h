@@ -12,16 +12,23 @@ namespace headroom::operate {
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session);
 
 // Visits at least every entry that was saved before the call, unless it has enough sooner. Fails if
-// the keepers fall silent.
+// the keepers or the archivers fall silent. A sieve lets it leave out what has none of its marks.
 Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
                    const std::function<Result<>(const journal::Entry&)>& visit,
-                   const std::function<bool()>& has_enough = {});
+                   const std::function<bool()>& has_enough = {}, journal::Sieve sieve = {});
+// The same, but it stops reading to call `flush` whenever `is_full`, and at the end. So that one
+// may read other journals.
+Result<> read_in_batches(Session& session, journal::JournalId journal, journal::Index first,
+                         const std::function<Result<>(const journal::Entry&)>& visit,
+                         const std::function<bool()>& is_full,
+                         const std::function<Result<>()>& flush);
 Result<> read_entries(Session& session, journal::JournalId journal,
-                      const std::function<Result<>(Bytes)>& visit);
+                      const std::function<Result<>(Bytes)>& visit, journal::Sieve sieve = {});
 // Gives each record with its entry's header, and returns the last header.
 using RecordVisitor = std::function<void(const records::Record&, const records::EntryHeader&)>;
 Result<records::EntryHeader> read_gateway_records(Session& session, Incarnation incarnation,
-                                                  const RecordVisitor& visit);
+                                                  const RecordVisitor& visit,
+                                                  journal::Sieve sieve = {});
 
 // For good, up to and including `last`.
 Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last);

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "archive/topics.h"
 #include "csv/reference_files.h"
 #include "operate/journals.h"
 #include "runtime/clock.h"
@@ -76,14 +77,22 @@ Result<runtime::Reply<ShardView>> Session::look(ShardQuery query, Duration timeo
 Result<> Session::fill_gaps(std::uint32_t shard) {
     History& list = lists_[shard];
     if (list.span.all_from == 0) return {};
-    std::uint64_t number = 0;
+    std::vector<Command> older;
     const auto learn_older = [&](const journal::Entry& entry) {
-        return for_each<Command>(
-            entry.bytes, [&](const Command& command) { list.add(head_of(command, number++)); });
+        return for_each<Command>(entry.bytes, [&](const Command& command) {
+            older.push_back(head_of(command, older.size()));
+        });
     };
-    return read_from(*this, journal::journal_of_shard(shard), 1, learn_older,
-                     [&] { return number >= list.span.all_from; })
-        .map([&] { list.span.all_from = list.span.shared_from = 0; });
+    const std::size_t losses = losses_;
+    auto read =
+        read_from(*this, journal::journal_of_shard(shard), 1, learn_older,
+                  [&] { return older.size() >= list.span.all_from; }, {archive::about_commands()});
+    if (!read) return read;
+    // Commands are numbered by counting them.
+    if (losses_ > losses) return failure("old commands of shard {} are in no archive", shard);
+    for (Command& head : older) list.add(std::move(head));
+    list.span.all_from = list.span.shared_from = 0;
+    return {};
 }
 
 Result<Command> Session::read_in_full(const Command& head) {
@@ -96,7 +105,7 @@ Result<Command> Session::read_in_full(const Command& head) {
     };
     const auto read =
         read_from(*this, journal::journal_of_shard(0), std::max<journal::Index>(head.saved_from, 1),
-                  search, [&] { return found.has_value(); });
+                  search, [&] { return found.has_value(); }, {archive::about_commands()});
     if (!read) return tl::unexpected(read.error());
     if (!found) return failure("the journal of shard 0 lacks command {:016x}", head.id);
     return std::move(*found);
@@ -111,7 +120,8 @@ Result<> Session::refresh_every_shard(Duration timeout) {
     for (std::uint32_t shard = shards(); shard-- > 0;) {
         if (auto view = look(brief_query(shard), timeout); !view)
             return tl::unexpected(view.error());
-        if (auto filled = fill_gaps(shard); !filled) return filled;
+        const std::size_t losses = losses_;
+        if (auto filled = fill_gaps(shard); !filled && losses_ == losses) return filled;
     }
     return {};
 }

@@ -59,6 +59,9 @@ public:
     [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
     // The latest look got no answer.
     [[nodiscard]] bool is_cut_off() const { return cut_off_; }
+    // How often a reading has passed over entries that are neither kept nor archived.
+    [[nodiscard]] std::size_t losses() const { return losses_; }
+    void note_losses(std::size_t count) { losses_ += count; }
     runtime::Client& client() { return client_; }
     // These five are as of the latest look at each shard.
     [[nodiscard]] const std::shared_ptr<const Reference>& reference() const { return reference_; }
@@ -90,6 +93,7 @@ private:
     std::vector<OwnControls> own_controls_;
     std::vector<History> lists_;  // By shard.
     bool cut_off_ = false;
+    std::size_t losses_ = 0;
 };
 
 }  // namespace headroom::operate

@@ -27,7 +27,7 @@ struct Placement {
 
 struct ClusterFile {
     Path path;  // Of the file itself. After load(), this and all other paths are absolute.
-    Settings settings;
+    Settings settings{.archivers = 1};
     std::uint32_t etcd_members = 3;    // Zero runs without a directory.
     std::uint32_t feeds = 1;           // Zero or one: the simulated price feed.
     std::uint32_t consoles = 1;        // Zero or one.

@@ -30,6 +30,7 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("topology", "etcd_members", file.etcd_members);
     visit("topology", "feeds", file.feeds);
     visit("topology", "consoles", file.consoles);
+    visit("topology", "archivers", file.settings.archivers);
 
     auto& controls = file.settings.controls;
     visit("controls", "quantity_max", controls.quantity_max);
@@ -46,6 +47,7 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("desk", "warn_at", file.warn_at);
     visit("desk", "alarm_at", file.alarm_at);
     visit("desk", "second_operator", file.second_operator);
+    visit("archive", "trim_after", file.settings.trim_after);
     visit("risk", "slots", file.risk_slots);
     visit("feed", "ticks_per_s", file.ticks_per_s);
     visit("testing", "fault_hooks", file.fault_hooks);

@@ -13,8 +13,9 @@ namespace {
 using runtime::Address;
 
 // Each comes after those that it would dial, so that few first attempts fail.
-constexpr std::array starting_order{Role::keeper, Role::feed, Role::prices,  Role::exchange,
-                                    Role::ledger, Role::risk, Role::gateway, Role::console};
+constexpr std::array starting_order{Role::keeper,   Role::feed,     Role::prices,
+                                    Role::exchange, Role::ledger,   Role::risk,
+                                    Role::gateway,  Role::archiver, Role::console};
 
 std::string file_name(std::string name) {
     std::replace(name.begin(), name.end(), ':', '-');
@@ -69,6 +70,8 @@ std::uint32_t ClusterFile::count(Role role) const {
             return feeds;
         case Role::console:
             return consoles;
+        case Role::archiver:
+            return settings.archivers;
         case Role::tool:
             break;
     }
@@ -118,7 +121,10 @@ std::vector<Address> ClusterFile::addresses_of(const std::string& name) const {
 
 std::string ClusterFile::host_of(const std::string& name) const {
     const auto found = placements.find(name);
-    return found == placements.end() || found->second.host.empty() ? host : found->second.host;
+    if (found != placements.end() && !found->second.host.empty()) return found->second.host;
+    // A file that places every node but knows of no archiver must still give it a real host.
+    if (role_of(name) == "archiver") return host_of("keeper" + name.substr(name.find(':')));
+    return host;
 }
 
 std::vector<int> ClusterFile::cpus_of(const std::string& name) const {
@@ -210,6 +216,9 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     options.addresses[{Role::feed, 0}] = file.address({Role::feed, 0});
     options.dial_nearby = file.shared_memory;
     if (self.role == Role::tool) return options;
+    if (self.role == Role::keeper || self.role == Role::ledger || self.role == Role::archiver) {
+        options.disk_folder = file.disk_folder(self);
+    }
     options.history_folder = file.history_folder;
     options.link_delay = file.link_delay;
     options.hop_min = file.round_trip_min / 2;

@@ -24,6 +24,8 @@ constexpr PortRange ports_of(Role role) {
             return {1, 1, 2};  // For nodes, and HTTP.
         case Role::feed:
             return {3, 1};
+        case Role::archiver:
+            return {14, archivers_max};
         case Role::prices:
             return {16, 16};
         case Role::ledger:

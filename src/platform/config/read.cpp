@@ -131,7 +131,8 @@ private:
     void read_cpus(const toml::node& node) {
         read_table("cpus", node, [&](auto visit) {
             visit("etcd", file_.cpus["etcd"]);
-            for (std::uint32_t role = 0; role < raw(Role::tool); ++role) {
+            for (std::uint32_t role = 0; role < role_count; ++role) {
+                if (Role{role} == Role::tool) continue;
                 const std::string name(role_name(Role{role}));
                 visit(name, file_.cpus[name]);
             }

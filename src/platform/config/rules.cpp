@@ -40,6 +40,7 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     count("exchanges", Role::exchange, 1);
     count("feeds", Role::feed, 0);
     count("consoles", Role::console, 0);
+    count("archivers", Role::archiver, 0);
     const Topology& topology = file.settings.topology;
     rules.within("topology.shards", topology.shards, 1, shards_max);
     rules.within("topology.ledger_keepers", topology.ledger_keepers, 3, topology.keepers);
@@ -63,6 +64,7 @@ void check_times(Rules& rules, const Settings& settings) {
     rules.within("settings.answer_deadline", settings.answer_deadline, 10us, 60s);
     rules.within("settings.unsaved_age_max", settings.unsaved_age_max, 1ms, 1h);
     rules.within("settings.run_age_max", settings.run_age_max, 1s, 24h);
+    rules.within("archive.trim_after", settings.trim_after, 0s, 24h * 366);
     rules.require(settings.lease_margin >= settings.lease_term / 100,
                   {"settings.lease_margin", "settings.lease_term"},
                   "lease_margin must be at least 1% of lease_term, or a slow clock could approve "

@@ -23,8 +23,9 @@ using journal::Job;
 // Runs one lane's jobs in order. Those not begun when it is destroyed are dropped.
 class Worker {
 public:
-    Worker(const std::filesystem::path& folder, int folder_descriptor, int wake, Delay delay)
-        : files_(folder, folder_descriptor),
+    Worker(const std::filesystem::path& folder, int folder_descriptor, Reserve& reserve, int wake,
+           Delay delay)
+        : files_(folder, folder_descriptor, reserve),
           wake_(wake),
           delay_(std::move(delay)),
           thread_([this] { run(); }) {}
@@ -77,15 +78,19 @@ private:
 
 class ThreadedDisk final : public FileDisk {
 public:
-    ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake, Delay delay)
+    ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake, Delay delay,
+                 std::uint64_t reserve_bytes)
         : folder_(std::move(folder)),
           locked_(std::move(locked)),
           wake_(std::move(wake)),
-          delay_(std::move(delay)) {}
+          delay_(std::move(delay)),
+          reserve_(folder_, reserve_bytes) {}
 
     Job start(journal::DiskRequest request) override {
         auto& worker = workers_.at(raw(request.lane));
-        if (!worker) worker = std::make_unique<Worker>(folder_, locked_.get(), wake_.get(), delay_);
+        if (!worker)
+            worker =
+                std::make_unique<Worker>(folder_, locked_.get(), reserve_, wake_.get(), delay_);
         auto job = std::make_shared<journal::DiskJob>(std::move(request));
         worker->push(job);
         return job;
@@ -98,6 +103,7 @@ private:
     Descriptor locked_;
     Descriptor wake_;
     Delay delay_;
+    Reserve reserve_;
     std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
 };
 
@@ -115,7 +121,8 @@ Result<> create_durably(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder, Delay delay) {
+Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder, Delay delay,
+                                                 std::uint64_t reserve_bytes) {
     if (auto created = create_durably(std::filesystem::absolute(folder)); !created) {
         return tl::unexpected(created.error());
     }
@@ -130,7 +137,7 @@ Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& fo
     Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
     if (!wake) return system_failure("eventfd");
     return std::make_unique<ThreadedDisk>(folder, std::move(locked), std::move(wake),
-                                          std::move(delay));
+                                          std::move(delay), reserve_bytes);
 }
 
 }  // namespace headroom::disk

@@ -19,8 +19,9 @@ public:
 // Called from the disk's threads: how long to hold each job back, to rehearse a slow disk.
 using Delay = std::function<Duration()>;
 
-// Creates the folder if need be, and locks it against other processes.
+// Creates the folder if need be, and locks it against other processes. With `reserve_bytes`,
+// see reserve.h.
 Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder,
-                                                 Delay delay = {});
+                                                 Delay delay = {}, std::uint64_t reserve_bytes = 0);
 
 }  // namespace headroom::disk

@@ -124,9 +124,11 @@ Result<> Files::write(const DiskJob& job) {
         written_name_ = job.file;
     }
     const auto stage = [&](Bytes piece) { return aligned_copy(staging_, piece); };
-    if (!write_in_pieces(written_.get(), job.data, job.offset, stage) ||
-        fdatasync(written_.get()) != 0) {
-        return system_failure(folder_ / job.file);
+    while (!write_in_pieces(written_.get(), job.data, job.offset, stage) ||
+           fdatasync(written_.get()) != 0) {
+        const bool may_draw = errno == ENOSPC && job.lane == journal::Lane::urgent;
+        auto error = system_failure(folder_ / job.file);
+        if (!may_draw || !reserve_.release(job.data.size())) return error;
     }
     return {};
 }
@@ -135,7 +137,7 @@ Result<> Files::reserve(const DiskJob& job) {
     const auto path = folder_ / job.file;
     const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
     if (!file) return system_failure(path);
-    if (fallocate(file.get(), 0, 0, off_t(job.size)) != 0 && errno != EOPNOTSUPP) {
+    if (job.size != 0 && fallocate(file.get(), 0, 0, off_t(job.size)) != 0 && errno != EOPNOTSUPP) {
         return system_failure(path);
     }
     if (fsync(file.get()) != 0) return system_failure(path);
@@ -158,6 +160,7 @@ Result<> Files::replace(const DiskJob& job) {
 Result<> Files::remove(const DiskJob& job) {
     const auto path = folder_ / job.file;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return system_failure(path);
+    reserve_.refill();
     return sync_folder();
 }
 

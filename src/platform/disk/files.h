@@ -6,6 +6,7 @@
 
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "disk/reserve.h"
 #include "journal/disk.h"
 
 namespace headroom::disk {
@@ -17,8 +18,8 @@ Result<> settle(const std::filesystem::path& folder, int folder_descriptor);
 // For one thread.
 class Files {
 public:
-    Files(std::filesystem::path folder, int folder_descriptor)
-        : folder_(std::move(folder)), folder_descriptor_(folder_descriptor) {}
+    Files(std::filesystem::path folder, int folder_descriptor, Reserve& reserve)
+        : folder_(std::move(folder)), folder_descriptor_(folder_descriptor), reserve_(reserve) {}
 
     Result<> perform(journal::DiskJob& job);
 
@@ -34,6 +35,7 @@ private:
 
     std::filesystem::path folder_;
     int folder_descriptor_;
+    Reserve& reserve_;
     // A lane writes to one file for a long time, so that file stays open.
     std::string written_name_;
     Descriptor written_;

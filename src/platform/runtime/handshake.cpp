@@ -64,7 +64,8 @@ Result<> Handshake::read_hello(ByteQueue& input, ByteQueue& output) {
     if (is_dialler_ && theirs_.from != ours_.to) {
         return failure("{} is where {} should be", node_name(theirs_.from), node_name(ours_.to));
     }
-    if (theirs_.to != self_.node || theirs_.from == self_.node || theirs_.from.role > Role::tool) {
+    if (theirs_.to != self_.node || theirs_.from == self_.node ||
+        raw(theirs_.from.role) >= role_count) {
         if (!is_dialler_) output.append(bytes_of(ours_));
         return failure("{} was looking for {} here", node_name(theirs_.from),
                        node_name(theirs_.to));

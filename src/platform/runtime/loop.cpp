@@ -39,6 +39,7 @@ public:
           log_(node_name(self_)),
           faults_(self_, std::move(faults), options.link_delay),
           history_folder_(options.history_folder),
+          disk_folder_(options.disk_folder),
           network_(*this, poller_, {self_, secure_random(), options.secret, options.terms},
                    options.queue_bytes_max, options.dial_nearby, options.locator, options.hop_min) {
     }
@@ -160,11 +161,18 @@ public:
     [[nodiscard]] Duration disk_delay() const override { return faults_.disk_delay(); }
 
 private:
+    [[nodiscard]] DiskSpace disk_space() const {
+        if (disk_folder_.empty()) return {};
+        std::error_code error;
+        const auto space = std::filesystem::space(disk_folder_, error);
+        return error ? DiskSpace{} : DiskSpace{space.available, space.capacity};
+    }
+
     bool receive(Instant received, NodeId from, Frame frame) override {
         if (faults_.loses_from(from)) return true;
         rejected_ = false;
         const bool is_ping = dispatch<Ping>(frame, [&](const Ping& ping) {
-            send(from, Pong{ping.number, getpid(), received - started_});
+            send(from, Pong{ping.number, getpid(), received - started_, disk_space()});
         });
         if (!is_ping) {
             has_news_ = true;
@@ -206,6 +214,7 @@ private:
     Log log_;
     FaultInjector faults_;
     std::filesystem::path history_folder_;
+    std::filesystem::path disk_folder_;
     std::optional<history::Log<history::TraceRecord>> traces_;
     Poller poller_;
     Network network_;

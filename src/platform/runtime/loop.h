@@ -37,6 +37,7 @@ struct LoopOptions {
     Terms terms;                           // Two that differ in any refuse each other.
     std::filesystem::path history_folder;  // If not empty, traces go to a new file there.
     std::filesystem::path fault_file;      // If not empty, the loop obeys it (see faults.h).
+    std::filesystem::path disk_folder;     // If not empty, pongs tell of its free space.
     Duration link_delay{};                 // Added to all that is sent to other nodes.
     Duration hop_min{};                    // No frame arrives sooner; see hop.h.
     bool dial_nearby = true;               // Reach peers on this machine through shared memory.

@@ -10,11 +10,21 @@ struct Ping {
     std::uint64_t number = 0;
 };
 
+// Of the file system that holds a node's folder. Zeros if it has none.
+struct DiskSpace {
+    std::uint64_t free_bytes = 0;
+    std::uint64_t size_bytes = 0;
+
+    // packaging/alerts.yml has the same threshold.
+    [[nodiscard]] bool is_low() const { return free_bytes < size_bytes / 10; }
+};
+
 struct Pong {
     static constexpr MessageType type = 701;
     std::uint64_t number = 0;
     std::int64_t pid = 0;
     Duration uptime{};
+    DiskSpace disk;
 };
 
 }  // namespace headroom::runtime

@@ -1,0 +1,2 @@
+add_executable(experiment_archive_rate main.cpp)
+target_link_libraries(experiment_archive_rate PRIVATE hr_archive)

@@ -1,0 +1,237 @@
+#include "archive/archiver.h"
+
+#include <fmt/core.h>
+
+#include "archive/recalls.h"
+#include "archive/trimmer.h"
+#include "journal/cursor.h"
+
+namespace headroom::archive {
+
+namespace {
+
+constexpr Duration list_interval = 100ms;
+// Ended journals add up over the months, and rarely bring news.
+constexpr std::uint64_t full_list_one_in = 50;
+constexpr Duration trim_interval = 500ms;
+constexpr Duration busy_tick = 10ms;
+constexpr Duration hurry_for = 1s;
+constexpr Duration hurried_pack_age = 100ms;
+// So that readers' questions don't wait behind a long backlog.
+constexpr std::size_t bytes_per_tick_max = 512 << 10;
+
+// One journal that the keepers still hold something of.
+struct Source {
+    journal::ListedJournal listed;
+    std::optional<journal::Cursor> cursor;
+    // The archive's last entry, until the keepers have shown that theirs is the same.
+    std::optional<journal::Stamp> unchecked;
+    Draft draft;
+    Index in_pack = 0;  // The last entry that is on disk or on its way there.
+    bool stopped = false;
+
+    [[nodiscard]] Index entries_behind() const {
+        return listed.saved + 1 - std::min(listed.saved + 1, cursor->next_index());
+    }
+};
+
+class Archiver final : public Node {
+public:
+    Archiver(Host& host, journal::Disk& disk, const Settings& settings, std::uint32_t index,
+             ArchiverSizes sizes)
+        : host_(host),
+          settings_(settings),
+          sizes_(sizes),
+          client_(host.random()),
+          shelves_(host, disk),
+          recalls_(host, shelves_),
+          trimmer_(host, settings, index) {}
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        if (!loaded_) return;
+        const auto recall = [&](journal::Recall& got) { recalls_.on_recall(from, std::move(got)); };
+        const auto query = [&](const ArchiveQuery& got) { on_query(now, from, got); };
+        const auto listing = [&](const journal::Listing& got) { on_listing(got); };
+        if (host_.dispatch<journal::Recall>(frame, recall) ||
+            host_.dispatch<ArchiveQuery>(frame, query) ||
+            host_.dispatch<journal::Listing>(frame, listing) ||
+            trimmer_.on_message(now, from, frame)) {
+            return;
+        }
+        for (auto& [journal, source] : sources_) {
+            if (source.cursor->on_message(now, from, frame)) return;
+        }
+    }
+
+    Instant on_tick(Instant now) override {
+        loaded_ = shelves_.load();
+        if (!loaded_) return now + busy_tick;
+        recalls_.on_tick();
+        if (shelves_.finish_write(now)) note_safe(now);
+        if (now >= list_at_) list(now);
+        if (now >= trim_at_) trim(now);
+        const bool has_more = take_entries(now);
+        if (is_pack_due(now)) write_pack();
+        if (has_more) return now;
+        const bool is_behind = std::any_of(sources_.begin(), sources_.end(), [](const auto& each) {
+            return each.second.entries_behind() > 0;
+        });
+        return is_behind ? now + busy_tick : list_at_;
+    }
+
+private:
+    void on_query(Instant now, NodeId from, const ArchiveQuery& query) {
+        if (query.hurry != 0) hurry_until_ = now + hurry_for;
+        ArchiveView view;
+        for (const auto& [journal, source] : sources_) {
+            view.safe.emplace_back(journal, trimmer_.safe(journal));
+            view.entries_behind += source.entries_behind();
+        }
+        host_.send(from, view);
+    }
+
+    void list(Instant now) {
+        list_at_ = now + list_interval;
+        const bool in_full = lists_++ % full_list_one_in == 0;
+        for (std::uint32_t keeper = 0; keeper < settings_.topology.keepers; ++keeper) {
+            host_.send({Role::keeper, keeper}, journal::List{client_, in_full});
+        }
+    }
+
+    void on_listing(const journal::Listing& listing) {
+        for (const journal::ListedJournal& row : listing.journals) {
+            if (!sources_.contains(row.journal) && !open_source(row)) continue;
+            journal::ListedJournal& known = sources_.at(row.journal).listed;
+            known.saved = std::max(known.saved, row.saved);
+            // A keeper with a full disk forgets a drop when it restarts, and must be told again.
+            known.dropped = row.dropped;
+            known.sealed |= row.sealed;
+        }
+    }
+
+    bool open_source(const journal::ListedJournal& row) {
+        if (row.saved == 0 || !journal::Placement(settings_.topology, row.journal).valid()) {
+            return false;
+        }
+        Catalog& catalog = shelves_.catalog(row.journal);
+        catalog.cut_at_gap_after(row.dropped);
+        const journal::Stamp last = catalog.last();
+        if (row.is_spent() && last.index >= row.saved) return false;
+        Source& source = sources_[row.journal];
+        source.listed = row;
+        source.in_pack = last.index;
+        if (last.index != 0) source.unchecked = last;
+        source.cursor.emplace(host_, settings_.topology, row.journal, last.index,
+                              journal::Archives{settings_.archivers, journal::OnLoss::skip});
+        return true;
+    }
+
+    // True if it stopped only to give others a turn.
+    bool take_entries(Instant now) {
+        if (shelves_.unpacked_bytes() >= sizes_.pack_bytes) return false;
+        std::size_t bytes = 0;
+        auto at = sources_.upper_bound(served_last_);
+        for (std::size_t step = 0; step < sources_.size(); ++step, ++at) {
+            if (at == sources_.end()) at = sources_.begin();
+            Source& source = at->second;
+            while (!source.stopped) {
+                const auto item = source.cursor->next();
+                if (!item) break;
+                bytes += item->bytes.size();
+                take(now, source, *item);
+            }
+            if (!source.stopped && source.entries_behind() > 0) source.cursor->on_tick(now);
+            served_last_ = at->first;
+            if (bytes >= bytes_per_tick_max) return true;
+        }
+        return false;
+    }
+
+    void take(Instant now, Source& source, const journal::Cursor::Item& item) {
+        const JournalId journal = source.listed.journal;
+        if (item.follows_loss) {
+            host_.log(Severity::warning,
+                      fmt::format("Entries of journal {:x} before {} are in no archive: they were "
+                                  "deleted before this one began, or its packs are gone",
+                                  raw(journal), item.stamp.index));
+        }
+        if (const auto last = std::exchange(source.unchecked, std::nullopt);
+            last && last->index == item.stamp.index) {
+            if (*last == item.stamp) return trimmer_.note_safe(now, journal, last->index);
+            return stop(source, "the archive is another cluster's, or newer than the keepers");
+        }
+        if (source.draft.size() >= sizes_.block_bytes ||
+            !source.draft.is_continued_by(item.stamp)) {
+            shelves_.add(journal, source.draft);
+        }
+        if (auto added = source.draft.add(journal, item.stamp, item.bytes); !added) {
+            return stop(source, added.error());
+        }
+        if (!oldest_unpacked_) oldest_unpacked_ = now;
+    }
+
+    void stop(Source& source, std::string_view reason) {
+        source.stopped = true;
+        host_.log(Severity::alert, fmt::format("Not archiving or trimming journal {:x}: {}",
+                                               raw(source.listed.journal), reason));
+    }
+
+    [[nodiscard]] bool is_pack_due(Instant now) const {
+        if (!oldest_unpacked_ || shelves_.is_writing()) return false;
+        const Duration age_max = now < hurry_until_ ? hurried_pack_age : sizes_.pack_age_max;
+        return shelves_.unpacked_bytes() >= sizes_.pack_bytes || now - *oldest_unpacked_ >= age_max;
+    }
+
+    void write_pack() {
+        for (auto& [journal, source] : sources_) {
+            shelves_.add(journal, source.draft);
+            source.in_pack = shelves_.catalog(journal).last().index;
+        }
+        oldest_unpacked_.reset();
+        shelves_.write_pack();
+    }
+
+    void note_safe(Instant now) {
+        for (const auto& [journal, source] : sources_) {
+            if (source.unchecked || source.stopped) continue;
+            trimmer_.note_safe(now, journal, source.in_pack);
+        }
+    }
+
+    void trim(Instant now) {
+        trim_at_ = now + trim_interval;
+        trimmer_.survey();
+        for (auto at = sources_.begin(); at != sources_.end();) {
+            const journal::ListedJournal& listed = at->second.listed;
+            trimmer_.trim(now, listed, now < hurry_until_);
+            const bool is_over = listed.is_spent() && trimmer_.safe(at->first) >= listed.saved;
+            if (is_over) trimmer_.forget(at->first);
+            at = is_over ? sources_.erase(at) : std::next(at);
+        }
+    }
+
+    Host& host_;
+    const Settings& settings_;  // Its count of keepers may grow.
+    ArchiverSizes sizes_;
+    journal::ClientId client_;
+    Shelves shelves_;
+    Recalls recalls_;
+    Trimmer trimmer_;
+    std::map<JournalId, Source> sources_;
+    JournalId served_last_{};
+    bool loaded_ = false;
+    std::uint64_t lists_ = 0;
+    std::optional<Instant> oldest_unpacked_;
+    Instant list_at_;
+    Instant trim_at_;
+    Instant hurry_until_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> make_archiver(Host& host, journal::Disk& disk, const Settings& settings,
+                                    std::uint32_t index, ArchiverSizes sizes) {
+    return std::make_unique<Archiver>(host, disk, settings, index, sizes);
+}
+
+}  // namespace headroom::archive

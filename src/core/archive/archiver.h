@@ -1,0 +1,34 @@
+// The node that copies every journal into packs as it grows, and lets the keepers drop it.
+//
+// Nothing waits for it. While it is down the keepers only fill up, and what they have dropped can't
+// be read. See journal/archive.md.
+#pragma once
+
+#include "journal/disk.h"
+#include "journal/placement.h"
+
+namespace headroom::archive {
+
+// Small ones suit a disk in memory.
+struct ArchiverSizes {
+    std::size_t block_bytes = 256 << 10;  // Before compression. A look-up reads a few.
+    std::size_t pack_bytes = 32 << 20;
+    Duration pack_age_max = 60s;
+};
+
+struct ArchiveQuery {
+    static constexpr MessageType type = 216;
+    // For the next moments, write what there is at once, and trim without waiting for `trim_after`.
+    std::uint8_t hurry = 0;
+};
+struct ArchiveView {
+    static constexpr MessageType type = 217;
+    // For each journal that the keepers still hold: all up to here is synced to this archive.
+    std::vector<std::pair<journal::JournalId, std::uint64_t>> safe;
+    std::uint64_t entries_behind = 0;  // Saved, and not yet read.
+};
+
+std::unique_ptr<Node> make_archiver(Host& host, journal::Disk& disk, const Settings& settings,
+                                    std::uint32_t index, ArchiverSizes sizes = {});
+
+}  // namespace headroom::archive

@@ -1,0 +1,90 @@
+#include "archive/recalls.h"
+
+#include <fmt/core.h>
+
+namespace headroom::archive {
+
+namespace {
+constexpr std::size_t searches_max = 256;
+}
+
+void Recalls::on_recall(NodeId from, journal::Recall recall) {
+    // Askers repeat themselves when the disk is slow, which must not make it slower.
+    const bool repeated = std::any_of(searches_.begin(), searches_.end(), [&](const Search& other) {
+        return other.recall.client == recall.client;
+    });
+    if (repeated || searches_.size() >= searches_max) return;
+    const Index first = recall.first;
+    Search search{from, std::move(recall), first};
+    if (read_next(search)) searches_.push_back(std::move(search));
+}
+
+void Recalls::on_tick() {
+    for (auto search = searches_.begin(); search != searches_.end();) {
+        bool goes_on = true;
+        while (goes_on && search->job->done()) {
+            goes_on = search->reads_marks ? on_marks(*search) : on_entries(*search);
+        }
+        search = goes_on ? std::next(search) : searches_.erase(search);
+    }
+}
+
+bool Recalls::read_next(Search& search) {
+    const journal::Sieve& sieve = search.recall.sieve;
+    const Catalog* catalog = shelves_.find(search.recall.journal);
+    if (catalog != nullptr && !sieve.empty()) search.next = catalog->sift(search.next, sieve);
+    const auto block = catalog != nullptr ? catalog->block_from(search.next) : std::nullopt;
+    if (!block || block->first > search.next) {
+        answer(search, block ? block->first : journal::index_max);
+        return false;
+    }
+    search.block = *block;
+    search.reads_marks = !sieve.empty() && !catalog->is_newest(*block);
+    if (search.reads_marks) {
+        search.job = shelves_.read(block->pack, block->offset, block->marks_size);
+    } else {
+        read_entries_of_block(search);
+    }
+    return true;
+}
+
+void Recalls::read_entries_of_block(Search& search) {
+    const Block& block = search.block;
+    search.reads_marks = false;
+    search.job = shelves_.read(block.pack, block.entries_offset(), block.entries_size);
+}
+
+bool Recalls::on_marks(Search& search) {
+    const auto marks = read_marks(search.job->data, search.block);
+    if (marks && !journal::overlap(*marks, search.recall.sieve)) {
+        search.next = search.block.end();
+        return read_next(search);
+    }
+    read_entries_of_block(search);
+    return true;
+}
+
+bool Recalls::on_entries(Search& search) {
+    const Block& block = search.block;
+    auto entries = read_entries(search.job->data, block).value_or(std::vector<Buffer>{});
+    if (!entries.empty()) {
+        entries.erase(entries.begin(),
+                      entries.begin() + static_cast<std::ptrdiff_t>(search.next - block.first));
+    } else if (damaged_packs_.insert(block.pack).second) {
+        const std::string& error = search.job->error;
+        host_.log(Severity::alert,
+                  fmt::format("Can't read the archive; restore the pack from a backup: {}",
+                              error.empty() ? search.job->file + " is damaged" : error));
+    }
+    answer(search, block.end(), std::move(entries));
+    return false;
+}
+
+void Recalls::answer(const Search& search, Index resumes, std::vector<Buffer> entries) {
+    const journal::Recall& recall = search.recall;
+    host_.send(search.from,
+               journal::Recalled{recall.client, recall.first, recall.dropped, search.next,
+                                 search.block.epoch, resumes, std::move(entries)});
+}
+
+}  // namespace headroom::archive

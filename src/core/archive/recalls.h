@@ -1,0 +1,42 @@
+// Answers readers from the archive, with one block each time: the first that passes their sieve.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "archive/shelves.h"
+#include "journal/messages.h"
+
+namespace headroom::archive {
+
+class Recalls {
+public:
+    Recalls(Host& host, Shelves& shelves) : host_(host), shelves_(shelves) {}
+
+    void on_recall(NodeId from, journal::Recall recall);
+    void on_tick();
+
+private:
+    struct Search {
+        NodeId from;
+        journal::Recall recall;
+        Index next = 0;  // All before this is sifted out.
+        Block block;
+        journal::Job job;
+        bool reads_marks = false;
+    };
+
+    // These three return false once the search is answered.
+    bool read_next(Search& search);
+    bool on_marks(Search& search);
+    bool on_entries(Search& search);
+    void read_entries_of_block(Search& search);
+    void answer(const Search& search, Index resumes, std::vector<Buffer> entries = {});
+
+    Host& host_;
+    Shelves& shelves_;
+    std::list<Search> searches_;
+    std::set<std::uint32_t> damaged_packs_;
+};
+
+}  // namespace headroom::archive

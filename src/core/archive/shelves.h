@@ -1,0 +1,48 @@
+// An archiver's packs: those on its disk, the one being written, and the one being filled.
+#pragma once
+
+#include "archive/catalog.h"
+#include "journal/log.h"
+
+namespace headroom::archive {
+
+class Shelves {
+public:
+    Shelves(Host& host, journal::Disk& disk);
+
+    // Reads the packs' contents. Nothing else may be called until this has returned true.
+    bool load();
+
+    [[nodiscard]] Catalog& catalog(JournalId journal) { return catalogs_[journal]; }
+    [[nodiscard]] const Catalog* find(JournalId journal) const;
+    // Readers can have the block at once, but it is safe only once its pack is written.
+    void add(JournalId journal, Draft& draft);
+    [[nodiscard]] std::size_t unpacked_bytes() const { return open_.bytes().size(); }
+
+    [[nodiscard]] bool is_writing() const { return write_.busy(); }
+    void write_pack();
+    // True once, when that pack is durable.
+    bool finish_write(Instant now) { return write_.finish(now); }
+
+    // For a pack that is in memory, the job is done at once.
+    journal::Job read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size);
+
+private:
+    enum class Stage : std::uint8_t { listing, reading_offset, reading_contents };
+
+    void on_listed();
+    void on_read();
+
+    Host& host_;
+    journal::Disk& disk_;
+    std::map<JournalId, Catalog> catalogs_;
+    PackWriter open_{0};
+    journal::StubbornJob write_;
+
+    Stage stage_ = Stage::listing;
+    journal::Job loading_;
+    std::deque<journal::FileInfo> unread_;
+    bool refused_ = false;
+};
+
+}  // namespace headroom::archive

@@ -1,0 +1,2 @@
+headroom_test(archive hr_archive hr_lookup hr_simulation)
+target_sources(test_archive PRIVATE ../simulation/scenario.cpp)

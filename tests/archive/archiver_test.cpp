@@ -1,0 +1,264 @@
+// Archiving and trimming in a simulated cluster. Each test ends with an audit, which reads every
+// approval back, and so from the archive.
+#include "journal/messages.h"
+#include "journal/users.h"
+#include "lookup/inquests.h"
+#include "simulation/scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+using journal::JournalId;
+
+constexpr NodeId archiver{Role::archiver, 0};
+constexpr NodeId second_archiver{Role::archiver, 1};
+constexpr NodeId keeper{Role::keeper, 0};
+
+class Inquirer final : public Node {
+public:
+    Inquirer(Host& host, const Settings& settings, lookup::Question question, Outcome& outcome)
+        : inquests_(host, settings), question_(question), outcome_(outcome) {}
+
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        inquests_.on_message(now, from, frame);
+    }
+    Instant on_tick(Instant now) override {
+        outcome_ = inquests_.ask(now, question_).outcome;
+        return inquests_.on_tick(now) ? now : now + 10ms;
+    }
+
+private:
+    lookup::Inquests inquests_;
+    lookup::Question question_;
+    Outcome& outcome_;
+};
+
+class Archiving : public Scenario {
+protected:
+    Archiving() {
+        blueprint.settings.archivers = 1;
+        blueprint.settings.trim_after = {};
+        blueprint.keeper_sizes = {32 << 10};
+        blueprint.replica_sizes = {2 << 10};
+    }
+
+    void trade(Duration time) {
+        for (const Duration end = world().now() + time; world().now() < end;) {
+            for (const AccountId account : {roomy, roomy_too}) {
+                cluster().gateway(0).send(filling(order(account, 1)));
+            }
+            world().run_for(10ms);
+        }
+    }
+
+    std::uint64_t bytes_on(NodeId node) {
+        std::uint64_t bytes = 0;
+        for (const auto& [name, file] : cluster().disk(node).snapshot()) bytes += file.size;
+        return bytes;
+    }
+
+    journal::JournalInfo info(JournalId journal) {
+        const NodeId tool{Role::tool, ++tools_};
+        journal::Lister* lister = nullptr;
+        world().add(tool, [&](Host& host) {
+            auto made = journal::make_lister(host, blueprint.settings);
+            lister = made.get();
+            return std::make_unique<journal::ToolNode<journal::Lister>>(std::move(made));
+        });
+        EXPECT_TRUE(world().run_until([&] { return lister->done(); }, 5s));
+        const auto all = lister->journals();
+        world().kill(tool);
+        const auto found = std::ranges::find(all, journal, &journal::JournalInfo::journal);
+        return found == all.end() ? journal::JournalInfo{} : *found;
+    }
+    journal::Index dropped_of_gateway() {
+        return info(journal::journal_of(cluster().gateway(0).incarnation())).dropped;
+    }
+
+    // Also counts the bytes that it is sent.
+    Outcome look_up(const OrderId& id) {
+        const NodeId tool{Role::tool, ++tools_};
+        Outcome outcome;
+        bytes_read = 0;
+        world().on_send = [&](NodeId, NodeId to, Frame frame) {
+            if (to == tool) bytes_read += frame.body.size();
+            return true;
+        };
+        world().add(tool, [&](Host& host) {
+            return std::make_unique<Inquirer>(host, cluster().settings(),
+                                              lookup::Question{id, roomy}, outcome);
+        });
+        std::ignore = world().run_until([&] { return outcome.reclaimed; }, 3s);
+        world().kill(tool);
+        world().on_send = {};
+        return outcome;
+    }
+
+    void replace_gateway() {
+        cluster().apply(Fault::kill, gateway_node(0));
+        cluster().apply(Fault::start, gateway_node(0));
+        world().run_for(4s);
+    }
+
+    void restart(NodeId node, journal::MemoryDisk::Snapshot files) {
+        world().kill(node);
+        cluster().disk(node).rollback(std::move(files));
+        world().start(node);
+    }
+
+    std::uint64_t bytes_read = 0;
+
+private:
+    std::uint32_t tools_ = 100;
+};
+
+TEST_F(Archiving, KeepersStayBoundedThroughManyLivesOfAGateway) {
+    start();
+    std::vector<std::uint64_t> sizes;
+    while (sizes.size() < 12) {
+        trade(3s);
+        replace_gateway();
+        sizes.push_back(bytes_on(keeper));
+    }
+    const auto ledger = info(journal::journal_of_shard(0));
+    EXPECT_GT(ledger.dropped, ledger.last * 9 / 10);
+    EXPECT_LE(sizes.back(), *std::max_element(sizes.begin(), sizes.begin() + 4) + (64 << 10));
+}
+
+TEST_F(Archiving, NothingIsDroppedThatIsNotOnTheArchiversDisk) {
+    start();
+    cluster().disk(archiver).set_full(true);
+    const journal::Index archived = info(journal::journal_of_shard(0)).last;
+    trade(4s);
+    EXPECT_LE(info(journal::journal_of_shard(0)).dropped, archived);
+    EXPECT_LT(dropped_of_gateway(), 10);
+    cluster().disk(archiver).set_full(false);
+    trade(2s);
+    EXPECT_GT(dropped_of_gateway(), 400);
+}
+
+TEST_F(Archiving, EntriesStayOnTheKeepersForTheSetTime) {
+    blueprint.settings.trim_after = 6s;
+    start();
+    trade(3s);
+    EXPECT_EQ(dropped_of_gateway(), 0);
+    world().run_for(8s);
+    EXPECT_GT(dropped_of_gateway(), 200);
+}
+
+TEST_F(Archiving, AShardIsNotTrimmedBeyondItsCheckpoints) {
+    blueprint.replica_sizes = {1 << 30};
+    start();
+    trade(3s);
+    EXPECT_GT(dropped_of_gateway(), 0);
+    EXPECT_EQ(info(journal::journal_of_shard(0)).dropped, 0);
+    // A quiet shard gets one in time too.
+    world().run_for(blueprint.replica_sizes.checkpoint_age_max);
+    EXPECT_GT(info(journal::journal_of_shard(0)).dropped, 0);
+}
+
+TEST_F(Archiving, LedgersThatLoseEveryCheckpointReplayTheArchive) {
+    start();
+    trade(4s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    ASSERT_GT(held, 300);
+    ASSERT_GT(info(journal::journal_of_shard(0)).dropped, 0);
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(Fault::wipe, {Role::ledger, index});
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(Fault::start, {Role::ledger, index});
+    world().run_for(5s);
+    EXPECT_EQ(position(roomy), held);
+}
+
+TEST_F(Archiving, TradingAndRecoveryNeedNoArchiver) {
+    start();
+    trade(4s);
+    world().kill(archiver);
+    const Duration since = world().now();
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(Fault::kill, {Role::ledger, index});
+    cluster().apply(Fault::wipe, keeper);
+    cluster().apply(Fault::start, keeper);
+    for (std::uint32_t index = 0; index < 3; ++index)
+        cluster().apply(Fault::start, {Role::ledger, index});
+    replace_gateway();
+    EXPECT_TRUE(insist(0, order(roomy, 1), 3s));
+    EXPECT_FALSE(traced(TraceKind::reclaimed, since).empty());
+    world().start(archiver);
+}
+
+TEST_F(Archiving, ALookUpReadsLittleHoweverLongTheHistory) {
+    start();
+    trade(1s);
+    const OrderId old = ask(0, filling(order(roomy, 7))).order.id;
+    trade(40s);
+    replace_gateway();
+    const std::uint64_t history = info(journal::journal_of_shard(0)).bytes;
+
+    const Outcome outcome = look_up(old);
+    EXPECT_EQ(outcome.fate, Fate::approved);
+    EXPECT_EQ(outcome.filled, 7);
+    EXPECT_LT(bytes_read, history / 10);
+    EXPECT_EQ(look_up({old.connection, 1'000'000}).fate, Fate::absent);
+    EXPECT_LT(bytes_read, history / 10);
+}
+
+TEST_F(Archiving, AnOrderWhosePackIsMissingOrDamagedIsNotCalledAbsent) {
+    start();
+    const OrderId id = ask(0, order(roomy, 7)).order.id;
+    trade(3s);
+    const auto early = cluster().disk(archiver).snapshot();
+    replace_gateway();
+    world().pause(archiver);
+    const auto whole = cluster().disk(archiver).snapshot();
+    for (const bool missing : {true, false}) {
+        auto files = whole;
+        for (const auto& [name, file] : early) {
+            Buffer& bytes = files.at(name).written;
+            std::fill_n(bytes.begin(), bytes.size() / 2, 1);
+            if (missing) files.erase(name);
+        }
+        restart(archiver, files);
+        EXPECT_NE(look_up(id).fate, Fate::absent);
+    }
+    restart(archiver, whole);
+    EXPECT_EQ(look_up(id).fate, Fate::approved);
+}
+
+TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {
+    blueprint.settings.archivers = 2;
+    start();
+    world().pause(second_archiver);
+    trade(3s);
+    EXPECT_LT(dropped_of_gateway(), 10);
+    world().resume(second_archiver);
+    replace_gateway();
+    for (const NodeId node : {archiver, second_archiver}) {
+        restart(node, {});
+        trade(10s);
+    }
+    EXPECT_GT(dropped_of_gateway(), 1000);
+}
+
+TEST_F(Archiving, KeepersWhoseDisksAreFullAreFreedByADrop) {
+    start();
+    world().pause(archiver);
+    trade(10s);
+    cluster().record(Fault::degrade, keeper);
+    cluster().disk(keeper).set_full(true);
+    trade(100ms);
+    const std::uint64_t full_at = bytes_on(keeper);
+    world().resume(archiver);
+    world().run_for(4s);
+    EXPECT_LT(bytes_on(keeper), full_at / 2);
+    cluster().apply(Fault::kill, keeper);
+    cluster().disk(keeper).set_full(false);
+    cluster().apply(Fault::start, keeper);
+    cluster().record(Fault::heal, keeper);
+    trade(1s);
+}
+
+}  // namespace
+}  // namespace headroom::sim

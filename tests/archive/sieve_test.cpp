@@ -1,0 +1,70 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "archive/catalog.h"
+
+namespace headroom::archive {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Incarnation one{1 << 20};
+
+Mark serial(std::uint64_t value) { return about_serials(one, value, value); }
+
+TEST(Sieve, CondensingClosesTheNarrowestGaps) {
+    std::vector<Mark> marks{serial(900), serial(1), serial(2), serial(10), about_commands()};
+    journal::condense(marks, 2);
+    EXPECT_THAT(marks, ElementsAre(about_serials(one, 1, 10), serial(900), about_commands()));
+    EXPECT_FALSE(journal::overlap({about_serials(one, 11, 899)}, marks));
+    EXPECT_FALSE(journal::overlap({about_serials(Incarnation{7}, 1, 1)}, marks));
+    EXPECT_TRUE(journal::overlap({about_serials(one, 11, 900)}, marks));
+    EXPECT_FALSE(journal::covers(marks, about_serials(one, 10, 900)));
+}
+
+TEST(Sieve, CondensingNeverLosesAValue) {
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+        std::mt19937_64 random(seed);
+        std::vector<Mark> all;
+        while (all.size() < 100) {
+            const std::uint64_t low = random() % 5000;
+            all.push_back(about_serials(Incarnation{random() % 3}, low, low + random() % 20));
+        }
+        std::vector<Mark> marks = all;
+        const std::size_t ranges_max = 1 + seed % 8;
+        journal::condense(marks, ranges_max);
+        EXPECT_LE(marks.size(), 3 * ranges_max);
+        for (const Mark& mark : all) {
+            ASSERT_TRUE(journal::covers(marks, mark) && journal::overlap({mark}, marks)) << seed;
+        }
+    }
+}
+
+// Ten entries, about the serial with the number of the first.
+Share share_from(Index first) {
+    return {{{.first = first, .epoch = 1, .count = 10, .has_records = 1}}, {serial(first)}};
+}
+
+TEST(Catalog, SiftsToTheRightStretchButNeverPastAGapOrTheNewestBlock) {
+    Catalog catalog;
+    for (Index first = 1; first < 10'000; first += 10) {
+        if (first != 8001) catalog.add(share_from(first));
+    }
+    EXPECT_THAT(catalog.sift(1, {serial(5001)}),
+                testing::AllOf(testing::Gt(4600), testing::Le(5001)));
+    EXPECT_EQ(catalog.sift(1, {about_commands()}), 8001);
+    EXPECT_EQ(catalog.sift(8011, {about_commands()}), 9991);
+}
+
+TEST(Catalog, AGapThatTheKeepersCanStillFillIsArchivedAgain) {
+    Catalog catalog;
+    for (const Index first : {1, 11, 31}) catalog.add(share_from(first));
+    catalog.cut_at_gap_after(30);
+    EXPECT_EQ(catalog.last().index, 40);
+    catalog.cut_at_gap_after(29);
+    EXPECT_EQ(catalog.last().index, 20);
+}
+
+}  // namespace
+}  // namespace headroom::archive
