@@ -70,6 +70,19 @@ TEST_F(Stale, OneThatWasLostIsRejectedAndFreedButOneThatArrivedIsNot) {
     EXPECT_EQ(fills(), 1U);
 }
 
+TEST_F(Stale, AnExchangeThatStillConfirmsIsBackloggedAndNotUnreachable) {
+    start();
+    world().stall(exchange, node, 400ms);
+    approve();
+    run_for(10ms);
+    world().cut(node, exchange);
+    approve();
+    run_for(530ms);
+    EXPECT_EQ(send().reason, Reason::too_many_orders);
+    run_for(150ms);
+    EXPECT_EQ(send().reason, Reason::exchange_unreachable);
+}
+
 TEST_F(Stale, OneThatSatInTheNetworkIsRejected) {
     start();
     world().stall(node, exchange, 520ms);

@@ -107,6 +107,7 @@ struct Board {
     std::atomic<Reason> overload{Reason::none};
     std::atomic<std::uint32_t> retry_after_us{0};
     std::atomic<std::uint32_t> unreachable{0};  // One bit for each exchange.
+    std::atomic<std::uint32_t> backlogged{0};   // Those of them that are only working off a queue.
     Reason when_unreachable = Reason::exchange_unreachable;
     std::atomic<bool> exchanges_tried{false};
     std::atomic<bool> foreign_cancels_full{false};

@@ -309,8 +309,11 @@ Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& 
     if (shard.killed.load(acquire)) return Reason::kill_switch;
     if (now >= prices_until) return Reason::prices_stale;
     const std::uint32_t unreachable = board_.unreachable.load(acquire);
-    if (unreachable != 0 && (unreachable >> topology_.exchange_of(order.instrument) & 1) != 0) {
-        return board_.when_unreachable;
+    if (unreachable != 0) [[unlikely]] {
+        const std::uint32_t bit = 1U << topology_.exchange_of(order.instrument);
+        if ((unreachable & bit & board_.backlogged.load(relaxed)) != 0)
+            return Reason::too_many_orders;
+        if ((unreachable & bit) != 0) return board_.when_unreachable;
     }
     return board_.overload.load(relaxed);
 }

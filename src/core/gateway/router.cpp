@@ -75,12 +75,21 @@ std::uint32_t Router::behind() const {
     return bits;
 }
 
+std::uint32_t Router::working(Instant now) const {
+    std::uint32_t bits = 0;
+    for (std::uint32_t index = 0; index < logins_.size(); ++index) {
+        bits |= std::uint32_t{now < logins_[index].working_until} << index;
+    }
+    return bits;
+}
+
 bool Router::any_full() const { return std::ranges::any_of(logins_, &Login::full); }
 
 std::span<const Report> Router::on_reports(Instant now, NodeId from, const ReportBatch& batch) {
     if (batch.login != incarnation_ || from.index >= logins_.size()) return {};
     Login& login = logins_[from.index];
     closed_ = closed_ || batch.closed != 0;
+    if (batch.requests_wanted > login.requests.first()) login.working_until = now + age_max_ / 2;
     login.requests.confirm(now, batch.requests_wanted);
     const auto fresh = fresh_part(login.reports_wanted, batch.first, batch.reports);
     login.reports_wanted += fresh.size();

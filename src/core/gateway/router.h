@@ -50,6 +50,8 @@ public:
 
     // A bit for each exchange that has left a request unconfirmed for too long, or too many.
     [[nodiscard]] std::uint32_t behind() const;
+    // A bit for each exchange that has just confirmed some request.
+    [[nodiscard]] std::uint32_t working(Instant now) const;
     [[nodiscard]] bool any_full() const;
     // An exchange has been told that this incarnation is dead.
     [[nodiscard]] bool closed() const { return closed_; }
@@ -63,6 +65,7 @@ private:
         std::uint64_t reports_wanted = 0;
         bool owes_confirmation = false;
         Instant sent_at;
+        Instant working_until;
         // When the stream reached each of these lengths, for those that are not confirmed.
         std::deque<std::pair<Instant, std::uint64_t>> lengths;
         std::uint64_t withdrawn_before = 0;
