@@ -16,5 +16,10 @@ TEST(Seed, RepeatsExactly) {
 // depends on the simulator's timing, so failure_test.cpp has that case as a script.
 TEST(Seed, ACutOffStandbyBreaksNoPromise) { EXPECT_EQ(simulate(49700).problem, ""); }
 
+// A storm leaves much slack kept back, and a closing order that keeps asking needs some of it.
+TEST(Seed, SlackIsLentInFullAgainAfterAStorm) {
+    for (const std::uint64_t seed : {4412, 12232, 27429}) EXPECT_EQ(simulate(seed).problem, "");
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -97,8 +97,11 @@ void Limits::lend(Case& each) {
     const model::Losses& by_scenario = room.by_scenario();
     if (!must && safety.loan) {
         const Slack& lent = safety.loan->lent();
-        const double gain = model::most_of(
-            [&](std::size_t s) { return (by_scenario[s] - level) * (1 - 1.5 * kept) - lent[s]; });
+        const double margin = SlackLoan::margin_for(by_scenario, level, kept);
+        const double gain = model::most_of([&](std::size_t s) {
+            const double above = by_scenario[s] - level;
+            return above - std::max(1.5 * kept * above, margin) - lent[s];
+        });
         const double lent_max = lent.step * Slack::steps_max;
         if (gain <= (is_asked ? 0.01 : 0.2) * lent_max) return;
     }
@@ -116,11 +119,11 @@ void Limits::lend(Case& each) {
     // A loan that is in the way and no longer needed just ends.
     if (must && !is_leant_on && !needs_slack(each, 2 * slack_within_orders)) kept = 1;
     if (!safety.loan) safety.loan = std::make_unique<SlackLoan>(Slack{});
-    safety.lent_at = each.now;
     if (!safety.loan->lend(by_scenario, level, kept, each.book.slack_lent, safety.lagging,
                            sessions_.next_version())) {
         return;
     }
+    safety.lent_at = each.now;
     book_loan(each);
     safety.needs_summing = has_new_slack = true;
     sum_up(each);

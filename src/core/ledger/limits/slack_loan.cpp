@@ -32,11 +32,13 @@ Slack envelope(const Slack& a, const Slack& b) {
 
 }  // namespace
 
+double SlackLoan::margin_for(const model::Losses& room, double level, double kept) {
+    return kept / 2 * (model::most_of([&](std::size_t s) { return room[s]; }) - level);
+}
+
 bool SlackLoan::lend(const model::Losses& room, double level, double kept, const Slack& booked,
                      double lagging, std::uint64_t version) {
-    // Scenarios with little slack get none, so that every one with some has a margin.
-    const double margin =
-        kept / 2 * (model::most_of([&](std::size_t s) { return room[s]; }) - level);
+    const double margin = margin_for(room, level, kept);
     const double share = lagging < 1 ? 1 / (1 - lagging) : 0;
     const double growth = is_confirmed() ? to_double(money_max) : 0;
     const Slack next = slack_of(

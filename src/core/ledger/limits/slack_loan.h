@@ -28,6 +28,9 @@ public:
     // A gateway that has not confirmed this version may hold as much as the books say.
     [[nodiscard]] std::uint64_t settled_version() const { return settled_version_; }
 
+    // The least that is kept back in any scenario. Those with less slack get none.
+    [[nodiscard]] static double margin_for(const model::Losses& room, double level, double kept);
+
     // Lends what is above `level` in each scenario, less the part `kept`. Until the last loan is
     // confirmed, it lends no more than that one anywhere. False if nothing changes.
     bool lend(const model::Losses& room, double level, double kept, const Slack& booked,
