@@ -224,6 +224,44 @@ TEST(SilentGateway, ItsOrdersOnSlackAreTakenToRiseWithPrices) {
     EXPECT_FALSE(buy.approved());
 }
 
+// No report of that gateway reaches the new leader, and the takeover comes only under it.
+TEST(SilentGateway, ANewLeaderDoubtsTheOrdersOfAGatewayThatItNeverHears) {
+    constexpr InstrumentId alfa{0};
+    constexpr InstrumentId bravo{1};
+    Trader trader(1, model::stand_in, firm_with(model::stand_in, 3000, {{alfa, 0, 5000}}));
+    Cluster& cluster = trader.cluster();
+    const auto buy_passes = [&] {
+        const Ticket& buy =
+            trader.send(1, {.account = account, .instrument = alfa, .quantity = 10}, {});
+        trader.wait(10ms);
+        return buy.approved();
+    };
+    const Order hedge{
+        .account = account, .instrument = bravo, .side = Side::sell, .quantity = 3000};
+    const Ticket& resting = trader.send(0, hedge, 100ms);
+    trader.wait(300ms);
+    ASSERT_TRUE(resting.approved());
+
+    const NodeId leader = cluster.leader(0);
+    cluster.apply(Cluster::Fault::cut, {Role::gateway, 0});
+    cluster.apply(Cluster::Fault::kill, leader);
+    trader.wait(500ms);
+    ASSERT_NE(cluster.leader(0), leader);
+    ASSERT_TRUE(buy_passes());
+
+    cluster.market().set(bravo, price_near(50));
+    trader.wait(50ms);
+    ASSERT_LT(trader.worst_limit(), -10'000);
+    // The reclaim shows the deficit, which cancels the hedge.
+    const auto is_reclaim = [](const Traced& each) {
+        return each.trace.kind == TraceKind::reclaimed;
+    };
+    for (int step = 0; std::ranges::none_of(cluster.traces(), is_reclaim); ++step) {
+        ASSERT_FALSE(buy_passes()) << step;
+        ASSERT_LT(step, 200);
+    }
+}
+
 // The ledger has only the sale, and the gateway only the buy. The one must not stand for the other.
 TEST(FillsOnTheirWay, AreNotMatchedWithThoseOfAnotherExchange) {
     constexpr InstrumentId alfa{0};
