@@ -31,7 +31,5 @@ foreach(patch ${patches})
     target_compile_options(planted_${name} PRIVATE -Wno-unused)
     set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
     add_dependencies(planted planted_${name})
-    add_test(NAME planted_${name} COMMAND planted_${name})
-    set_tests_properties(planted_${name} PROPERTIES
-                         PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: [^\n]*(${expected})")
+    add_test(NAME planted_${name} COMMAND planted_${name} --until "${expected}")
 endforeach()
