@@ -166,6 +166,11 @@ def rejected_at_once(record, story):
         order.sent["fate"] = "fill"
 
 
+def rejected_at_once_and_never_told(record, story):
+    rejected_at_once(record, story)
+    _without(record, [report for order in story.orders for report in order.reports("rejected")])
+
+
 def approved_while_cut_off(record, story):
     order = _approved(story)
     _fault_around(record, order, "cut", f"gateway:{order.sent['gateway']}")
@@ -317,14 +322,18 @@ def one_shard_stalled(record, story):
         order.sent["account"], order.answer["reason"] = "roomy-1", "none"
 
 
-def one_gateway_stalled_on_one_shard(record, story):
+def one_gateway_stalled_on_one_shard(record, story, reason="lease_expired"):
     """Every other order of its own moves to another shard's account, which it refuses."""
     _without(record, story.events["fault"])
     _fault_around(record, _approved(story), "kill", "ledger:0", lead_s=firm.LEASE_TERM_S)
     for order in [order for order in story.orders if order.is_approved][::2]:
         order.sent["account"] = "roomy-1"
         if order.sent["gateway"] == 0:
-            order.answer["reason"] = "lease_expired"
+            order.answer["reason"] = reason
+
+
+def one_link_to_an_exchange_stuck(record, story):
+    one_gateway_stalled_on_one_shard(record, story, "exchange_unreachable")
 
 
 def answer_dropped(record, story):
@@ -824,7 +833,7 @@ LIES = {
     stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
     stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
     stops.stale_order: (approved_for_a_silent_exchange, taken_after_its_expiry),
-    stops.rejected_without_cause: (rejected_at_once,),
+    stops.rejected_without_cause: (rejected_at_once, rejected_at_once_and_never_told),
     stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault,
                                    given_up_in_a_brief_cut_with_clients_silent,
                                    given_up_for_a_leader_with_clients_silent,
@@ -833,7 +842,8 @@ LIES = {
     stops.not_swept: (order_left_after_a_deficit, only_the_last_kill_cancels),
     stops.cancelled_without_cause: (cancelled_early, fix_order_cancelled_early),
     stops.stalled: (refused_after_the_faults, stalled_by_a_gateway_and_a_leader,
-                    one_shard_stalled, one_gateway_stalled_on_one_shard),
+                    one_shard_stalled, one_gateway_stalled_on_one_shard,
+                    one_link_to_an_exchange_stuck),
     rules.approval_despite_rule: (approved_while_halted, approved_while_restricted,
                                   approved_though_too_large),
     rules.blocked_without_cause: (blocked_with_room, blocked_with_millions_to_spare,

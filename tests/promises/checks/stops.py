@@ -17,7 +17,9 @@ CUT_NOTICE_S = 0.05
 STALL_ORDERS = 10
 STALL_ORDERS_ON_ONE_GATEWAY = 5
 # These can strike any order of a gateway that is short of a core, whatever its shard.
-SLOWNESS = ("prices_stale", "journal_behind", "deadline_passed", "exchange_unreachable")
+# `exchange_unreachable` can too, but so does one stuck link. It is excused only if the gateway
+# approves nothing meanwhile.
+SLOWNESS = ("prices_stale", "journal_behind", "deadline_passed")
 
 
 def _gateways_cut(faults, actions):
@@ -78,12 +80,11 @@ def rejected_without_cause(story):
     """It takes a wait, a lease that a fault cut short, or a kill that overtakes the order."""
     for order in story.orders:
         if order.was_rejected and order.sent["fate"] != "reject":
-            sent_at = order.sent["at"]
-            heard_at = min((each["at"] for each in order.reports("rejected")), default=math.inf)
-            if not (heard_at > sent_at + firm.ORDER_EXPIRY_S / 2
-                    or story.faults_between(sent_at - firm.LEASE_TERM_S, heard_at)
-                    or is_killed_between(story, order, sent_at, heard_at)):
-                yield f"{order} was rejected after {heard_at - sent_at:.3f} s"
+            sent_at, rejected_at = order.sent["at"], order.rejected_at
+            if not (rejected_at > sent_at + firm.ORDER_EXPIRY_S / 2
+                    or story.faults_between(sent_at - firm.LEASE_TERM_S, rejected_at)
+                    or is_killed_between(story, order, sent_at, rejected_at)):
+                yield f"{order} was rejected after {rejected_at - sent_at:.3f} s"
 
 
 def excuses_a_new_life(fault):

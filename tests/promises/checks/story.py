@@ -64,8 +64,9 @@ class Request:
     first: "Request" = None  # For an amend: the new order.
     arrived_by: float = math.inf  # When its client can have known that it was at its exchange.
     has_arrived: bool = False
-    accepted_at: float = math.inf  # These two are by the exchange's history.
+    accepted_at: float = math.inf  # These three are by the exchange's history.
     cancelled_at: float = math.inf
+    rejected_at: float = math.inf
 
     def __str__(self):
         sent = self.sent
@@ -358,6 +359,8 @@ class Story:
                     request.accepted_at = float(row["at"])
                 elif row["event"] == "cancelled":
                     request.cancelled_at = float(row["at"])
+                elif row["event"] == "rejected":
+                    request.rejected_at = min(request.rejected_at, float(row["at"]))
             else:
                 self.unclaimed.append(row)
 
