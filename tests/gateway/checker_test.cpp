@@ -52,7 +52,8 @@ TEST(Check, EveryGuardRefusesAndPutsTheDebitBack) {
               Reason::lease_expired);
     EXPECT_EQ(reason_after([](Desk& desk) { desk.board.prices_until = desk.now; }),
               Reason::prices_stale);
-    EXPECT_EQ(reason_after([](Desk& desk) { desk.line().terms = Terms{}; }), Reason::recalled);
+    EXPECT_EQ(reason_after([](Desk& desk) { desk.line().terms.publish(Terms{}); }),
+              Reason::recalled);
     EXPECT_EQ(reason_after([](Desk& desk) { desk.board.incarnation = Incarnation{8}; }),
               Reason::stale_connection);
     EXPECT_EQ(reason_after([](Desk& desk) {
@@ -127,23 +128,21 @@ TEST(Check, APauseDuringAFallDoesNotLeaveTheOldCharge) {
 }
 
 // As the agent does, this stops the account before it takes the shard's word. No moment allows an
-// order. It starts afresh only after any check that saw that word has ended.
+// order, though a stop may begin and end within one check.
 TEST(Check, OldTermsAreNeverJudgedByANewWord) {
     Desk desk;
     desk.fund(1e9);
     auto& unguarded = desk.board.shards[0].unguarded;
     unguarded = 1;
-    std::atomic<int> checks = 0;
     const std::jthread agent([&](const std::stop_token& stop) {
-        for (const Terms terms = desk.line().terms; !stop.stop_requested();) {
-            desk.line().terms = terms;
-            desk.line().terms = Terms{.stop = Reason::price_move};
+        for (const Terms terms = desk.line().terms.load(); !stop.stop_requested();) {
+            desk.line().terms.publish(terms);
+            desk.line().terms.publish(Terms{.stop = Reason::price_move});
             unguarded = 0;
             unguarded = 1;
-            for (const int seen = checks; checks == seen && !stop.stop_requested();) continue;
         }
     });
-    for (; checks < 1'000'000; ++checks) {
+    for (int count = 0; count < 1'000'000; ++count) {
         ASSERT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
         desk.ring.set_tail(desk.ring.head());
     }

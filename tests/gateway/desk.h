@@ -26,7 +26,7 @@ struct Desk : Listener {
         board.incarnation = life;
         board.instruments[0].restricted = 0;
         board.prices_until = board.watched_until = board.shards[0].lease_until = now + 1s;
-        line().terms = Terms{.reach = 0.25, .stop = Reason::none};
+        line().terms.publish(Terms{.reach = 0.25, .stop = Reason::none});
         checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
             if (during_check) std::exchange(during_check, {})();
             return now;

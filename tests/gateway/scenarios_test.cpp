@@ -144,12 +144,12 @@ TEST_F(Holder, ASmallerLoanMakesADebtEvenOfAnOrderThatTheAgentHasNotSeen) {
 TEST_F(Holder, AStopLetsPassOnlyWhatLosesWhereSlackIsLent) {
     desk.grant(1e6);
     desk.turn();
-    desk.line().terms = Terms{.stop = Reason::deficit, .reduces = 1};
+    desk.line().terms.publish(Terms{.stop = Reason::deficit, .reduces = 1});
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::deficit);
     EXPECT_EQ(desk.reason_for(desk.sale(100)), Reason::none);
     for (const Terms terms :
          {Terms{.stop = Reason::recalled}, {.stop = Reason::kill_switch, .reduces = 1}}) {
-        desk.line().terms = terms;
+        desk.line().terms.publish(terms);
         EXPECT_EQ(desk.reason_for(desk.sale(1)), terms.stop);
     }
 }

@@ -30,11 +30,29 @@ struct ControlLine {
 // In a shard's own controls. The first of them is always off.
 using ControlsPlace = std::uint16_t;
 
+// A stop that begins and ends leaves the same terms as before, so their changes are counted.
+class PublishedTerms {
+public:
+    [[nodiscard]] Terms load() const { return terms_.load(std::memory_order_acquire); }
+    [[nodiscard]] std::uint64_t changes() const { return changes_.load(std::memory_order_acquire); }
+
+    // Whoever reads the new count then reads these terms, or later ones.
+    void publish(Terms terms) {
+        if (terms_.load(std::memory_order_relaxed) == terms) return;
+        terms_.store(terms);
+        changes_.store(changes_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+    }
+
+private:
+    std::atomic<Terms> terms_{};
+    std::atomic<std::uint64_t> changes_{0};
+};
+
 struct alignas(64) AccountLine {
     // Both threads add to and take from it. Whoever takes it, owns it.
     std::atomic<std::int64_t> free_micros{0};
 
-    std::atomic<Terms> terms{};
+    PublishedTerms terms;
     std::uint32_t shard = 0;
     std::atomic<ControlsPlace> own_controls{0};
     std::atomic<ControlsPlace> desk_controls{0};

@@ -212,7 +212,7 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
     const bool tried = line.free_micros.load(relaxed) >= charge;
     const bool paid = tried && line.free_micros.fetch_sub(charge) >= charge;
     Reason reason = check_guards(line, order, answer);
-    const Terms terms = line.terms.load(acquire);
+    const Terms terms = line.terms.load();
     if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
         if (!is_out_of_reach(line, terms, answer) && !is_undercharged(order, answer)) return reason;
         reason = Reason::price_move;
@@ -272,16 +272,19 @@ Reason Judge::denial(Terms terms) const {
     return blocks || terms.stop == Reason::none ? Reason::budget_elsewhere : terms.stop;
 }
 
-// The agent changes the terms before it takes a shard's word for the prices. If their stop has
-// changed since they were read, that word may be newer than they are.
+// The agent changes the terms before it takes a shard's word for the prices, and publishes the
+// stretch before it vouches for more time. So these are read in the opposite order. If the terms
+// changed meanwhile, even back to what they were, the word may not be about the terms that we have.
 bool Judge::is_out_of_reach(const AccountLine& line, Terms terms, const Answer& answer) const {
-    double stretch = board_.shards[line.shard].unguarded.load(acquire);
+    const std::uint64_t changes = line.terms.changes();
+    const Terms now = line.terms.load();
     const Duration unseen =
-        Instant{Duration{answer.decided_ns}} - board_.watched_until.load(relaxed);
+        Instant{Duration{answer.decided_ns}} - board_.watched_until.load(acquire);
+    double stretch = board_.shards[line.shard].unguarded.load(acquire);
     if (unseen > Duration{}) [[unlikely]]
         stretch += unseen_stretch_per_s * seconds_in(unseen);
-    const Terms now = line.terms.load(acquire);
-    return stretch > now.reach || now.stop != terms.stop || now.reduces != terms.reduces;
+    return stretch > now.reach || now.stop != terms.stop || now.reduces != terms.reduces ||
+           line.terms.changes() != changes;
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.

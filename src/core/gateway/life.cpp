@@ -87,7 +87,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         Terms stricter = terms;
         stricter.reduces =
             terms.reduces != 0 && (before.stop == Reason::none || before.reduces != 0);
-        board.accounts[raw(account)].terms.store(stricter);
+        board.accounts[raw(account)].terms.publish(stricter);
         if (terms.stop != before.stop) purses_.on_stop(account);
         kills = kills || terms.stop == Reason::kill_switch;
     }
@@ -103,7 +103,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     }
     if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     for (const auto& [account, padding, terms] : update.terms) {
-        if (is_known(account)) publish(board.accounts[raw(account)].terms, terms);
+        if (is_known(account)) board.accounts[raw(account)].terms.publish(terms);
     }
     market.guard().on_guarded(update.shard, update.guarded);
     if (update.lease_renewed != Instant{}) {
