@@ -80,8 +80,10 @@ def deficit_deepened_by_a_flip(record, story):
 
 
 def deficit_deepened_by_one_lot_bought(record, story):
+    """One more than was sold before it, since a deficit may go back to its recent depth."""
     order = next(order for order in story.orders if order.is_approved and _can_grow(order))
-    order.sent.update(side="buy", quantity=1)
+    sold = sum(each.filled for each in story.orders if each.sent["at"] < order.sent["at"])
+    order.sent.update(side="buy", quantity=sold + 1)
 
 
 def cancelled_sales_netted(record, story):
