@@ -216,20 +216,24 @@ TEST_F(Storm, ALeveragedAccountKeepsOnlyWhatASmallFallHasLeftIt) {
 // A lost gateway's purchase holds 1,080 of the limit of 1,300, and needs 1,555 after a fall of 6%.
 class LostOrders : public Storm {
 protected:
-    void SetUp() override {
+    void expect_no_room_if_the_leader_dies_after(Duration wait) {
         start();
+        // This keeps some budget away from the gateway that is lost, and frees it for the next
+        // leader.
+        const Ticket& kept = ask(1, order(tight, 10), 100ms);
+        ASSERT_TRUE(kept.approved());
         ASSERT_EQ(reason(0, order(tight, 90), 100ms), Reason::none);
         world().run_for(50ms);
         cluster().apply(Fault::power_loss, gateway_node(0));
-    }
+        move(alfa, 0.94);
+        world().run_for(wait);
 
-    void expect_no_room_under_the_next_leader() {
         const NodeId leader = cluster().leader(0);
         cluster().apply(Fault::kill, leader);
-        for (int step = 0; step < 100; ++step, world().run_for(10ms)) {
-            EXPECT_NE(reason(1, order(tight, 1)), Reason::none) << step;
-        }
-        EXPECT_NE(cluster().leader(0), leader);
+        cluster().gateway(1).cancel(kept.answer.value_or(Answer{}).token);
+        ASSERT_TRUE(world().run_until([&] { return cluster().leader(0) != leader; }, 1s));
+        world().run_for(10ms);
+        EXPECT_FALSE(insist(1, order(tight, 1), 500ms));
         EXPECT_EQ(reason(1, order(investor, 10), 100ms), Reason::none);
         cluster().apply(Fault::start, leader);
         cluster().apply(Fault::start, gateway_node(0));
@@ -237,20 +241,11 @@ protected:
 };
 
 TEST_F(LostOrders, KeepTheirRiseThroughAChangeOfLeader) {
-    move(alfa, 0.94);
-    world().run_for(700ms);
-    expect_no_room_under_the_next_leader();
+    expect_no_room_if_the_leader_dies_after(700ms);
 }
 
-TEST_F(LostOrders, RiseUnderALeaderThatNeverHeardTheirGateway) {
-    move(alfa, 0.94);
-    const NodeId leader = cluster().leader(0);
-    cluster().apply(Fault::kill, leader);
-    world().run_for(blueprint.settings.leader_timeout + 100ms);
-    EXPECT_NE(cluster().leader(0), leader);
-    EXPECT_FALSE(insist(1, order(tight, 1), 500ms));
-    cluster().apply(Fault::start, leader);
-    cluster().apply(Fault::start, gateway_node(0));
+TEST_F(LostOrders, RiseThoughTheLeaderDiedBeforeItMissedTheirGateway) {
+    expect_no_room_if_the_leader_dies_after(0ms);
 }
 
 // The market falls by 5% in a quarter of a second. The geared account has no room left after 3.5%.
