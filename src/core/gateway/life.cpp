@@ -145,7 +145,7 @@ std::uint32_t Life::expiry_of(const RingRecord& approval) const {
 void Life::publish_routes(Instant now) {
     const std::uint32_t unreachable = watch_.unreachable(now) | router_.behind();
     Board& board = around_.board;
-    if (unreachable != 0) publish(board.backlogged, unreachable & router_.working(now));
+    if (unreachable != 0) publish(board.backlogged, unreachable & router_.busy(now));
     publish(board.unreachable, unreachable);
     publish(board.foreign_cancels_full, router_.any_full());
     if (began_at_ == Instant{}) began_at_ = now;

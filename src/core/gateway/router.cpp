@@ -75,10 +75,12 @@ std::uint32_t Router::behind() const {
     return bits;
 }
 
-std::uint32_t Router::working(Instant now) const {
+std::uint32_t Router::busy(Instant now) const {
     std::uint32_t bits = 0;
     for (std::uint32_t index = 0; index < logins_.size(); ++index) {
-        bits |= std::uint32_t{now < logins_[index].working_until} << index;
+        const Login& login = logins_[index];
+        const bool is_flooded = login.requests.unconfirmed().size() >= flood;
+        bits |= std::uint32_t{now < login.working_until || is_flooded} << index;
     }
     return bits;
 }

@@ -50,8 +50,8 @@ public:
 
     // A bit for each exchange that has left a request unconfirmed for too long, or too many.
     [[nodiscard]] std::uint32_t behind() const;
-    // A bit for each exchange that has just confirmed some request.
-    [[nodiscard]] std::uint32_t working(Instant now) const;
+    // A bit for each exchange that has just confirmed some request, or has been flooded with them.
+    [[nodiscard]] std::uint32_t busy(Instant now) const;
     [[nodiscard]] bool any_full() const;
     // An exchange has been told that this incarnation is dead.
     [[nodiscard]] bool closed() const { return closed_; }
@@ -59,6 +59,7 @@ public:
 private:
     // So many more requests may follow as the ring holds.
     static constexpr std::size_t queued_max = 4 * StreamSender<OrderRequest>::window_items_max;
+    static constexpr std::size_t flood = 16'384;
 
     struct Login {
         StreamSender<OrderRequest> requests;
