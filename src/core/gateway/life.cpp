@@ -57,11 +57,29 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
         if (is_ours(update) && links_[update.shard].accept(now, update)) on_update(now, update);
     });
+    host.dispatch<PriceWord>(frame, [&](const PriceWord& word) {
+        if (is_ours(word) && links_[word.shard].accept(word)) on_word(word);
+    });
     host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
         if (!is_ours(invitation)) return;
         told_dead_ = told_dead_ || invitation.dead != 0;
         links_[invitation.shard].on_invitation(from, invitation);
     });
+}
+
+void Life::on_word(const PriceWord& word) {
+    Board& board = around_.board;
+    ShardLink& link = links_[word.shard];
+    for (const AccountTerms& bound : word.bounds) {
+        const AccountId account = bound.account;
+        if (!link.is_ahead(word) || raw(account) >= board.accounts.size()) continue;
+        link.early_stops().add(bound, word.updates);
+        const Terms before = board.accounts[raw(account)].terms.load();
+        const Terms terms = stricter_of(before, bound.terms);
+        board.accounts[raw(account)].terms.publish(terms);
+        if (terms.stop != before.stop) purses_.on_stop(account);
+    }
+    around_.market.guard().on_later_guarded(word.shard, word.guarded);
 }
 
 // The lease comes last, so it never runs on terms that the same update replaces.
@@ -84,9 +102,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const auto& [account, padding, terms] : update.terms) {
         if (!is_known(account) || terms.stop == Reason::none) continue;
         const Terms before = board.accounts[raw(account)].terms.load();
-        Terms stricter = terms;
-        stricter.reduces =
-            terms.reduces != 0 && (before.stop == Reason::none || before.reduces != 0);
+        const Terms stricter = stricter_of(terms, before);
         board.accounts[raw(account)].terms.publish(stricter);
         if (terms.stop != before.stop) purses_.on_stop(account);
         kills = kills || terms.stop == Reason::kill_switch;
@@ -102,10 +118,14 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         if (is_known(grant.key.account)) closings_.on_grant(now, grant);
     }
     if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
+    EarlyStops& early = links_[update.shard].early_stops();
+    // A new leader may not have looked as far as the last one had.
+    if (update.sequence == 0) market.guard().on_guarded(update.shard, {});
     for (const auto& [account, padding, terms] : update.terms) {
-        if (is_known(account)) board.accounts[raw(account)].terms.publish(terms);
+        if (!is_known(account)) continue;
+        board.accounts[raw(account)].terms.publish(early.allow(account, terms, update.sequence));
     }
-    market.guard().on_guarded(update.shard, update.guarded);
+    market.guard().on_later_guarded(update.shard, update.guarded);
     if (update.lease_renewed != Instant{}) {
         watch_.on_lease(now, update.shard, update.lease_renewed);
         publish_routes(now);

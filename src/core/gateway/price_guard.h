@@ -30,6 +30,10 @@ public:
                    FeedPlace place);
     // The shard's terms, as they now are on the Board, allow for every price up to there.
     void on_guarded(std::uint32_t shard, FeedPlace place) { shards_[shard].guarded = place; }
+    // For one leader's words, which may overtake each other.
+    void on_later_guarded(std::uint32_t shard, FeedPlace place) {
+        if (!shards_[shard].guarded.covers(place)) on_guarded(shard, place);
+    }
     void on_tick(Instant now);
 
     // An option's quote stays as it is, whatever prices do, until this is called.

@@ -23,6 +23,8 @@ void ShardLink::start_session() {
     ++report_.session;
     report_.sequence = 0;
     report_.applied = 0;
+    stops_known_ = 0;
+    early_stops_.clear();
     renewal_due_ = {};
     purses_.report_all(report_.shard);
     closings_.report_all();
@@ -43,6 +45,15 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
         lease_until_ = update.lease_renewed + settings_.lease_term - settings_.lease_margin;
         round_trip_ += (now - update.lease_renewed - round_trip_) / 4;
     }
+    return true;
+}
+
+bool ShardLink::accept(const PriceWord& word) {
+    if (word.session != report_.session || report_.applied == 0) return false;
+    if (word.after > std::max(report_.applied, stops_known_) || word.updates < stops_known_) {
+        return false;
+    }
+    stops_known_ = word.updates;
     return true;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/closings.h"
+#include "gateway/early_stops.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
@@ -16,6 +17,13 @@ public:
     // True if the update is the next of this session. The caller then applies it, and only after
     // that puts lease_until() on the Board.
     [[nodiscard]] bool accept(Instant now, const BudgetUpdate& update);
+    // True if the word is for this session, and no stop before it is missing.
+    [[nodiscard]] bool accept(const PriceWord& word);
+    // Whether the update that the word's bounds belong to is still to come.
+    [[nodiscard]] bool is_ahead(const PriceWord& word) const {
+        return word.updates > report_.applied;
+    }
+    [[nodiscard]] EarlyStops& early_stops() { return early_stops_; }
     // Sends a report if there is anything to say. True if it asked for or returned budget.
     bool flush(Instant now);
 
@@ -34,6 +42,8 @@ private:
     BudgetReport report_;  // The next one.
     NodeId leader_;
     std::uint64_t epoch_ = 0;
+    EarlyStops early_stops_;
+    std::uint64_t stops_known_ = 0;  // Of so many updates, by words.
     bool owes_confirmation_ = false;
     Instant sent_at_;
     Instant heard_at_;

@@ -241,9 +241,35 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     sessions_.send(now, session, update);
 }
 
+// The look rests on books that are not saved, so a stalled journal ends the words too.
+bool Budgets::can_speak_ahead(Instant now, const Session& session) const {
+    return !office_.is_saved(office_.appended()) &&
+           Sessions::held_for(now, session) < office_.settings.price_grace;
+}
+
+// A sync takes about as long as `price_grace`, so neither stops nor the look can wait for it.
+void Budgets::send_word(Instant now, Session& session) {
+    const bool has_bounds = !word_.bounds.empty();
+    word_.after = session.updates_with_stops;
+    if (has_bounds) session.updates_with_stops = session.updates;
+    if (office_.is_saved(office_.appended())) return;
+    const bool vouches = can_speak_ahead(now, session);
+    const bool owes_look = vouches && session.worded != guarded_ &&
+                           now - session.word_at >= office_.settings.price_grace / words_per_grace;
+    if (!has_bounds && !owes_look) return;
+    if (vouches) session.worded = guarded_;
+    session.word_at = now;
+    word_.shard = office_.shard;
+    word_.incarnation = session.incarnation;
+    word_.session = session.number;
+    word_.updates = session.updates;
+    word_.guarded = session.worded;
+    office_.host.send(session.gateway, word_);
+}
+
 void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
     Session& session = sessions_.all()[seat];
-    const bool owes_look = session.guarded != guarded_ &&
+    const bool owes_look = session.guarded != guarded_ && !can_speak_ahead(now, session) &&
                            now - session.sent_at >= office_.settings.price_grace / words_per_grace;
     if (!rules_changed_ && update_.terms.empty() && !session.owes_answer && !owes_look &&
         session.changed_budgets.empty() && session.closings.empty()) {
@@ -263,6 +289,7 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
 
 void Budgets::send_updates(Instant now) {
     update_.terms.swap(limits_.changed_terms);
+    word_.bounds.swap(limits_.early_bounds);
     update_.guarded = guarded_;
     const bool has_stops = std::exchange(limits_.has_new_stops, false);
     sessions_.publish_version();
@@ -273,6 +300,7 @@ void Budgets::send_updates(Instant now) {
         if (!session.open || reviews_ < session.seeded_at_review) continue;
         if (!session.owes_everything) {
             send_update(now, seat, has_stops);
+            send_word(now, session);
         } else if (++first_updates <= first_updates_per_call) {
             send_first_update(now, seat);
         } else {
@@ -282,6 +310,7 @@ void Budgets::send_updates(Instant now) {
         session.closings.clear();
     }
     update_.terms.clear();
+    word_.bounds.clear();
     rules_changed_ = false;
 
     for (const DeficitCancel& cancel : limits_.cancels) office_.send_to_exchanges(cancel);

@@ -55,6 +55,8 @@ private:
     Rules take_rules(Session& session) const;
     void send_first_update(Instant now, Seat seat);
     void send_update(Instant now, Seat seat, bool has_stops);
+    [[nodiscard]] bool can_speak_ahead(Instant now, const Session& session) const;
+    void send_word(Instant now, Session& session);
 
     Office& office_;
     Sessions& sessions_;
@@ -79,6 +81,7 @@ private:
 
     bool rules_changed_ = false;
     BudgetUpdate update_;
+    PriceWord word_;
 };
 
 }  // namespace headroom::ledger

@@ -46,6 +46,15 @@ struct alignas(8) Terms {
 };
 static_assert(sizeof(Terms) == 8);
 
+// Allows only what both do. If `terms` has a stop, its reason stands.
+constexpr Terms stricter_of(Terms terms, Terms bound) {
+    terms.reach = std::min(terms.reach, bound.reach);
+    if (bound.stop == Reason::none) return terms;
+    terms.reduces = bound.reduces != 0 && (terms.stop == Reason::none || terms.reduces != 0);
+    if (terms.stop == Reason::none) terms.stop = bound.stop;
+    return terms;
+}
+
 struct AccountTerms {
     AccountId account{};
     std::uint32_t padding = 0;
@@ -170,6 +179,20 @@ struct BudgetUpdate {
     std::vector<AccountSlack> slacks;
     std::vector<Budget> budgets;
     std::vector<ClosingGrant> closings;
+};
+
+// Goes ahead of updates that are waiting for the journal. It can only take away, so nothing in it
+// has to be saved.
+struct PriceWord {
+    static constexpr MessageType type = 104;
+    std::uint32_t shard = 0;
+    Incarnation incarnation{};
+    std::uint64_t session = 0;
+    std::uint64_t after = 0;  // It holds only for a gateway with the stops of so many updates.
+    std::uint64_t updates =
+        0;  // So many have been made. The last has new terms for these accounts.
+    FeedPlace guarded;
+    std::vector<AccountTerms> bounds;
 };
 
 }  // namespace headroom

@@ -68,6 +68,7 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
         session.number = report.session;
         session.open = session.owes_everything = true;
         session.reports = session.updates = session.updates_left = 0;
+        session.updates_with_stops = 1;
         session.renewed_request = {};
         session.told = office_.books.founding();
         session.edition = report.edition;
@@ -123,6 +124,12 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
     session.sent_at = now;
     session.guarded = update.guarded;
     session.owes_answer = session.owes_everything = false;
+}
+
+Duration Sessions::held_for(Instant now, const Session& session) {
+    const std::uint64_t first = session.updates - session.unconfirmed.size();
+    const std::uint64_t next = std::max(session.updates_left, first);
+    return next < session.updates ? now - session.unconfirmed[next - first].at : Duration{};
 }
 
 // A slow journal must not make every gateway look deaf.

@@ -34,6 +34,9 @@ struct Session {
     Instant heard_at;
     Instant sent_at;
     FeedPlace guarded;  // What it was last told.
+    Instant word_at;
+    FeedPlace worded;                      // By the last PriceWord.
+    std::uint64_t updates_with_stops = 1;  // Up to the last that had any. The first has them all.
     Instant lease_until;
     Instant renewed_request;
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
@@ -64,6 +67,8 @@ public:
 
     // Numbers the update and sends it.
     void send(Instant now, Session& session, BudgetUpdate& update);
+    // How long its oldest update has been waiting for the journal.
+    [[nodiscard]] static Duration held_for(Instant now, const Session& session);
     // What changes now goes out under next_version().
     [[nodiscard]] std::uint64_t next_version() const { return version_ + 1; }
     void publish_version() { ++version_; }

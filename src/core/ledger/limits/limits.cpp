@@ -249,6 +249,25 @@ void Limits::set_fit(Case& each) const {
     if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
 }
 
+// A bound never blocks, as the proof of a block may not be saved yet.
+void Limits::tell(const Case& each) {
+    Safety& safety = each.safety;
+    Terms bound = safety.terms;
+    if (bound.stop != Reason::none && bound.stop != Reason::price_move)
+        bound.stop = Reason::recalled;
+    // The terms count on a smaller loan, which waits for the journal with them.
+    const SlackLoan::Capacity sure = safety.capacities.sure;
+    if (std::exchange(safety.has_new_loan, false) && each.left(sure) < 0) {
+        const bool reduces = each.left_where_lent(sure) >= 0;
+        bound = stricter_of(bound, {bound.reach, Reason::price_move, reduces});
+        safety.terms_changed = safety.terms_changed || bound != safety.terms;
+    }
+    if (!std::exchange(safety.terms_changed, false)) return;
+    changed_terms.push_back({.account = each.id, .terms = safety.terms});
+    const Terms before = std::exchange(safety.told, safety.terms);
+    if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
+}
+
 // Any order that gateways have approved may be in the worst mover, so their claims stretch too.
 Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state) {
     Safety& safety = state.safety;
@@ -276,9 +295,7 @@ Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state)
         safety.terms_changed = std::exchange(told, next) != next || safety.terms_changed;
         safety.reach_set_at = now;
     }
-    if (std::exchange(safety.terms_changed, false)) {
-        changed_terms.push_back({.account = id, .terms = safety.terms});
-    }
+    tell(each);
     const double drift = safety.room.drift();
     Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
     if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left(safety.capacities.sure));

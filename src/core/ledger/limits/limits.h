@@ -45,6 +45,8 @@ public:
 
     // These grow until the caller clears them.
     std::vector<AccountTerms> changed_terms;
+    // For those of them that got stricter: what must hold until the new terms arrive.
+    std::vector<AccountTerms> early_bounds;
     std::vector<DeficitCancel> cancels;
     bool has_new_stops = false;
     bool has_new_slack = false;  // For the account that was reviewed last.
@@ -76,6 +78,7 @@ private:
     [[nodiscard]] bool is_worth_valuing(const Case& each) const;
     void sum_up(Case& each) const;
     void settle_limit(Case& each);
+    void tell(const Case& each);
     void set_stop(Case& each);
     [[nodiscard]] Terms stop_of(const Case& each) const;
     void set_fit(Case& each) const;

@@ -125,7 +125,7 @@ void Limits::lend(Case& each) {
     }
     safety.lent_at = each.now;
     book_loan(each);
-    safety.needs_summing = has_new_slack = true;
+    safety.needs_summing = safety.has_new_loan = has_new_slack = true;
     sum_up(each);
 }
 

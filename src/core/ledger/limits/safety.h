@@ -31,7 +31,9 @@ struct Safety {
     std::unique_ptr<SlackLoan> loan;  // Once any slack is lent.
     Terms terms;
     std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
+    Terms told;                      // The last that went to gateways.
     bool terms_changed = false;
+    bool has_new_loan = false;
     Step step = Step::in_force;
     std::optional<records::RunCompleted> pending_run;
     Fit fit;
