@@ -19,7 +19,41 @@ protected:
         cluster().market().move({underlying}, factor);
         world().run_for(10ms);
     }
+
+    // The account's shard has an entry that stays unsaved for this long.
+    void hold_journal_of(AccountId account, Duration time) {
+        for (std::uint32_t pair = 0; pair < 9; ++pair) {
+            world().stall({Role::keeper, pair / 3}, {Role::ledger, pair % 3}, time);
+        }
+        cluster().tool().command(
+            {.kind = CommandKind::transfer, .target = raw(account), .amount = money_below(1)});
+        world().run_for(3ms);
+    }
 };
+
+TEST_F(Storm, AStopDoesNotWaitForTheJournal) {
+    start();
+    ASSERT_TRUE(insist(0, order(geared, 1), 100ms));
+    hold_journal_of(geared, 60ms);
+    cluster().market().move({alfa}, 0.95);
+    world().run_for(6ms);
+    for (int step = 0; step < 40; ++step) {
+        EXPECT_NE(reason(0, order(geared, 1)), Reason::none) << step;
+        world().run_for(2ms);
+    }
+}
+
+TEST_F(Storm, ASlowSyncDoesNotLeaveAnAccountToItsReach) {
+    start();
+    ASSERT_TRUE(insist(0, order(farmer, 100, delta), 100ms));
+    world().run_for(100ms);
+    hold_journal_of(farmer, 35ms);
+    cluster().market().move({alfa}, 0.8);
+    for (int step = 0; step < 25; ++step) {
+        EXPECT_EQ(reason(0, order(farmer, 1, delta)), Reason::none) << step;
+        world().run_for(2ms);
+    }
+}
 
 TEST_F(Storm, SoundAccountsTradeOnAndUnsoundOnesStopWithoutARun) {
     start();
