@@ -62,6 +62,20 @@ public:
         return 2 * prices::conflation * gross;
     }
 
+    // With no fills since its run, and every holding this near the run's prices, the run's limit is
+    // promised to stand. So those holdings go back to them.
+    void let_pass(double threshold) {
+        if (detail_.row.unabsorbed != Money{}) return;
+        std::vector<Price> at_run = prices_;
+        for (std::size_t place = 0; place < detail_.positions.size(); ++place) {
+            const InstrumentId id = firm_.contract(detail_.positions[place].instrument).underlying;
+            const Price then = detail_.run_prices.at(place);
+            if (then == Price{} || model::move_between(then, price(id)) > threshold) return;
+            at_run[raw(id)] = then;
+        }
+        prices_ = std::move(at_run);
+    }
+
 private:
     const Reference& firm_;
     const AccountDetail& detail_;
@@ -261,8 +275,10 @@ Result<> require_prices_to_be_guarded(Cluster& cluster, const Traders& traders, 
     for (const InstrumentId id : cluster.market().underlyings()) {
         paper.move(id, std::exp(scan_ranges * cluster.firm().contract(id).scan_range));
     }
+    Paper promised = paper;
+    promised.let_pass(cluster.settings().price_threshold);
     const Quantity lots = deepening_lots(paper);
-    if (lots == 0) return {};
+    if (lots == 0 || deepening_lots(promised) != lots) return {};
 
     const NodeId victim{Role::gateway, random.below(cluster.settings().topology.gateways)};
     deafen(cluster, victim);
