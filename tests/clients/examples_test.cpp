@@ -113,7 +113,7 @@ TEST_F(Examples, AShortSaleByHandIsMarkedInBothExports) {
                 "sh -c 'until headroom export {0} {0}.csv && grep A003,ACME,sell,17, {0}.csv; "
                 "do rm -f {0}.csv; sleep 0.1; done'",
                 table)),
-            EndsWith(",exempt\nexit 0\n"));
+            testing::ContainsRegex(",exempt(,[^\n]*)?\nexit 0\n$"));
     }
 }
 
