@@ -86,3 +86,18 @@ instant, counts by scenario, and knows the true limit 200 times a run. Names are
 | 18 | 0.0% | +1.5% | 29 | 0 | 4.8% | 99.61% |
 | 19 | -9.5% | -5.7% | 933 | 11 | 5.5% | 98.97% |
 | 20 | -1.2% | -1.1% | 42 | 1 | 5.7% | 99.82% |
+
+## The first design on this scale
+
+Commit `564e30e` has release 4b40c14's counting and price guard. At 60 gateways and 2M orders/s, valid orders denied:
+
+| Workload, seed | Per million | Held for prices | On another gateway | Counted apart | In a release |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, 9101 | 17,711 | 472 | 621,945 | 64,466 | 21,427 |
+| `shock`, 9101 | 50,955 | 535,679 | 847,913 | 748,206 | 3,833 |
+| `day`, 9001 | 941,064 | 31,761,710 | 5,755,743 | 68,789 | 41 |
+| `day`, 9002 | 880,905 | 29,839,172 | 5,353,219 | 24,656 | 8,753 |
+| `day`, 9003 | 913,562 | 31,410,548 | 5,124,098 | 5,562 | 1,096 |
+
+The causes are counts of orders. `tight`, `fragmentation` and seeds 1 to 20 of `day` have not been run on it. Seeds 9001 to 9003 were
+among the reserved ones, and were played too early by mistake.

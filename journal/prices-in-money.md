@@ -29,7 +29,7 @@ The shipped nodes on simulated time, at a tenth of full size, one seed each. Val
 | `day`, seeds 6 and 7, on 12 gateways | about 14,000 | 30 to 80 were held for prices. Nearly all the rest had room on another gateway |
 
 None had an approval over the true limit after 5 ms. So the guard itself is nearly free of denials. On a real machine it is
-not, and the whole difference is time: a node that falls `price_grace` behind leaves tight accounts to their reach, which is
+not, and the difference is time: a node that falls `price_grace` behind leaves tight accounts to their reach, which is
 next to nothing.
 
 ## On 32 cores
@@ -59,6 +59,26 @@ What each was for:
 - **Options are quoted on demand**, and an open order is marked again only when the price leaves its range.
 - **Floats** halve a tally. It keeps a bound on its own rounding, and is added up afresh when that passes 0.2%.
 - **Five shards.** Three leaders were each at 1.0 core on `day`. Six were at 0.6 to 0.8.
+
+## The word waited for the journal
+
+We blamed the shared machine, so we gave each gateway its own. `day`, seed 7, then denied more, with agents under half a core.
+One run each, denied per million:
+
+| On 87 machines, where a save takes 12 ms | `day` | `peak` | `shock` with two power cuts |
+| --- | --- | --- | --- |
+| As above | 302,511 and 325,622 | 27,500 | 70,659 and 76,853 |
+| With 12 shards, not 6 | 269,823 | | |
+| With `price_grace` at 100 ms, not 20 | 90,893 | | |
+| With stops and the word sent ahead of the journal, on other machines | 250,485 | 11,471 | 50,381 |
+
+Stops and the word on prices travelled in the same updates as grants, and an update leaves only once the journal has saved it.
+A longer grace hides that, but lets a cut-off gateway trade on older prices, so it stays at 20 ms. Sending them ahead also made
+stops quicker: approvals over the true limit after 5 ms fell from 141 to 23 on `day`, and from 238 to 56 in the shock.
+
+It did less for denials than the longer grace, so the wait was only part of the delay. Leaders are still 80 to 90% busy on
+`day`, and a leader stops vouching when a save takes over 20 ms, which more than 1% do there. We have not told these apart. On
+`day`, a few approvals were over the true limit seconds after the tick (4 s, and 17 s with the longer grace). Those are not traced.
 
 ## The roofline
 

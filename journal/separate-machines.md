@@ -145,7 +145,7 @@ never told to cancel. It now cancels at all before it judges any.
 Eighteen runs at c0edab1, on three layouts. *Tight* is 26 machines, with 60 sleeping gateways on 11 of them, and
 two exchanges, or two keepers and a relay, on each of the central ones. *Own* gives each gateway a machine of 4 or
 8 cores. *Wide*, 87 machines, gives every central role one too. In each shock a gateway lost power, and then the
-first shard's leader failed. [performance.md](../docs/performance.md#separate-machines) has the wide runs but one.
+first shard's leader failed. [first-release-figures.md](first-release-figures.md#separate-machines) has the wide runs but one.
 
 | layout | run | denied | failover | reclaim | clock doubt, ms | over the true limit after 5 ms | audit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
