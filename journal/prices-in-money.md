@@ -76,9 +76,12 @@ Stops and the word on prices travelled in the same updates as grants, and an upd
 A longer grace hides that, but lets a cut-off gateway trade on older prices, so it stays at 20 ms. Sending them ahead also made
 stops quicker: approvals over the true limit after 5 ms fell from 141 to 23 on `day`, and from 238 to 56 in the shock.
 
+On one machine, with three seeds run alternately, it cut the median of orders held for prices from 25,027 to 5,766 at `peak`, from
+1.07M to 0.78M in `shock` and from 4.4M to 2.8M on `day`. One of the three days got worse.
+
 It did less for denials than the longer grace, so the wait was only part of the delay. Leaders are still 80 to 90% busy on
 `day`, and a leader stops vouching when a save takes over 20 ms, which more than 1% do there. We have not told these apart. On
-`day`, a few approvals were over the true limit seconds after the tick (4 s, and 17 s with the longer grace). Those are not traced.
+`day`, up to 439 approvals in a run were over the true limit, some seconds after the tick (4 s, 8 s, and 17 s with the longer grace). Those are not traced.
 
 ## The roofline
 
