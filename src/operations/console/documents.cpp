@@ -88,9 +88,9 @@ Json gateways_of(const Snapshot& snapshot) {
             rates_of(traffic == snapshot.gateway_traffic.end() ? Traffic{} : traffic->second);
         json.update({{"gateway", index},
                      {"state", !view                       ? "down"
+                               : known.ready == 0          ? "not_ready"
                                : snapshot.is_killed(index) ? "killed"
-                               : known.ready != 0          ? "ready"
-                                                           : "not_ready"},
+                                                           : "ready"},
                      {"open_orders", known.open_orders},
                      {"held", holding.held},
                      {"free", holding.free}});

@@ -41,7 +41,8 @@ class Console:
         while time.monotonic() < give_up:
             view = self.get("overview")
             if view and view["shards"] and all(shard["opened"] for shard in view["shards"]):
-                if sum(each["state"] == "ready" for each in view["gateways"]) >= gateways:
+                states = [each["state"] for each in view["gateways"]]
+                if states.count("ready") + states.count("killed") >= gateways:
                     return view["shards"][0]["leader"]
             time.sleep(0.1)
         state = view and ([node["name"] for node in view["nodes"] if not node["up"]],
