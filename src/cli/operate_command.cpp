@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/receipt.h"
 #include "cli/signature.h"
 #include "client/names.h"
 #include "config/terms.h"
@@ -15,11 +16,7 @@
 namespace headroom::cli {
 namespace {
 
-using operate::Receipt;
 using operate::Session;
-
-constexpr int exit_not_in_force = 3;
-constexpr int exit_unknown = 4;
 
 struct Arguments {
     std::string cluster;
@@ -39,13 +36,6 @@ using Run = std::function<Result<int>(Session&, Arguments&)>;
 void sign(const Session& session, Arguments& arguments) {
     std::string& who = arguments.fields["who"];
     who = signature(session.file(), who);
-}
-
-Result<int> report(const Receipt& receipt) {
-    if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);
-    fmt::print("{}\n", operate::describe(receipt));
-    if (!receipt.state) return exit_unknown;
-    return receipt.state == CommandState::in_force ? 0 : exit_not_in_force;
 }
 
 int print(const std::string& text) {

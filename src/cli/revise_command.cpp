@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/receipt.h"
 #include "cli/signature.h"
 #include "client/names.h"
 #include "config/terms.h"
@@ -16,9 +17,6 @@ namespace {
 using operate::Plan;
 using operate::Planner;
 using operate::Session;
-
-constexpr int exit_not_in_force = 3;
-constexpr int exit_unknown = 4;
 
 struct Arguments {
     std::string cluster;
@@ -90,12 +88,8 @@ Result<int> carry_out(const Arguments& arguments, const Change& change) {
         fmt::print("nothing was changed; add --apply to load it\n");
         return 0;
     }
-    const auto receipt =
-        session->submit({.command = std::move(*command)}, timeout, !arguments.id.empty());
-    if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);
-    fmt::print("{}\n", operate::describe(receipt));
-    if (!receipt.state) return exit_unknown;
-    return receipt.state == CommandState::in_force ? 0 : exit_not_in_force;
+    return report(
+        session->submit({.command = std::move(*command)}, timeout, !arguments.id.empty()));
 }
 
 Result<Price> price_in(const Arguments& arguments) {

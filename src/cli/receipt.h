@@ -1,0 +1,20 @@
+// How a command's outcome is printed, and the exit code that it gives.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "base/result.h"
+#include "operate/words.h"
+
+namespace headroom::cli {
+
+inline Result<int> report(const operate::Receipt& receipt) {
+    constexpr int exit_not_in_force = 3;
+    constexpr int exit_unknown = 4;
+    if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);
+    fmt::print("{}\n", operate::describe(receipt));
+    if (!receipt.state) return exit_unknown;
+    return receipt.state == CommandState::in_force ? 0 : exit_not_in_force;
+}
+
+}  // namespace headroom::cli
