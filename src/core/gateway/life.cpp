@@ -67,6 +67,14 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     });
 }
 
+// A new reason to stop is news that the account's purse must report on.
+void Life::tighten(AccountId account, Terms terms) {
+    PublishedTerms& published = around_.board.accounts[raw(account)].terms;
+    const Reason before = published.load().stop;
+    published.publish(terms);
+    if (terms.stop != before) purses_.on_stop(account);
+}
+
 void Life::on_word(const PriceWord& word) {
     Board& board = around_.board;
     ShardLink& link = links_[word.shard];
@@ -74,10 +82,7 @@ void Life::on_word(const PriceWord& word) {
         const AccountId account = bound.account;
         if (!link.is_ahead(word) || raw(account) >= board.accounts.size()) continue;
         link.early_stops().add(bound, word.updates);
-        const Terms before = board.accounts[raw(account)].terms.load();
-        const Terms terms = stricter_of(before, bound.terms);
-        board.accounts[raw(account)].terms.publish(terms);
-        if (terms.stop != before.stop) purses_.on_stop(account);
+        tighten(account, stricter_of(board.accounts[raw(account)].terms.load(), bound.terms));
     }
     around_.market.guard().on_later_guarded(word.shard, word.guarded);
 }
@@ -101,10 +106,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     // A stop comes before the grants that rest on it, and its end after any smaller slack.
     for (const auto& [account, padding, terms] : update.terms) {
         if (!is_known(account) || terms.stop == Reason::none) continue;
-        const Terms before = board.accounts[raw(account)].terms.load();
-        const Terms stricter = stricter_of(terms, before);
-        board.accounts[raw(account)].terms.publish(stricter);
-        if (terms.stop != before.stop) purses_.on_stop(account);
+        tighten(account, stricter_of(terms, board.accounts[raw(account)].terms.load()));
         kills = kills || terms.stop == Reason::kill_switch;
     }
     if (kills) withdraw_killed(now);

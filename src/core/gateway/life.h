@@ -63,6 +63,7 @@ private:
     void on_reports(Instant now, std::span<const Report> reports);
     void on_report(const Report& report);
     void deliver(const Report& report);
+    void tighten(AccountId account, Terms terms);
     void on_word(const PriceWord& word);
     void on_update(Instant now, const BudgetUpdate& update);
     void withdraw_killed(Instant now);
