@@ -12,7 +12,7 @@ bool is_set(const Incoming& message, int tag) { return message.field(tag) == "Y"
 
 }  // namespace
 
-Engine::Engine(std::string own_name, std::string peer_name, Store& store, Owner& owner,
+Engine::Engine(std::string own_name, std::string peer_name, Numbering& store, Owner& owner,
                WallClock wall_us)
     : own_name_(std::move(own_name)),
       peer_name_(std::move(peer_name)),
@@ -40,15 +40,39 @@ Result<> Engine::check_logon(const Incoming& logon) const {
     return {};
 }
 
-void Engine::log_on(Instant now, const Incoming& logon) {
-    const int sequence = number_in(logon, tag::msg_seq_num);
-    const bool resets = is_set(logon, tag::reset_seq_num_flag);
+void Engine::begin(Instant now, Duration heartbeat) {
     state_ = State::active;
     heard_at_ = now_ = now;
     tested_ = false;
-    heartbeat_ = std::chrono::seconds(number_in(logon, tag::heart_bt_int));
+    heartbeat_ = heartbeat;
     early_.clear();
     asked_through_ = 0;
+}
+
+void Engine::call(Instant now, std::chrono::seconds heartbeat, bool resets,
+                  std::vector<Field> fields) {
+    initiates_ = true;
+    begin(now, heartbeat);
+    if (resets) store_.reset();
+    fields.insert(fields.end(), {{tag::encrypt_method, "0"},
+                                 {tag::heart_bt_int, std::to_string(heartbeat.count())},
+                                 {tag::reset_seq_num_flag, resets ? "Y" : ""}});
+    send({'A', std::move(fields)});
+    state_ = State::calling;
+}
+
+void Engine::on_answer(const Incoming& logon, int sequence) {
+    if (logon.field(tag::msg_type) != "A") return disconnect("it did not answer with a Logon");
+    state_ = State::active;
+    if (is_set(logon, tag::reset_seq_num_flag)) store_.next_incoming = 1;
+    if (sequence < store_.next_incoming) return refuse_low_number(sequence);
+    count_in(sequence);
+}
+
+void Engine::log_on(Instant now, const Incoming& logon) {
+    const int sequence = number_in(logon, tag::msg_seq_num);
+    const bool resets = is_set(logon, tag::reset_seq_num_flag);
+    begin(now, std::chrono::seconds(number_in(logon, tag::heart_bt_int)));
     if (!resets && sequence < store_.next_incoming) return refuse_low_number(sequence);
     store_.on_logon(sequence);
     if (resets) store_.reset();
@@ -124,8 +148,12 @@ void Engine::receive(Instant now, Incoming message) {
     if (type == "5") {
         if (is_next) count_in(sequence);
         if (state_ == State::active) log_out({});
-        return disconnect(leaving_cause_);
+        return disconnect(initiates_ ? "Logout: " + message.field(tag::text) : leaving_cause_);
     }
+    if (const auto flaw = initiates_ ? find_fatal_flaw(message) : std::nullopt) {
+        return disconnect(flaw->text());  // Uncounted, so that it is asked for again.
+    }
+    if (state_ == State::calling) return on_answer(message, sequence);
     if (state_ != State::active) return;
     if (message.field(tag::begin_string) != begin_string) {
         if (is_next) count_in(sequence);
@@ -171,7 +199,10 @@ void Engine::on_early(int sequence, std::optional<Incoming> message) {
 void Engine::on_next(const Incoming& message) {
     const std::string& type = message.field(tag::msg_type);
     count_in(store_.next_incoming);
-    if (const auto flaw = find_flaw(message)) {
+    if (type == "0" || type == "3") owner_.on_session(message);
+    if (initiates_ && !is_session_type(type)) {
+        owner_.on_application(message);
+    } else if (const auto flaw = find_flaw(message)) {
         reject(message, *flaw);
     } else if (type == "1") {
         send({'0', {{tag::test_req_id, message.field(tag::test_req_id)}}});
@@ -191,6 +222,7 @@ void Engine::on_resend_request(const Incoming& message) {
     if (last != 0 && last < first) return reject(message, {Defect::wrong_value, tag::end_seq_no});
     const int end = last == 0 || last >= store_.next_outgoing ? store_.next_outgoing : last + 1;
     if (first < end) resend_.emplace(first, end);
+    owner_.on_session(message);
 }
 
 void Engine::on_sequence_reset(const Incoming& message, int sequence_min) {

@@ -1,4 +1,4 @@
-// FIX 4.4's session layer, on the acceptor's side: logon, heartbeats, sequence numbers and
+// FIX 4.4's session layer, on either side: logon, heartbeats, sequence numbers and
 // resending.
 //
 // It has no socket or thread. Its timers run on elapsed time: the wall clock only stamps messages
@@ -35,15 +35,22 @@ public:
         virtual void on_disconnect(std::string cause) = 0;
         // Well formed, in sequence, once each. False if the type is not supported.
         virtual bool on_application(const Incoming& message) = 0;
+        // Each Heartbeat, Reject and ResendRequest.
+        virtual void on_session(const Incoming& /*message*/) {}
     };
 
-    Engine(std::string own_name, std::string peer_name, Store& store, Owner& owner,
+    Engine(std::string own_name, std::string peer_name, Numbering& store, Owner& owner,
            WallClock wall_us);
 
     // Why a Logon can't be taken, other than for its names or its sequence number.
     [[nodiscard]] Result<> check_logon(const Incoming& logon) const;
     // Call it, with one that has passed, when a connection begins.
     void log_on(Instant now, const Incoming& logon);
+    // The initiator calls this instead. It is given every application message, even a flawed one,
+    // as rejecting the report of a trade would not undo the trade.
+    void call(Instant now, std::chrono::seconds heartbeat, bool resets, std::vector<Field> fields);
+    [[nodiscard]] bool is_logged_on() const { return state_ == State::active; }
+    void log_out(const std::string& cause);
     void disconnect(std::string cause);
     // Does one step of what must precede the next input. False if there is none.
     bool catch_up();
@@ -55,11 +62,14 @@ public:
 private:
     enum class State : std::uint8_t {
         away,
+        calling,  // It has sent the first Logon.
         active,
         leaving,  // It has sent a Logout, and takes nothing but the client's.
     };
 
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
+    void begin(Instant now, Duration heartbeat);
+    void on_answer(const Incoming& logon, int sequence);
     void on_late(const Incoming& message, int sequence);
     void on_early(int sequence, std::optional<Incoming> message);
     void on_next(const Incoming& message);
@@ -68,15 +78,15 @@ private:
     void count_in(int sequence);
     void ask_for_resend();
     void reject(const Incoming& message, const Flaw& flaw);
-    void log_out(const std::string& cause);
     void refuse_low_number(int sequence);
 
     const std::string own_name_;
     const std::string peer_name_;
-    Store& store_;
+    Numbering& store_;
     Owner& owner_;
     WallClock wall_us_;
     State state_ = State::away;
+    bool initiates_ = false;
     std::string leaving_cause_;
     Duration heartbeat_{};
     Instant now_;

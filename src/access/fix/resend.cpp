@@ -1,6 +1,11 @@
 #include "fix/resend.h"
 
+#include <algorithm>
+#include <array>
+#include <utility>
+
 #include "fix/dictionary.h"
+#include "fix/tags.h"
 
 namespace headroom::fix {
 namespace {
@@ -20,7 +25,8 @@ Outgoing repeat_of(Incoming first) {
 
 }  // namespace
 
-std::optional<Resend::Repeat> Resend::step(const Store& store, const std::string& sending_time) {
+std::optional<Resend::Repeat> Resend::step(const Numbering& store,
+                                           const std::string& sending_time) {
     const auto kept = store.first_kept_from(unread_);
     const int next = kept ? std::min(kept->sequence, end_) : end_;
     auto message = next < end_ ? parse(kept->text) : std::nullopt;

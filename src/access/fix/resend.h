@@ -3,7 +3,7 @@
 #pragma once
 
 #include "fix/codec.h"
-#include "fix/store.h"
+#include "fix/numbering.h"
 
 namespace headroom::fix {
 
@@ -19,7 +19,7 @@ public:
 
     // Reads at most one stored message, and may have nothing to send for it yet. A gap fill was
     // never sent before, so its OrigSendingTime is `sending_time`.
-    std::optional<Repeat> step(const Store& store, const std::string& sending_time);
+    std::optional<Repeat> step(const Numbering& store, const std::string& sending_time);
     [[nodiscard]] bool done() const { return unsent_ >= end_; }
 
 private:

@@ -115,7 +115,7 @@ std::optional<Store::Message> Store::first_kept_from(int sequence) const {
 }
 
 void Store::reset() {
-    next_outgoing = next_incoming = 1;
+    Numbering::reset();
     numbers_.trusted_from = 0;
     messages_.clear();
     append(Kind::reset, std::uint8_t{});

@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "fix/mapped_log.h"
+#include "fix/numbering.h"
 #include "fix/ticket.h"
 
 namespace headroom::fix {
@@ -20,16 +21,11 @@ struct Moment {
     std::int64_t wall_ns = 0;
 };
 
-class Store {
+class Store final : public Numbering {
 public:
     static constexpr std::size_t messages_max = 20'000;
     // How long a closed order, and so its ClOrdID, is remembered.
     static constexpr Duration memory = std::chrono::hours(24);
-
-    struct Message {
-        std::int32_t sequence = 0;
-        std::string text;
-    };
 
     // Reads the file, if there is one, and rewrites it without what has been forgotten. With
     // neither file, the session is new only if no witness has been lost since the cluster began.
@@ -40,9 +36,9 @@ public:
     static Result<std::optional<Ticket>> look_up(const std::filesystem::path& log,
                                                  const std::string& name);
 
-    void keep(int sequence, const std::string& text);
-    [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const;
-    void reset();
+    void keep(int sequence, const std::string& text) override;
+    [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const override;
+    void reset() override;
     [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
 
     Ticket& add_ticket();
@@ -57,14 +53,11 @@ public:
     [[nodiscard]] bool commit();
 
     // A store that lost its end, or its disk, may have forgotten orders that are live.
-    void on_logon(int sequence);
+    void on_logon(int sequence) override;
     [[nodiscard]] bool may_have_forgotten(int sequence) const {
         return sequence < numbers_.trusted_from;
     }
     [[nodiscard]] bool may_have_forgotten_any() const;
-
-    int next_outgoing = 1;
-    int next_incoming = 1;
 
 private:
     enum class Kind : std::uint8_t { numbers, message, reset, ticket, counters };

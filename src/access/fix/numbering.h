@@ -1,0 +1,30 @@
+// What the session layer needs of a store. By itself it keeps no message, so every ResendRequest is
+// answered with a gap fill.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace headroom::fix {
+
+class Numbering {
+public:
+    struct Message {
+        std::int32_t sequence = 0;
+        std::string text;
+    };
+
+    virtual ~Numbering() = default;
+    virtual void keep(int /*sequence*/, const std::string& /*text*/) {}
+    [[nodiscard]] virtual std::optional<Message> first_kept_from(int /*sequence*/) const {
+        return std::nullopt;
+    }
+    virtual void reset() { next_outgoing = next_incoming = 1; }
+    virtual void on_logon(int /*sequence*/) {}
+
+    int next_outgoing = 1;
+    int next_incoming = 1;
+};
+
+}  // namespace headroom::fix
