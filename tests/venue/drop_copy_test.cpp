@@ -51,6 +51,51 @@ TEST_F(DropCopies, AClosedLoginsOrdersLiveOnAndAreReleasedToShardsThatAdoptedThe
               (Lines{"fill 2 x4", "resting 3 x10", "login_closed 0 x0", "released 3 x10"}));
 }
 
+class LongList : public DropCopies {
+protected:
+    static constexpr std::uint64_t orders = 50'000;
+
+    // The last order but one fills in part, and the last wholly, while the list is under way.
+    LongList() {
+        for (std::uint64_t serial = 1; serial <= orders - 2; ++serial) request({order(serial, 10)});
+        request({order(orders - 1, 10, {Fate::fill_in_parts, 4'000'000, 4}),
+                 order(orders, 10, {Fate::fill, 500'000, 10})});
+        tell(ledger, SumLogin{{0, login, orders}});
+        run_for(1500ms);
+    }
+
+    void expect_whole_list() {
+        for (int round = 0; round < 100; ++round) {
+            tell(ledger, DropConfirm{0, 1, drops_[0].size()});
+            run_for(2ms);
+        }
+        Lines listed = new_drops();
+        std::erase_if(listed, [](const auto& line) { return line.starts_with("fill"); });
+        Lines expected{"resting_sum 100000000 x500000", "sums_ended 0 x0"};
+        for (std::uint64_t serial = 1; serial < orders; ++serial) {
+            expected.push_back(
+                fmt::format("resting {} x{}", serial, serial == orders - 1 ? 9 : 10));
+        }
+        expected.emplace_back("login_closed 0 x0");
+        EXPECT_TRUE(listed == expected);
+        EXPECT_EQ(control().drop_backlog, 0);
+    }
+};
+
+TEST_F(LongList, HoldsUpNeitherItsSumsNorFills) {
+    EXPECT_LT(drops_[0].size(), orders / 3);
+    EXPECT_EQ(drops_[0].back().kind, DropKind::fill);
+    EXPECT_GE(control().drop_backlog, orders);
+    expect_whole_list();
+}
+
+TEST_F(LongList, IsFinishedAfterARestart) {
+    const Buffer saved = exchange_->save(now_);
+    exchange_ = make_exchange(*this, settings_, reference_);
+    ASSERT_TRUE(exchange_->restore(now_, saved));
+    expect_whole_list();
+}
+
 TEST_F(DropCopies, ALoginClosedBeforeItWasSeenTakesNoOrder) {
     tell(ledger, CloseLogin{0, login, 0});
     report_batches_.clear();

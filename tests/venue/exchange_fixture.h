@@ -93,7 +93,8 @@ protected:
         return describe(reports_, reports_seen_, kinds);
     }
     Lines new_drops(std::uint32_t shard = 0) {
-        constexpr std::array kinds{"fill", "unsaved", "resting", "login_closed", "released"};
+        constexpr std::array kinds{"fill",     "unsaved",     "resting",   "login_closed",
+                                   "released", "resting_sum", "sums_ended"};
         return describe(drops_[shard], drops_seen_[shard], kinds);
     }
 

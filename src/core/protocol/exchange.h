@@ -166,7 +166,8 @@ struct CloseLogin {
 };
 
 // Comes just before each CloseLogin, and may be ignored. It asks for the same, with sums first: a
-// list of millions of orders takes seconds to save, and the budget need not wait for that.
+// list of millions of orders takes seconds to save, and neither the budget nor fills need wait for
+// that. So the list may come in parts, each with what is still open then.
 struct SumLogin {
     static constexpr MessageType type = 408;
     CloseLogin close;

@@ -31,9 +31,8 @@ public:
     void flush(Instant now, Host& host);
 
     [[nodiscard]] std::uint64_t fills() const { return fills_; }
-    [[nodiscard]] std::uint64_t backlog() const {
-        return stream_.unconfirmed().size() + held_.size();
-    }
+    [[nodiscard]] std::uint64_t unconfirmed() const { return stream_.unconfirmed().size(); }
+    [[nodiscard]] std::uint64_t backlog() const { return unconfirmed() + held_.size(); }
     [[nodiscard]] Saved save() const;
     void restore(const Saved& saved);
 

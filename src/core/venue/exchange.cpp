@@ -86,14 +86,14 @@ public:
         const Instant next_ping = prices_.on_tick(now);
         if (now >= flush_at_) {
             market_.advance(now);
+            market_.continue_lists();
             logins_.flush(now, host_);
             clearing_.flush(now);
             flush_at_ = now + std::max(2 * settings_.tick, settings_.gateway_tick());
             has_news_ = false;
         }
         // Whatever is unconfirmed may be waiting for its turn, or to be sent again.
-        if (has_news_ || market_.extra_fills_due() > 0 || clearing_.backlog() > 0 ||
-            logins_.unconfirmed_reports() > 0) {
+        if (has_news_ || drop_backlog() > 0 || logins_.unconfirmed_reports() > 0) {
             return std::min(next_ping, flush_at_);
         }
         return std::min(next_ping, std::max(flush_at_, market_.next_due(next_ping)));
@@ -102,12 +102,14 @@ public:
     [[nodiscard]] Buffer save(Instant now) const override {
         Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
         wire::put(bytes, logins_.save_amends());
-        wire::put(bytes, SavedExchange{logins_.save(), clearing_.save(), market_.save(now)});
+        SavedExchange saved{logins_.save(), clearing_.save(), market_.save(now)};
+        market_.finish_lists_in(saved.clearing);
+        wire::put(bytes, saved);
         return bytes;
     }
 
     [[nodiscard]] std::size_t saved_bytes_min() const override {
-        return market_.open_orders() * sizeof(OpenOrder) + clearing_.backlog() * sizeof(DropEvent);
+        return market_.open_orders() * sizeof(OpenOrder) + drop_backlog() * sizeof(DropEvent);
     }
 
     Result<> restore(Instant now, Bytes bytes) override {
@@ -137,6 +139,10 @@ public:
     }
 
 private:
+    [[nodiscard]] std::uint64_t drop_backlog() const {
+        return clearing_.backlog() + market_.extra_fills_due() + market_.unlisted();
+    }
+
     void on_orders(Instant now, NodeId from, const OrderBatch& batch) {
         const auto is_known = [](const OrderRequest& each) {
             return each.kind <= RequestKind::foreign_cancel;
@@ -226,12 +232,9 @@ private:
             default:
                 return host_.reject_frame();
         }
-        ExchangeView view{control.id,
-                          market_.orders_received(),
-                          market_.open_orders(),
-                          clearing_.fills(),
-                          clearing_.backlog() + market_.extra_fills_due(),
-                          logins_.unconfirmed_reports()};
+        ExchangeView view{
+            control.id,     market_.orders_received(),    market_.open_orders(), clearing_.fills(),
+            drop_backlog(), logins_.unconfirmed_reports()};
         if (control.with_net_fills != 0) view.net_fills = clearing_.net_fills();
         host_.send(from, view);
     }

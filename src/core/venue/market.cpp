@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::int32_t fill_parts_max = 4;
 constexpr std::size_t prefetch_distance = 8;
+// A fill waits behind no more than this much of a list.
+constexpr std::uint64_t listed_backlog_max = 8192;
 
 void report(Login& login, const Report& report) {
     if (login.session) login.session->reports.push(report);
@@ -281,19 +283,63 @@ void Market::list_orders(const Login& login, const CloseLogin& request, bool wit
     // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
     copy.release_held(Instant::max());
     login.recent->visit_unsaved(login.id, request.saved_serial, push);
-    std::vector<Slot> slots;
+    Listing listing{.login = login.place, .shard = request.shard};
     RestingSums sums;
     for_each_order(login, [&](Slot slot) {
         if (topology_.shard_of(book_[slot].account) != request.shard) return;
-        slots.push_back(slot);
+        listing.slots.push_back(slot);
         if (with_sums) sums.add(drop_event(book_[slot], DropKind::resting));
     });
-    if (with_sums) {
-        for (const DropEvent& event : sums.events()) copy.push(event);
-        copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
+    if (!with_sums) {
+        return list_part(listing, listing.slots.size(), [&](const auto& each) { copy.push(each); });
     }
-    for (const Slot slot : slots) copy.push(drop_event(book_[slot], DropKind::resting));
-    copy.push({.token = {.incarnation = login.id}, .kind = DropKind::login_closed});
+    for (const DropEvent& event : sums.events()) copy.push(event);
+    copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
+    listings_.push_back(std::move(listing));
+}
+
+// A closed login gets no new order, so a slot that has one of its orders has the same as before.
+template <class Push>
+void Market::list_part(const Listing& listing, std::size_t end, Push&& push) const {
+    for (std::size_t next = listing.listed; next < end; ++next) {
+        const OpenOrder& order = book_[listing.slots[next]];
+        if (order.login == listing.login && order.open_quantity() > 0) {
+            push(drop_event(order, DropKind::resting));
+        }
+    }
+    if (end < listing.slots.size()) return;
+    push(DropEvent{.token = {.incarnation = logins_[listing.login].id},
+                   .kind = DropKind::login_closed});
+}
+
+void Market::continue_lists() {
+    for (auto listing = listings_.begin(); listing != listings_.end();) {
+        DropCopy& copy = clearing_.drop_copy(listing->shard);
+        if (copy.unconfirmed() >= listed_backlog_max) {
+            ++listing;
+            continue;
+        }
+        // A fill that followed its order's place in the list would be taken off it twice.
+        copy.release_held(Instant::max());
+        const std::size_t end =
+            std::min(listing->slots.size(), listing->listed + listed_backlog_max / 2);
+        list_part(*listing, end, [&](const DropEvent& event) { copy.push(event); });
+        listing->listed = end;
+        listing = end == listing->slots.size() ? listings_.erase(listing) : listing + 1;
+    }
+}
+
+std::uint64_t Market::unlisted() const {
+    std::uint64_t count = 0;
+    for (const Listing& listing : listings_) count += listing.slots.size() - listing.listed + 1;
+    return count;
+}
+
+void Market::finish_lists_in(Clearing::Saved& saved) const {
+    for (const Listing& listing : listings_) {
+        std::vector<DropEvent>& events = saved.drop_copies[listing.shard].events;
+        list_part(listing, listing.slots.size(), [&](const auto& each) { events.push_back(each); });
+    }
 }
 
 std::vector<Slot> Market::slots_of(const Login& login) const {
@@ -302,7 +348,7 @@ std::vector<Slot> Market::slots_of(const Login& login) const {
     return slots;
 }
 
-DropEvent Market::drop_event(const OpenOrder& order, DropKind kind) {
+DropEvent Market::drop_event(const OpenOrder& order, DropKind kind) const {
     return {.token = {logins_[order.login].id, order.serial, order.unit_charge},
             .price = order.price,
             .account = order.account,

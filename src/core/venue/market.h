@@ -38,8 +38,12 @@ public:
                         std::span<const Closable> spared = {});
     void trim_reduce_only(Instant now, const Closable& limit);
     void cancel_login(Instant now, const Login& login);
-    // Puts the answer to a CloseLogin on the shard's drop copy.
+    // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left
+    // to continue_lists(), which adds to it as fast as the shard saves it.
     void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
+    void continue_lists();
+    [[nodiscard]] std::uint64_t unlisted() const;
+    void finish_lists_in(Clearing::Saved& saved) const;
 
     [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
     [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
@@ -52,6 +56,14 @@ private:
     struct Timer {
         Instant due;
         Slot slot = no_slot;
+    };
+
+    // The orders that a login had in one shard when that closed it.
+    struct Listing {
+        std::uint32_t login = 0;
+        std::uint32_t shard = 0;
+        std::vector<Slot> slots;
+        std::size_t listed = 0;
     };
 
     void on_order(Instant now, Login& login, const OrderRequest& request);
@@ -81,7 +93,9 @@ private:
     [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account,
                                                  std::span<const Closable> limits,
                                                  bool only_reduce_only) const;
-    DropEvent drop_event(const OpenOrder& order, DropKind kind);
+    template <class Push>
+    void list_part(const Listing& listing, std::size_t end, Push&& push) const;
+    [[nodiscard]] DropEvent drop_event(const OpenOrder& order, DropKind kind) const;
 
     Topology topology_;
     Duration remember_for_;
@@ -94,6 +108,7 @@ private:
     TimerWheel<Timer> timers_;
     std::vector<Timer> due_;
     std::vector<Slot> ended_;
+    std::vector<Listing> listings_;
     Overtrading overtrading_;
     std::multimap<Instant, OpenOrder> extra_fills_;  // Each fills its whole quantity.
     std::uint64_t orders_received_ = 0;
