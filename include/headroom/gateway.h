@@ -81,6 +81,12 @@ public:
     // a cancel needs no lease, but waits until this incarnation has heard from a ledger once.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
 
+    // Asks the exchanges to cancel every order of the account that has been approved so far,
+    // through any gateway. Each order is reported to its own sender. One `mass_cancelled` report
+    // follows under the token that this returns. Empty if the gateway's queue is full: call again.
+    [[nodiscard]] std::optional<Token> cancel_all(AccountId account,
+                                                  InstrumentId instrument = any_instrument);
+
     // With own_exchange_connection: passes on each report once, in the exchange's order.
     // False if the gateway's queue is full: call again.
     [[nodiscard]] bool report(const Report& report);

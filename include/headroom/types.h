@@ -1,6 +1,8 @@
 // The values that cross the gateway's interface.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <chrono>
 #include <compare>
 #include <cstdint>
@@ -38,6 +40,7 @@ inline constexpr Quantity order_quantity_max = 1'000'000'000;
 enum class AccountId : std::uint32_t {};
 enum class InstrumentId : std::uint32_t {};
 inline constexpr AccountId any_account{UINT32_MAX};
+inline constexpr InstrumentId any_instrument{UINT32_MAX};
 
 // One life of one gateway. Zero is none.
 enum class Incarnation : std::uint64_t {};
@@ -80,7 +83,41 @@ struct Replaced {
     Quantity quantity = 0;
 };
 
-struct Order {
+// The numbers are stored and sent, so they never change.
+enum class TimeInForce : std::uint8_t {
+    day,
+    good_till_cancelled,  // It outlives the close of the day.
+    immediate_or_cancel,
+    fill_or_kill,
+    at_the_close,
+};
+
+inline constexpr Price no_stop{INT64_MIN};
+
+// How the exchange is to work an order. Whatever it says, the order is charged as if all of it
+// could trade now at Answer::worst_price. An amend repeats it, and may change only the two numbers.
+struct Handling {
+    // The order waits until the market reaches this. With no limit, its worst price is the market
+    // collar beyond the stop, or beyond the market if that has passed the stop already.
+    Price stop_price = no_stop;
+    std::int32_t display_quantity = 0;  // For an iceberg, the most that is shown at once.
+    TimeInForce time_in_force = TimeInForce::day;
+    bool post_only = false;  // The exchange rejects it if it would trade at once.
+    // It is cancelled when its gateway's incarnation ends, or its client leaves a standalone one.
+    bool cancel_on_disconnect = false;
+    std::uint8_t padding = 0;
+
+    [[nodiscard]] constexpr bool is_stop() const { return stop_price != no_stop; }
+    [[nodiscard]] constexpr bool is_plain() const {
+        using Words = std::array<std::uint64_t, 2>;
+        const auto words = std::bit_cast<Words>(*this);
+        return ((words[0] ^ static_cast<std::uint64_t>(no_stop.micros)) | words[1]) == 0;
+    }
+    friend constexpr bool operator==(const Handling&, const Handling&) = default;
+};
+
+// The tag tells its symbols from those of programs that were built with a shorter Order.
+struct [[gnu::abi_tag("handling")]] Order {
     OrderId id;
     AccountId account{};
     InstrumentId instrument{};
@@ -97,6 +134,7 @@ struct Order {
     // Only for Side::sell. An amend must repeat its order's mark. It shares a byte with `closes`,
     // as a program that was built without it leaves any padding undefined.
     ShortSale short_sale : 7 = ShortSale::none;
+    Handling handling{};
 };
 
 enum class Verdict : std::uint8_t {
@@ -144,6 +182,7 @@ constexpr Verdict verdict_of(Reason reason) {
 
 std::string_view name_of(Verdict verdict);
 std::string_view name_of(Reason reason);
+std::string_view name_of(TimeInForce time_in_force);  // "day", "gtc", "ioc", "fok" or "close".
 
 struct Answer {
     Verdict verdict = Verdict::refuse_unavailable;
@@ -163,6 +202,7 @@ enum class ReportKind : std::uint8_t {
     amended,          // The amend with this token took effect.
     amend_rejected,   // The amend with this token did not; the old order stands, if it is open.
     cancel_rejected,  // Only for another incarnation's token: no such order is open.
+    mass_cancelled,   // The answer to cancel_all. `quantity` is how many orders it found.
 };
 
 // What an exchange says about an order, under the token that was in force at the exchange.

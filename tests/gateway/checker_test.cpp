@@ -295,7 +295,7 @@ TEST(Check, OnlyASaleMayHaveAShortMark) {
 // Programs and rings from before the mark have a whole byte for `closes`, and then anything.
 TEST(Check, APlainBoolForClosesMeansNoShortMark) {
     std::array<std::uint8_t, sizeof(Order)> order{};
-    static_assert(sizeof(Order) == 104 && sizeof(RingRecord) == 88);
+    static_assert(offsetof(Order, handling) == 104 && sizeof(RingRecord) == 88);
     std::fill(order.begin() + 96, order.end(), 0xff);
     order[96] = 1;
     EXPECT_TRUE(std::bit_cast<Order>(order).closes);

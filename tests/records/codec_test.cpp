@@ -77,6 +77,16 @@ TEST(Codec, AShortMarkStaysWithItsOwnRecord) {
     EXPECT_EQ(read_entry(entry_of(all)).value(), all);
 }
 
+TEST(Codec, AHandlingStaysWithItsOwnRecord) {
+    std::vector<Record> all = samples();
+    const std::size_t plain_size = entry_of(all).size();
+    all[0].handling.time_in_force = TimeInForce::immediate_or_cancel;
+    EXPECT_EQ(entry_of(all).size(), plain_size + 6);
+    all[2].short_sale = ShortSale::exempt;
+    all[2].handling = {Price{-1}, INT32_MIN, TimeInForce{255}, true, true};
+    EXPECT_EQ(read_entry(entry_of(all)).value(), all);
+}
+
 TEST(Codec, AnEntryOfVersion1IsReadWhole) {
     const Buffer entry{1,   0,   0,   0,   0,   0,   0,   0,   16,  50,  84,  118, 152, 186, 220,
                        254, 99,  0,   0,   0,   0,   0,   0,   0,   0,   82,  18,  128, 128, 196,

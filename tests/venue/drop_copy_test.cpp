@@ -190,16 +190,18 @@ TEST_F(DropCopies, ARestoredExchangeCarriesOnWhereItStopped) {
     EXPECT_THAT(control().net_fills, testing::ElementsAre(NetFill{{}, {}, 13}));
 }
 
-TEST_F(DropCopies, StateOfTheFirstVersionStillOpens) {
+TEST_F(DropCopies, StateOfEarlierVersionsStillOpens) {
     request({order(1, 10)});
     const Buffer saved = exchange_->save(now_);
-    Buffer older = saved;
-    older[8] = 1;
-    // The amends follow the version: one login, with none.
-    older.erase(older.begin() + 12, older.begin() + 20);
-    exchange_ = make_exchange(*this, settings_, reference_);
-    ASSERT_TRUE(exchange_->restore(now_, older));
-    EXPECT_EQ(exchange_->save(now_), saved);
+    for (const std::uint8_t version : {1, 2}) {
+        Buffer older = saved;
+        older[8] = version;
+        // The amends follow the version (one login, with none), and then the handlings (none).
+        older.erase(older.begin() + (version == 1 ? 12 : 20), older.begin() + 24);
+        exchange_ = make_exchange(*this, settings_, reference_);
+        ASSERT_TRUE(exchange_->restore(now_, older));
+        EXPECT_EQ(exchange_->save(now_), saved);
+    }
 }
 
 TEST_F(DropCopies, UnfitSavedStateIsRefused) {
@@ -210,7 +212,7 @@ TEST_F(DropCopies, UnfitSavedStateIsRefused) {
     Buffer newer = saved;
     ++newer[8];
     EXPECT_THAT(error({}), testing::HasSubstr("not an exchange's"));
-    EXPECT_THAT(error(newer), testing::HasSubstr("version 3"));
+    EXPECT_THAT(error(newer), testing::HasSubstr("version 4"));
     EXPECT_THAT(error({saved.begin(), saved.end() - 1}), testing::HasSubstr("damaged"));
     settings_.topology.shards = 3;
     EXPECT_THAT(error(saved), testing::HasSubstr("has 2 shards"));

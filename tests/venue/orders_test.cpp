@@ -229,6 +229,34 @@ TEST_F(Orders, AStoredControlWithoutOvertradingIsCarriedOut) {
     EXPECT_EQ(control().open_orders, 0);
 }
 
+TEST_F(Orders, AStoredBatchWithoutHandlingsIsCarriedOut) {
+    const Buffer stored = wire::encode(OrderBatch{login, 0, 0, {order(1, 1), order(2, 1)}});
+    exchange_->on_message(now_, gateway, {OrderBatch::type, Bytes(stored).first(28 + 2 * 72)});
+    EXPECT_EQ(control().open_orders, 2);
+}
+
+TEST_F(Orders, HandlingsOutliveARestartWhoseOpeningPricesTriggerNoStop) {
+    const Script fills{Fate::fill, 0, 3};
+    tell(gateway, OrderBatch{login,
+                             0,
+                             0,
+                             {order(1, 1), order(2, 2), order(3, 4, fills), order(4, 5, fills)},
+                             {{1, {.time_in_force = TimeInForce::good_till_cancelled}},
+                              {2, {.time_in_force = TimeInForce::at_the_close}},
+                              {3, {.stop_price = price_near(99)}}}});
+    const Buffer saved = exchange_->save(now_);
+    exchange_ = make_exchange(*this, settings_, reference_);
+    ASSERT_TRUE(exchange_->restore(now_, saved));
+    tell(gateway, OrderBatch{login, 0, 4});
+    run_for(1s);
+    EXPECT_EQ(new_reports(), Lines{});
+    tell(ledger, MassCancel{{{.day_closes = 1, .charge = money_max}}});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(),
+              (Lines{"cancelled 4 x5", "fill 3 x3", "cancelled 3 x1", "cancelled 1 x1"}));
+    EXPECT_EQ(control().open_orders, 1);
+}
+
 TEST_F(Orders, ADeficitSparesTheOldestOrdersThatAreWithinThePosition) {
     request({order(1, 10), order(2, 30), order(3, 10), order(4, 10)});
     tell(ledger, DeficitCancel{{AccountId{0}, 0, money_max - Money{1}}, {{{}, 25}}});

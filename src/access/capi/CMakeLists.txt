@@ -1,6 +1,7 @@
 # libheadroom.so: the embedded gateway, the binary protocol's client and the C API. Nothing in it
 # calls the public classes, so their objects are named here to keep the linker from dropping them.
-add_library(headroom_shared SHARED capi.cpp $<TARGET_OBJECTS:hr_library> $<TARGET_OBJECTS:hr_client>)
+add_library(headroom_shared SHARED capi.cpp short_orders.cpp
+            $<TARGET_OBJECTS:hr_library> $<TARGET_OBJECTS:hr_client>)
 add_library(headroom::headroom ALIAS headroom_shared)
 target_link_libraries(headroom_shared PRIVATE hr_library hr_client)
 target_link_options(headroom_shared PRIVATE

@@ -78,6 +78,7 @@ void Lifecycle::apply(Ticket& ticket, const Report& report) {
         case ReportKind::amend_rejected:
             return refuse_replace(ticket, ticket.ended() ? Objection::too_late : Objection::other,
                                   "rejected by the exchange");
+        case ReportKind::mass_cancelled:
         case ReportKind::cancel_rejected:
             return;  // Only an orphan's cancel can get this, and the records settle those.
     }

@@ -134,6 +134,9 @@ std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
 bool Gateway::cancel(const Token& token, AccountId account) {
     return parts_->core.checker().cancel(token, account);
 }
+std::optional<Token> Gateway::cancel_all(AccountId account, InstrumentId instrument) {
+    return parts_->core.checker().cancel_all(account, instrument);
+}
 bool Gateway::report(const Report& report) { return parts_->core.checker().report(report); }
 std::size_t Gateway::poll(Listener& listener) { return parts_->core.checker().poll(listener); }
 

@@ -50,4 +50,10 @@ std::string_view name_of(Reason reason) {
     return "unknown";
 }
 
+std::string_view name_of(TimeInForce time_in_force) {
+    constexpr std::array names{"day", "gtc", "ioc", "fok", "close"};
+    const auto index = static_cast<std::size_t>(time_in_force);
+    return index < names.size() ? names[index] : "unknown";
+}
+
 }  // namespace headroom

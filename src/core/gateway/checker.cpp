@@ -173,7 +173,9 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
         .closes = order.closes,
         .short_sale = order.short_sale,
     };
-    const std::uint64_t serial = ring_.commit();
+    // A second record comes out of the reserve, and the next answer finds that much less room.
+    const std::uint64_t serial =
+        order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
     if (answer.reason != Reason::none) return;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
@@ -188,6 +190,16 @@ bool Checker::cancel(const Token& token, AccountId account) {
                 .account = account,
                 .entry = token.incarnation == announced_ ? Entry::cancel : Entry::foreign_cancel});
     return true;
+}
+
+std::optional<Token> Checker::cancel_all(AccountId account, InstrumentId instrument) {
+    if (!ring_.has_room(waiting_.capacity() + 1) || board_.foreign_cancels_full.load()) {
+        return std::nullopt;
+    }
+    return Token{announced_, ring_.push({.incarnation = announced_,
+                                         .account = account,
+                                         .instrument = instrument,
+                                         .entry = Entry::mass_cancel})};
 }
 
 bool Checker::report(const Report& report) {

@@ -45,7 +45,29 @@ std::optional<Money> charge_of(const Order& order, Money unit_charge) {
     return *after - *before;
 }
 
+// Only a limit order that rests can be an iceberg or post-only.
+[[gnu::noinline]] bool has_sound_handling(const Order& order) {
+    const Handling& handling = order.handling;
+    const TimeInForce life = handling.time_in_force;
+    if (life > TimeInForce::at_the_close || handling.padding != 0) return false;
+    if (handling.is_stop() && (std::abs(to_double(handling.stop_price)) > price_max ||
+                               life == TimeInForce::at_the_close || handling.post_only)) {
+        return false;
+    }
+    const bool rests = life <= TimeInForce::good_till_cancelled && order.price != market_price;
+    return handling.display_quantity >= 0 &&
+           (rests || (handling.display_quantity == 0 && !handling.post_only));
+}
+
+// The market's value when the order can first trade, if it has a stop that is still to be reached.
+double value_when_live(const Order& order, double value) {
+    if (!order.handling.is_stop()) return value;
+    const Price stop = order.handling.stop_price;
+    return through_market(order.side, stop, value) > 0 ? to_double(stop) : value;
+}
+
 bool is_well_formed(const Order& order) {
+    if (!order.handling.is_plain() && !has_sound_handling(order)) return false;
     const Replaced& old = order.replaces;
     if (old.token.serial != 0 && (old.token.incarnation != order.id.connection.incarnation ||
                                   old.token.unit_charge < Money{} || old.quantity <= 0 ||
@@ -88,7 +110,7 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
 
     answer.worst_price = order.price;
     if (order.price == market_price) {
-        const double value = market_value(order);
+        const double value = value_when_live(order, market_value(order));
         if (!(std::abs(value) > 0 && std::abs(value) <= price_max)) return Reason::no_price;
         const double collar = market_collar_ * std::abs(value) * sign_of(order.side);
         answer.worst_price = price_near(value + collar);
@@ -123,7 +145,7 @@ bool Judge::is_beyond_collar(const Order& order, double collar) const {
         return through_market(order.side, order.price, value) > collar * std::abs(value);
     };
     return order.price != market_price && is_beyond(priced_by_.mark) &&
-           is_beyond(board_.values.of(order.instrument));
+           is_beyond(value_when_live(order, board_.values.of(order.instrument)));
 }
 
 Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts) {
@@ -175,6 +197,7 @@ Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t d
     boost::hash_combine(fingerprint, std::uint64_t{raw(order.instrument)} * 2 + raw(order.side));
     boost::hash_combine(fingerprint, order.quantity);
     boost::hash_combine(fingerprint, order.price.micros);
+    boost::hash_combine(fingerprint, order.handling.stop_price.micros);
     const bool same = fingerprint == line.last_fingerprint && now - line.last_order_at < 1s;
     line.repeats = same ? line.repeats + 1 : 1;
     line.last_fingerprint = fingerprint;

@@ -141,8 +141,8 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
 
 void Life::withdraw_killed(Instant now) {
     router_.withdraw([this](AccountId account) { return is_killed(account); });
-    for (auto& [serial, request] : held_) {
-        if (is_killed(request.account)) request.expires = withdrawn;
+    for (auto& [serial, held] : held_) {
+        if (is_killed(held.first.account)) held.first.expires = withdrawn;
     }
     look_for_kills_until_ = now + order_age_max(around_.settings);
 }
@@ -211,15 +211,17 @@ void Life::read_records(Instant now, std::uint64_t count_max) {
         if (record.incarnation == incarnation_) {
             on_record(serial, record);
         } else if (serial > around_.first_unseen) {
-            on_foreign_record(record);
+            on_foreign_record(serial, record);
         }
     }
     around_.first_unseen = std::max(around_.first_unseen, end);
 }
 
-void Life::on_foreign_record(const RingRecord& record) {
+void Life::on_foreign_record(std::uint64_t serial, const RingRecord& record) {
     if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
         on_foreign_cancel(record);
+    } else if (record.entry == Entry::mass_cancel) {
+        on_mass_cancel(serial, record);
     } else if (record.approves()) {
         // Its incarnation ended without seeing this debit, and so took too much off the Board.
         around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
@@ -241,6 +243,10 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::cancel:
         case Entry::foreign_cancel:
             return on_cancel(record.related);
+        case Entry::mass_cancel:
+            return on_mass_cancel(serial, record);
+        case Entry::handling:
+            return;
         case Entry::report:
             if (!around_.own_exchange_connection) return;
             return on_report(
@@ -257,8 +263,14 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
         orders_.add_unfitting_amend(serial, record);
     }
     if (record.entry == Entry::held_approval) {
-        held_.emplace(serial, Router::request_for(serial, record, expiry_of(record)));
-    } else if (!around_.own_exchange_connection) {
+        held_.try_emplace(serial, Router::request_for(serial, record, expiry_of(record)),
+                          around_.ring.handling_at(serial - 1));
+    } else if (around_.own_exchange_connection) {
+        return;
+    } else if (record.has_handling) {
+        router_.route(Router::request_for(serial, record, expiry_of(record)),
+                      around_.ring.handling_at(serial - 1));
+    } else {
         router_.route(serial, record, expiry_of(record));
     }
 }
@@ -304,7 +316,7 @@ void Life::on_held_settled(const RingRecord& record) {
     if (record.entry == Entry::withdrawal) {
         orders_.on_report({.token = {incarnation_, record.related}, .kind = ReportKind::rejected});
     } else if (!around_.own_exchange_connection) {
-        router_.route(held->second);
+        router_.route(held->second.first, held->second.second);
     }
     held_.erase(held);
 }
@@ -344,7 +356,23 @@ void Life::on_foreign_cancel(const RingRecord& record) {
                           .kind = RequestKind::foreign_cancel});
 }
 
+void Life::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
+    if (around_.own_exchange_connection) return;
+    // A caller that asked an earlier incarnation hears of the restart instead.
+    if (record.incarnation == incarnation_) {
+        mass_cancels_.on_asked(serial, around_.settings.topology.exchanges);
+    }
+    router_.route_to_all({.serial = serial,
+                          .account = record.account,
+                          .instrument = record.instrument,
+                          .kind = RequestKind::mass_cancel});
+}
+
 void Life::on_report(const Report& report) {
+    if (report.kind == ReportKind::mass_cancelled) [[unlikely]] {
+        if (const auto total = mass_cancels_.on_answer(report)) deliver(*total);
+        return;
+    }
     if (report.token.incarnation != incarnation_) [[unlikely]] {
         // The ledger or the order's own gateway books it, from the exchange's own word.
         if (foreign_cancels_.is_outcome(report)) deliver(report);

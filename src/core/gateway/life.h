@@ -7,6 +7,7 @@
 #include "gateway/exchange_watch.h"
 #include "gateway/foreign_cancels.h"
 #include "gateway/market.h"
+#include "gateway/mass_cancels.h"
 #include "gateway/open_orders.h"
 #include "gateway/recorder.h"
 #include "gateway/router.h"
@@ -53,12 +54,13 @@ public:
 private:
     void read_records(Instant now, std::uint64_t count_max);
     void on_record(std::uint64_t serial, const RingRecord& record);
-    void on_foreign_record(const RingRecord& record);
+    void on_foreign_record(std::uint64_t serial, const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     void on_foreign_cancel(const RingRecord& record);
+    void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void on_held_settled(const RingRecord& record);
     void on_reports(Instant now, std::span<const Report> reports);
     void on_report(const Report& report);
@@ -80,8 +82,10 @@ private:
     Router router_;
     ExchangeWatch watch_;
     ForeignCancels foreign_cancels_;
+    MassCancels mass_cancels_;
     std::deque<ShardLink> links_;
-    boost::unordered_flat_map<std::uint64_t, OrderRequest> held_;  // By serial, until released.
+    // By serial, until released.
+    boost::unordered_flat_map<std::uint64_t, std::pair<OrderRequest, Handling>> held_;
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     std::uint64_t next_position_;
     std::uint64_t read_this_turn_ = 0;

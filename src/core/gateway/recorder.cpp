@@ -48,7 +48,8 @@ void Recorder::add(std::uint64_t serial, const RingRecord& record) {
                 .price = record.price,
                 .replaces = record.related,
                 .charge = record.charge,
-                .wall_us = (nanos(record.decided) + wall_offset_ns_) / 1000});
+                .wall_us = (nanos(record.decided) + wall_offset_ns_) / 1000,
+                .handling = record.has_handling ? ring_.handling_at(serial - 1) : Handling{}});
 }
 
 void Recorder::add(const Report& report) {

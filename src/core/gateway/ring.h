@@ -27,6 +27,8 @@ enum class Entry : std::uint8_t {
     cancel,
     report,          // From the caller's own exchange connection.
     foreign_cancel,  // The caller knew that the token is another incarnation's.
+    mass_cancel,
+    handling,  // The rest of the answer before it. The two are committed as one.
 };
 
 struct RingRecord {
@@ -49,7 +51,8 @@ struct RingRecord {
     Side side = Side::buy;
     bool is_market = false;
     bool closes : 1 = false;
-    ShortSale short_sale : 7 = ShortSale::none;
+    bool has_handling : 1 = false;  // The next record holds it.
+    ShortSale short_sale : 6 = ShortSale::none;
 
     [[nodiscard]] bool approves() const {
         return entry == Entry::held_approval || (entry == Entry::answer && reason == Reason::none);
@@ -82,6 +85,18 @@ public:
         *next() = record;
         return commit();
     }
+    // As commit(), for a record that needs a second one. There must be room for both.
+    std::uint64_t commit_with(const Handling& handling) {
+        next()->has_handling = true;
+        const Incarnation incarnation = next()->incarnation;
+        const std::uint64_t serial = ++head_;
+        const auto words = std::bit_cast<HandlingWords>(handling);
+        push({.incarnation = incarnation,
+              .sequence = words[0],
+              .venue_data = words[1],
+              .entry = Entry::handling});
+        return serial;
+    }
     // The agent takes this line whenever it looks for records.
     void prefetch_head() const { prefetch_to_write(&header_->head); }
 
@@ -98,6 +113,12 @@ public:
     }
 
     // For the agent.
+    // Of the record at `position`, which must not be behind the tail.
+    [[nodiscard]] Handling handling_at(std::uint64_t position) const {
+        if (!at(position).has_handling) return {};
+        const RingRecord& rest = at(position + 1);
+        return std::bit_cast<Handling>(HandlingWords{rest.sequence, rest.venue_data});
+    }
     void prefetch(std::uint64_t position) const {
         for (const void* line : lines_of(position)) prefetch_to_read(line);
     }
@@ -109,6 +130,7 @@ public:
 
 private:
     static constexpr std::uint64_t prefetch_ahead = 4;
+    using HandlingWords = std::array<std::uint64_t, 2>;
 
     struct Header {
         alignas(64) std::uint64_t format;

@@ -28,6 +28,12 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
             .expires = expires};
 }
 
+void Router::route(const OrderRequest& request, const Handling& handling) {
+    Login& login = logins_[topology_.exchange_of(request.instrument)];
+    if (!handling.is_plain()) login.handlings.push_back({login.requests.end(), handling});
+    login.requests.push(request);
+}
+
 // A caller may repeat a cancel for as long as an exchange is away.
 void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument) {
     Login& login = logins_[topology_.exchange_of(instrument)];
@@ -99,6 +105,18 @@ std::span<const Report> Router::on_reports(Instant now, NodeId from, const Repor
     return fresh;
 }
 
+void Router::take_batch(Instant now, Login& login) {
+    batch_.first = login.requests.take_batch(now, batch_.requests);
+    batch_.handlings.clear();
+    auto& handlings = login.handlings;
+    if (handlings.empty()) return;
+    const auto from = [&](std::uint64_t place) {
+        return std::ranges::lower_bound(handlings, place, {}, &PlacedHandling::place);
+    };
+    batch_.handlings.assign(from(batch_.first), from(batch_.first + batch_.requests.size()));
+    handlings.erase(handlings.begin(), from(login.requests.first()));
+}
+
 void Router::flush(Instant now) {
     batch_.login = incarnation_;
     for (std::uint32_t exchange = 0; exchange < logins_.size(); ++exchange) {
@@ -107,7 +125,7 @@ void Router::flush(Instant now) {
         // A quiet login sends at once. A busy one gathers while its last batch is on the way.
         if (login.requests.in_flight() && now - login.sent_at < gather_max_) continue;
         do {
-            batch_.first = login.requests.take_batch(now, batch_.requests);
+            take_batch(now, login);
             const Duration silence_max = login.owes_confirmation ? confirm_within : heartbeat;
             if (batch_.requests.empty() && now - login.sent_at < silence_max) break;
             batch_.reports_wanted = login.reports_wanted;

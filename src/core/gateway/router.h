@@ -28,10 +28,9 @@ public:
 
     static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval,
                                     std::uint32_t expires);
-    void route(const OrderRequest& request) {
-        logins_[topology_.exchange_of(request.instrument)].requests.push(request);
-    }
-    // Faster than route(request_for()), whose copy waits for every earlier store.
+    void route(const OrderRequest& request, const Handling& handling);
+    // For a plain order. Faster than route(request_for()), whose copy waits for every earlier
+    // store.
     void route(std::uint64_t serial, const RingRecord& approval, std::uint32_t expires) {
         OrderRequest* request =
             &logins_[topology_.exchange_of(approval.instrument)].requests.push();
@@ -63,6 +62,7 @@ private:
 
     struct Login {
         StreamSender<OrderRequest> requests;
+        std::deque<PlacedHandling> handlings;  // Those of the unconfirmed requests.
         std::uint64_t reports_wanted = 0;
         bool owes_confirmation = false;
         Instant sent_at;
@@ -77,6 +77,7 @@ private:
     };
 
     void withdraw_stale(Instant now, Login& login) const;
+    void take_batch(Instant now, Login& login);
 
     Host& host_;
     Topology topology_;

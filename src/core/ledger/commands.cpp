@@ -311,7 +311,8 @@ void Commands::on_tick(Instant now) {
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountId id = books.account_at(place);
         if (books.halt_of(id) == Halt::stop_and_cancel) {
-            cancel.accounts.push_back({.account = id, .charge = money_max});
+            const bool day_closes = books.own_halt_of(id) != Halt::stop_and_cancel;
+            cancel.accounts.push_back({id, day_closes, money_max});
         }
     }
     for (const auto& [gateway, halt] : books.standing().gateways) {

@@ -4,6 +4,7 @@
 // drop copy there: one numbered stream of all that the ledger must book for the shard's accounts.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/closing.h"
@@ -20,6 +21,10 @@ enum class RequestKind : std::uint8_t {
     // That login's owner is told as for any cancel. The asker gets one report too, under the token
     // that it named: cancelled or cancel_rejected.
     foreign_cancel,
+    // Cancels the open orders of `account` in `instrument`, or in any_instrument, under every
+    // login. Their owners are told as for any cancel. The asker gets one mass_cancelled report
+    // under the request's serial, with the number of those orders as its quantity.
+    mass_cancel,
 };
 
 // An order or amend that has not reached its exchange this long after its approval never trades.
@@ -63,6 +68,21 @@ struct OrderRequest {
 };
 static_assert(sizeof(OrderRequest) == 72);
 
+// Few orders have a handling, so it travels beside them. The worst price is always a limit: a stop
+// with the `market` flag may not trade beyond `price` either.
+struct PlacedHandling {
+    std::uint64_t place = 0;  // Of its order or amend in the login's stream.
+    Handling handling;
+};
+
+// An amend that doesn't fit its order's handling in this way is rejected.
+constexpr bool may_amend(const Handling& order, const Handling& amend) {
+    return order.time_in_force == amend.time_in_force && order.post_only == amend.post_only &&
+           order.cancel_on_disconnect == amend.cancel_on_disconnect &&
+           order.is_stop() == amend.is_stop() &&
+           (order.display_quantity == 0) == (amend.display_quantity == 0);
+}
+
 // From every gateway, also one with no login. It is answered at once, and only while orders can be
 // passed on.
 struct ExchangePing {
@@ -85,6 +105,15 @@ struct OrderBatch {
     std::uint64_t reports_wanted = 0;
     std::uint64_t first = 0;
     std::vector<OrderRequest> requests;
+    std::vector<PlacedHandling> handlings;  // Ascending. The other requests are plain.
+
+    // For requests[place - first].
+    [[nodiscard]] Handling handling_at(std::uint64_t place) const {
+        const auto found = std::partition_point(
+            handlings.begin(), handlings.end(),
+            [place](const PlacedHandling& each) { return each.place < place; });
+        return found != handlings.end() && found->place == place ? found->handling : Handling{};
+    }
 };
 struct ReportBatch {
     static constexpr MessageType type = 401;
@@ -157,7 +186,8 @@ struct DropBatch {
     std::vector<DropEvent> events;
 };
 
-// Closes the login for good, even one never seen, and answers once in this shard's drop copy.
+// Closes the login for good, even one never seen, and answers once in this shard's drop copy. Its
+// orders that have `cancel_on_disconnect` are cancelled.
 struct CloseLogin {
     static constexpr MessageType type = 404;
     std::uint32_t shard = 0;
@@ -177,7 +207,8 @@ struct SumLogin {
 // charge. With money_max it cancels all of them.
 struct AccountCancel {
     AccountId account{};
-    std::uint32_t padding = 0;
+    // The only cause is the close of the day, which spares good-till-cancelled orders.
+    std::uint32_t day_closes = 0;
     Money charge;
 };
 struct MassCancel {
@@ -198,6 +229,20 @@ struct DeficitCancel {
 struct TrimReduceOnly {
     static constexpr MessageType type = 409;
     std::vector<Closable> limits;
+};
+
+// From a tool that is about to change books or contracts on a closed day, while good-till-cancelled
+// orders rest. Those in `ending`, which are to expire or be split, are cancelled. It is repeated.
+struct RestQuery {
+    static constexpr MessageType type = 417;
+    std::uint64_t id = 0;
+    std::vector<InstrumentId> ending;  // Ascending.
+};
+struct RestAnswer {
+    static constexpr MessageType type = 418;
+    std::uint64_t id = 0;
+    // Open orders, other than those that stay, and drop copy events that no ledger has yet saved.
+    std::uint64_t unsettled = 0;
 };
 
 }  // namespace headroom

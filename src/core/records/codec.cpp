@@ -17,9 +17,10 @@ constexpr std::uint8_t own_charge = 1 << 6;  // The charge is not quantity x uni
 constexpr std::uint8_t new_incarnation = 1 << 7;
 constexpr int report_shift = 2;  // Reports use bits 2 to 4 for their kind.
 constexpr std::uint8_t fill_tag = raw(Kind::report) | raw(ReportKind::fill) << report_shift;
-// An answer's first byte has no bit to spare, so a short sale has one more byte in front. It is the
-// first byte of a voiding, with the mark where a report has its kind.
+// An answer's first byte has no bit to spare, so a short sale or an order with a handling has one
+// more byte in front. It is the first byte of a voiding, with these where a report has its kind.
 constexpr std::uint8_t mark_mask = 3 << report_shift;
+constexpr std::uint8_t handled = 1 << 4;  // The handling follows the record.
 
 constexpr std::uint64_t zigzag(std::uint64_t number) { return number << 1 ^ (0 - (number >> 63)); }
 
@@ -139,6 +140,17 @@ template <class Code, class RecordType>
     previous.wall_us = record.wall_us;
 }
 
+template <class Code, class HandlingType>
+void transcribe_handling(Code& code, HandlingType& handling) {
+    bool is_stop = handling.is_stop();
+    code(is_stop);
+    if (is_stop) code(handling.stop_price.micros);
+    code(handling.display_quantity);
+    code(handling.time_in_force);
+    code(handling.post_only);
+    code(handling.cancel_on_disconnect);
+}
+
 std::uint8_t tag_of(const Record& record, const Record& previous) {
     std::uint8_t tag = raw(record.kind);
     if (record.token.incarnation != previous.token.incarnation) tag |= new_incarnation;
@@ -153,11 +165,12 @@ std::uint8_t tag_of(const Record& record, const Record& previous) {
 Record read_record(Take& take, Record& previous) {
     std::uint8_t tag = 0;
     take.whole = wire::take(take.in, tag);
-    ShortSale mark = ShortSale::none;
-    if ((tag & kind_mask) == raw(Kind::voided) && (tag & mark_mask) != 0) {
-        mark = static_cast<ShortSale>((tag & mark_mask) >> report_shift);
+    std::uint8_t front = 0;
+    if ((tag & kind_mask) == raw(Kind::voided) && (tag & (mark_mask | handled)) != 0) {
+        front = tag;
         take.whole = wire::take(take.in, tag);
     }
+    const auto mark = static_cast<ShortSale>((front & mark_mask) >> report_shift);
     Record record{.kind = static_cast<Kind>(tag & kind_mask), .short_sale = mark};
     record.token.incarnation = previous.token.incarnation;
     if (is_answer(record.kind)) {
@@ -168,6 +181,7 @@ Record read_record(Take& take, Record& previous) {
         record.report = static_cast<ReportKind>(tag >> report_shift & 7);
     }
     transcribe(take, tag, record, previous);
+    if (front & handled) transcribe_handling(take, record.handling);
     if (is_answer(record.kind) && !(tag & own_charge)) record.charge.micros = plain_charge(record);
     return record;
 }
@@ -183,14 +197,15 @@ void EntryWriter::begin(Incarnation incarnation) {
 
 void EntryWriter::add(const Record& record) {
     if (bytes_.size() < size_ + record_bytes_max) bytes_.resize(2 * size_ + record_bytes_max);
-    if (record.short_sale == ShortSale::short_sale || record.short_sale == ShortSale::exempt) {
-        bytes_[size_++] = raw(Kind::voided) | raw(record.short_sale) << report_shift;
-    }
+    std::uint8_t front = record.handling.is_plain() ? 0 : handled;
+    if (record.short_sale <= ShortSale::exempt) front |= raw(record.short_sale) << report_shift;
+    if (front != 0) bytes_[size_++] = raw(Kind::voided) | front;
     const std::uint8_t tag = tag_of(record, previous_);
     bytes_[size_] = tag;
     prefetch_to_write(&bytes_[size_ + record_bytes_max - 2]);
     Put put{&bytes_[size_ + 1]};
     transcribe(put, tag, record, previous_);
+    if (front & handled) transcribe_handling(put, record.handling);
     size_ = static_cast<std::size_t>(put.out - bytes_.data());
 }
 

@@ -39,12 +39,13 @@ struct Record {
     std::uint64_t replaces = 0;  // For an amend, the serial that it replaces.
     Money charge;
     std::int64_t wall_us = 0;  // For approvals and denials. The others have their entry's.
+    Handling handling;         // For approvals and denials.
 
     friend bool operator==(const Record&, const Record&) = default;
 };
 
 struct EntryHeader {
-    std::uint64_t version : 8 = 2;  // Version 1 is the same, but has no short sales and no time.
+    std::uint64_t version : 8 = 2;  // Version 1 is the same, but has no marks, handling or time.
     // When the entry was closed, which is within a few ticks of its reports' arrival.
     std::int64_t wall_us : 56 = 0;
     Incarnation incarnation{};

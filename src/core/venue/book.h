@@ -31,7 +31,8 @@ struct OpenOrder {
     std::uint8_t steps_left = 0;
     ShortSale short_sale = ShortSale::none;
     std::uint8_t reduce_only = 0;
-    std::uint8_t padding[3]{};
+    std::uint8_t is_handled = 0;  // Handlings has the rest.
+    std::uint8_t padding[2]{};
 
     [[nodiscard]] std::int32_t open_quantity() const { return quantity - filled; }
 };

@@ -11,10 +11,23 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-// Version 1 lacks the list of amends, which comes first.
-constexpr std::uint32_t saved_version = 2;
-// A killed exchange replays the messages that it stored, and release 0.1's controls end here.
-constexpr std::size_t short_control_bytes = offsetof(ExchangeControl, overtrading);
+// Two lists come first: the amends, since version 2, and the handlings, since version 3.
+constexpr std::uint32_t saved_version = 3;
+
+// A killed exchange replays the messages that it stored, and release 0.1's end sooner. Zeros do for
+// what they lack.
+std::size_t bytes_lacking(Frame frame) {
+    const std::size_t size = frame.body.size();
+    if (frame.type == ExchangeControl::type && size == offsetof(ExchangeControl, overtrading)) {
+        return sizeof(Overtrading);
+    }
+    Bytes rest = frame.body;
+    std::array<std::uint64_t, 3> numbers{};
+    std::uint32_t requests = 0;
+    const bool is_batch =
+        frame.type == OrderBatch::type && wire::take(rest, numbers) && wire::take(rest, requests);
+    return is_batch && rest.size() == requests * sizeof(OrderRequest) ? sizeof requests : 0;
+}
 
 struct SavedExchange {
     std::vector<Logins::Saved> logins;
@@ -55,6 +68,12 @@ public:
         const auto on_ping = [&](ExchangePing ping) { host_.send(from, ExchangePong{ping, now}); };
         if (host_.dispatch<ExchangePing>(frame, on_ping)) return;
         has_news_ = true;
+        Buffer lengthened;
+        if (const std::size_t lacking = bytes_lacking(frame)) {
+            lengthened.assign(frame.body.begin(), frame.body.end());
+            lengthened.resize(frame.body.size() + lacking);
+            frame.body = lengthened;
+        }
         host_.dispatch<OrderBatch>(frame, [&](const auto& batch) { on_orders(now, from, batch); });
         host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
             if (confirm.shard >= settings_.topology.shards) return host_.reject_frame();
@@ -72,12 +91,10 @@ public:
         host_.dispatch<TrimReduceOnly>(frame, [&](const TrimReduceOnly& trim) {
             for (const Closable& limit : trim.limits) market_.trim_reduce_only(now, limit);
         });
-        Buffer lengthened;
-        if (frame.type == ExchangeControl::type && frame.body.size() == short_control_bytes) {
-            lengthened.assign(frame.body.begin(), frame.body.end());
-            lengthened.resize(sizeof(ExchangeControl));
-            frame.body = lengthened;
-        }
+        host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
+            const std::uint64_t kept = market_.keep_lasting(now, query.ending);
+            host_.send(from, RestAnswer{query.id, market_.open_orders() - kept + drop_backlog()});
+        });
         host_.dispatch<ExchangeControl>(frame,
                                         [&](const auto& ask) { on_control(now, from, ask); });
     }
@@ -85,6 +102,8 @@ public:
     Instant on_tick(Instant now) override {
         const Instant next_ping = prices_.on_tick(now);
         if (now >= flush_at_) {
+            // After a restart it has the opening prices, which must trigger nothing.
+            if (now < prices_.fresh_until()) market_.trigger_stops(now);
             market_.advance(now);
             market_.continue_lists();
             logins_.flush(now, host_);
@@ -104,6 +123,7 @@ public:
         wire::put(bytes, logins_.save_amends());
         SavedExchange saved{logins_.save(), clearing_.save(), market_.save(now)};
         market_.finish_lists_in(saved.clearing);
+        wire::put(bytes, market_.save_handlings(saved.market));
         wire::put(bytes, saved);
         return bytes;
     }
@@ -117,12 +137,14 @@ public:
         if (!wire::take(bytes, format) || format.first != saved_magic) {
             return failure("this is not an exchange's saved state");
         }
-        if (format.second != 1 && format.second != saved_version) {
+        if (format.second < 1 || format.second > saved_version) {
             return failure("the exchange's saved state has version {}, but this program reads {}",
                            format.second, saved_version);
         }
         std::vector<RecentOrders::Amends> amends;
-        const bool whole = format.second == 1 || wire::take(bytes, amends);
+        std::vector<Handled> handlings;
+        const bool whole = (format.second < 2 || wire::take(bytes, amends)) &&
+                           (format.second < 3 || wire::take(bytes, handlings));
         const auto saved = wire::decode<SavedExchange>(bytes);
         if (!whole || !saved) return failure("the exchange's saved state is damaged");
         if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
@@ -134,7 +156,7 @@ public:
             logins_.restore(now, saved->logins[place], amends[place]);
         }
         clearing_.restore(saved->clearing);
-        if (market_.restore(now, saved->market)) return {};
+        if (market_.restore(now, saved->market, handlings)) return {};
         return failure("the exchange's saved state has orders of unknown accounts or logins");
     }
 
@@ -145,7 +167,7 @@ private:
 
     void on_orders(Instant now, NodeId from, const OrderBatch& batch) {
         const auto is_known = [](const OrderRequest& each) {
-            return each.kind <= RequestKind::foreign_cancel;
+            return each.kind <= RequestKind::mass_cancel;
         };
         if (batch.login == Incarnation{} ||
             !std::all_of(batch.requests.begin(), batch.requests.end(), is_known)) {
@@ -161,7 +183,7 @@ private:
         }
         for (const OrderRequest& request :
              fresh_part(login.requests_wanted, batch.first, batch.requests)) {
-            market_.on_request(now, login, request);
+            market_.on_request(now, login, request, batch.handling_at(login.requests_wanted));
             ++login.requests_wanted;
         }
     }
@@ -171,6 +193,7 @@ private:
         Login& login = logins_.named(request.login);
         if (login.answered(request.shard)) return;
         if (login.session) {
+            market_.cancel_on_disconnect(now, login);
             observer_.on_event(
                 now, {.token = {.incarnation = login.id}, .kind = EventKind::login_closed});
             say_closed(login.session->peer, login);

@@ -20,6 +20,14 @@ bool can_amend(const OpenOrder& order, const OrderRequest& amend) {
            order.short_sale == amend.short_sale && order.filled < amend.quantity;
 }
 
+// An order that may not rest plays its whole script at once.
+Script script_under(const Handling& handling, Script script, const OpenOrder& order) {
+    if (handling.time_in_force <= TimeInForce::good_till_cancelled) return script;
+    const bool is_short = static_cast<std::int32_t>(script.fill_quantity) < order.quantity;
+    const bool killed = handling.time_in_force == TimeInForce::fill_or_kill && is_short;
+    return {Fate::fill, 0, script.fate == Fate::rest || killed ? 0 : script.fill_quantity};
+}
+
 }  // namespace
 
 Market::Market(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
@@ -33,7 +41,8 @@ Market::Market(const Settings& settings, std::size_t accounts, Logins& logins, C
       latest_price_(std::move(latest_price)),
       book_(accounts) {}
 
-void Market::on_request(Instant now, Login& login, const OrderRequest& request) {
+void Market::on_request(Instant now, Login& login, const OrderRequest& request,
+                        const Handling& handling) {
     if (request.kind == RequestKind::cancel) {
         // An order that has ended needs no answer: the report of its end is on its way.
         const Slot slot = login.find(request.serial);
@@ -41,14 +50,16 @@ void Market::on_request(Instant now, Login& login, const OrderRequest& request) 
         return;
     }
     if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
+    if (request.kind == RequestKind::mass_cancel) return on_mass_cancel(now, login, request);
     login.recent->add(now, remember_for_, request);
-    if (request.kind == RequestKind::amend) return on_amend(now, login, request);
-    on_order(now, login, request);
+    if (request.kind == RequestKind::amend) return on_amend(now, login, request, handling);
+    on_order(now, login, request, handling);
 }
 
-void Market::on_order(Instant now, Login& login, const OrderRequest& request) {
+void Market::on_order(Instant now, Login& login, const OrderRequest& request,
+                      const Handling& handling) {
     ++orders_received_;
-    if (!is_acceptable(now, login, request))
+    if (!is_acceptable(now, login, request, handling))
         return answer(now, login, request, EventKind::rejected);
     answer(now, login, request, EventKind::accepted);
     const Slot slot = add({.serial = request.serial,
@@ -62,17 +73,26 @@ void Market::on_order(Instant now, Login& login, const OrderRequest& request) {
                            .side = request.side,
                            .is_market = (request.flags & OrderRequest::market) != 0,
                            .short_sale = request.short_sale,
-                           .reduce_only = (request.flags & OrderRequest::reduce_only) != 0});
+                           .reduce_only = (request.flags & OrderRequest::reduce_only) != 0,
+                           .is_handled = !handling.is_plain()});
+    if (!handling.is_plain()) {
+        const bool waits =
+            handling.is_stop() || handling.time_in_force == TimeInForce::at_the_close;
+        handlings_.add(slot, book_[slot], {handling, request.venue_data, waits});
+        if (waits) return;
+    }
     start_script(now, slot, unpack(request.venue_data));
 }
 
-void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
+void Market::on_amend(Instant now, Login& login, const OrderRequest& request,
+                      const Handling& handling) {
     const Slot slot = login.find(request.replaces);
     if (slot == no_slot || login.find(request.serial) != no_slot) {
         return answer(now, login, request, EventKind::amend_rejected);
     }
     OpenOrder& order = book_[slot];
-    const bool accepted = is_acceptable(now, login, request) && can_amend(order, request);
+    const bool accepted = is_acceptable(now, login, request, handling) &&
+                          can_amend(order, request) && may_amend(handling_of(slot), handling);
     answer(now, login, request, accepted ? EventKind::amended : EventKind::amend_rejected);
     if (order.alias != order.serial) login.slots->erase(order.alias);
     order.alias = request.serial;
@@ -84,7 +104,26 @@ void Market::on_amend(Instant now, Login& login, const OrderRequest& request) {
     order.quantity = request.quantity;
     order.is_market = (request.flags & OrderRequest::market) != 0;
     order.reduce_only = (request.flags & OrderRequest::reduce_only) != 0;
+    if (order.is_handled != 0) {
+        Handled handled = handlings_.take(slot, order);
+        handled.handling = handling;
+        if (request.venue_data != 0) handled.script = request.venue_data;
+        handlings_.add(slot, order, handled);
+        if (handled.waits != 0) return;
+    }
     if (request.venue_data != 0) start_script(now, slot, unpack(request.venue_data));
+}
+
+void Market::on_mass_cancel(Instant now, Login& asker, const OrderRequest& request) {
+    std::int32_t count = 0;
+    for (const Slot slot : slots_beyond(request.account, {}, false)) {
+        if (request.instrument != any_instrument && request.instrument != book_[slot].instrument) {
+            continue;
+        }
+        cancel(now, slot);
+        ++count;
+    }
+    report(asker, {{asker.id, request.serial}, {}, count, ReportKind::mass_cancelled});
 }
 
 void Market::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request) {
@@ -99,8 +138,14 @@ void Market::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& re
     cancel(now, slot);
 }
 
-bool Market::is_acceptable(Instant now, const Login& login, const OrderRequest& request) const {
+bool Market::is_acceptable(Instant now, const Login& login, const OrderRequest& request,
+                           const Handling& handling) const {
     if (has_expired(request.expires, now, lease_term_)) return false;
+    if (const auto latest = handling.post_only ? latest_price_(request.instrument) : std::nullopt) {
+        if (request.side == Side::buy ? request.price > *latest : request.price < *latest) {
+            return false;
+        }
+    }
     return request.quantity > 0 && request.side <= Side::sell &&
            raw(request.account) < book_.accounts() &&
            unpack(request.venue_data).fate != Fate::reject && login.find(request.serial) == no_slot;
@@ -120,6 +165,7 @@ void Market::answer(Instant now, Login& login, const OrderRequest& request, Even
 void Market::start_script(Instant now, Slot slot, Script script) {
     OpenOrder& order = book_[slot];
     order.steps_left = 0;
+    if (order.is_handled != 0) script = script_under(handling_of(slot), script, order);
     if (script.fate == Fate::rest) return;
     order.fill_target = static_cast<std::int32_t>(script.fill_quantity);
     const bool in_parts = script.fate == Fate::fill_in_parts;
@@ -127,6 +173,16 @@ void Market::start_script(Instant now, Slot slot, Script script) {
     order.step = Duration{std::chrono::microseconds{script.life_us}} / order.steps_left;
     order.due = now + order.step;
     timers_.set({order.due, slot});
+}
+
+void Market::trigger_stops(Instant now) {
+    if (!handlings_.has_stops()) return;
+    for (const Slot slot : handlings_.reached(latest_price_)) {
+        Handled handled = handlings_.take(slot, book_[slot]);
+        handled.waits = 0;
+        handlings_.add(slot, book_[slot], handled);
+        start_script(now, slot, unpack(handled.script));
+    }
 }
 
 void Market::advance(Instant now) {
@@ -151,7 +207,14 @@ void Market::advance(Instant now) {
 void Market::play_step(Instant now, Slot slot) {
     OpenOrder& order = book_[slot];
     const std::int32_t to_fill = std::min(order.fill_target, order.quantity) - order.filled;
-    if (const std::int32_t part = to_fill / order.steps_left; part > 0) fill(now, order, part);
+    const std::int32_t part = to_fill / order.steps_left;
+    if (const std::int32_t shown = handling_of(slot).display_quantity; shown > 0 && shown < part) {
+        // An iceberg shows its next part at the exchange's next turn.
+        fill(now, order, shown);
+        order.due = now + 1ns;
+        return timers_.set({order.due, slot});
+    }
+    if (part > 0) fill(now, order, part);
     order.steps_left = order.open_quantity() == 0 ? 0 : order.steps_left - 1;
     if (order.steps_left == 0) {
         logins_[order.login].slots->prefetch(order.serial);
@@ -226,6 +289,7 @@ void Market::remove(Slot slot) {
     if (order.alias != order.serial) login.slots->erase(order.alias);
     --login.open_orders;
     login.free_unused();
+    if (order.is_handled != 0) handlings_.take(slot, order);
     book_.remove(slot);
 }
 
@@ -263,8 +327,51 @@ void Market::cancel_account(Instant now, const AccountCancel& request,
         const OpenOrder& order = book_[slot];
         if (!all && order.unit_charge <= Money{}) continue;
         if (!all) wanted -= times(order.unit_charge, order.open_quantity()).value_or(money_max);
-        cancel(now, slot);
+        if (request.day_closes != 0) {
+            close_for_the_day(now, slot);
+        } else {
+            cancel(now, slot);
+        }
     }
+}
+
+void Market::close_for_the_day(Instant now, Slot slot) {
+    const TimeInForce life = handling_of(slot).time_in_force;
+    if (life == TimeInForce::good_till_cancelled) return;
+    OpenOrder& order = book_[slot];
+    if (life == TimeInForce::at_the_close) {
+        const Handled& handled = handlings_.at(slot);
+        const Script script = script_under(handled.handling, unpack(handled.script), order);
+        const auto part = std::min(static_cast<std::int32_t>(script.fill_quantity), order.quantity);
+        if (part > 0) fill(now, order, part);
+        if (order.open_quantity() == 0) return remove(slot);
+    }
+    cancel(now, slot);
+}
+
+void Market::cancel_on_disconnect(Instant now, const Login& login) {
+    std::vector<Slot> slots;
+    for (const auto& [slot, each] : handlings_.all()) {
+        if (each.handling.cancel_on_disconnect && book_[slot].login == login.place) {
+            slots.push_back(slot);
+        }
+    }
+    for (const Slot slot : slots) cancel(now, slot);
+}
+
+std::uint64_t Market::keep_lasting(Instant now, std::span<const InstrumentId> ending) {
+    std::vector<Slot> slots;
+    std::uint64_t kept = 0;
+    for (const auto& [slot, each] : handlings_.all()) {
+        if (each.handling.time_in_force != TimeInForce::good_till_cancelled) continue;
+        if (std::ranges::binary_search(ending, book_[slot].instrument)) {
+            slots.push_back(slot);
+        } else {
+            ++kept;
+        }
+    }
+    for (const Slot slot : slots) cancel(now, slot);
+    return kept;
 }
 
 void Market::trim_reduce_only(Instant now, const Closable& limit) {
@@ -365,13 +472,26 @@ Market::Saved Market::save(Instant now) const {
     return saved;
 }
 
-bool Market::restore(Instant now, const Saved& saved) {
+std::vector<Handled> Market::save_handlings(const Saved& saved) const {
+    std::vector<Handled> handlings;
+    for (const OpenOrder& order : saved.orders) {
+        if (order.is_handled == 0) continue;
+        handlings.push_back(handlings_.at(logins_[order.login].find(order.serial)));
+    }
+    return handlings;
+}
+
+bool Market::restore(Instant now, const Saved& saved, std::span<const Handled> handlings) {
     orders_received_ = saved.orders_received;
     for (OpenOrder order : saved.orders) {
         if (order.login >= logins_.size() || raw(order.account) >= book_.accounts()) return false;
         order.due = now + order.due.time_since_epoch();
         const Slot slot = add(order);
         if (order.steps_left > 0) timers_.set({order.due, slot});
+        if (order.is_handled == 0) continue;
+        if (handlings.empty()) return false;
+        handlings_.add(slot, order, handlings.front());
+        handlings = handlings.subspan(1);
     }
     return true;
 }

@@ -6,6 +6,7 @@
 
 #include "venue/book.h"
 #include "venue/clearing.h"
+#include "venue/handlings.h"
 #include "venue/logins.h"
 #include "venue/script.h"
 #include "venue/timer_wheel.h"
@@ -14,8 +15,7 @@ namespace headroom::venue {
 
 class Market {
 public:
-    // What an instrument last traded at, if that is known.
-    using LatestPrice = std::function<std::optional<Price>(InstrumentId)>;
+    using LatestPrice = Handlings::LatestPrice;
 
     struct Saved {
         std::uint64_t orders_received = 0;
@@ -26,7 +26,10 @@ public:
            ExchangeObserver& observer, LatestPrice latest_price);
 
     // The login must be open.
-    void on_request(Instant now, Login& login, const OrderRequest& request);
+    void on_request(Instant now, Login& login, const OrderRequest& request,
+                    const Handling& handling);
+    // Starts the scripts of the stops that the latest prices have reached.
+    void trigger_stops(Instant now);
     // Plays the steps of scripts that are due.
     void advance(Instant now);
     [[nodiscard]] Instant next_due(Instant latest) const { return timers_.next_due(latest); }
@@ -38,6 +41,9 @@ public:
                         std::span<const Closable> spared = {});
     void trim_reduce_only(Instant now, const Closable& limit);
     void cancel_login(Instant now, const Login& login);
+    void cancel_on_disconnect(Instant now, const Login& login);
+    // Cancels the good-till-cancelled orders in `ending`, and counts the others of that kind.
+    std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
     // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left
     // to continue_lists(), which adds to it as fast as the shard saves it.
     void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
@@ -48,8 +54,10 @@ public:
     [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
     [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
     [[nodiscard]] Saved save(Instant now) const;
-    // False if an order's login or account doesn't exist.
-    [[nodiscard]] bool restore(Instant now, const Saved& saved);
+    // For those of `saved` that have one, in the same order.
+    [[nodiscard]] std::vector<Handled> save_handlings(const Saved& saved) const;
+    // False if an order's login, account or handling doesn't exist.
+    [[nodiscard]] bool restore(Instant now, const Saved& saved, std::span<const Handled> handlings);
 
 private:
     // Timers are never removed. One counts only if its slot's order is due at the same instant.
@@ -66,12 +74,17 @@ private:
         std::size_t listed = 0;
     };
 
-    void on_order(Instant now, Login& login, const OrderRequest& request);
-    void on_amend(Instant now, Login& login, const OrderRequest& request);
+    void on_order(Instant now, Login& login, const OrderRequest& request, const Handling& handling);
+    void on_amend(Instant now, Login& login, const OrderRequest& request, const Handling& handling);
+    void on_mass_cancel(Instant now, Login& asker, const OrderRequest& request);
     void on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request);
-    [[nodiscard]] bool is_acceptable(Instant now, const Login& login,
-                                     const OrderRequest& request) const;
+    [[nodiscard]] bool is_acceptable(Instant now, const Login& login, const OrderRequest& request,
+                                     const Handling& handling) const;
     void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
+    [[nodiscard]] Handling handling_of(Slot slot) const {
+        return book_[slot].is_handled != 0 ? handlings_.at(slot).handling : Handling{};
+    }
+    void close_for_the_day(Instant now, Slot slot);
     void start_script(Instant now, Slot slot, Script script);
     void play_step(Instant now, Slot slot);
     void fill(Instant now, OpenOrder& order, std::int32_t quantity);
@@ -105,6 +118,7 @@ private:
     ExchangeObserver& observer_;
     LatestPrice latest_price_;
     Book book_;
+    Handlings handlings_;
     TimerWheel<Timer> timers_;
     std::vector<Timer> due_;
     std::vector<Slot> ended_;

@@ -115,6 +115,7 @@ public:
     }
     // The strictest of the account's own halt, its desk's and the firm's.
     [[nodiscard]] Halt halt_of(AccountId id) const;
+    [[nodiscard]] Halt own_halt_of(AccountId id) const;  // As if the day were open.
     // Its latest run says nothing about its present contracts and positions.
     [[nodiscard]] bool is_outdated(AccountId id) const {
         return account(id).run_completed < account(id).first_valid_run ||

@@ -89,7 +89,11 @@ void Books::apply_standing(const Command& command) {
 }
 
 Halt Books::halt_of(AccountId id) const {
-    if (standing_.day_closed || account(id).closed != 0) return Halt::stop_and_cancel;
+    return standing_.day_closed ? Halt::stop_and_cancel : own_halt_of(id);
+}
+
+Halt Books::own_halt_of(AccountId id) const {
+    if (account(id).closed != 0) return Halt::stop_and_cancel;
     const Halt halt = std::max(account(id).halt, standing_.firm);
     if (standing_.desks.empty()) return halt;
     const auto desk = standing_.desks.find(reference_.account(id).desk);
