@@ -261,6 +261,12 @@ TEST_F(Console, WorksInABrowserWithTwelveThousandAccounts) {
     EXPECT_EQ(actions[0]["what"], "revive desk futures");
 }
 
+TEST_F(Console, ThePageRepeatsAKillUntilItIsInForce) {
+    start(25);
+    ASSERT_EQ(browse("kill_through_an_outage"), 0);
+    EXPECT_EQ(read("actions")["actions"].size(), 1U);
+}
+
 TEST_F(Console, ShowsRiskAndTakesCommandsInABrowserUntilItsLedgersDie) {
     start(25, {.etcd_members = 0, .second_operator = true});
     ASSERT_EQ(browse("watch_and_act"), 0);

@@ -196,6 +196,17 @@ def watch_and_act(page):
     page.shows("#gateways tbody tr", "killed")
 
 
+def kill_through_an_outage(page):
+    page.open("--operator")
+    page.click("#kill")
+    page.browser.set_network_conditions(offline=True, latency=0, throughput=0)
+    page.enter("#command-form", who="tester", why="a drill\n")
+    page.shows("#command-result", "Still trying")
+    page.browser.delete_network_conditions()
+    page.shows("#command-result", "in force everywhere")
+    page.browser.get_log("browser")
+
+
 def see_no_ledger(page):
     page.open("")
     page.shows("#state", "Trading stopped")
@@ -209,7 +220,8 @@ def see_no_ledger(page):
 
 
 def main(story, program, cluster):
-    stories = {each.__name__: each for each in [look_and_kill, watch_and_act, see_no_ledger]}
+    told = [look_and_kill, watch_and_act, kill_through_an_outage, see_no_ledger]
+    stories = {each.__name__: each for each in told}
     with open_browser() as browser:
         stories[story](Page(browser, program, cluster))
         # This includes anything that the content security policy stopped.

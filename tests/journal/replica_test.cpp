@@ -82,6 +82,30 @@ TEST_F(Replicas, AResigningLeaderHandsOverToWhicheverStandbyIsThere) {
     expect_all_agree();
 }
 
+TEST_F(Replicas, ALeaderThatIsSlowToTakeOfficeIsLeftToServeInTheEnd) {
+    std::optional<std::uint32_t> newest = 0;
+    std::array<bool, 3> leads{true};
+    std::size_t terms = 0;
+    const auto someone_takes_office = [&] {
+        for (std::uint32_t node = 0; node < 3; ++node) {
+            const bool leading = site.ledger_node(node)->shard(0).leading();
+            if (!std::exchange(leads[node], leading) && leading) return (newest = node).has_value();
+        }
+        return false;
+    };
+    do {
+        const NodeId slow = ledger(*newest);
+        world.pause(slow);
+        world.after(700ms, [this, slow] { world.resume(slow); });
+    } while (world.run_until(someone_takes_office, 5s) && ++terms < 20);
+    EXPECT_LE(terms, 4U);
+    EXPECT_TRUE(site.advances(journal, 10ms));
+
+    world.run_for(30s);
+    world.isolate(ledger(*newest));
+    EXPECT_TRUE(world.run_until(someone_takes_office, 300ms)) << "the grace has ended";
+}
+
 TEST_F(Replicas, SlowDisksUnseatNobody) {
     for (std::uint32_t index = 0; index < 3; ++index) site.disk(keeper(index)).set_latency(500ms);
     world.run_for(5s);

@@ -53,6 +53,16 @@ TEST_F(Floor, EachControlBlocksOnlyWhatBreaksIt) {
     EXPECT_TRUE(eventually([&] { return reason({.quantity = 1}) == "none"; }));
 }
 
+TEST_F(Floor, AKillReachesEveryShardThoughEachAnswerWaitsForASlowDisk) {
+    for (const NodeId keeper : cluster_->file().nodes(Role::keeper))
+        must(cluster_->inject(node_name(keeper), {.disk_delay = 400ms}));
+    act("kill", {{"scope", "firm"}});
+    for (const NodeId keeper : cluster_->file().nodes(Role::keeper))
+        must(cluster_->heal(node_name(keeper)));
+    for (const char* name : {"A001", "A002", "A003"})
+        EXPECT_EQ(reason({.account = name}), "kill_switch");
+}
+
 TEST_F(Floor, EachKillStopsAndCancelsOnlyItsScope) {
     // A001 and A004 are on the equities desk, and A002 on futures.
     const std::array<Ticket, 4> tickets{

@@ -85,6 +85,8 @@ public:
     virtual void resign(Instant now) = 0;
     // Takes over from a leader that is well, if this node can do so at once. True if it tries.
     virtual bool relieve(Instant now) = 0;
+    // How much longer than usual a leader is left in office, as the last few terms were short.
+    [[nodiscard]] virtual Duration grace(Instant now) const = 0;
     // How this node last came to bid. It is planned on an invitation, or through relieve().
     [[nodiscard]] virtual Succession succession() const = 0;
 };

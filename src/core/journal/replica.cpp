@@ -10,6 +10,7 @@
 #include "base/invariant.h"
 #include "journal/checkpoints.h"
 #include "journal/takeover.h"
+#include "journal/unrest.h"
 
 namespace headroom::journal {
 
@@ -38,7 +39,8 @@ public:
           journal_(journal_of_shard(shard)),
           rank_(rank_of(settings.topology, node, shard)),
           state_(state),
-          checkpoints_(host, disk, settings.topology, node, shard) {}
+          checkpoints_(host, disk, settings.topology, node, shard),
+          unrest_(settings.leader_timeout) {}
 
     bool on_message(Instant now, NodeId from, Frame frame) override {
         return (takeover_ && takeover_->on_message(now, from, frame)) ||
@@ -85,6 +87,8 @@ public:
 
     [[nodiscard]] Succession succession() const override { return succession_; }
 
+    [[nodiscard]] Duration grace(Instant now) const override { return unrest_.grace(now); }
+
     bool relieve(Instant now) override {
         const bool ready = ballot_ && !checkpoints_.searching() && now >= resigned_until_ &&
                            applied_ + warm_lag_entries >= ballot_->highest_saved() &&
@@ -116,6 +120,7 @@ private:
         bid_at_ = now;
         succession_ = succession;
         takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
+        unrest_.on_promise(now, takeover_->epoch());
         ballot_.reset();
     }
 
@@ -154,6 +159,7 @@ private:
         ballot_->on_tick(now);
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
+        unrest_.on_promise(now, promised);
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
             if (!ahead_of_keepers(now) && (promised != 0 || had_time_to_found(now))) {
                 bid(now, Succession::after_silence);
@@ -190,7 +196,7 @@ private:
         if (promised == 0) return rank_ * founding_patience * settings_.leader_timeout;
         const std::uint32_t place =
             now < resigned_until_ ? settings_.topology.replicas() + 1 : rank_;
-        return settings_.leader_timeout + place * settings_.leader_heartbeat;
+        return settings_.leader_timeout + place * settings_.leader_heartbeat + grace(now);
     }
 
     // The keepers may have been up long before the ledgers, so their word alone would let whichever
@@ -259,6 +265,7 @@ private:
     std::uint32_t rank_;
     StateMachine& state_;
     Checkpoints checkpoints_;
+    Unrest unrest_;
     std::optional<Cursor> cursor_;  // Present while the state is the journal up to `applied_`.
     std::optional<Ballot> ballot_;
     std::optional<Takeover> takeover_;

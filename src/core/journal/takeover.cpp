@@ -17,9 +17,9 @@ Duration disk_patience(const Settings& settings, bool all_answer) {
     return (all_answer ? stalled_with_all_max : stalled_max) * settings.leader_timeout;
 }
 
-// The high half counts takeovers. The random low half keeps rivals apart.
+// The random low half keeps rivals apart.
 Epoch epoch_above(Epoch above, std::uint64_t random) {
-    return ((above >> 32) + 1) << 32 | random >> 32;
+    return (takeovers_in(above) + 1) << 32 | random >> 32;
 }
 
 }  // namespace

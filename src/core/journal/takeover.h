@@ -11,6 +11,8 @@
 
 namespace headroom::journal {
 
+constexpr std::uint64_t takeovers_in(Epoch epoch) { return epoch >> 32; }
+
 class Takeover {
 public:
     Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above, Instant now);
@@ -20,6 +22,7 @@ public:
 
     // Outbid, cut off or unable to save. It can follow won(), and is final.
     [[nodiscard]] bool lost() const { return lost_; }
+    [[nodiscard]] Epoch epoch() const { return start_.epoch; }
     [[nodiscard]] bool won() const { return won_; }
     // The rest are for use once it has won.
     [[nodiscard]] Appender& appender() { return *appender_; }

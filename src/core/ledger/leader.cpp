@@ -1,5 +1,7 @@
 #include "ledger/leader.h"
 
+#include "ledger/tuning.h"
+
 namespace headroom::ledger {
 
 Leader::Leader(Office office, const Policies& policies, prices::Client& prices, std::uint32_t node,
@@ -85,7 +87,17 @@ void Leader::on_command(Instant now, NodeId from, const CommandRequest& request)
     }
 }
 
+// Tools repeat a question until it is answered, so a leader that had fallen behind would find many
+// copies of it, and fall further behind. So it makes one pass a round, and one for all the copies.
 void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
+    if (query.brief != 0) return answer(now, from, query);
+    const std::pair asked{from, query};
+    if (passes_.size() < tuning::passes_waiting_max && std::ranges::count(passes_, asked) == 0) {
+        passes_.push_back(asked);
+    }
+}
+
+void Leader::answer(Instant now, NodeId to, const ShardQuery& query) {
     ShardView view = views_.of_shard(now, query);
     view.opened = runs_.opened();
     view.reports = reports_;
@@ -93,7 +105,7 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
                       drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
     view.prices_fresh = now < prices_.fresh_until();
     view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
-    office_.send(from, view);
+    office_.send(to, view);
 }
 
 void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& query) {
@@ -118,6 +130,10 @@ Instant Leader::on_tick(Instant now) {
         commands_.on_tick(now);
         roll_call_.on_tick(now, drop_copies_.exchanges_heard(now));
         recovery_.on_tick(now, roll_call_.can_judge(now));
+        if (!passes_.empty()) {
+            answer(now, passes_.front().first, passes_.front().second);
+            passes_.pop_front();
+        }
         work_due_ = now + office_.settings.tick / (opening || behind ? 4 : 1);
     }
     office_.release();

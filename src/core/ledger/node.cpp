@@ -53,6 +53,7 @@ public:
 
     void on_elected(Instant now, std::uint64_t epoch) override {
         require(check_room_for_additions());
+        connected_at_ = now;
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             premises_.policies, premises_.prices, premises_.node, now);
@@ -86,7 +87,8 @@ public:
     void offer_back(Instant now, bool crowded) {
         const std::uint32_t home = premises_.settings.topology.ledger_of(shard_, 0);
         const bool worthwhile = crowded && home != premises_.node && leader_ &&
-                                leader_->is_at_ease(now) && !replica_->is_saving_slowly(now);
+                                leader_->is_at_ease(now) && replica_->grace(now) == Duration{} &&
+                                !replica_->is_saving_slowly(now);
         if (handback_.offer_due(now, worthwhile)) {
             premises_.host.send({Role::ledger, home}, HandbackOffer{shard_});
         }
@@ -118,7 +120,9 @@ private:
         const Settings& settings = premises_.settings;
         if (settings.topology.replicas() == 1 || !leader_->is_cut_off(now)) {
             resigned_at_.reset();
+            connected_at_ = now;
         } else if (!resigned_at_) {
+            if (now - connected_at_ < replica_->grace(now)) return;
             premises_.host.log(Severity::warning,
                                fmt::format("handing over shard {}: most gateways, or an exchange "
                                            "and the standbys, can't be reached",
@@ -158,6 +162,7 @@ private:
     std::unique_ptr<journal::Replica> replica_;
     std::unique_ptr<Leader> leader_;
     std::optional<Instant> resigned_at_;
+    Instant connected_at_;
     Instant away_until_;
     Instant expects_from_;
     Handback handback_;

@@ -12,6 +12,7 @@ inline constexpr std::size_t levels_per_call = 192;
 inline constexpr std::size_t turns_per_call = 64;
 inline constexpr std::size_t first_updates_per_call = 4;
 inline constexpr std::ptrdiff_t holdings_valued_per_call = 16384;
+inline constexpr std::size_t passes_waiting_max = 64;
 
 // Every account has its turn this often, whatever happens to it.
 inline constexpr Duration turn_interval = 500ms;

@@ -66,9 +66,8 @@ public:
     }
 
     Result<NodeId> leader(std::uint32_t shard, Duration timeout) override {
-        return ask_shard(client_, file_, {shard}, timeout).map([](const auto& reply) {
-            return reply.from;
-        });
+        return ask_shard(client_, file_, {.shard = shard, .brief = 1}, timeout)
+            .map([](const auto& reply) { return reply.from; });
     }
 
     Result<ShardView> view(const ShardQuery& query, Duration timeout) override {

@@ -36,7 +36,7 @@ Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nod
 
 Result<> check_opened(runtime::Client& client, const config::ClusterFile& file) {
     for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
-        const auto reply = ask_shard(client, file, {shard}, look_timeout);
+        const auto reply = ask_shard(client, file, {.shard = shard, .brief = 1}, look_timeout);
         if (!reply) return tl::unexpected(reply.error());
         if (!reply->message.opened) return failure("shard {} has opening runs left to do", shard);
     }

@@ -10,8 +10,10 @@
 namespace headroom::operate {
 namespace {
 
-// Short, so that a shard with no leader delays a kill switch on the others by little.
+// Short at first, so that a shard with no leader delays a kill switch on the others by little. It
+// doubles with each silence, or a shard that is only slow would never be heard.
 constexpr Duration attempt_timeout = 250ms;
+constexpr Duration attempt_timeout_max = 2s;  // A slower shard can keep no lease going.
 constexpr Duration ask_again_after = 2ms;
 constexpr Duration stopgap_after = 1s;
 
@@ -25,7 +27,8 @@ Session::Session(const config::ClusterFile& file, runtime::Client client,
       client_(std::move(client)),
       reference_(std::move(founding)),
       controls_(file.settings.controls),
-      lists_(file.settings.topology.shards) {}
+      lists_(file.settings.topology.shards),
+      patience_(file.settings.topology.shards, attempt_timeout) {}
 
 Result<Session> Session::open(const config::ClusterFile& file,
                               std::shared_ptr<const Reference> founding) {
@@ -147,10 +150,28 @@ std::optional<CommandReply> Session::send(const CommandRequest& request, Duratio
     return reply ? std::optional(reply->message) : std::nullopt;
 }
 
+template <class Ask>
+auto Session::attempt(std::uint32_t shard, const Ask& ask) {
+    const Instant start = runtime::now();
+    const Duration timeout = std::clamp(deadline_ - start, attempt_timeout, patience_[shard]);
+    auto reply = ask(timeout);
+    const Duration enough = (reply ? 4 : 2) * (runtime::now() - start);
+    patience_[shard] =
+        std::clamp(std::max(enough, patience_[shard] / 2), attempt_timeout, attempt_timeout_max);
+    return reply;
+}
+
+Result<runtime::Reply<ShardView>> Session::try_to_look(std::uint32_t shard) {
+    return attempt(shard, [&](Duration timeout) { return look(brief_query(shard), timeout); });
+}
+
+std::optional<CommandReply> Session::try_to_send(const CommandRequest& request) {
+    return attempt(request.shard, [&](Duration timeout) { return send(request, timeout); });
+}
+
 Result<std::size_t> Session::catch_up(std::uint32_t shard) {
     if (commands_lacking(shard) == 0) return 0;
-    if (auto view = look(brief_query(shard), attempt_timeout); !view)
-        return tl::unexpected(view.error());
+    if (auto view = try_to_look(shard); !view) return tl::unexpected(view.error());
     if (!lists_[0].lacking_in(lists_[shard])) {
         if (auto filled = fill_gaps(0); !filled) return tl::unexpected(filled.error());
     }
@@ -159,10 +180,9 @@ Result<std::size_t> Session::catch_up(std::uint32_t shard) {
          lists_[0].lacking_in(lists_[shard]).value_or(std::vector<Command>{})) {
         auto whole = read_in_full(command);
         if (!whole) return tl::unexpected(whole.error());
-        const auto reply = send({.shard = shard,
-                                 .command = std::move(*whole),
-                                 .unused_until = lists_[shard].span.count},
-                                attempt_timeout);
+        const auto reply = try_to_send({.shard = shard,
+                                        .command = std::move(*whole),
+                                        .unused_until = lists_[shard].span.count});
         if (!reply || reply->state == CommandState::rejected)
             return failure("shard {} did not take command {:016x}", shard, command.id);
         lists_[shard].ids.insert(command.id);
@@ -173,7 +193,7 @@ Result<std::size_t> Session::catch_up(std::uint32_t shard) {
 
 std::size_t Session::repair() {
     std::size_t copied = 0;
-    if (!refresh(attempt_timeout)) return copied;
+    if (!try_to_look(0)) return copied;
     for (std::uint32_t shard = 1; shard < shards(); ++shard) copied += catch_up(shard).value_or(0);
     return copied;
 }
@@ -181,7 +201,7 @@ std::size_t Session::repair() {
 // Asking is repeating the command, which is in order only where the shard already has it.
 bool Session::is_in_force(std::uint32_t shard, const Command& command) {
     if (!names_one_account(command) && !lists_[shard].ids.contains(command.id)) return false;
-    const auto reply = send({shard, head_of(command, 0)}, attempt_timeout);
+    const auto reply = try_to_send({shard, head_of(command, 0)});
     return reply && reply->state == CommandState::in_force;
 }
 
@@ -203,34 +223,32 @@ Result<std::uint64_t> Session::unused_until(const CommandRequest& request, Durat
 bool Session::stop_meanwhile(std::uint32_t shard, const Command& kill) {
     CommandRequest stopgap{.shard = shard, .command = kill, .unused_until = UINT64_MAX};
     stopgap.command.id = ~kill.id;
-    const auto reply = send(stopgap, attempt_timeout);
+    const auto reply = try_to_send(stopgap);
     return reply && reply->state == CommandState::in_force;
 }
 
 // Those that can't take the kill until shard 0's journal has been read and an import copied.
 void Session::stop_laggards(const Command& kill) {
-    if (!refresh(attempt_timeout)) return;
+    if (!try_to_look(0)) return;
     for (std::uint32_t shard = 1; shard < shards(); ++shard) {
         const auto lags = [&] {
             const auto lacking = lists_[0].lacking_in(lists_[shard]);
             return !lacking || std::ranges::any_of(*lacking, has_body);
         };
-        if (lags() && look(brief_query(shard), attempt_timeout) && lags())
-            stop_meanwhile(shard, kill);
+        if (lags() && try_to_look(shard) && lags()) stop_meanwhile(shard, kill);
     }
 }
 
 Receipt Session::decide(const CommandRequest& request, Duration timeout) {
-    const Instant deadline = runtime::now() + timeout;
     const Command& command = request.command;
     const bool urgent = command.kind == CommandKind::kill && !names_one_account(command);
     auto decision = send(request, urgent ? std::min(timeout / 2, stopgap_after) : timeout);
     Receipt receipt{.id = command.id};
-    while (!decision && urgent && runtime::now() < deadline) {
+    while (!decision && urgent && runtime::now() < deadline_) {
         for (std::uint32_t shard = 1; shard < shards(); ++shard) {
             if (stop_meanwhile(shard, command)) receipt.shards_stopped.insert(shard);
         }
-        decision = send(request, attempt_timeout);
+        decision = try_to_send(request);
     }
     if (decision) {
         receipt.state = decision->state;
@@ -240,6 +258,13 @@ Receipt Session::decide(const CommandRequest& request, Duration timeout) {
 }
 
 Receipt Session::submit(CommandRequest request, Duration timeout, bool may_be_old) {
+    deadline_ = runtime::now() + timeout;
+    Receipt receipt = see_through(std::move(request), timeout, may_be_old);
+    deadline_ = Instant::max();
+    return receipt;
+}
+
+Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_be_old) {
     const Instant start = runtime::now();
     const Command& command = request.command;
     const bool for_one = names_one_account(command);

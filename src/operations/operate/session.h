@@ -82,6 +82,12 @@ private:
     bool stop_meanwhile(std::uint32_t shard, const Command& kill);
     void stop_laggards(const Command& kill);
     std::optional<CommandReply> send(const CommandRequest& request, Duration timeout);
+    // One of many tries. It waits as long as the shard has lately needed.
+    template <class Ask>
+    auto attempt(std::uint32_t shard, const Ask& ask);
+    Result<runtime::Reply<ShardView>> try_to_look(std::uint32_t shard);
+    std::optional<CommandReply> try_to_send(const CommandRequest& request);
+    Receipt see_through(CommandRequest request, Duration timeout, bool may_be_old);
     Result<std::size_t> catch_up(std::uint32_t shard);
     Receipt decide(const CommandRequest& request, Duration timeout);
     bool is_in_force(std::uint32_t shard, const Command& command);
@@ -91,7 +97,9 @@ private:
     std::shared_ptr<const Reference> reference_;
     Controls controls_;
     std::vector<OwnControls> own_controls_;
-    std::vector<History> lists_;  // By shard.
+    std::vector<History> lists_;  // These two are by shard.
+    std::vector<Duration> patience_;
+    Instant deadline_ = Instant::max();  // Of the command that is being submitted.
     bool cut_off_ = false;
     std::size_t losses_ = 0;
 };

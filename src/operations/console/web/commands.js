@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { byId, fill, toned } from "./widgets.js";
 
+const repeatAfterMs = 500;
 const form = byId("command-form");
 const fields = form.elements;
 let hasLogin = false;
@@ -59,24 +60,34 @@ export function openCommandDialog(action, { scope = "firm", target = "" } = {}) 
   byId("command-dialog").showModal();
 }
 
+async function give(action, body) {
+  try {
+    const { state, message, still_stopped_by } = await call(`commands/${action}`, body);
+    const tone = state === "in_force" && !still_stopped_by ? "good" : "warn";
+    return { tone, text: `It is ${message}.`, isFinal: state !== "saved" };
+  } catch (error) {
+    const text = error.status ? error.message : "No answer came, so it may or may not be saved.";
+    return { tone: "bad", text, isFinal: error.status < 500 };
+  }
+}
+
 form.oninput = startAfresh;
 fields.scope.onchange = byId("action").onchange = startAfresh;
 form.onsubmit = async (event) => {
   event.preventDefault();
+  const action = byId("action").value;
   const body = { ...Object.fromEntries(new FormData(form)), id: commandId };
   if (body.who) sessionStorage.setItem("who", body.who);
   byId("command-submit").disabled = true;
   fill(byId("command-result"), "Waiting for every gateway…");
-  try {
-    const receipt = await call(`commands/${byId("action").value}`, body);
-    const isWhole = receipt.state === "in_force" && !receipt.still_stopped_by;
-    fill(byId("command-result"), toned(isWhole ? "good" : "warn", `It is ${receipt.message}.`));
-  } catch (error) {
-    const text = error.status
-      ? error.message
-      : "No answer came, so it may or may not be saved. Try again.";
-    fill(byId("command-result"), toned("bad", text));
-    byId("command-submit").disabled = false;
+  // A kill is seen through even if its dialog is closed, until another command is begun.
+  while (body.id === commandId && (action === "kill" || byId("command-dialog").open)) {
+    const { tone, text, isFinal } = await give(action, body);
+    announceChange();
+    if (body.id !== commandId) return;
+    fill(byId("command-result"), toned(tone, isFinal ? text : `${text} Still trying…`));
+    byId("command-submit").disabled = !isFinal || tone !== "bad";
+    if (isFinal) return;
+    await new Promise((resume) => setTimeout(resume, repeatAfterMs));
   }
-  announceChange();
 };
