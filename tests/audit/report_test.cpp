@@ -245,6 +245,20 @@ TEST_F(Report, ReactionRunsFromTheTickThatMadeAnApprovalUnsound) {
     EXPECT_EQ(json["shock_recompute_s"], 1.5);
 }
 
+// The account has been in deficit for a second. Until the first sale fills, the second fits too.
+TEST_F(Report, InADeficitReactionRunsFromTheFillThatMadeItShallower) {
+    const Twist sale{.side = Side::sell};
+    scene.saved(100, scene.start_capped_run(50, dollars(500)));
+    scene.tick(200, 97);
+    scene.fill(1200, scene.order(1190, 100, sale), 100);
+    scene.cancel(1204, scene.order(1203, 80, sale));
+    scene.cancel(1209, scene.order(1208, 80, sale));
+    const auto json = report();
+    EXPECT_EQ(json["approved_over_true_limit"], 2);
+    EXPECT_EQ(json["approved_over_true_limit_after_reaction"], 1);
+    EXPECT_NEAR(json["shock_reaction_ms"].get<double>(), 8, 0.1);
+}
+
 TEST_F(Report, CountsApprovalsOverALimitThatIsNotYetComplete) {
     scene.tick(10, 99);
     const auto run = scene.start_run(20);

@@ -16,6 +16,8 @@ constexpr std::int64_t shock_span_ns = 1'000'000'000;
 constexpr double price_error = 0.001;
 // Judging an approval again at its exact instant takes a pass over the account.
 constexpr std::uint64_t second_looks_max = 10'000;
+// With fewer, the time since a fill made a deficit shallower could only come out longer.
+constexpr std::size_t events_kept = 64;
 // How old the room may be by which orders are classed.
 constexpr std::int64_t scarcity_age_ns = 10'000'000;
 
@@ -127,6 +129,9 @@ private:
         const Change change = exposure_.take(step);
         use_.swap(step.time_ns, change.real);
         if (change.fill.quantity != 0) use_.add_fill(step.time_ns, change.fill);
+        if (change.fill.quantity != 0 || change.real.before != change.real.after) {
+            events_.push_back({step.time_ns, change.real, change.fill});
+        }
         add_to_all(step.time_ns, change.saved);
         causes_.note(step, change);
     }
@@ -164,6 +169,7 @@ private:
         if (pending_ && pending_->run <= limit.run) pending_.reset();
         classed_ns_ = -never;
         over_ = {};
+        events_.clear();
     }
 
     // The ledger's prices may be up to a lease term old, and it may be read a lease term later.
@@ -312,10 +318,13 @@ private:
         if (time_ns - over_.judged_ns >= std::max(price_resolution_ns, last_ns / 16)) {
             over_ = {time_ns, time_ns - room_.over_for_ns(use_, time_ns)};
         }
-        const std::int64_t over_ns = time_ns - over_.since_ns;
+        std::int64_t over_ns = time_ns - over_.since_ns;
+        if (over_ns > reaction_allowed_ns && ++second_looks_ <= second_looks_max) {
+            over_ns = room_.deepening_for_ns(use_, time_ns, events_, over_ns);
+        }
         for (const Outage& outage : evidence_.outages) {
             if (outage.hits(history::FaultTarget::gateway, gateway) &&
-                outage.overlaps(over_.since_ns, time_ns)) {
+                outage.overlaps(time_ns - over_ns, time_ns)) {
                 return;
             }
         }
@@ -359,6 +368,7 @@ private:
     std::vector<Suspicion> suspicions_;
     std::uint64_t second_looks_ = 0;
     Over over_;
+    Events events_{events_kept};
     std::size_t scarcity_ = 0;
     std::int64_t classed_ns_ = -never;
     double mean_charge_ = 0;

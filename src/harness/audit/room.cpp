@@ -10,6 +10,27 @@ ByScenario with_trial(ByScenario losses, const Use::Trial& trial) {
     return losses;
 }
 
+struct Turn {
+    std::int64_t sound_ns = 0;
+    std::int64_t over_ns = 0;
+};
+
+// Steps back ever further until it passed, and then halves the last step.
+template <class Passed>
+Turn last_turn(std::int64_t time_ns, Passed passed_at) {
+    Turn turn{time_ns, time_ns};
+    for (std::int64_t step_ns = probe_step_ns;; step_ns *= 4) {
+        turn.sound_ns = turn.over_ns - step_ns;
+        if (passed_at(turn.sound_ns)) break;
+        turn.over_ns = turn.sound_ns;
+    }
+    while (turn.over_ns - turn.sound_ns > probe_step_ns) {
+        const std::int64_t middle_ns = std::midpoint(turn.sound_ns, turn.over_ns);
+        (passed_at(middle_ns) ? turn.sound_ns : turn.over_ns) = middle_ns;
+    }
+    return turn;
+}
+
 }  // namespace
 
 ByScenario run_room(const Evidence& evidence, const Run& run, Money limit) {
@@ -143,23 +164,34 @@ bool Room::fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario)
     return use.loss_at(time_ns, scenario) <= room + rounding_;
 }
 
-// Steps back ever further until it fitted, and then halves the last step.
 std::int64_t Room::over_for_ns(Use& use, std::int64_t time_ns) {
     const std::size_t scenario = tightest_scenario(use.losses(), truly_);
-    std::int64_t over_ns = time_ns;
-    std::int64_t sound_ns = time_ns;
-    for (std::int64_t step_ns = probe_step_ns;; step_ns *= 4) {
-        sound_ns = over_ns - step_ns;
-        if (fitted_at(use, sound_ns, scenario)) break;
-        over_ns = sound_ns;
-    }
-    while (over_ns - sound_ns > probe_step_ns) {
-        const std::int64_t middle_ns = std::midpoint(sound_ns, over_ns);
-        (fitted_at(use, middle_ns, scenario) ? sound_ns : over_ns) = middle_ns;
-    }
+    const auto [sound_ns, over_ns] =
+        last_turn(time_ns, [&](std::int64_t at_ns) { return fitted_at(use, at_ns, scenario); });
     const std::int64_t tick_ns =
         std::min({over_ns, use.next_tick_ns(sound_ns), portfolio_.next_tick_ns(sound_ns)});
     return time_ns - std::max(tick_ns, limit_->time_ns);
+}
+
+bool Room::was_within_deficit(const Use& use, std::int64_t time_ns, const Events& events) const {
+    ByScenario room = portfolio_.losses_at(time_ns);
+    const double calm_loss = room[calm_scenario];
+    for (double& each : room) each = true_room(each, calm_loss);
+    ByScenario losses = use.losses_at(time_ns);
+    const double after = excess_of(losses, room);
+    for (auto event = events.rbegin(); event != events.rend(); ++event) {
+        if (event->time_ns <= time_ns) break;
+        use.undo_at(time_ns, event->swap, event->fill, losses);
+    }
+    return after - rounding_ <= excess_of(losses, room);
+}
+
+std::int64_t Room::deepening_for_ns(const Use& use, std::int64_t time_ns, const Events& events,
+                                    std::int64_t over_ns) const {
+    const Turn turn = last_turn(time_ns, [&](std::int64_t at_ns) {
+        return at_ns < time_ns - over_ns || was_within_deficit(use, at_ns, events);
+    });
+    return std::min(over_ns, time_ns - turn.sound_ns);
 }
 
 }  // namespace headroom::audit

@@ -8,6 +8,8 @@
 // leaves the deficit no deeper.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "audit/story.h"
 #include "audit/use.h"
 
@@ -33,6 +35,14 @@ struct Fit {
     explicit operator bool() const { return by_run && truly; }
 };
 
+// The latest changes of an account's orders and fills under one run, oldest first.
+struct Event {
+    std::int64_t time_ns = 0;
+    Swap swap;
+    Lot fill;
+};
+using Events = boost::circular_buffer<Event>;
+
 class Room {
 public:
     // Before its first run, an account has none.
@@ -56,6 +66,11 @@ public:
     // For `use` that has just failed the true test with its last order in it: for how long the
     // scenario has been over, counted from the tick (or the completion) that put it there.
     [[nodiscard]] std::int64_t over_for_ns(Use& use, std::int64_t time_ns);
+    // A deficit may be far older than what made an order deepen it: a tick, or a fill or cancel
+    // that made it shallower. This is how long ago it was last as deep as that order leaves it, or
+    // `over_ns` if that is less. The order is the last of `events`.
+    [[nodiscard]] std::int64_t deepening_for_ns(const Use& use, std::int64_t time_ns,
+                                                const Events& events, std::int64_t over_ns) const;
 
     [[nodiscard]] Money limit() const { return limit_ != nullptr ? limit_->limit : Money{}; }
     // The lower of that and, if the holdings are past the threshold, the true limit.
@@ -74,6 +89,8 @@ private:
     [[nodiscard]] bool passes(const ByScenario& room, Use& use, const Use::Trial& trial) const;
     [[nodiscard]] double true_room(double loss, double calm_loss) const;
     [[nodiscard]] bool fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario) const;
+    [[nodiscard]] bool was_within_deficit(const Use& use, std::int64_t time_ns,
+                                          const Events& events) const;
 
     const Limit* limit_ = nullptr;
     Use portfolio_;  // The run's holdings, as fills that cost nothing.

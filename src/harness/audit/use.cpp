@@ -24,6 +24,18 @@ double Use::Line::fills_loss(double shocked) const {
            (static_cast<double>(cost) * 1e-6 - static_cast<double>(net) * shocked);
 }
 
+ByCell Use::Line::losses_with(const Values& at) const {
+    const double paid = fills_loss(0);
+    const double units = static_cast<double>(net) * contract->multiplier;
+    ByCell of_fills;
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        of_fills[cell] = paid - units * at.shocked[cell];
+    }
+    OpenLosses sum(*contract, at, of_fills);
+    for (const auto& [key, quantity] : orders) sum.add({instrument, quantity, {key.first}});
+    return sum.total();
+}
+
 Use::Line& Use::line_of(std::int64_t time_ns, InstrumentId instrument) {
     survey(time_ns);
     const auto [entry, is_new] = by_instrument_.try_emplace(raw(instrument));
@@ -88,16 +100,7 @@ void Use::rebase(InstrumentId instrument, Price underlying_price) {
 }
 
 void Use::value(Line& line) {
-    const Contract& contract = *line.contract;
-    const double paid = line.fills_loss(0);
-    const double units = static_cast<double>(line.net) * contract.multiplier;
-    for (int cell = 0; cell < model::cell_count; ++cell) {
-        line.losses[cell] = paid - units * line.values.shocked[cell];
-    }
-    OpenLosses sum(contract, line.values, line.losses);
-    for (const auto& [key, quantity] : line.orders)
-        sum.add({line.instrument, quantity, {key.first}});
-    line.losses = sum.total();
+    line.losses = line.losses_with(line.values);
     note_change(line);
 }
 
@@ -218,6 +221,34 @@ double Use::loss_at(std::int64_t time_ns, std::size_t scenario) const {
         }
     }
     return loss;
+}
+
+ByScenario Use::losses_at(std::int64_t time_ns) const {
+    ByScenario losses{};
+    for (const Line* line : active_) {
+        std::size_t hint = line->hint;
+        const Price price = line->track->at(time_ns, hint);
+        spread(losses,
+               price == line->mark ? line->losses : line->losses_with({*line->contract, price}),
+               evidence_->cells[raw(line->instrument)]);
+    }
+    return losses;
+}
+
+void Use::undo_at(std::int64_t time_ns, const Swap& swap, const Lot& fill,
+                  ByScenario& losses) const {
+    const InstrumentId instrument = fill.quantity != 0 ? fill.instrument : swap.after.instrument;
+    const Line& line = *by_instrument_.at(raw(instrument));
+    std::size_t hint = line.hint;
+    const Values values(*line.contract, line.track->at(time_ns, hint));
+    const double units = static_cast<double>(fill.quantity) * line.contract->multiplier;
+    ByCell by_cell;
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        by_cell[cell] = units * (values.shocked[cell] - to_double(fill.price));
+    }
+    add_open_loss(by_cell, swap.before, 1, *line.contract, values);
+    add_open_loss(by_cell, swap.after, -1, *line.contract, values);
+    spread(losses, by_cell, evidence_->cells[raw(instrument)]);
 }
 
 bool Use::is_past_threshold_at(std::int64_t time_ns) const {

@@ -53,6 +53,9 @@ public:
 
     // The present orders and fills at another instant's prices.
     [[nodiscard]] double loss_at(std::int64_t time_ns, std::size_t scenario) const;
+    [[nodiscard]] ByScenario losses_at(std::int64_t time_ns) const;
+    // Takes a swap and a fill, which it has had, out of such losses.
+    void undo_at(std::int64_t time_ns, const Swap& swap, const Lot& fill, ByScenario& losses) const;
     [[nodiscard]] bool is_past_threshold_at(std::int64_t time_ns) const;
     [[nodiscard]] std::int64_t next_tick_ns(std::int64_t after_ns) const;
 
@@ -83,6 +86,7 @@ private:
         [[nodiscard]] double slope(Quantity quantity) const;
         [[nodiscard]] double reach() const;
         [[nodiscard]] double fills_loss(double shocked) const;
+        [[nodiscard]] ByCell losses_with(const Values& at) const;
     };
 
     Line& line_of(std::int64_t time_ns, InstrumentId instrument);
