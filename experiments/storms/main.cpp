@@ -77,6 +77,9 @@ int run(int count, char** words) {
     std::string schedule = "need";
     int round_trip_us = 400;
     int tick_us = 500;
+    int ledger_stall_ms = 0;
+    int agent_stall_ms = 0;
+    int grace_ms = static_cast<int>(trial.price_grace / 1ms);
     bool timeline = false;
 
     CLI::App app("Plays a workload through the shipped nodes on simulated time");
@@ -94,6 +97,9 @@ int run(int count, char** words) {
     app.add_option("--risk-cores", trial.risk_cores)->check(CLI::Range(1, 1024));
     app.add_option("--round-trip-us", round_trip_us)->check(CLI::PositiveNumber);
     app.add_option("--tick-us", tick_us)->check(CLI::PositiveNumber);
+    app.add_option("--ledger-stall-ms", ledger_stall_ms)->check(CLI::Range(0, 90));
+    app.add_option("--agent-stall-ms", agent_stall_ms)->check(CLI::Range(0, 90));
+    app.add_option("--grace-ms", grace_ms)->check(CLI::PositiveNumber);
     app.add_flag("--faults", trial.faults);
     app.add_flag("--timeline", timeline);
     CLI11_PARSE(app, count, words);
@@ -103,6 +109,9 @@ int run(int count, char** words) {
     trial.policies.run_priority = schedules.at(schedule);
     trial.round_trip = round_trip_us * 1us;
     trial.tick = tick_us * 1us;
+    trial.ledger_stall = ledger_stall_ms * 1ms;
+    trial.agent_stall = agent_stall_ms * 1ms;
+    trial.price_grace = grace_ms * 1ms;
     const auto observed = validate(trial.recipe).and_then([&] { return play(trial); });
     if (!observed) {
         fmt::print(stderr, "{}\n", observed.error());

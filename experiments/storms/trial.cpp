@@ -53,6 +53,7 @@ sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatc
     blueprint.settings.topology.gateways = trial.recipe.gateways;
     blueprint.settings.topology.risk_workers = trial.risk_cores;
     blueprint.settings.tick = trial.tick;
+    blueprint.settings.price_grace = trial.price_grace;
     blueprint.settings.ring_records = 1U << 17;
     blueprint.settings.connections_max = 4;
     blueprint.wrap_ledger = [&stopwatch](std::unique_ptr<Node> node) {
@@ -69,6 +70,30 @@ void plan_faults(sim::Cluster& cluster, Duration shock) {
     };
     plan(shock - 50ms, Fault::cut, Fault::heal, {Role::gateway, 1});
     plan(shock + 50ms, Fault::kill, Fault::start, cluster.leader(0));
+}
+
+// These are not recorded as faults, so the audit excuses nothing.
+void plan_stalls(sim::Cluster& cluster, const Trial& trial) {
+    sim::World& world = cluster.world();
+    sim::Random random(trial.recipe.seed);
+    const auto plan = [&](NodeId node, Duration stall) {
+        if (stall == Duration{}) return;
+        const auto gap = [&] {
+            return std::llround(random.between(0.0, 2.0) * 1000) * (100ms - stall) / 1000;
+        };
+        for (Duration at = gap(); at + stall < trial.recipe.length_us() * 1us;
+             at += stall + gap()) {
+            world.after(at, [&world, node] { world.pause(node); });
+            world.after(at + stall, [&world, node] { world.resume(node); });
+        }
+    };
+    for (std::uint32_t index = 0; index < cluster.settings().topology.ledgers; ++index) {
+        plan({Role::ledger, index}, trial.ledger_stall);
+    }
+    for (std::uint32_t index = 0; index < trial.recipe.gateways; ++index) {
+        cluster.gateway(index).set_agent_only_pause(true);
+        plan({Role::gateway, index}, trial.agent_stall);
+    }
 }
 
 std::vector<workload::ScheduledTick> ticks_for(const Trial& trial,
@@ -109,6 +134,7 @@ Result<Observed> play(const Trial& trial) {
     sim::Cluster cluster(recipe.seed, blueprint_for(trial, generator.reference(), stopwatch));
     if (const auto ready = cluster.wait_until_ready(); !ready) return tl::unexpected(ready.error());
     if (trial.faults) plan_faults(cluster, recipe.shock_us() * 1us);
+    plan_stalls(cluster, trial);
 
     std::span<const workload::ScheduledTick> ticks_left(ticks);
     std::vector<std::span<const workload::ScheduledOrder>> left(orders.begin(), orders.end());

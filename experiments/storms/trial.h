@@ -16,6 +16,10 @@ struct Trial {
     double jitter = 0;  // Each tick also moves its name by up to this fraction, for good.
     // Cuts a gateway off 50 ms before the shock, and kills a leader 50 ms into it, each for 2 s.
     bool faults = false;
+    // Each ledger node, or each gateway's agent, is held up for this long about every 100 ms.
+    Duration ledger_stall{};
+    Duration agent_stall{};
+    Duration price_grace = Settings{}.price_grace;
 };
 
 struct Observed {
