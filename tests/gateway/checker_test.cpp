@@ -57,8 +57,9 @@ TEST(Check, EveryGuardRefusesAndPutsTheDebitBack) {
     EXPECT_EQ(reason_after([](Desk& desk) { desk.board.incarnation = Incarnation{8}; }),
               Reason::stale_connection);
     EXPECT_EQ(reason_after([](Desk& desk) {
+                  desk.hold(10'000, 100);
                   desk.move_to(97.5);
-                  desk.wait(Desk::grace);
+                  desk.wait(1ms);
               }),
               Reason::price_move);
 }
@@ -76,76 +77,12 @@ TEST(Check, WithoutALeaseNoRuleBlocksSinceItMayHaveBeenLifted) {
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::lease_expired);
 }
 
-TEST(Check, TheShardsWordLiftsThePriceGuard) {
-    Desk desk;
-    desk.fund(5000);
-    desk.move_to(95);
-    desk.wait(Desk::grace);
-    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
-    desk.guard.on_guarded(0, desk.place);
-    desk.wait(1ms);
-    // The buy at 100 now also locks in a loss of 5.
-    EXPECT_NEAR(to_double(desk.check(desk.order(1)).charge), 14.5, 0.4);
-}
-
-TEST(Check, WithNoWordAMoveWithinTheAccountsReachStopsNothing) {
-    for (const double price : {97.8, 102.2}) {
-        Desk desk;
-        desk.fund(5000);
-        desk.move_to(price);
-        desk.wait(10 * Desk::grace);
-        EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
-    }
-}
-
-TEST(Check, AWordFromAnotherLifeOfTheFeedOrAboutAnEarlierPriceLiftsNothing) {
-    for (const FeedPlace word : {FeedPlace{2, 100}, FeedPlace{1, 1}}) {
-        Desk desk;
-        desk.fund(5000);
-        desk.move_to(99.9);
-        desk.move_to(95);
-        desk.guard.on_guarded(0, word);
-        desk.wait(Desk::grace);
-        EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
-    }
-}
-
-TEST(Check, AnAgentThatIsHeldUpIsTakenToBeMissingAMove) {
-    Desk desk;
-    desk.fund(5000);
-    desk.board.watched_until = desk.now - 50ms;
-    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
-    desk.now += 20ms;
-    EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
-}
-
 TEST(Check, APauseDuringAFallDoesNotLeaveTheOldCharge) {
     Desk desk;
     desk.fund(5000);
     desk.during_check = [&] { desk.move_to(95); };
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
     EXPECT_EQ(desk.free(), dollars(5000));
-}
-
-// As the agent does, this stops the account before it takes the shard's word. No moment allows an
-// order, though a stop may begin and end within one check.
-TEST(Check, OldTermsAreNeverJudgedByANewWord) {
-    Desk desk;
-    desk.fund(1e9);
-    auto& unguarded = desk.board.shards[0].unguarded;
-    unguarded = 1;
-    const std::jthread agent([&](const std::stop_token& stop) {
-        for (const Terms terms = desk.line().terms.load(); !stop.stop_requested();) {
-            desk.line().terms.publish(terms);
-            desk.line().terms.publish(Terms{.stop = Reason::price_move});
-            unguarded = 0;
-            unguarded = 1;
-        }
-    });
-    for (int count = 0; count < 1'000'000; ++count) {
-        ASSERT_EQ(desk.reason_for(desk.order(1)), Reason::price_move);
-        desk.ring.set_tail(desk.ring.head());
-    }
 }
 
 TEST(Check, AnOrderWorthMoreThanTheBooksCanHoldIsBlocked) {

@@ -25,8 +25,10 @@ struct Desk : Listener {
         board.account_count = 1;
         board.incarnation = life;
         board.instruments[0].restricted = 0;
-        board.prices_until = board.watched_until = board.shards[0].lease_until = now + 1s;
-        line().terms.publish(Terms{.reach = 0.25, .stop = Reason::none});
+        board.turn_max = 1s;
+        board.moves.seen_at = now;
+        board.prices_until = board.shards[0].lease_until = now + 1s;
+        line().terms.publish(Terms{.stop = Reason::none});
         checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
             if (during_check) std::exchange(during_check, {})();
             return now;
@@ -54,6 +56,17 @@ struct Desk : Listener {
         guard.extend(reference, reference.opening_prices());
         board.instruments[raw(id)].restricted = 0;
         return id;
+    }
+    // The shard's word that the account's run held so many shares, and has that allowance.
+    void hold(float shares, double allowance, double unlisted = 0) {
+        const float against = 1.1F * std::abs(shares);
+        const float with = -0.9F * std::abs(shares);
+        board.sheets.set(
+            {account, 1, {{0, shares > 0 ? against : with, shares > 0 ? with : against}}});
+        line().terms.publish({.allowance = Coarse::below(allowance),
+                              .gross = Coarse::above(against * guard.underlyings().stride(0)),
+                              .unlisted = Coarse::above(unlisted),
+                              .stop = Reason::none});
     }
     void move_to(double price) {
         ++place.sequence;

@@ -1,7 +1,9 @@
 // A room, and the bound on how far it has drifted, against new runs of the full model.
 #include <gtest/gtest.h>
 
+#include "gateway/move_table.h"
 #include "ledger/limits/outcomes.h"
+#include "ledger/prices/sheets.h"
 #include "model/listing.h"
 #include "model/models.h"
 #include "model/widths.h"
@@ -134,6 +136,7 @@ public:
         return sum;
     }
 
+    [[nodiscard]] const Marks& marks() const { return valuer_.marks; }
     [[nodiscard]] const AccountBook& book() const { return books_.account({}); }
 
     model::Listing dice;
@@ -242,6 +245,52 @@ TEST_P(Rooms, LessTheirDriftAreSoundAfterAnyMovesAndFills) {
             const double drift = story.room.drift() + (is_let_pass ? story.room.let_pass() : 0);
             ASSERT_LE(excess(story.room.by_scenario(), story.true_room()), drift + allowed) << seed;
         }
+    }
+}
+
+// What a gateway makes of the move from those prices.
+double cost_by(const Sheet& sheet, const Story& story, const model::Underlyings::Snapshot& before) {
+    gateway::MoveTable moves(1, underlyings);
+    for (std::size_t slot = 0; slot < underlyings; ++slot) {
+        moves.copy(0)[slot] = story.marks().underlyings().snapshot()[slot];
+        moves.copy(1)[slot] = before[slot];
+    }
+    gateway::SheetTable table(1, underlyings);
+    table.set(sheet);
+    return table.cost({}, moves.copy(0), {moves.copy(1), moves.copy(1)}, false).value_or(NAN);
+}
+
+TEST_P(Rooms, LoseNoMoreToAnyMoveThanAnOldSheetSaysWithHowFarItIsOff) {
+    for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+        Story story(seed, *GetParam());
+        if (seed % 4 == 0) story.adopt(6);
+        trade_and_move(story);
+        Sheets sheets(story.marks());
+        Listing listing;
+        const auto follow = [&] {
+            story.value();
+            sheets.follow(Instant{1s}, {}, story.room, HUGE_VAL, listing);
+        };
+        follow();
+        while (story.dice.chance(0.5)) {
+            listing.on_fill(story.dice.reference, story.fill(), story.marks());
+        }
+        if (story.dice.chance(0.3)) {
+            story.run();
+            listing.needs_comparing = true;
+        }
+        follow();
+        ASSERT_EQ(sheets.changed.size(), 1U);
+
+        const model::Underlyings::Snapshot before = story.marks().underlyings().snapshot();
+        const Losses room_before = story.true_room();
+        const double rounding_before = rounding(story);
+        story.move();
+        const double unlisted = listing.off * story.marks().underlyings().stretch_since(before);
+        ASSERT_LE(excess(room_before, story.true_room()),
+                  cost_by(sheets.changed[0], story, before) + unlisted + rounding_before +
+                      rounding(story))
+            << seed;
     }
 }
 

@@ -43,7 +43,7 @@ TEST_F(Storm, AStopDoesNotWaitForTheJournal) {
     }
 }
 
-TEST_F(Storm, ASlowSyncDoesNotLeaveAnAccountToItsReach) {
+TEST_F(Storm, ASlowSyncStopsNobodyThatAMoveHasNotCost) {
     start();
     ASSERT_TRUE(insist(0, order(farmer, 100, delta), 100ms));
     world().run_for(100ms);
@@ -75,9 +75,35 @@ TEST_F(Storm, AGatewayThatHasLostTheLedgerStopsByItself) {
         world().cut({Role::ledger, index}, gateway_node(0));
     cluster().record(Fault::cut, gateway_node(0));
     cluster().market().move({alfa}, 0.95);
-    world().run_for(30ms);
+    world().run_for(5ms);
     EXPECT_EQ(reason(0, order(geared, 1)), Reason::price_move);
     cluster().apply(Fault::heal, gateway_node(0));
+}
+
+TEST_F(Storm, WhileEveryLedgerIsHeldUpAMoveStopsJustThoseThatItHasCost) {
+    const AccountId seller = add_account(blueprint.firm, 13'000, {{alfa, 0, -1000}});
+    const AccountId buyer = add_account(blueprint.firm, 13'000);
+    start();
+    Order purchase = order(buyer, 1000);
+    purchase.venue_data = venue::fill_after(0, 1000);
+    ASSERT_TRUE(insist(0, purchase, 100ms));
+    world().run_for(300ms);
+    // This leaves budget on a gateway that has not seen the fill.
+    const Ticket& cancelled = ask(1, order(buyer, 30, delta), 100ms);
+    ASSERT_TRUE(cancelled.approved());
+    cluster().gateway(1).cancel(cancelled.answer.value_or(Answer{}).token);
+    world().run_for(5ms);
+    ASSERT_EQ(reason(1, order(buyer, 1, delta)), Reason::none);
+    for (std::uint32_t index = 0; index < 3; ++index) world().pause({Role::ledger, index});
+    cluster().market().move({alfa}, 0.95);
+    for (int step = 0; step < 20; ++step) {
+        world().run_for(5ms);
+        EXPECT_EQ(reason(1, order(geared, 1)), Reason::price_move) << step;
+        EXPECT_EQ(reason(1, order(buyer, 1, delta)), Reason::price_move) << step;
+        EXPECT_EQ(reason(1, order(seller, 1, delta)), Reason::none) << step;
+        EXPECT_EQ(reason(1, order(farmer, 1, delta)), Reason::none) << step;
+    }
+    for (std::uint32_t index = 0; index < 3; ++index) world().resume({Role::ledger, index});
 }
 
 TEST_F(Storm, AccountsThatHoldNothingAffectedDoNotSuffer) {
@@ -288,7 +314,7 @@ protected:
     // Returns how many of the investor's orders were denied on gateways 1 and 2.
     std::size_t trade_through_the_fall() {
         const Duration no_room_at = world().now() + 175ms;
-        const Duration stopped_by = no_room_at + 30ms;
+        const Duration stopped_by = no_room_at + 5ms;
         cluster().market().move(cluster().market().underlyings(), 0.95, 250ms);
         std::size_t denials = 0;
         for (int step = 0; step < 200; ++step, world().run_for(5ms)) {

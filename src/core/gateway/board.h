@@ -13,6 +13,7 @@
 #include "base/huge_pages.h"
 #include "gateway/closing_table.h"
 #include "gateway/gap_line.h"
+#include "gateway/move_table.h"
 #include "gateway/values.h"
 #include "model/charge.h"
 #include "protocol/budget.h"
@@ -86,8 +87,6 @@ struct alignas(64) ShardLine {
     ControlLine controls;
     std::atomic<bool> has_more_rules{false};  // Duplicates, a rate, or anybody's own controls.
     std::atomic<bool> killed{false};
-    // The largest stretch of any price since the shard last looked, once its word is overdue.
-    std::atomic<float> unguarded{0};
     std::array<ControlLine, own_controls_max + 1> own_controls;
 };
 
@@ -101,7 +100,9 @@ struct Board {
           instruments(instruments_max),
           closable(instruments_max),
           shards(topology.shards),
-          values(instruments_max) {
+          values(instruments_max),
+          moves(topology.shards, instruments_max),
+          sheets(accounts_max, instruments_max) {
         for (std::uint32_t id = 0; id < accounts_max; ++id) {
             accounts[id].shard = topology.shard_of(AccountId{id});
         }
@@ -120,8 +121,8 @@ struct Board {
     std::atomic<Incarnation> incarnation{};
     // If the agent is stuck, this runs out by itself.
     std::atomic<Instant> prices_until{};
-    // And past this, prices may have moved without it.
-    std::atomic<Instant> watched_until{};
+    // After a turn this long ago, prices may have moved without it.
+    Duration turn_max{};
     std::atomic<Reason> overload{Reason::none};
     std::atomic<std::uint32_t> retry_after_us{0};
     std::atomic<std::uint32_t> unreachable{0};  // One bit for each exchange.
@@ -130,6 +131,8 @@ struct Board {
     std::atomic<bool> exchanges_tried{false};
     std::atomic<bool> foreign_cancels_full{false};
     Values values;
+    MoveTable moves;
+    SheetTable sheets;
     ClosingTable closings;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};

@@ -55,7 +55,7 @@ Instant Core::on_tick(Instant now) {
     life_->on_prices(market_.moved());
     const bool behind = life_->read_ring(now);
     life_->settle();
-    if (behind || now >= flush_due_) {
+    if (now >= flush_due_) {
         life_->flush(now);
         flush_due_ = now + around_.settings.gateway_tick();
     }

@@ -2,6 +2,8 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "gateway/loss_check.h"
+
 namespace headroom::gateway {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr double price_max = 1e9;
 
 // The agent books a smaller rise as a debt, a moment later.
 constexpr double rise_ignored = 0.03;
-// While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
-constexpr double unseen_stretch_per_s = 4;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
@@ -233,11 +233,12 @@ Reason Judge::spend(const Order& order, Answer& answer) {
 Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer) {
     const std::int64_t charge = answer.charge.micros;
     const bool tried = line.free_micros.load(relaxed) >= charge;
-    const bool paid = tried && line.free_micros.fetch_sub(charge) >= charge;
+    const std::int64_t free = tried ? line.free_micros.fetch_sub(charge) : 0;
+    const bool paid = tried && free >= charge;
     Reason reason = check_guards(line, order, answer);
     const Terms terms = line.terms.load();
     if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
-        if (!is_out_of_reach(line, terms, answer) && !is_undercharged(order, answer)) return reason;
+        if (stands(order, answer, terms, to_double(Money{free - charge}))) return reason;
         reason = Reason::price_move;
     }
     if (tried) line.free_micros.fetch_add(charge);
@@ -273,12 +274,12 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
             if (by_scenario_.gaps_stand()) break;
             continue;
         }
-        const bool paid = covers(line.free_micros.fetch_sub(charge)) && by_scenario_.gaps_stand();
+        const std::int64_t free = line.free_micros.fetch_sub(charge);
+        const bool paid = covers(free) && by_scenario_.gaps_stand();
         Reason reason = check_guards(line, order, answer);
         if (reason == Reason::none && paid) {
-            const bool stands =
-                !is_out_of_reach(line, terms, answer) && !is_undercharged(order, answer);
-            if (stands) return reason;
+            if (stands(order, answer, terms, to_double(Money{free}) - cost.value_or(0)))
+                return reason;
             reason = Reason::price_move;
         }
         line.free_micros.fetch_add(charge);
@@ -295,19 +296,11 @@ Reason Judge::denial(Terms terms) const {
     return blocks || terms.stop == Reason::none ? Reason::budget_elsewhere : terms.stop;
 }
 
-// The agent changes the terms before it takes a shard's word for the prices, and publishes the
-// stretch before it vouches for more time. So these are read in the opposite order. If the terms
-// changed meanwhile, even back to what they were, the word may not be about the terms that we have.
-bool Judge::is_out_of_reach(const AccountLine& line, Terms terms, const Answer& answer) const {
-    const std::uint64_t changes = line.terms.changes();
-    const Terms now = line.terms.load();
-    const Duration unseen =
-        Instant{Duration{answer.decided_ns}} - board_.watched_until.load(acquire);
-    double stretch = board_.shards[line.shard].unguarded.load(acquire);
-    if (unseen > Duration{}) [[unlikely]]
-        stretch += unseen_stretch_per_s * seconds_in(unseen);
-    return stretch > now.reach || now.stop != terms.stop || now.reduces != terms.reduces ||
-           line.terms.changes() != changes;
+// `spare` is what stays free wherever the order loses.
+bool Judge::stands(const Order& order, const Answer& answer, Terms terms, double spare) {
+    const Instant now{Duration{answer.decided_ns}};
+    return bears_moves(board_, order.account, terms, now, std::max(spare, 0.0)) &&
+           !is_undercharged(order, answer);
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.

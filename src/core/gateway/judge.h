@@ -48,8 +48,7 @@ private:
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
     [[nodiscard]] Reason denial(Terms terms) const;
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
-    [[nodiscard]] bool is_out_of_reach(const AccountLine& line, Terms terms,
-                                       const Answer& answer) const;
+    [[nodiscard]] bool stands(const Order& order, const Answer& answer, Terms terms, double spare);
     [[nodiscard]] bool is_undercharged(const Order& order, const Answer& answer);
 
     Board& board_;

@@ -3,8 +3,8 @@
 namespace headroom::gateway {
 namespace {
 
-// A few milliseconds of work, after which prices and leases get their turn.
-constexpr std::uint64_t records_per_turn = 16384;
+// About a millisecond of work, after which prices and leases get their turn.
+constexpr std::uint64_t records_per_turn = 512;
 constexpr std::uint64_t records_ahead = 64;
 constexpr std::uint64_t purses_ahead = 12;
 // A ring is sized for a second of orders, and an order is open for about two.
@@ -84,7 +84,19 @@ void Life::on_word(const PriceWord& word) {
         link.early_stops().add(bound, word.updates);
         tighten(account, stricter_of(board.accounts[raw(account)].terms.load(), bound.terms));
     }
-    around_.market.guard().on_later_guarded(word.shard, word.guarded);
+    around_.market.guard().moments().on_later_guarded(word.shard, word.guarded);
+}
+
+// They come before the terms that count on them. An earlier session's may lack any number of fills.
+void Life::take_sheets(const BudgetUpdate& update) {
+    Board& board = around_.board;
+    for (std::size_t id = update.shard; update.sequence == 0 && id < board.accounts.size();
+         id += links_.size()) {
+        board.sheets.forget(static_cast<AccountId>(id));
+    }
+    for (const Sheet& sheet : update.sheets) {
+        if (raw(sheet.account) < board.accounts.size()) board.sheets.set(sheet);
+    }
 }
 
 // The lease comes last, so it never runs on terms that the same update replaces.
@@ -102,6 +114,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         market.follow(update.shard, rules.edition, orders_.claims());
         for (ShardLink& link : links_) link.set_edition(market.edition());
     }
+    take_sheets(update);
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
     // A stop comes before the grants that rest on it, and its end after any smaller slack.
     for (const auto& [account, padding, terms] : update.terms) {
@@ -122,12 +135,12 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     EarlyStops& early = links_[update.shard].early_stops();
     // A new leader may not have looked as far as the last one had.
-    if (update.sequence == 0) market.guard().on_guarded(update.shard, {});
+    if (update.sequence == 0) market.guard().moments().on_guarded(update.shard, {});
     for (const auto& [account, padding, terms] : update.terms) {
         if (!is_known(account)) continue;
         board.accounts[raw(account)].terms.publish(early.allow(account, terms, update.sequence));
     }
-    market.guard().on_later_guarded(update.shard, update.guarded);
+    market.guard().moments().on_later_guarded(update.shard, update.guarded);
     if (update.lease_renewed != Instant{}) {
         watch_.on_lease(now, update.shard, update.lease_renewed);
         publish_routes(now);

@@ -67,6 +67,7 @@ private:
     void deliver(const Report& report);
     void tighten(AccountId account, Terms terms);
     void on_word(const PriceWord& word);
+    void take_sheets(const BudgetUpdate& update);
     void on_update(Instant now, const BudgetUpdate& update);
     void withdraw_killed(Instant now);
     [[nodiscard]] bool is_killed(AccountId account) const;

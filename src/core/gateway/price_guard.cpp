@@ -1,12 +1,6 @@
 #include "gateway/price_guard.h"
 
 namespace headroom::gateway {
-namespace {
-
-// Prices are copied at most this often, as a part of the grace.
-constexpr int moments_per_grace = 4;
-
-}  // namespace
 
 void PriceGuard::extend(const Reference& reference, std::span<const Price> prices) {
     const std::size_t known = underlyings_.instruments();
@@ -22,10 +16,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
         publish_quote(id);
     }
     board_.instrument_count.store(static_cast<std::uint32_t>(underlyings_.instruments()));
-    for (Shard& shard : shards_) {
-        if (!shard.after.prices.empty()) continue;
-        shard.before.prices = shard.after.prices = underlyings_.snapshot();
-    }
+    moments_.extend();
 }
 
 void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId> instruments) {
@@ -45,13 +36,14 @@ void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId
 void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                            FeedPlace place) {
     if (changed.empty()) return;
-    moved_at_ = place;
+    moments_.on_moved(place);
     for (const InstrumentId id : changed) {
         if (raw(id) < quotes_.size()) prefetch_to_read(&quotes_[raw(id)]);
     }
     underlyings_.move(prices, changed);
     for (const InstrumentId underlying : changed) {
         if (!underlyings_.is_underlying(underlying)) continue;
+        moments_.on_price(underlyings_.slot_of(underlying));
         board_.values.set_price(underlying, prices[raw(underlying)]);
         if (quoted(underlying).band.holds(model::PriceRange::rounded(prices[raw(underlying)])))
             continue;
@@ -64,36 +56,6 @@ void PriceGuard::on_prices(std::span<const Price> prices, std::span<const Instru
         publish_quote(underlying);
     }
     left_band_.clear();
-}
-
-float PriceGuard::unguarded(Instant now, Shard& shard) {
-    if (shard.guarded.covers(shard.after.place)) {
-        const bool is_current = shard.after.place == moved_at_;
-        if (is_current || now - shard.after.at < grace_ / moments_per_grace) return 0;
-        std::swap(shard.before, shard.after);
-        shard.after.prices = underlyings_.snapshot();
-        shard.after.place = moved_at_;
-        shard.after.at = now;
-        return 0;
-    }
-    // Places in different lives of the feed can't be compared.
-    if (shard.guarded.covers(moved_at_)) {
-        shard.after = {underlyings_.snapshot(), moved_at_, now};
-        return 0;
-    }
-    if (now - shard.after.at < grace_ - grace_ / moments_per_grace) return 0;
-    return float_above(std::max(underlyings_.stretch_since(shard.before.prices),
-                                underlyings_.stretch_since(shard.after.prices)));
-}
-
-void PriceGuard::on_tick(Instant now) {
-    for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
-        publish(board_.shards[shard].unguarded, unguarded(now, shards_[shard]));
-    }
-    // The check reads this line for every order, so it is written only now and then.
-    if (board_.watched_until.load(std::memory_order_relaxed) < now + grace_) {
-        board_.watched_until.store(now + grace_ + grace_ / moments_per_grace);
-    }
 }
 
 void PriceGuard::publish_quote(InstrumentId id) {

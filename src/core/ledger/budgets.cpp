@@ -141,7 +141,7 @@ void Budgets::review(Instant now, AccountId id, bool must_look) {
 
 void Budgets::finish_review(Instant now, AccountId id) {
     Safety& safety = edit(id).safety;
-    const Limits::Leeway leeway = limits_.set_reach(now, id, edit(id));
+    const Limits::Leeway leeway = limits_.set_allowance(now, id, edit(id));
     lookout_.on_reviewed(office_.books.place_of(id), safety.room.gauge(), leeway);
     if (Limits::is_waiting(now, safety)) lookout_.make_due(office_.books.place_of(id));
     office_.append_if_large(now);
@@ -227,6 +227,7 @@ Rules Budgets::take_rules(Session& session) const {
 
 void Budgets::send_first_update(Instant now, Seat seat) {
     Session& session = sessions_.all()[seat];
+    session.sheets_sent = 0;
     BudgetUpdate update{.guarded = guarded_, .confirm = 1, .rules = {take_rules(session)}};
     for (std::size_t place = 0; place < states_.size(); ++place) {
         const AccountId id = office_.books.account_at(place);
@@ -267,12 +268,23 @@ void Budgets::send_word(Instant now, Session& session) {
     office_.host.send(session.gateway, word_);
 }
 
+// They would make a new leader's first updates several times larger, so they follow those.
+void Budgets::add_first_sheets(Session& session, std::ptrdiff_t& rows_left) {
+    for (; session.sheets_sent < states_.size() && rows_left > 0; ++session.sheets_sent) {
+        const Listing& listing = states_[session.sheets_sent].safety.listing;
+        if (!listing.is_sent) continue;
+        update_.sheets.push_back(listing.sheet);
+        rows_left -= std::ssize(listing.sheet.rows) + 1;
+    }
+}
+
 void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
     Session& session = sessions_.all()[seat];
     const bool owes_look = session.guarded != guarded_ && !can_speak_ahead(now, session) &&
                            now - session.sent_at >= office_.settings.price_grace / words_per_grace;
-    if (!rules_changed_ && update_.terms.empty() && !session.owes_answer && !owes_look &&
-        session.changed_budgets.empty() && session.closings.empty()) {
+    if (!rules_changed_ && update_.terms.empty() && update_.sheets.empty() &&
+        !session.owes_answer && !owes_look && session.changed_budgets.empty() &&
+        session.closings.empty()) {
         return;
     }
     update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
@@ -289,17 +301,22 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
 
 void Budgets::send_updates(Instant now) {
     update_.terms.swap(limits_.changed_terms);
+    update_.sheets.swap(limits_.sheets().changed);
+    const std::size_t changed_sheets = update_.sheets.size();
     word_.bounds.swap(limits_.early_bounds);
     update_.guarded = guarded_;
     const bool has_stops = std::exchange(limits_.has_new_stops, false);
     sessions_.publish_version();
 
     std::size_t first_updates = 0;
+    std::ptrdiff_t rows_left = first_rows_per_call;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         Session& session = sessions_.all()[seat];
         if (!session.open || reviews_ < session.seeded_at_review) continue;
         if (!session.owes_everything) {
+            add_first_sheets(session, rows_left);
             send_update(now, seat, has_stops);
+            update_.sheets.resize(changed_sheets);
             send_word(now, session);
         } else if (++first_updates <= first_updates_per_call) {
             send_first_update(now, seat);
@@ -310,6 +327,7 @@ void Budgets::send_updates(Instant now) {
         session.closings.clear();
     }
     update_.terms.clear();
+    update_.sheets.clear();
     word_.bounds.clear();
     rules_changed_ = false;
 

@@ -54,6 +54,7 @@ private:
     void follow_prices(Instant now);
     Rules take_rules(Session& session) const;
     void send_first_update(Instant now, Seat seat);
+    void add_first_sheets(Session& session, std::ptrdiff_t& rows_left);
     void send_update(Instant now, Seat seat, bool has_stops);
     [[nodiscard]] bool can_speak_ahead(Instant now, const Session& session) const;
     void send_word(Instant now, Session& session);

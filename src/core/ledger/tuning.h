@@ -60,15 +60,30 @@ inline constexpr Duration slide_time = 10ms;
 inline constexpr Duration cushion_memory = 300ms;
 
 // Budget is ample if every gateway can hold so many of the account's largest orders. Of a spare
-// that is larger, at least this part is leased. The rest gives the account its reach.
+// that is larger, at least this part is leased. The rest is the account's allowance.
 inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
 
-// A reach is a power of two in this range, with this much to spare, so that it seldom changes.
-inline constexpr float reach_min = 1.0F / 1024;
-inline constexpr float reach_max = 4;
-inline constexpr double reach_spare = 1.5;
-inline constexpr Duration reach_rest = 250ms;
+// The amounts in an account's terms have at least this factor to spare. They are set with its
+// square, and eased only after a rest, so that they seldom change.
+inline constexpr double terms_spare = 1.4;
+inline constexpr Duration terms_rest = 250ms;
+// Open orders come and go, so at least this part of what is left is said to be in them.
+inline constexpr double unlisted_part_min = 1.0 / 16;
+// An allowance for less than this stretch of all that is at stake is not worth its messages.
+inline constexpr double allowance_stretch_min = 1.0 / 4096;
+
+// A sheet is sent again after `sheet_rest` if it is off by this part of the account's open orders
+// and allowance, and after `sheet_age_max` if it is off at all.
+inline constexpr double sheet_off_part = 0.25;
+inline constexpr Duration sheet_rest = 50ms;
+inline constexpr Duration sheet_age_max = 1s;
+// A shard sends gateways a row no more often than this, but for a burst. Each costs all their
+// agents.
+inline constexpr Duration sheet_row_time = 50us;
+inline constexpr Duration sheet_burst = 200ms;
+// New sessions are sent every sheet, so many rows between them in one call.
+inline constexpr std::ptrdiff_t first_rows_per_call = 16384;
 
 // Slack is lent if it is at least this part of the spare, and the spare is less than so many large
 // orders. A shard with no more than so many accounts times gateways lends before it sees any order.
@@ -100,6 +115,6 @@ inline constexpr Duration trim_again_after = 50ms;
 // Gateways charge up to this part too much, so only the rest of their use proves an account full.
 inline constexpr double overcharge_part = 0.02;
 
-static_assert(slack_kept_min < slack_kept_max && cushion_part_max < 1 && reach_spare > 1);
+static_assert(slack_kept_min < slack_kept_max && cushion_part_max < 1 && terms_spare > 1);
 
 }  // namespace headroom::ledger::tuning

@@ -4,8 +4,15 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::uint32_t additions_per_view = 4096;
-// A reach is shown as the move that it allows in a stock with a scan range of 12%.
+// An allowance is shown as a move against all that the account has, in stocks with a scan range of
+// 12%.
 constexpr double usual_move_per_stretch = 0.12 / 1.12;
+constexpr double cover_stretch_max = 4;
+
+double cover_of(Terms terms) {
+    const double at_stake = terms.gross.value() + terms.unlisted.value() + 1e-9;
+    return std::min(terms.allowance.value() / at_stake, cover_stretch_max) * usual_move_per_stretch;
+}
 
 // Most accounts are past the threshold all day, so only a move of this size is news.
 constexpr double storm_move = 0.02;
@@ -99,7 +106,7 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
             .exposure = open + own,
             .unabsorbed = own,
             .cash = book.cash,
-            .cover = safety.terms.reach * usual_move_per_stretch,
+            .cover = cover_of(safety.terms),
             .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns},
             .equity = book.outcome.equity + book.transfers_since_run,
             .margin = margin_of(book.outcome),

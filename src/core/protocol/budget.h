@@ -15,6 +15,7 @@
 #include "protocol/rules.h"
 #include "protocol/settings.h"
 #include "protocol/slack.h"
+#include "protocol/terms.h"
 
 namespace headroom {
 
@@ -31,34 +32,6 @@ struct Total {
     friend constexpr Money operator-(Total a, Total b) {
         return {static_cast<std::int64_t>(a.micros - b.micros)};
     }
-};
-
-// On what conditions an account's budgets may be spent. It is the same for all gateways.
-struct alignas(8) Terms {
-    // The budgets hold, with no word from the ledger, while no price stretches further than this.
-    float reach = 0;
-    Reason stop = Reason::recalled;  // Unless it is none, no order may use a budget's money alone.
-    std::uint8_t reduces = 0;  // In spite of a stop, one that loses only where slack is lent may.
-    std::uint8_t full_in = 0;  // For a stop that blocks: a scenario with no room at all.
-    std::uint8_t padding = 0;
-
-    friend constexpr bool operator==(const Terms&, const Terms&) = default;
-};
-static_assert(sizeof(Terms) == 8);
-
-// Allows only what both do. If `terms` has a stop, its reason stands.
-constexpr Terms stricter_of(Terms terms, Terms bound) {
-    terms.reach = std::min(terms.reach, bound.reach);
-    if (bound.stop == Reason::none) return terms;
-    terms.reduces = bound.reduces != 0 && (terms.stop == Reason::none || terms.reduces != 0);
-    if (terms.stop == Reason::none) terms.stop = bound.stop;
-    return terms;
-}
-
-struct AccountTerms {
-    AccountId account{};
-    std::uint32_t padding = 0;
-    Terms terms;
 };
 
 struct AccountSlack {
@@ -176,6 +149,7 @@ struct BudgetUpdate {
     std::uint8_t confirm = 0;  // The leader waits to hear that this was applied.
     std::vector<Rules> rules;  // One, if they have changed.
     std::vector<AccountTerms> terms;
+    std::vector<Sheet> sheets;
     std::vector<AccountSlack> slacks;
     std::vector<Budget> budgets;
     std::vector<ClosingGrant> closings;

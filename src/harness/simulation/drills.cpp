@@ -13,8 +13,6 @@ constexpr double freed_part_min = 0.1;  // Of the largest slack.
 // Budget may stay promised to an order that was refused in a fault for up to two seconds.
 constexpr Duration patience = 2500ms;
 constexpr Duration rush_gap = 40ms;
-// For the feed, the grace, and a few hops at the slowest tick and network that a seed can draw.
-constexpr Duration reaction_max = 120ms;
 
 // An account as the ledger has booked it, at the true prices.
 class Paper {
@@ -164,6 +162,13 @@ Result<> require_denials(Cluster& cluster, const Order& order) {
         cluster.firm().account(order.account).name);
 }
 
+// For the feed, a relay and the gateway. A lost price is sent again only after a ping.
+Duration reaction_max(Cluster& cluster) {
+    const Network& network = cluster.world().network();
+    if (network.loss_chance > 0) return 120ms;
+    return Market::feed_interval + 3 * cluster.settings().gateway_tick() + 2 * network.delay_max;
+}
+
 void deafen(Cluster& cluster, NodeId gateway) {
     for (std::uint32_t index = 0; index < cluster.settings().topology.ledgers; ++index) {
         cluster.world().cut({Role::ledger, index}, gateway);
@@ -285,7 +290,7 @@ Result<> require_prices_to_be_guarded(Cluster& cluster, const Traders& traders, 
     for (const InstrumentId id : cluster.market().underlyings()) {
         cluster.market().set(id, paper.price(id));
     }
-    cluster.world().run_for(reaction_max);
+    cluster.world().run_for(reaction_max(cluster));
     Result<> denied =
         require_denials(cluster, order_for(traders, detail.row.account, usual_stock, lots));
     cluster.apply(Cluster::Fault::heal, victim);

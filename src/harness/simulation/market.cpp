@@ -4,7 +4,6 @@ namespace headroom::sim {
 
 namespace {
 constexpr Duration step_time = 25ms;
-constexpr Duration feed_interval = 5ms;
 }  // namespace
 
 class Market::Source final : public venue::TickSource {

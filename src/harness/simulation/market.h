@@ -32,6 +32,7 @@ inline constexpr std::array event_names{"opening gap", "rotation", "takeover"};
 class Market {
 public:
     static constexpr NodeId feed{Role::feed, 0};
+    static constexpr Duration feed_interval = 5ms;  // A new price waits up to this long for it.
     using Underlyings = std::vector<InstrumentId>;
 
     Market(World& world, const Reference& firm);

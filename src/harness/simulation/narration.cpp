@@ -24,8 +24,9 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
     });
     world.host(to).dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
         for (const auto& [account, padding, terms] : update.terms) {
-            world.narrate("{}: account {} reach {}, stop '{}'{}", link(), raw(account), terms.reach,
-                          name_of(terms.stop), terms.reduces != 0 ? " unless it reduces" : "");
+            world.narrate("{}: account {} allowance {}, stop '{}'{}", link(), raw(account),
+                          terms.allowance.value(), name_of(terms.stop),
+                          terms.reduces != 0 ? " unless it reduces" : "");
         }
         for (const auto& [account, slack] : update.slacks) {
             world.narrate("{}: account {} slack up to {:.2f}", link(), raw(account),

@@ -69,6 +69,7 @@ public:
     // Gives the clock a new origin, as a reboot does. Only while the node is down.
     void reset_clock(NodeId id);
 
+    [[nodiscard]] const Network& network() const { return network_; }
     void set_network(Network network) { network_ = network; }
     // Loses what goes this one way, including what is in flight.
     void cut(NodeId from, NodeId to);

@@ -42,6 +42,7 @@ struct Session {
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
     Extent told;                         // How much of the reference data its updates have carried.
     std::uint32_t edition = 0;           // Of the contracts that the gateway has, or is being sent.
+    std::size_t sheets_sent = 0;         // The accounts, by place, whose sheets it has been sent.
     std::vector<AccountId> changed_budgets;
     std::vector<ClosingGrant> closings;
     std::map<ClosingKey, Quantity> closings_resting;  // As it last reported them.

@@ -38,6 +38,7 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     // Orders may use the depth of a deficit, so one that rested on this order must go with it.
     if (was_adopted && (!has_resting || safety.least < 0)) safety.needs_valuing = true;
     if (event.kind != DropKind::fill) return;
+    safety.listing.on_fill(books.reference(), event, marks_);
     safety.needs_valuing = safety.needs_valuing || safety.room.is_cut();
     if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
     safety.needs_summing = true;
@@ -132,7 +133,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, bool must_lo
     Safety& safety = state.safety;
     if (safety.pending_run && safety.pending_run->run < book.first_valid_run) {
         safety.pending_run.reset();
-        safety.needs_valuing = true;
+        on_book_changed(safety);
     }
     if (book.run_completed == 0 && !safety.pending_run) return;
     Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
@@ -220,7 +221,9 @@ Terms Limits::stop_of(const Case& each) const {
 void Limits::set_stop(Case& each) {
     Safety& safety = each.safety;
     Terms terms = stop_of(each);
-    terms.reach = safety.terms.reach;
+    terms.allowance = safety.terms.allowance;
+    terms.gross = safety.terms.gross;
+    terms.unlisted = safety.terms.unlisted;
     if (terms == safety.terms && safety.stop_version != 0) return;
     safety.terms = terms;
     safety.stop_version = sessions_.next_version();
@@ -247,73 +250,6 @@ void Limits::set_fit(Case& each) const {
     fit.cushion = std::min(cushion_slides * safety.slide_max, cushion_part_max * spare);
     fit.ceiling = used + std::min(spare - fit.cushion, std::max(ample, ample_part_min * spare));
     if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
-}
-
-// A bound never blocks, as the proof of a block may not be saved yet.
-void Limits::tell(const Case& each) {
-    Safety& safety = each.safety;
-    Terms bound = safety.terms;
-    if (bound.stop != Reason::none && bound.stop != Reason::price_move)
-        bound.stop = Reason::recalled;
-    // The terms count on a smaller loan, which waits for the journal with them.
-    const SlackLoan::Capacity sure = safety.capacities.sure;
-    if (std::exchange(safety.has_new_loan, false) && each.left(sure) < 0) {
-        const bool reduces = each.left_where_lent(sure) >= 0;
-        bound = stricter_of(bound, {bound.reach, Reason::price_move, reduces});
-        safety.terms_changed = safety.terms_changed || bound != safety.terms;
-    }
-    if (!std::exchange(safety.terms_changed, false)) return;
-    changed_terms.push_back({.account = each.id, .terms = safety.terms});
-    const Terms before = std::exchange(safety.told, safety.terms);
-    if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
-}
-
-// Any order that gateways have approved may be in the worst mover, so their claims stretch too.
-Limits::Leeway Limits::set_reach(Instant now, AccountId id, AccountState& state) {
-    Safety& safety = state.safety;
-    const AccountBook& book = office_.books.account(id);
-    if (safety.stop_version == 0) return {};
-    const Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
-    const bool is_open = safety.terms.stop == Reason::none;
-    const double lent = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
-    const bool trades = is_open || (safety.terms.reduces != 0 && lent > 0);
-    const double left = !trades   ? 0
-                        : is_open ? each.left(safety.capacities.now)
-                                  : each.left_where_lent(safety.capacities.now);
-    const BlindSpots::Unseen unseen = blind_spots_.of(book, state.allocation);
-    const double gross = safety.room.gross() + unseen.held;
-    const double at_stake = gross + each.claimed + (is_open ? 0 : lent) + 1e-9;
-    const double reach = std::max(0.0, left - safety.room.let_pass()) / at_stake;
-
-    float& told = safety.terms.reach;
-    const float fitting = std::exp2(
-        std::floor(std::log2(std::min<float>(reach / (reach_spare * reach_spare), reach_max))));
-    const float next = fitting >= reach_min ? fitting : 0;
-    const bool may_grow =
-        next > told && (now - safety.reach_set_at > reach_rest || safety.terms_changed);
-    if (trades && (may_grow || told * reach_spare > reach)) {
-        safety.terms_changed = std::exchange(told, next) != next || safety.terms_changed;
-        safety.reach_set_at = now;
-    }
-    tell(each);
-    const double drift = safety.room.drift();
-    Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
-    if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left(safety.capacities.sure));
-    safety.leeway_class = 0;
-    if (!trades) return leeway;
-    const double unlooked = std::max(0.0, reach - told) * at_stake;
-    leeway.stretch = (1 - leeway_for_fills - leeway_for_drift) * unlooked /
-                     (growth_between_looks * gross + 1e-9);
-    leeway.drift_max = drift + unseen.rise + leeway_for_drift * unlooked;
-    // A gain shrinks the account's own deficit, and with it what can't deepen that.
-    if (each.own_deficit() > 0) {
-        leeway.drift_min =
-            std::max(leeway.drift_min, drift - safety.room.doubt() - leeway_for_drift * unlooked);
-    }
-    safety.leeway_class = Marks::class_for(leeway.stretch);
-    leeway.unseen = unseen.held;
-    leeway.fills = leeway_for_fills * unlooked;
-    return leeway;
 }
 
 }  // namespace headroom::ledger

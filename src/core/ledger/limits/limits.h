@@ -24,7 +24,9 @@ public:
 
     static void on_run(records::RunCompleted run, Safety& safety);
     // The account's cash, cap or adopted orders have changed in some way other than a fill.
-    static void on_book_changed(Safety& safety) { safety.needs_valuing = true; }
+    static void on_book_changed(Safety& safety) {
+        safety.needs_valuing = safety.listing.needs_comparing = true;
+    }
     void on_booked(Instant now, const DropEvent& event, Safety& safety);
     void on_usage(const Usage& usage, Safety& safety) const;
 
@@ -38,10 +40,12 @@ public:
         double fills = 0;  // In money.
     };
     // Call it after a review and the grants that followed.
-    Leeway set_reach(Instant now, AccountId id, AccountState& state);
+    Leeway set_allowance(Instant now, AccountId id, AccountState& state);
 
     // Whether the account needs another review soon, even if nothing is reported.
     [[nodiscard]] static bool is_waiting(Instant now, const Safety& safety);
+
+    [[nodiscard]] Sheets& sheets() { return sheets_; }
 
     // These grow until the caller clears them.
     std::vector<AccountTerms> changed_terms;
@@ -78,10 +82,13 @@ private:
     [[nodiscard]] bool is_worth_valuing(const Case& each) const;
     void sum_up(Case& each) const;
     void settle_limit(Case& each);
-    void tell(const Case& each);
     void set_stop(Case& each);
     [[nodiscard]] Terms stop_of(const Case& each) const;
     void set_fit(Case& each) const;
+
+    // In limits_allowance.cpp.
+    void set_amounts(const Case& each, double left, double gross, double unlisted);
+    void tell(const Case& each);
 
     // In limits_slack.cpp.
     void follow_loan(Case& each);
@@ -100,6 +107,7 @@ private:
     const Sessions& sessions_;
     Marks& marks_;
     const BlindSpots& blind_spots_;
+    Sheets sheets_{marks_};
     std::ptrdiff_t holdings_left_ = 0;
 };
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "ledger/limits/slack_loan.h"
-#include "ledger/prices/room.h"
+#include "ledger/prices/sheets.h"
 
 namespace headroom::ledger {
 
@@ -57,7 +57,7 @@ struct Safety {
     Instant looked_at;
     int leeway_class = 0;
     std::uint64_t looked_at_version = 0;
-    Instant reach_set_at;
+    Instant terms_set_at;
     double slack_kept = 0;
     Instant lent_at;
     Instant considered_at;  // For a larger loan.
@@ -68,6 +68,7 @@ struct Safety {
     Instant cancelled_at;
 
     Room room;
+    Listing listing;
 
     [[nodiscard]] bool is_shocked(double threshold) const {
         return room.largest_move() > threshold;

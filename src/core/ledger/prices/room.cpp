@@ -29,7 +29,7 @@ void Room::watch(Slopes& slopes, const Contract& contract, double lots, bool mar
     const model::Underlyings& underlyings = marks.underlyings();
     const Marks::Slot slot = underlyings.slot_of(contract.underlying);
     const double units = std::abs(lots) * contract.multiplier;
-    const float against = float_above(units * (1 + contract.scan_range));
+    const float against = steepest(contract, lots);
     double with = contract.is_option() ? 0 : units * (contract.scan_range - 1);
     if (margin_counts) with = contract.is_option() ? against : units * contract.scan_range;
     const bool gains_on_rise = (lots > 0) != (contract.kind == InstrumentKind::put);

@@ -43,6 +43,11 @@ public:
     };
     [[nodiscard]] Gauge gauge() const { return {held_.blocks(), rest_.blocks(), let_pass_}; }
 
+    // The most that these lots lose in any scenario, for each unit that their underlying moves.
+    [[nodiscard]] static float steepest(const Contract& contract, double lots) {
+        return float_above(std::abs(lots) * contract.multiplier * (1 + contract.scan_range));
+    }
+
     void value(const Basis& basis, Marks& marks);
     void add_fill(const Reference& reference, const DropEvent& fill, Marks& marks);
     // Adopted orders of about this charge have ended.

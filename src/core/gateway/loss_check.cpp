@@ -1,0 +1,53 @@
+#include "gateway/loss_check.h"
+
+namespace headroom::gateway {
+namespace {
+
+// While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
+constexpr double unseen_stretch_per_s = 4;
+
+// Most accounts have room for the worst mover in all that they hold, and their sheets aren't read.
+// The agent publishes a look before it vouches for more time, so these are read the other way.
+bool bears(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
+    const MoveTable& moves = board.moves;
+    const Duration unseen_for =
+        now - moves.seen_at.load(std::memory_order_acquire) - board.turn_max;
+    const MoveTable::Look look =
+        moves.looks[board.accounts[raw(account)].shard].load(std::memory_order_acquire);
+    const double unseen = unseen_stretch_per_s * std::max(0.0, seconds_in(unseen_for));
+    const double gross = terms.gross.value();
+    // Until its word is overdue, the shard answers for open orders, as it hears of their rise.
+    const double unlisted = std::max(0.0, terms.unlisted.value() - spare);
+    const double left = terms.allowance.value() + spare - gross * unseen -
+                        unlisted * (unseen + (look.is_overdue != 0 ? look.stretch : 0));
+    if (gross * look.stretch <= left) [[likely]]
+        return true;
+    if (left < 0) return false;
+    const std::optional<double> cost =
+        board.sheets.cost(account, moves.copy(0), {moves.copy(look.before), moves.copy(look.after)},
+                          terms.stop != Reason::none);
+    return cost && *cost <= left;
+}
+
+}  // namespace
+
+// The agent changes the terms before it takes a shard's word for the prices. If they changed
+// meanwhile, even back to what they were, the word may not be about the terms that we have. A
+// second try is for that, and for a sheet or a copy of prices that was being replaced.
+bool bears_moves(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
+    const PublishedTerms& published = board.accounts[raw(account)].terms;
+    for (int tries = 0; tries < 2; ++tries) {
+        const std::uint64_t changes = published.changes();
+        const std::uint64_t copies_begun = board.moves.copies_begun.load(std::memory_order_acquire);
+        const Terms latest = published.load();
+        if (latest.stop != terms.stop || latest.reduces != terms.reduces) return false;
+        const bool passes = bears(board, account, latest, now, spare);
+        if (published.changes() == changes &&
+            board.moves.copies_begun.load(std::memory_order_acquire) == copies_begun) {
+            return passes;
+        }
+    }
+    return false;
+}
+
+}  // namespace headroom::gateway

@@ -1,0 +1,97 @@
+// What gateways are told so that they can guard an account by themselves, and how long that holds.
+#include "ledger/limits/limits.h"
+#include "ledger/tuning.h"
+
+namespace headroom::ledger {
+
+using namespace tuning;
+
+// A bound never blocks, as the proof of a block may not be saved yet.
+void Limits::tell(const Case& each) {
+    Safety& safety = each.safety;
+    Terms bound = safety.terms;
+    if (bound.stop != Reason::none && bound.stop != Reason::price_move)
+        bound.stop = Reason::recalled;
+    // The terms count on a smaller loan, which may be waiting for the journal or have been lost.
+    safety.has_new_loan = safety.has_new_loan && !safety.loan->is_confirmed();
+    if (safety.has_new_loan) {
+        const SlackLoan::Capacity sure = safety.capacities.sure;
+        const double left = each.left(sure);
+        const double left_where_lent = each.left_where_lent(sure);
+        Terms with_old_loan = bound;
+        with_old_loan.allowance = Coarse::below(left < 0 ? left_where_lent : left);
+        with_old_loan.stop = left < 0 ? Reason::price_move : Reason::none;
+        with_old_loan.reduces = left_where_lent >= 0;
+        bound = stricter_of(bound, with_old_loan);
+        safety.terms_changed = safety.terms_changed || bound != safety.terms;
+        safety.has_new_loan = left >= 0;
+    }
+    if (!std::exchange(safety.terms_changed, false)) return;
+    changed_terms.push_back({.account = each.id, .terms = safety.terms});
+    const Terms before = std::exchange(safety.told, safety.terms);
+    if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
+}
+
+// Whenever the terms change, all their amounts are set afresh.
+void Limits::set_amounts(const Case& each, double left, double gross, double unlisted) {
+    Safety& safety = each.safety;
+    Terms& told = safety.terms;
+    Terms next = told;
+    const double allowance = left / (terms_spare * terms_spare);
+    const bool is_worth_telling = allowance >= allowance_stretch_min * (gross + unlisted);
+    next.allowance = Coarse::below(is_worth_telling ? allowance : 0);
+    next.gross = Coarse::above(gross * terms_spare);
+    next.unlisted = Coarse::above(unlisted * terms_spare);
+    const bool must = told.allowance.value() * terms_spare > left || told.gross.value() < gross ||
+                      told.unlisted.value() < unlisted;
+    const bool is_far_off = next.allowance.value() > terms_spare * told.allowance.value() ||
+                            2 * next.gross.value() < told.gross.value() ||
+                            2 * next.unlisted.value() < told.unlisted.value();
+    const bool may = is_far_off && each.now - safety.terms_set_at > terms_rest;
+    if (next == told || (!must && !may && !safety.terms_changed)) return;
+    told = next;
+    safety.terms_changed = true;
+    safety.terms_set_at = each.now;
+}
+
+// Nobody here knows what open orders are in, so they are on no sheet.
+Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& state) {
+    Safety& safety = state.safety;
+    const AccountBook& book = office_.books.account(id);
+    if (safety.stop_version == 0) return {};
+    const Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
+    const bool is_open = safety.terms.stop == Reason::none;
+    const double lent = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
+    const bool trades = is_open || (safety.terms.reduces != 0 && lent > 0);
+    const double unused = !trades   ? 0
+                          : is_open ? each.left(safety.capacities.now)
+                                    : each.left_where_lent(safety.capacities.now);
+    const double left = std::max(0.0, unused - safety.room.let_pass());
+    const BlindSpots::Unseen unseen = blind_spots_.of(book, state.allocation);
+    const double gross = safety.room.gross() + unseen.held;
+    const double open = state.allocation.used_of(each.claimed) + (is_open ? 0 : lent);
+    const double unlisted = std::max(open, unlisted_part_min * left);
+    sheets_.follow(now, id, safety.room, sheet_off_part * (open + left), safety.listing);
+    if (trades) set_amounts(each, left, safety.room.gross(), unlisted + safety.listing.off);
+    tell(each);
+    const double drift = safety.room.drift();
+    Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
+    if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left(safety.capacities.sure));
+    safety.leeway_class = 0;
+    if (!trades) return leeway;
+    const double unlooked = std::max(0.0, left - safety.terms.allowance.value());
+    leeway.stretch = (1 - leeway_for_fills - leeway_for_drift) * unlooked /
+                     (growth_between_looks * gross + 1e-9);
+    leeway.drift_max = drift + unseen.rise + leeway_for_drift * unlooked;
+    // A gain shrinks the account's own deficit, and with it what can't deepen that.
+    if (each.own_deficit() > 0) {
+        leeway.drift_min =
+            std::max(leeway.drift_min, drift - safety.room.doubt() - leeway_for_drift * unlooked);
+    }
+    safety.leeway_class = Marks::class_for(leeway.stretch);
+    leeway.unseen = unseen.held;
+    leeway.fills = leeway_for_fills * unlooked;
+    return leeway;
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,176 @@
+// The gateway's own guard against moves that its shard has not looked at.
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "desk.h"
+
+namespace headroom::gateway {
+namespace {
+
+// A share that falls by one can cost 1.10. An order for one share at the market takes about 10.
+class OwnGuard : public testing::Test {
+protected:
+    OwnGuard() { desk.fund(100); }
+
+    Reason reason_at(double price, Duration wait = 1ms) {
+        desk.move_to(price);
+        desk.wait(wait);
+        return reason_now(price);
+    }
+    Reason reason_now(double price) {
+        const Answer answer = desk.check(desk.order(1, price));
+        if (answer.reason == Reason::none) desk.fund(to_double(answer.charge));
+        desk.ring.set_tail(desk.ring.head());
+        return answer.reason;
+    }
+    void vouch(FeedPlace place) {
+        desk.guard.moments().on_guarded(0, place);
+        desk.wait(1ms);
+    }
+
+    Desk desk;
+};
+
+TEST_F(OwnGuard, ALossBeyondTheAllowanceAndWhatIsFreeStopsAtOnce) {
+    desk.hold(1000, 1024);
+    EXPECT_EQ(reason_at(99), Reason::none);
+    EXPECT_EQ(reason_at(98.98), Reason::price_move);
+    desk.fund(20);
+    EXPECT_EQ(reason_now(98.98), Reason::none);
+}
+
+TEST_F(OwnGuard, AGainStopsNothingHoweverLongTheShardIsSilent) {
+    desk.hold(-1000, 0);
+    EXPECT_EQ(reason_at(80, 10 * Desk::grace), Reason::none);
+    EXPECT_EQ(reason_at(100.2), Reason::price_move);
+}
+
+TEST_F(OwnGuard, AGainOnTheRunsHoldingsPaysForNoLossOnLaterFills) {
+    desk.hold(1000, 0);
+    desk.board.sheets.set({Desk::account, 1, {{0, 1100, -900}, {0, -90, 110}}});
+    EXPECT_EQ(reason_at(102), Reason::price_move);
+    desk.board.sheets.set({Desk::account, 1, {{0, -90, 110}, {0, 1100, -900}}});
+    EXPECT_EQ(reason_now(102), Reason::none);
+}
+
+TEST_F(OwnGuard, WithNoSheetEverythingIsTakenToBeInTheWorstMover) {
+    desk.hold(-1000, 1024);
+    desk.board.sheets.forget(Desk::account);
+    EXPECT_EQ(reason_at(99.5), Reason::none);
+    EXPECT_EQ(reason_at(98), Reason::price_move);
+}
+
+TEST_F(OwnGuard, OpenOrdersElsewhereAreTakenToRiseOnceTheWordIsOverdue) {
+    desk.hold(0, 1024, 4096);
+    EXPECT_EQ(reason_at(95, Desk::grace - 1ms), Reason::none);
+    desk.wait(2ms);
+    EXPECT_EQ(reason_now(95), Reason::price_move);
+    desk.hold(0, 2560, 4096);
+    EXPECT_EQ(reason_now(95), Reason::none);
+}
+
+TEST_F(OwnGuard, TheShardsWordLiftsIt) {
+    desk.hold(1000, 1024);
+    EXPECT_EQ(reason_at(95), Reason::price_move);
+    vouch(desk.place);
+    // A buy at 100 now also locks in a loss of 5.
+    EXPECT_NEAR(to_double(desk.check(desk.order(1)).charge), 14.5, 0.4);
+}
+
+TEST_F(OwnGuard, AWordFromAnotherLifeOfTheFeedOrAboutAnEarlierPriceLiftsNothing) {
+    desk.hold(1000, 1024);
+    desk.move_to(99.9);
+    desk.wait(5ms);
+    desk.move_to(95);
+    for (const FeedPlace word : {FeedPlace{2, 100}, FeedPlace{1, 1}}) {
+        vouch(word);
+        desk.wait(Desk::grace);
+        EXPECT_EQ(reason_now(95), Reason::price_move);
+    }
+}
+
+// The shard may have looked at any price between two copies, and credited the gain up to there.
+TEST_F(OwnGuard, ALossCountsFromTheCopyAfterALookToo) {
+    desk.hold(1000, 1024);
+    desk.move_to(104.9);
+    const FeedPlace looked = desk.place;
+    desk.move_to(105);
+    vouch(looked);
+    EXPECT_EQ(reason_at(100), Reason::price_move);
+}
+
+// A fall of 0.01 each millisecond costs 11, so what there is covers a lag of 100 ms.
+TEST_F(OwnGuard, AShardThatLagsIsChargedAboutItsLagAndNeverLess) {
+    desk.hold(1000, 1024);
+    desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 10s;
+    double price = 100;
+    for (const std::uint64_t lag : {50, 110}) {
+        for (std::uint64_t step = 0; step < 600; ++step) {
+            const std::uint64_t sequence = desk.place.sequence;
+            if (sequence > lag) desk.guard.moments().on_later_guarded(0, {1, sequence - lag});
+            const Reason reason = reason_at(price -= 0.01);
+            if (step < 120) continue;
+            ASSERT_EQ(reason, lag < 100 ? Reason::none : Reason::price_move) << lag << " " << step;
+        }
+    }
+}
+
+TEST_F(OwnGuard, AnAgentThatIsHeldUpIsTakenToBeMissingAMove) {
+    desk.hold(1000, 1024);
+    desk.board.turn_max = 3ms;
+    desk.wait(1ms);
+    desk.now += 20ms;
+    EXPECT_EQ(reason_now(100), Reason::none);
+    desk.now += 20ms;
+    EXPECT_EQ(reason_now(100), Reason::price_move);
+}
+
+// As the agent does, this stops the account before it takes the shard's word. No moment allows an
+// order, though a stop may begin and end within one check.
+TEST_F(OwnGuard, OldTermsAreNeverJudgedByANewWord) {
+    desk.hold(1000, 0);
+    ASSERT_EQ(reason_at(95), Reason::price_move);
+    auto& look = desk.board.moves.looks[0];
+    const std::jthread agent([&, behind = look.load()](const std::stop_token& stop) {
+        for (const Terms terms = desk.line().terms.load(); !stop.stop_requested();) {
+            desk.line().terms.publish(terms);
+            desk.line().terms.publish(Terms{.stop = Reason::price_move});
+            look.store({});
+            look.store(behind);
+        }
+    });
+    for (int count = 0; count < 1'000'000; ++count) ASSERT_EQ(reason_now(95), Reason::price_move);
+}
+
+// Either sheet stops the order, but the second row of each with the first of the other would not.
+TEST_F(OwnGuard, ASheetIsNeverReadHalfReplaced) {
+    desk.hold(1000, 0);
+    ASSERT_EQ(reason_at(95), Reason::price_move);
+    const std::jthread agent([&](const std::stop_token& stop) {
+        for (std::size_t turn = 0; !stop.stop_requested(); ++turn) {
+            Sheet sheet{Desk::account, 2, std::vector<Sensitivity>(2 + turn / 100 % 50)};
+            sheet.rows[turn % 2].fall = 1100;
+            desk.board.sheets.set(sheet);
+        }
+    });
+    for (int count = 0; count < 200'000; ++count) ASSERT_EQ(reason_now(95), Reason::price_move);
+}
+
+TEST(Coarse, BracketsAnyAmountWithinAQuarter) {
+    std::mt19937_64 random(1);
+    for (int count = 0; count < 10'000; ++count) {
+        const double amount = std::exp2(std::uniform_real_distribution(-6.0, 56.0)(random));
+        ASSERT_LE(Coarse::below(amount).value(), amount);
+        ASSERT_GE(Coarse::above(amount).value(), amount);
+        ASSERT_LE(Coarse::above(amount).value(), 1.25 * Coarse::below(amount).value());
+    }
+    EXPECT_EQ(Coarse::above(0).value(), 0);
+    EXPECT_EQ(Coarse::below(-1).value(), 0);
+    EXPECT_GT(Coarse::above(1e-9).value(), 0);
+    EXPECT_EQ(Coarse::above(HUGE_VAL), Coarse::below(1e30));
+}
+
+}  // namespace
+}  // namespace headroom::gateway
