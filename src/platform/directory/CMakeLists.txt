@@ -1,4 +1,3 @@
-find_package(OpenSSL REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 headroom_module(directory hr_config)
-target_link_libraries(hr_directory PRIVATE PkgConfig::httplib OpenSSL::SSL OpenSSL::Crypto)
+target_link_libraries(hr_directory PRIVATE PkgConfig::httplib)

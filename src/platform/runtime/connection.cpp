@@ -17,9 +17,6 @@ constexpr std::uint8_t use_pipe = 'P';
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
-// A peer that stops or restarts is routine. One that has taken nothing for seconds is not.
-std::string problem_in_errno() { return errno == ETIMEDOUT ? "it timed out" : ""; }
-
 }  // namespace
 
 void append_frame(ByteQueue& queue, Frame frame, std::uint64_t sequence, std::uint16_t stamp) {
@@ -35,13 +32,14 @@ Connection::Connection(Owner& owner, Poller& poller, const Identity& self, Descr
     : owner_(owner),
       poller_(poller),
       socket_(std::move(socket)),
+      stream_(socket_.get()),
       peer_(dialled),
       state_(dialled ? State::dialling : State::greeting),
       created_(now()),
       awaits_room_(dialled.has_value()),
       is_tool_(self.node.role == Role::tool),
       read_bytes_(read_bytes_min),
-      handshake_(self, dialled, output_) {
+      handshake_(self, dialled, output_, may_leave_machine(socket_.get())) {
     if (!poller_.add(socket_.get(), dialled ? EPOLLIN | EPOLLOUT : EPOLLIN, *this)) {
         state_ = State::closed;
     }
@@ -61,15 +59,16 @@ void Connection::on_ready(std::uint32_t events) {
 }
 
 void Connection::flush() {
-    if (state_ == State::closed || awaits_room_ || output_.empty()) return;
+    if (state_ == State::closed || awaits_room_ || (output_.empty() && !stream_.awaits_room()))
+        return;
     if (pipe_) {
         if (pipe_->write(output_)) wake_peer();
         return;
     }
-    const ssize_t sent = send(socket_.get(), output_.bytes().data(), output_.size(), MSG_NOSIGNAL);
-    if (sent < 0 && !should_retry()) return close(problem_in_errno());
+    const ssize_t sent = stream_.send(output_.bytes());
+    if (sent < 0) return close(problem_in_errno());
     if (sent > 0) output_.consume(sent);
-    if (output_.empty()) return;
+    if (output_.empty() && !stream_.awaits_room()) return;
     awaits_room_ = true;
     poller_.change(socket_.get(), EPOLLIN | EPOLLOUT, *this);
 }
@@ -101,6 +100,7 @@ void Connection::close(std::string problem) {
     problem_ = std::move(problem);
     poller_.remove(socket_.get());
     socket_ = {};
+    stream_ = Stream();
     offered_.reset();
     pipe_.reset();
     enter(State::closed);
@@ -117,17 +117,20 @@ void Connection::read() {
     const std::size_t wanted = pipe_ ? read_bytes_ : std::min(read_bytes_, owner_.ration(*this));
     const auto space = input_.space(wanted).first(wanted);
     Descriptor memory;
-    const ssize_t count = state_ == State::greeting
+    const ssize_t count = stream_.is_encrypted() ? stream_.receive(input_, wanted)
+                          : state_ == State::greeting
                               ? receive_with_descriptor(socket_.get(), space, memory)
                               : recv(socket_.get(), space.data(), space.size(), 0);
     if (memory) offered_ = SharedPipe::open(memory, SharedPipe::End::second);
+    const bool has_read = got_bytes(count);
     // Beside a pipe, the bytes have done their job by waking us.
-    if (!got_bytes(count) || pipe_) return;
+    if (pipe_) return;
     const Instant received = now();
-    input_.commit(count);
-    if (state_ == State::greeting) greet();
-    if (state_ != State::open) return;
-    if (static_cast<std::size_t>(count) == read_bytes_) {
+    if (has_read && !stream_.is_encrypted()) input_.commit(count);
+    if (state_ == State::greeting && (has_read || stream_.is_encrypted())) greet();
+    if (state_ != State::open || !has_read) return;
+    // Under TLS, a read that fills its room yields a little less.
+    if (static_cast<std::size_t>(count) >= read_bytes_ - read_bytes_ / 4) {
         read_bytes_ = std::min(4 * read_bytes_, read_bytes_max);
     }
     deliver(received);
@@ -150,16 +153,25 @@ bool Connection::got_bytes(ssize_t count) {
     return false;
 }
 
+// A peer that stops or restarts is routine. One that has taken nothing for seconds is not.
+std::string Connection::problem_in_errno() const {
+    return std::string(errno == ETIMEDOUT ? "it timed out" : stream_.problem());
+}
+
 void Connection::greet() {
-    if (handshake_.done()) {
+    if (stream_.is_encrypted()) {
+        if (!stream_.is_handshaking()) open_over_tcp();
+    } else if (handshake_.done()) {
         take_answer();
     } else if (auto step = handshake_.advance(input_, output_); !step) {
         refuse(step.error());
     } else if (handshake_.done()) {
         peer_ = handshake_.peer().from;
-        if (!is_nearby(socket_.get())) {
-            widen_window(socket_.get());
-            enter(State::open);
+        if (const auto tls = handshake_.tls()) {
+            stream_.start_tls_after(*tls, output_, input_);
+            if (!stream_.flush()) close(problem_in_errno());
+        } else if (!is_nearby(socket_.get())) {
+            open_over_tcp();
         } else if (handshake_.is_dialler()) {
             offer_pipe();
         } else {
@@ -167,6 +179,11 @@ void Connection::greet() {
         }
     }
     flush();
+}
+
+void Connection::open_over_tcp() {
+    widen_window(socket_.get());
+    enter(State::open);
 }
 
 // What the handshake has left to send lets the other side name the cause too.

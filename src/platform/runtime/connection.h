@@ -1,4 +1,4 @@
-// One connection: its handshake, and then frames both ways.
+// One connection: its handshake, TLS unless it stays on this machine, and then frames both ways.
 //
 // On a Unix socket the dialler may attach a SharedPipe to its proof, and the acceptor answers with
 // one byte. If both could set the pipe up, frames go through it, and the socket only wakes a side
@@ -8,6 +8,7 @@
 #include "runtime/handshake.h"
 #include "runtime/poller.h"
 #include "runtime/shared_pipe.h"
+#include "runtime/stream.h"
 
 namespace headroom::runtime {
 
@@ -70,7 +71,9 @@ private:
     void read();
     void read_pipe(std::size_t bytes_max);
     [[nodiscard]] bool got_bytes(ssize_t count);
+    [[nodiscard]] std::string problem_in_errno() const;
     void greet();
+    void open_over_tcp();
     void refuse(std::string cause);
     void offer_pipe();
     void answer_offer();
@@ -81,6 +84,7 @@ private:
     Owner& owner_;
     Poller& poller_;
     Descriptor socket_;
+    Stream stream_;
     std::optional<NodeId> peer_;
     State state_;
     Instant created_;

@@ -21,10 +21,14 @@ Secret sealing_key(const Secret& secret) {
 
 }  // namespace
 
-Handshake::Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output)
+Handshake::Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output,
+                     bool wants_tls)
     : self_(self),
       is_dialler_(dialled.has_value()),
-      ours_{.from = self.node, .to = dialled.value_or(NodeId{}), .process = self.process} {
+      ours_{.wants_tls = wants_tls,
+            .from = self.node,
+            .to = dialled.value_or(NodeId{}),
+            .process = self.process} {
     randombytes_buf(ours_.nonce.data(), ours_.nonce.size());
     if (is_dialler_) output.append(bytes_of(ours_));
 }
@@ -102,12 +106,23 @@ std::optional<Terms> Handshake::unseal(Bytes sealed) const {
     return Terms(list.begin(), list.end());
 }
 
+std::optional<TlsContext> Handshake::tls() const {
+    if (ours_.wants_tls == 0 && theirs_.wants_tls == 0) return std::nullopt;
+    const TlsKey key = make_tls_key(self_.secret, transcript('K'));
+    return is_dialler_ ? TlsContext::keyed_client(key) : TlsContext::keyed_server(key);
+}
+
+Buffer Handshake::transcript(char purpose) const {
+    Buffer bytes{static_cast<std::uint8_t>(purpose)};
+    wire::put(bytes, is_dialler_ ? ours_ : theirs_);
+    wire::put(bytes, is_dialler_ ? theirs_ : ours_);
+    return bytes;
+}
+
 Handshake::Proof Handshake::proof(bool of_dialler) const {
-    Buffer transcript{static_cast<std::uint8_t>(of_dialler ? 'D' : 'A')};
-    wire::put(transcript, is_dialler_ ? ours_ : theirs_);
-    wire::put(transcript, is_dialler_ ? theirs_ : ours_);
+    const Buffer covered = transcript(of_dialler ? 'D' : 'A');
     Proof proof{};
-    crypto_auth(proof.data(), transcript.data(), transcript.size(), self_.secret.data());
+    crypto_auth(proof.data(), covered.data(), covered.size(), self_.secret.data());
     return proof;
 }
 

@@ -7,11 +7,15 @@
 // A proof is an HMAC over the prover's side and both Hellos, each of which has a fresh nonce, so
 // it can be neither replayed nor reflected. The terms are sealed with the secret and their
 // sender's nonce, so a stranger can't read them. Every step has a fixed size: nothing that a
-// stranger sends makes us allocate. The frames that follow are neither encrypted nor signed.
+// stranger sends makes us allocate, or reaches the TLS library.
+//
+// If either Hello asks for it, TLS comes before the frames. The proofs cover that request, and its
+// key comes from the secret and both Hellos, so it can be neither struck out nor spliced.
 #pragma once
 
 #include "runtime/byte_queue.h"
 #include "runtime/loop.h"
+#include "runtime/tls.h"
 
 namespace headroom::runtime {
 
@@ -31,7 +35,7 @@ struct Identity {
 struct Hello {
     std::array<char, 8> magic{'H', 'E', 'A', 'D', 'R', 'O', 'O', 'M'};
     std::uint32_t version = protocol_version;
-    std::uint32_t padding = 0;
+    std::uint32_t wants_tls = 0;
     NodeId from;
     NodeId to;
     std::uint64_t process = 0;
@@ -42,7 +46,8 @@ static_assert(sizeof(Hello) == 64);
 class Handshake {
 public:
     // A dialler knows whom it wants, and speaks first.
-    Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output);
+    Handshake(const Identity& self, std::optional<NodeId> dialled, ByteQueue& output,
+              bool wants_tls = false);
 
     // Takes what it can from `input`, and adds any answer to `output`, even when it fails.
     Result<> advance(ByteQueue& input, ByteQueue& output);
@@ -50,12 +55,15 @@ public:
     [[nodiscard]] bool awaits_greeting() const { return is_dialler_ && !has_hello_; }
     [[nodiscard]] bool done() const { return done_; }
     [[nodiscard]] const Hello& peer() const { return theirs_; }  // Proven only once done.
+    // Once done: what TLS is to start with. Empty if neither side wants it.
+    [[nodiscard]] std::optional<TlsContext> tls() const;
 
 private:
     using Proof = std::array<std::uint8_t, 32>;
     Result<> read_hello(ByteQueue& input, ByteQueue& output);
     void put_credentials(ByteQueue& output) const;
     [[nodiscard]] std::optional<Terms> unseal(Bytes sealed) const;
+    [[nodiscard]] Buffer transcript(char purpose) const;
     [[nodiscard]] Proof proof(bool of_dialler) const;
 
     const Identity& self_;

@@ -1,0 +1,123 @@
+#include "config/serving.h"
+
+#include <sodium.h>
+
+#include "config/files.h"
+#include "config/secrets.h"
+#include "config/x509.h"
+#include "runtime/clock.h"
+#include "runtime/socket.h"
+
+namespace headroom::config {
+namespace {
+
+using runtime::Secret;
+using runtime::TlsContext;
+
+constexpr std::size_t pem_bytes_max = 1 << 20;
+constexpr std::int64_t day_s = 86'400;
+// A client's clock may be behind, and Apple's systems refuse a life of over 825 days.
+constexpr std::int64_t backdated_s = 30 * day_s;
+constexpr std::int64_t life_s = 820 * day_s;
+
+bool is_on_loopback(const runtime::Address& address) {
+    return runtime::Address{runtime::numeric_host(address)}.is_loopback();
+}
+
+// Public. It tells one cluster's authority from another's.
+std::string authority_id(const Secret& secret) {
+    return hex_of(Bytes(derive_key(secret, "authority's name")).first(8));
+}
+
+KeyHolder authority_of(const Secret& secret) {
+    return p256_holder("Headroom cluster " + authority_id(secret),
+                       derive_key(secret, "authority for clients"));
+}
+
+// Browsers refuse two certificates with one issuer and serial number.
+std::uint64_t random_serial() {
+    std::uint64_t serial = 0;
+    randombytes_buf(&serial, sizeof serial);
+    return serial >> 1 | 1;
+}
+
+runtime::TlsCertificate issue_for(const Secret& secret, const runtime::Address& address) {
+    const KeyHolder server = p256_holder("Headroom", derive_key(secret, "server " + address.host));
+    const std::int64_t from_s = runtime::wall_ns() / 1'000'000'000 - backdated_s;
+    std::string names = alternative_name(address.host);
+    if (const std::string number = runtime::numeric_host(address); number != address.host) {
+        names += "," + alternative_name(number);
+    }
+    const CertificateTerms terms{
+        .serial = random_serial(),
+        .from_s = from_s,
+        .until_s = from_s + life_s,
+        .extensions = {{NID_ext_key_usage, "serverAuth"},
+                       {NID_subject_alt_name, names},
+                       {NID_authority_key_identifier, "DER:300a8008" + authority_id(secret)}}};
+    return {issue_certificate(server, authority_of(secret), terms), private_key_of(server)};
+}
+
+Result<TlsContext> firms_own(const Path& chain_path, const Path& key_path,
+                             std::span<const runtime::TlsKey> keys) {
+    const auto chain = read_file(chain_path, pem_bytes_max);
+    if (!chain) return tl::unexpected(chain.error());
+    const auto key = read_private_file(key_path, pem_bytes_max);
+    if (!key) return tl::unexpected(key.error());
+    auto context = TlsContext::server({*chain, *key}, keys);
+    if (context) return context;
+    return failure("{} and {}: {}", chain_path.string(), key_path.string(), context.error());
+}
+
+Result<TlsContext> server_context(const ClusterFile& file, const runtime::Address& address,
+                                  std::span<const runtime::TlsKey> keys) {
+    const Path chain = file.secrets_folder() / "server.crt";
+    const Path key = file.secrets_folder() / "server.key";
+    std::error_code ignored;
+    if (exists(symlink_status(chain, ignored)) || exists(symlink_status(key, ignored))) {
+        return firms_own(chain, key, keys);
+    }
+    return prepare_authority(file)
+        .and_then([&] { return read_secret(file.secret_path()); })
+        .and_then([&](const Secret& secret) {
+            return TlsContext::server(issue_for(secret, address), keys);
+        });
+}
+
+}  // namespace
+
+Path authority_path(const ClusterFile& file) { return file.secrets_folder() / "authority.crt"; }
+
+Result<> prepare_authority(const ClusterFile& file) {
+    if (file.is_on_one_machine()) return {};
+    const auto secret = read_secret(file.secret_path());
+    if (!secret) return tl::unexpected(secret.error());
+    const KeyHolder authority = authority_of(*secret);
+    const Path path = authority_path(file);
+    if (is_signed_by(read_file(path, pem_bytes_max).value_or(""), authority)) return {};
+    // It never expires: it is withdrawn by changing the secret.
+    const std::string pem =
+        issue_certificate(authority, authority,
+                          {.serial = random_serial(),
+                           .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                          {NID_key_usage, "critical,keyCertSign"},
+                                          {NID_subject_key_identifier, authority_id(*secret)}}});
+    if (pem.empty()) return failure("OpenSSL could not make {}", path.string());
+    return replace_file(path, pem, Readers::everyone);
+}
+
+Result<std::optional<TlsContext>> serving_tls(const ClusterFile& file,
+                                              const runtime::Address& address,
+                                              std::span<const runtime::TlsKey> keys) {
+    if (is_on_loopback(address)) return std::nullopt;
+    return server_context(file, address, keys).map([](TlsContext context) {
+        return std::optional(std::move(context));
+    });
+}
+
+std::string console_url(const ClusterFile& file) {
+    const runtime::Address address = file.console_address();
+    return fmt::format("{}://{}/", is_on_loopback(address) ? "http" : "https", address.text());
+}
+
+}  // namespace headroom::config

@@ -1,0 +1,2 @@
+headroom_test(tls hr_config)
+headroom_threaded(tls)
