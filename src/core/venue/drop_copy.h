@@ -31,6 +31,7 @@ public:
     void flush(Instant now, Host& host);
 
     [[nodiscard]] std::uint64_t fills() const { return fills_; }
+    [[nodiscard]] std::uint64_t end() const { return stream_.end(); }
     [[nodiscard]] std::uint64_t unconfirmed() const { return stream_.unconfirmed().size(); }
     [[nodiscard]] std::uint64_t backlog() const { return unconfirmed() + held_.size(); }
     [[nodiscard]] Saved save() const;

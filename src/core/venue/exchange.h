@@ -12,7 +12,7 @@
 
 namespace headroom::venue {
 
-// It stands for the outside world, so it never loses state: save it when it is stopped.
+// Ledgers rely on its numbered fills, so it never loses state: save it when it is stopped.
 class Exchange : public Node {
 public:
     // Versioned bytes. Orders keep the life that they had left at `now`.

@@ -1,0 +1,180 @@
+#include "venue/counter.h"
+
+namespace headroom::venue {
+namespace {
+
+constexpr Duration heartbeat_interval = 100ms;
+constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
+// Two lists come first: the amends, since version 2, and the handlings, since version 3.
+constexpr std::uint32_t saved_version = 3;
+
+struct SavedExchange {
+    std::vector<Logins::Saved> logins;
+    Clearing::Saved clearing;
+    Orders::Saved market;
+};
+
+class NoObserver final : public ExchangeObserver {
+public:
+    void on_event(Instant /*now*/, const Event& /*event*/) override {}
+};
+
+NoObserver no_observer;
+
+}  // namespace
+
+Counter::Counter(Host& host, const Settings& settings, ExchangeObserver* observer)
+    : host_(host),
+      settings_(settings),
+      observer_(observer != nullptr ? *observer : no_observer),
+      logins_(settings.topology),
+      clearing_(host, settings.topology, observer_) {}
+
+void Counter::on_message(Instant now, NodeId from, Frame frame) {
+    host_.dispatch<OrderBatch>(frame, [&](const auto& batch) { on_orders(now, from, batch); });
+    host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
+        if (confirm.shard >= settings_.topology.shards) return host_.reject_frame();
+        clearing_.drop_copy(confirm.shard).on_confirm(now, from, confirm);
+    });
+    host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request, false); });
+    host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
+    host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
+    host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
+        orders().cancel_account(now, request.cancel, request.spared);
+    });
+    host_.dispatch<TrimReduceOnly>(frame, [&](const TrimReduceOnly& trim) {
+        for (const Closable& limit : trim.limits) orders().trim_reduce_only(now, limit);
+    });
+    host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
+        const std::uint64_t kept = orders().keep_lasting(now, query.ending);
+        host_.send(from, RestAnswer{query.id, orders().open_orders() - kept + drop_backlog()});
+    });
+}
+
+void Counter::flush(Instant now) {
+    orders().continue_lists();
+    logins_.flush(now, host_);
+    clearing_.flush(now);
+}
+
+bool Counter::has_backlog() const {
+    return drop_backlog() > 0 || logins_.unconfirmed_reports() > 0;
+}
+
+Buffer Counter::save(Instant now) const {
+    Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
+    wire::put(bytes, logins_.save_amends());
+    SavedExchange saved{logins_.save(), clearing_.save(), orders().save(now)};
+    orders().finish_lists_in(saved.clearing);
+    wire::put(bytes, orders().save_handlings(saved.market));
+    wire::put(bytes, saved);
+    return bytes;
+}
+
+std::size_t Counter::saved_bytes_min() const {
+    return orders().open_orders() * sizeof(OpenOrder) + drop_backlog() * sizeof(DropEvent);
+}
+
+Result<> Counter::restore(Instant now, Bytes bytes) {
+    std::pair<std::uint64_t, std::uint32_t> format;
+    if (!wire::take(bytes, format) || format.first != saved_magic) {
+        return failure("this is not an exchange's saved state");
+    }
+    if (format.second < 1 || format.second > saved_version) {
+        return failure("the exchange's saved state has version {}, but this program reads {}",
+                       format.second, saved_version);
+    }
+    std::vector<RecentOrders::Amends> amends;
+    std::vector<Handled> handlings;
+    const bool whole = (format.second < 2 || wire::take(bytes, amends)) &&
+                       (format.second < 3 || wire::take(bytes, handlings));
+    const auto saved = wire::decode<SavedExchange>(bytes);
+    if (!whole || !saved) return failure("the exchange's saved state is damaged");
+    if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
+        return failure("the exchange's saved state has {} shards, but the cluster has {}",
+                       saved->clearing.drop_copies.size(), settings_.topology.shards);
+    }
+    amends.resize(saved->logins.size());
+    for (std::size_t place = 0; place < amends.size(); ++place) {
+        logins_.restore(now, saved->logins[place], amends[place]);
+    }
+    clearing_.restore(saved->clearing);
+    if (orders().restore(now, saved->market, handlings)) return {};
+    return failure("the exchange's saved state has orders of unknown accounts or logins");
+}
+
+std::uint64_t Counter::drop_backlog() const {
+    return clearing_.backlog() + orders().loose_ends() + orders().unlisted();
+}
+
+void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch) {
+    const auto is_known = [](const OrderRequest& each) {
+        return each.kind <= RequestKind::mass_cancel;
+    };
+    if (batch.login == Incarnation{} ||
+        !std::all_of(batch.requests.begin(), batch.requests.end(), is_known)) {
+        return host_.reject_frame();
+    }
+    Login& login = logins_.named(batch.login);
+    if (!login.session) return say_closed(from, login);
+    Session& session = *login.session;
+    session.peer = from;
+    session.reports.confirm(now, batch.reports_wanted);
+    if (!batch.requests.empty() || now - session.answered_at >= heartbeat_interval) {
+        session.owes_answer = true;
+    }
+    for (const OrderRequest& request :
+         fresh_part(login.requests_wanted, batch.first, batch.requests)) {
+        orders().on_request(now, login, request, batch.handling_at(login.requests_wanted));
+        ++login.requests_wanted;
+    }
+}
+
+void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
+    if (request.shard >= settings_.topology.shards) return host_.reject_frame();
+    Login& login = logins_.named(request.login);
+    if (login.answered(request.shard) || !orders().may_close(login)) return;
+    if (login.session) {
+        orders().cancel_on_disconnect(now, login);
+        observer_.on_event(now,
+                           {.token = {.incarnation = login.id}, .kind = EventKind::login_closed});
+        say_closed(login.session->peer, login);
+    }
+    if (request.saved_serial < login.recent->forgotten_serial()) {
+        host_.log(
+            Severity::alert,
+            fmt::format("login {:x} saved only up to serial {}, but its orders up to {} "
+                        "are forgotten",
+                        raw(login.id), request.saved_serial, login.recent->forgotten_serial()));
+    }
+    orders().list_orders(login, request, with_sums);
+    logins_.close(login, request.shard);
+}
+
+void Counter::say_closed(NodeId to, const Login& login) {
+    host_.send(to, ReportBatch{login.id, 1, login.requests_wanted});
+}
+
+void Counter::on_cancel(Instant now, const MassCancel& request) {
+    for (const AccountCancel& account : request.accounts) orders().cancel_account(now, account);
+    for (const std::uint32_t gateway : request.gateways) cancel_gateway(now, gateway);
+}
+
+// Of every gateway, if none is given.
+void Counter::cancel_gateway(Instant now, std::optional<std::uint32_t> gateway) {
+    for (std::uint32_t place = 0; place < logins_.size(); ++place) {
+        const Login& login = logins_[place];
+        if (!gateway || gateway == gateway_of(login.id)) orders().cancel_login(now, login);
+    }
+}
+
+void Counter::on_control(Instant now, NodeId from, const ExchangeControl& control) {
+    if (control.action == ExchangeAction::cancel_all) cancel_gateway(now, std::nullopt);
+    ExchangeView view{
+        control.id,     orders().orders_received(),   orders().open_orders(), clearing_.fills(),
+        drop_backlog(), logins_.unconfirmed_reports()};
+    if (control.with_net_fills != 0) view.net_fills = clearing_.net_fills();
+    host_.send(from, view);
+}
+
+}  // namespace headroom::venue

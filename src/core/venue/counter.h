@@ -1,0 +1,45 @@
+// The side of an exchange node that faces the cluster: logins, drop copies, and the requests of
+// protocol/exchange.h other than pings. The simulated exchange and the adapters share it.
+#pragma once
+
+#include "venue/exchange.h"
+#include "venue/orders.h"
+
+namespace headroom::venue {
+
+class Counter : public Exchange {
+public:
+    // `observer` may be null.
+    Counter(Host& host, const Settings& settings, ExchangeObserver* observer);
+
+    void on_message(Instant now, NodeId from, Frame frame) override;
+    [[nodiscard]] Buffer save(Instant now) const override;
+    [[nodiscard]] std::size_t saved_bytes_min() const override;
+    Result<> restore(Instant now, Bytes bytes) override;
+
+protected:
+    virtual Orders& orders() = 0;
+    [[nodiscard]] virtual const Orders& orders() const = 0;
+
+    void flush(Instant now);
+    // Whatever is unconfirmed may be waiting for its turn, or to be sent again.
+    [[nodiscard]] bool has_backlog() const;
+    // It carries out `cancel_all`, and answers any.
+    void on_control(Instant now, NodeId from, const ExchangeControl& control);
+
+    Host& host_;
+    Settings settings_;
+    ExchangeObserver& observer_;
+    Logins logins_;
+    Clearing clearing_;
+
+private:
+    [[nodiscard]] std::uint64_t drop_backlog() const;
+    void on_orders(Instant now, NodeId from, const OrderBatch& batch);
+    void on_close(Instant now, const CloseLogin& request, bool with_sums);
+    void say_closed(NodeId to, const Login& login);
+    void on_cancel(Instant now, const MassCancel& request);
+    void cancel_gateway(Instant now, std::optional<std::uint32_t> gateway);
+};
+
+}  // namespace headroom::venue

@@ -1,0 +1,372 @@
+#include "venue/orders.h"
+
+#include "venue/resting_sums.h"
+
+namespace headroom::venue {
+namespace {
+
+// A fill waits behind no more than this much of a list.
+constexpr std::uint64_t listed_backlog_max = 8192;
+
+bool can_amend(const OpenOrder& order, const OrderRequest& amend) {
+    return order.serial == amend.replaces && order.account == amend.account &&
+           order.instrument == amend.instrument && order.side == amend.side &&
+           order.short_sale == amend.short_sale && order.filled < amend.quantity;
+}
+
+}  // namespace
+
+Orders::Orders(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
+               ExchangeObserver& observer)
+    : logins_(logins),
+      clearing_(clearing),
+      book_(accounts),
+      topology_(settings.topology),
+      remember_for_(3 * settings.unsaved_age_max),
+      lease_term_(settings.lease_term),
+      observer_(observer) {}
+
+void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
+                        const Handling& handling) {
+    if (request.kind == RequestKind::cancel) {
+        // An order that has ended needs no answer: the report of its end is on its way.
+        const Slot slot = login.find(request.serial);
+        if (slot != no_slot) cancel(now, slot);
+        return;
+    }
+    if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
+    if (request.kind == RequestKind::mass_cancel) return on_mass_cancel(now, login, request);
+    login.recent->add(now, remember_for_, request);
+    if (request.kind == RequestKind::amend) return on_amend(now, login, request, handling);
+    on_order(now, login, request, handling);
+}
+
+void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
+                      const Handling& handling) {
+    ++orders_received_;
+    if (!is_acceptable(now, login, request, handling))
+        return answer(now, login, request, EventKind::rejected);
+    answer(now, login, request, EventKind::accepted);
+    const Slot slot = add({.serial = request.serial,
+                           .alias = request.serial,
+                           .unit_charge = request.unit_charge,
+                           .price = request.price,
+                           .login = login.place,
+                           .account = request.account,
+                           .instrument = request.instrument,
+                           .quantity = request.quantity,
+                           .side = request.side,
+                           .is_market = (request.flags & OrderRequest::market) != 0,
+                           .short_sale = request.short_sale,
+                           .reduce_only = (request.flags & OrderRequest::reduce_only) != 0,
+                           .is_handled = !handling.is_plain()});
+    if (!handling.is_plain()) {
+        const bool waits =
+            handling.is_stop() || handling.time_in_force == TimeInForce::at_the_close;
+        handlings_.add(slot, book_[slot], {handling, request.venue_data, waits});
+    }
+    start(now, slot, request, handling);
+}
+
+void Orders::on_amend(Instant now, Login& login, const OrderRequest& request,
+                      const Handling& handling) {
+    const Slot slot = login.find(request.replaces);
+    if (slot == no_slot || login.find(request.serial) != no_slot) {
+        return answer(now, login, request, EventKind::amend_rejected);
+    }
+    amend(now, slot, request, handling,
+          is_acceptable(now, login, request, handling) && can_amend(book_[slot], request) &&
+              may_amend(handling_of(slot), handling));
+}
+
+void Orders::name_also(Slot slot, std::uint64_t serial) {
+    OpenOrder& order = book_[slot];
+    SerialMap& slots = *logins_[order.login].slots;
+    if (order.alias != order.serial) slots.erase(order.alias);
+    order.alias = serial;
+    slots.add(order.alias, slot);
+}
+
+void Orders::apply_amend(Slot slot, const OrderRequest& request, const Handling& handling) {
+    OpenOrder& order = book_[slot];
+    std::swap(order.serial, order.alias);
+    order.unit_charge = request.unit_charge;
+    order.price = request.price;
+    order.quantity = request.quantity;
+    order.is_market = (request.flags & OrderRequest::market) != 0;
+    order.reduce_only = (request.flags & OrderRequest::reduce_only) != 0;
+    if (order.is_handled != 0) {
+        Handled handled = handlings_.take(slot, order);
+        handled.handling = handling;
+        if (request.venue_data != 0) handled.script = request.venue_data;
+        handlings_.add(slot, order, handled);
+    }
+}
+
+void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& request) {
+    std::int32_t count = 0;
+    for (const Slot slot : slots_beyond(request.account, {}, false)) {
+        if (request.instrument != any_instrument && request.instrument != book_[slot].instrument) {
+            continue;
+        }
+        cancel(now, slot);
+        ++count;
+    }
+    report(asker, {{asker.id, request.serial}, {}, count, ReportKind::mass_cancelled});
+}
+
+void Orders::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request) {
+    const Token token{Incarnation{request.replaces}, request.serial, request.unit_charge};
+    const Login* owner = logins_.find(token.incarnation);
+    const Slot slot = owner != nullptr ? owner->find(token.serial) : no_slot;
+    if (slot == no_slot ||
+        (request.account != any_account && request.account != book_[slot].account)) {
+        return report(asker, {.token = token, .kind = ReportKind::cancel_rejected});
+    }
+    cancel_for(now, slot, asker, token);
+}
+
+bool Orders::is_acceptable(Instant now, const Login& login, const OrderRequest& request,
+                           const Handling& handling) const {
+    if (has_expired(request.expires, now, lease_term_)) return false;
+    return request.quantity > 0 && request.side <= Side::sell &&
+           raw(request.account) < book_.accounts() && login.find(request.serial) == no_slot &&
+           can_take(login, request, handling);
+}
+
+void Orders::answer(Instant now, Login& login, const OrderRequest& request, EventKind kind) {
+    const Token token{login.id, request.serial, request.unit_charge};
+    observer_.on_event(now, {token, request.price, 0, request.replaces, request.account,
+                             request.instrument, request.quantity, kind, request.side});
+    if (kind == EventKind::accepted) return;
+    ReportKind said = ReportKind::rejected;
+    if (kind == EventKind::amended) said = ReportKind::amended;
+    if (kind == EventKind::amend_rejected) said = ReportKind::amend_rejected;
+    report(login, {token, request.price, request.quantity, said});
+}
+
+void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
+    const DropEvent event = drop_event(order, DropKind::released);
+    observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
+                             event.quantity, kind, order.side});
+    Login& login = logins_[order.login];
+    report(login, {event.token, order.price, event.quantity,
+                   kind == EventKind::rejected ? ReportKind::rejected : ReportKind::cancelled});
+    if (!login.session) {
+        // A shard that has yet to close the login will just not find the order resting.
+        const std::uint32_t shard = topology_.shard_of(order.account);
+        if (login.answered(shard)) clearing_.drop_copy(shard).push(event);
+    }
+}
+
+Slot Orders::add(const OpenOrder& order) {
+    const Slot slot = book_.add(order);
+    Login& login = logins_[order.login];
+    if (!login.slots) login.slots = std::make_unique<SerialMap>(topology_.exchanges);
+    login.slots->add(order.serial, slot);
+    if (order.alias != order.serial) login.slots->add(order.alias, slot);
+    ++login.open_orders;
+    return slot;
+}
+
+void Orders::remove(Slot slot) {
+    const OpenOrder& order = book_[slot];
+    Login& login = logins_[order.login];
+    login.slots->erase(order.serial);
+    if (order.alias != order.serial) login.slots->erase(order.alias);
+    --login.open_orders;
+    login.free_unused();
+    if (order.is_handled != 0) handlings_.take(slot, order);
+    book_.remove(slot);
+}
+
+// Each of `limits` is used up by the orders that are within it, oldest first.
+std::vector<Slot> Orders::slots_beyond(AccountId account, std::span<const Closable> limits,
+                                       bool only_reduce_only) const {
+    std::vector<Slot> slots;
+    if (raw(account) >= book_.accounts()) return slots;
+    std::map<ClosingKey, Quantity> left;
+    for (const Closable& each : limits) left[each.key] = each.quantity;
+    const auto limit_of = [&](Slot slot) {
+        return left.find({account, book_[slot].instrument, book_[slot].side});
+    };
+    for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
+        if (!only_reduce_only || (book_[slot].reduce_only != 0 && limit_of(slot) != left.end())) {
+            slots.push_back(slot);
+        }
+    }
+    for (auto next = slots.rbegin(); next != slots.rend(); ++next) {
+        Slot& slot = *next;
+        const auto limit = limit_of(slot);
+        if (limit == left.end() || limit->second < book_[slot].open_quantity()) continue;
+        limit->second -= book_[std::exchange(slot, no_slot)].open_quantity();
+    }
+    std::erase(slots, no_slot);
+    return slots;
+}
+
+void Orders::cancel_account(Instant now, const AccountCancel& request,
+                            std::span<const Closable> spared) {
+    const bool all = request.charge >= money_max;
+    Money wanted = request.charge;
+    for (const Slot slot : slots_beyond(request.account, spared, false)) {
+        if (wanted <= Money{}) break;
+        const OpenOrder& order = book_[slot];
+        if (!all && order.unit_charge <= Money{}) continue;
+        if (!all) wanted -= times(order.unit_charge, order.open_quantity()).value_or(money_max);
+        if (request.day_closes == 0) {
+            cancel(now, slot);
+        } else if (handling_of(slot).time_in_force != TimeInForce::good_till_cancelled) {
+            close_for_the_day(now, slot);
+        }
+    }
+}
+
+void Orders::cancel_on_disconnect(Instant now, const Login& login) {
+    std::vector<Slot> slots;
+    for (const auto& [slot, each] : handlings_.all()) {
+        if (each.handling.cancel_on_disconnect && book_[slot].login == login.place) {
+            slots.push_back(slot);
+        }
+    }
+    for (const Slot slot : slots) cancel(now, slot);
+}
+
+std::uint64_t Orders::keep_lasting(Instant now, std::span<const InstrumentId> ending) {
+    std::vector<Slot> slots;
+    std::uint64_t kept = 0;
+    for (const auto& [slot, each] : handlings_.all()) {
+        if (each.handling.time_in_force != TimeInForce::good_till_cancelled) continue;
+        if (std::ranges::binary_search(ending, book_[slot].instrument)) {
+            slots.push_back(slot);
+        } else {
+            ++kept;
+        }
+    }
+    for (const Slot slot : slots) cancel(now, slot);
+    return kept;
+}
+
+void Orders::trim_reduce_only(Instant now, const Closable& limit) {
+    for (const Slot slot : slots_beyond(limit.key.account, {&limit, 1}, true)) cancel(now, slot);
+}
+
+void Orders::cancel_login(Instant now, const Login& login) {
+    for (const Slot slot : slots_of(login)) cancel(now, slot);
+}
+
+void Orders::list_orders(const Login& login, const CloseLogin& request, bool with_sums) {
+    DropCopy& copy = clearing_.drop_copy(request.shard);
+    const auto push = [&](const DropEvent& event) {
+        if (topology_.shard_of(event.account) == request.shard) copy.push(event);
+    };
+    // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
+    copy.release_held(Instant::max());
+    login.recent->visit_unsaved(login.id, request.saved_serial, push);
+    Listing listing{.login = login.place, .shard = request.shard};
+    RestingSums sums;
+    for_each_order(login, [&](Slot slot) {
+        if (topology_.shard_of(book_[slot].account) != request.shard) return;
+        listing.slots.push_back(slot);
+        if (with_sums) sums.add(drop_event(book_[slot], DropKind::resting));
+    });
+    if (!with_sums) {
+        return list_part(listing, listing.slots.size(), [&](const auto& each) { copy.push(each); });
+    }
+    for (const DropEvent& event : sums.events()) copy.push(event);
+    copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
+    listings_.push_back(std::move(listing));
+}
+
+// A closed login gets no new order, so a slot that has one of its orders has the same as before.
+template <class Push>
+void Orders::list_part(const Listing& listing, std::size_t end, Push&& push) const {
+    for (std::size_t next = listing.listed; next < end; ++next) {
+        const OpenOrder& order = book_[listing.slots[next]];
+        if (order.login == listing.login && order.open_quantity() > 0) {
+            push(drop_event(order, DropKind::resting));
+        }
+    }
+    if (end < listing.slots.size()) return;
+    push(DropEvent{.token = {.incarnation = logins_[listing.login].id},
+                   .kind = DropKind::login_closed});
+}
+
+void Orders::continue_lists() {
+    for (auto listing = listings_.begin(); listing != listings_.end();) {
+        DropCopy& copy = clearing_.drop_copy(listing->shard);
+        if (copy.unconfirmed() >= listed_backlog_max) {
+            ++listing;
+            continue;
+        }
+        // A fill that followed its order's place in the list would be taken off it twice.
+        copy.release_held(Instant::max());
+        const std::size_t end =
+            std::min(listing->slots.size(), listing->listed + listed_backlog_max / 2);
+        list_part(*listing, end, [&](const DropEvent& event) { copy.push(event); });
+        listing->listed = end;
+        listing = end == listing->slots.size() ? listings_.erase(listing) : listing + 1;
+    }
+}
+
+std::uint64_t Orders::unlisted() const {
+    std::uint64_t count = 0;
+    for (const Listing& listing : listings_) count += listing.slots.size() - listing.listed + 1;
+    return count;
+}
+
+void Orders::finish_lists_in(Clearing::Saved& saved) const {
+    for (const Listing& listing : listings_) {
+        std::vector<DropEvent>& events = saved.drop_copies[listing.shard].events;
+        list_part(listing, listing.slots.size(), [&](const auto& each) { events.push_back(each); });
+    }
+}
+
+std::vector<Slot> Orders::slots_of(const Login& login) const {
+    std::vector<Slot> slots;
+    for_each_order(login, [&](Slot slot) { slots.push_back(slot); });
+    return slots;
+}
+
+DropEvent Orders::drop_event(const OpenOrder& order, DropKind kind) const {
+    return {.token = {logins_[order.login].id, order.serial, order.unit_charge},
+            .price = order.price,
+            .account = order.account,
+            .instrument = order.instrument,
+            .quantity = order.open_quantity(),
+            .kind = kind,
+            .side = order.side,
+            .short_sale = order.short_sale};
+}
+
+Orders::Saved Orders::save(Instant now) const {
+    Saved saved{orders_received_, book_.orders()};
+    for (OpenOrder& order : saved.orders) order.due = Instant{std::max(order.due - now, 0ns)};
+    return saved;
+}
+
+std::vector<Handled> Orders::save_handlings(const Saved& saved) const {
+    std::vector<Handled> handlings;
+    for (const OpenOrder& order : saved.orders) {
+        if (order.is_handled == 0) continue;
+        handlings.push_back(handlings_.at(logins_[order.login].find(order.serial)));
+    }
+    return handlings;
+}
+
+bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> handlings) {
+    orders_received_ = saved.orders_received;
+    for (OpenOrder order : saved.orders) {
+        if (order.login >= logins_.size() || raw(order.account) >= book_.accounts()) return false;
+        order.due = now + order.due.time_since_epoch();
+        const Slot slot = add(order);
+        on_restored(slot);
+        if (order.is_handled == 0) continue;
+        if (handlings.empty()) return false;
+        handlings_.add(slot, order, handlings.front());
+        handlings = handlings.subspan(1);
+    }
+    return true;
+}
+
+}  // namespace headroom::venue

@@ -1,0 +1,128 @@
+// The open orders of one exchange node, and all that gateways and ledgers may ask about them. A
+// subclass decides what becomes of each: a script, or a real venue.
+#pragma once
+
+#include "venue/book.h"
+#include "venue/clearing.h"
+#include "venue/handlings.h"
+#include "venue/logins.h"
+
+namespace headroom::venue {
+
+class Orders {
+public:
+    struct Saved {
+        std::uint64_t orders_received = 0;
+        std::vector<OpenOrder> orders;  // With `due` counted from the moment of saving.
+    };
+
+    Orders(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
+           ExchangeObserver& observer);
+    virtual ~Orders() = default;
+
+    // The login must be open.
+    void on_request(Instant now, Login& login, const OrderRequest& request,
+                    const Handling& handling);
+    void cancel_account(Instant now, const AccountCancel& request,
+                        std::span<const Closable> spared = {});
+    void trim_reduce_only(Instant now, const Closable& limit);
+    void cancel_login(Instant now, const Login& login);
+    void cancel_on_disconnect(Instant now, const Login& login);
+    // Cancels the good-till-cancelled orders in `ending`, and counts the others of that kind.
+    std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
+    // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left
+    // to continue_lists(), which adds to it as fast as the shard saves it.
+    void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
+    void continue_lists();
+    [[nodiscard]] std::uint64_t unlisted() const;
+    void finish_lists_in(Clearing::Saved& saved) const;
+
+    [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
+    [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
+    [[nodiscard]] Saved save(Instant now) const;
+    // For those of `saved` that have one, in the same order.
+    [[nodiscard]] std::vector<Handled> save_handlings(const Saved& saved) const;
+    // False if an order's login, account or handling doesn't exist.
+    [[nodiscard]] bool restore(Instant now, const Saved& saved, std::span<const Handled> handlings);
+
+    // If not, the login takes no more orders, and its ledger will ask again.
+    virtual bool may_close(const Login& /*login*/) { return true; }
+    // What may still trade, though it is no longer in the book.
+    [[nodiscard]] virtual std::uint64_t loose_ends() const = 0;
+
+protected:
+    [[nodiscard]] virtual bool can_take(const Login& login, const OrderRequest& request,
+                                        const Handling& handling) const = 0;
+    // The order is in the book.
+    virtual void start(Instant now, Slot slot, const OrderRequest& request,
+                       const Handling& handling) = 0;
+    // It must be answered, now or later. One that doesn't fit must be rejected.
+    virtual void amend(Instant now, Slot slot, const OrderRequest& request,
+                       const Handling& handling, bool fits) = 0;
+    virtual void cancel(Instant now, Slot slot) = 0;
+    virtual void cancel_for(Instant now, Slot slot, Login& asker, const Token& token) = 0;
+    virtual void close_for_the_day(Instant now, Slot slot) { cancel(now, slot); }
+    virtual void on_restored(Slot /*slot*/) {}
+
+    static void report(Login& login, const Report& report) {
+        if (login.session) login.session->reports.push(report);
+    }
+    void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
+    // Gives the order the serial of its latest amend as its alias.
+    void name_also(Slot slot, std::uint64_t serial);
+    // The amend's serial must be the alias.
+    void apply_amend(Slot slot, const OrderRequest& request, const Handling& handling);
+    // Tells the gateway, or the ledger, that the open quantity will not trade.
+    void release(Instant now, const OpenOrder& order, EventKind kind);
+    void remove(Slot slot);
+    [[nodiscard]] Handling handling_of(Slot slot) const {
+        return book_[slot].is_handled != 0 ? handlings_.at(slot).handling : Handling{};
+    }
+    [[nodiscard]] DropEvent drop_event(const OpenOrder& order, DropKind kind) const;
+
+    Logins& logins_;
+    Clearing& clearing_;
+    Book book_;
+    Handlings handlings_;
+
+private:
+    // The orders that a login had in one shard when that closed it.
+    struct Listing {
+        std::uint32_t login = 0;
+        std::uint32_t shard = 0;
+        std::vector<Slot> slots;
+        std::size_t listed = 0;
+    };
+
+    void on_order(Instant now, Login& login, const OrderRequest& request, const Handling& handling);
+    void on_amend(Instant now, Login& login, const OrderRequest& request, const Handling& handling);
+    void on_mass_cancel(Instant now, Login& asker, const OrderRequest& request);
+    void on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request);
+    [[nodiscard]] bool is_acceptable(Instant now, const Login& login, const OrderRequest& request,
+                                     const Handling& handling) const;
+    Slot add(const OpenOrder& order);
+    // Oldest first. The visitor must leave the orders open.
+    template <class Visitor>
+    void for_each_order(const Login& login, Visitor&& visit) const {
+        if (!login.slots) return;
+        login.slots->for_each([&](std::uint64_t serial, Slot slot) {
+            if (book_[slot].serial == serial) visit(slot);
+        });
+    }
+    [[nodiscard]] std::vector<Slot> slots_of(const Login& login) const;
+    // Newest first.
+    [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account,
+                                                 std::span<const Closable> limits,
+                                                 bool only_reduce_only) const;
+    template <class Push>
+    void list_part(const Listing& listing, std::size_t end, Push&& push) const;
+
+    Topology topology_;
+    Duration remember_for_;
+    Duration lease_term_;
+    ExchangeObserver& observer_;
+    std::vector<Listing> listings_;
+    std::uint64_t orders_received_ = 0;
+};
+
+}  // namespace headroom::venue
