@@ -1,9 +1,11 @@
-# libheadroom.so: the embedded gateway, the binary protocol's client and the C API. Nothing in it
-# calls the public classes, so their objects are named here to keep the linker from dropping them.
+# libheadroom.so: the embedded gateway, the binary protocol's client, the adapter and the C API.
+# Nothing in it calls the public classes, so their objects are named here to keep the linker from
+# dropping them.
 add_library(headroom_shared SHARED capi.cpp short_orders.cpp
-            $<TARGET_OBJECTS:hr_library> $<TARGET_OBJECTS:hr_client>)
+            $<TARGET_OBJECTS:hr_library> $<TARGET_OBJECTS:hr_client>
+            $<TARGET_OBJECTS:hr_adapter>)
 add_library(headroom::headroom ALIAS headroom_shared)
-target_link_libraries(headroom_shared PRIVATE hr_library hr_client)
+target_link_libraries(headroom_shared PRIVATE hr_library hr_client hr_adapter)
 target_link_options(headroom_shared PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(headroom_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

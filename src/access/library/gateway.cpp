@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "base/or_throw.h"
 #include "config/founding.h"
 #include "config/terms.h"
 #include "csv/reference_files.h"
@@ -18,12 +19,6 @@ namespace headroom {
 namespace {
 
 constexpr Duration last_save_wait = 1s;
-
-template <class T>
-T or_throw(Result<T> result) {
-    if (!result) throw std::runtime_error(result.error());
-    return std::move(*result);
-}
 
 template <class Condition>
 bool wait_until(Duration timeout, Condition&& holds) {

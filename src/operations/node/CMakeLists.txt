@@ -3,6 +3,7 @@ headroom_module(node
     hr_cluster
     hr_console
     hr_disk
+    hr_fix_venue
     hr_journal
     hr_ledger
     hr_prices

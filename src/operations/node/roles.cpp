@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include "adapter/durable_exchange.h"
 #include "archive/archiver.h"
 #include "console/node.h"
 #include "csv/reference_files.h"
@@ -11,7 +12,6 @@
 #include "journal/keeper.h"
 #include "journal/log.h"
 #include "ledger/node.h"
-#include "node/durable_exchange.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "runtime/clock.h"
@@ -115,7 +115,7 @@ Result<> run_feed(const Stage& stage) {
 Result<> run_exchange(const Stage& stage) {
     const auto reference = stage.reference();
     if (!reference) return tl::unexpected(reference.error());
-    const auto exchange = DurableExchange::open(
+    const auto exchange = adapter::DurableExchange::open(
         stage.loop, runtime::now(), stage.file.disk_folder(stage.loop.self()) / "books",
         [&](Host& host) { return venue::make_exchange(host, stage.settings, *reference); });
     if (!exchange) return tl::unexpected(exchange.error());

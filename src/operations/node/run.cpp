@@ -10,6 +10,7 @@
 #include "config/founding.h"
 #include "node/etcd_member.h"
 #include "node/roles.h"
+#include "node/venue_role.h"
 
 namespace headroom::node {
 namespace {
@@ -50,7 +51,9 @@ Result<> run(config::ClusterFile file, const std::string& name) {
     std::signal(SIGXFSZ, SIG_IGN);
     return confine(file.cpus_of(name))
         .and_then([&] {
-            if (const auto node = runtime::parse_node(name)) return run_role(file, *node);
+            const auto node = runtime::parse_node(name);
+            if (node && is_adapter(file, *node)) return run_adapter(file, *node, *lock);
+            if (node) return run_role(file, *node);
             const auto parts = runtime::split_numbered(name).value_or(runtime::NumberedName{});
             return run_etcd_member(file, parts.number);
         })

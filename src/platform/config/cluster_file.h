@@ -23,6 +23,11 @@ struct Placement {
     std::uint16_t http_port = 0;    // The console.
     std::uint16_t peer_port = 0;    // etcd members.
     std::vector<int> cpus;
+    // An exchange with one of these is an adapter to a real venue: ours for FIX, or the firm's own.
+    std::string venue_file;  // From the cluster file's folder.
+    std::string command;     // For the shell.
+
+    [[nodiscard]] bool is_adapter() const { return !venue_file.empty() || !command.empty(); }
 };
 
 struct ClusterFile {

@@ -64,6 +64,8 @@ void visit_placement(std::string_view role, PlacementType& placement, Visitor&& 
     visit("cpus", placement.cpus);
     if (role == "gateway") visit("binary_port", placement.binary_port);
     if (role == "gateway") visit("fix_port", placement.fix_port);
+    if (role == "exchange") visit("venue_file", placement.venue_file);
+    if (role == "exchange") visit("command", placement.command);
     if (role == "console") visit("http_port", placement.http_port);
     if (role == "etcd") visit("peer_port", placement.peer_port);
 }

@@ -119,6 +119,8 @@ void check_places(Rules& rules, const ClusterFile& file) {
         rules.require(name == "feed:0" || std::count(names.begin(), names.end(), name) != 0,
                       {"nodes." + name}, fmt::format("the topology has no node \"{}\"", name));
         if (!placement.host.empty()) check_host(rules, "nodes." + name + ".host", placement.host);
+        rules.require(placement.venue_file.empty() || placement.command.empty(), {"nodes." + name},
+                      name + " can have a venue_file or a command, but not both");
     }
     const bool local = file.is_on_one_machine();
     for (const std::string& name : names) {

@@ -1,4 +1,4 @@
-#include "node/durable_exchange.h"
+#include "adapter/durable_exchange.h"
 
 #include <fcntl.h>
 
@@ -8,7 +8,7 @@
 #include "base/system_failure.h"
 #include "config/files.h"
 
-namespace headroom::node {
+namespace headroom::adapter {
 namespace {
 
 constexpr std::uint64_t file_version = 1;
@@ -49,6 +49,13 @@ public:
     }
 
     Result<> checkpoint(Instant now) override { return begin(now, exchange_->save(now)); }
+
+    void sync() override {
+        write_inputs();
+        if (fdatasync(file_.get()) != 0) {
+            throw std::runtime_error(path_.string() + ": " + last_error());
+        }
+    }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         wire::put(unwritten_, InputHeader{now, from, static_cast<std::uint32_t>(frame.body.size()),
@@ -162,4 +169,4 @@ Result<std::unique_ptr<DurableExchange>> DurableExchange::open(Host& host, Insta
     return exchange;
 }
 
-}  // namespace headroom::node
+}  // namespace headroom::adapter

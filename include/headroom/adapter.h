@@ -1,0 +1,136 @@
+// The durable part of an adapter to a real venue. It is one of the cluster's exchange nodes, and
+// does all that they must. What is left for a protocol is a Link: Requests out, Events in.
+//
+// One thread makes all calls, other than stop(). See docs/venues.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "headroom/types.h"
+
+namespace headroom::adapter {
+
+enum class SecurityKind : std::uint8_t { stock, future, call, put };
+
+struct Security {
+    std::string symbol;  // As in the instruments file.
+    SecurityKind kind = SecurityKind::stock;
+    // These three are for an option. Its expiry is empty unless the cluster has a business date.
+    std::string underlying;
+    Price strike;
+    std::string expiry;  // Such as 2027-03-19.
+};
+
+enum class Ask : std::uint8_t {
+    order,
+    amend,
+    cancel,
+    // Answer with `accepted` or `ended`, or with `rejected` if the venue has never had `id`.
+    status,
+};
+
+struct Request {
+    Ask ask = Ask::order;
+    std::string id;        // Capitals, digits and dashes. Only a status repeats one.
+    std::string replaces;  // For an amend or a cancel, the id in force.
+    std::string venue_id;  // The venue's own name for the order, once an event has given it.
+    std::string account;
+    Security security;
+    Side side = Side::buy;
+    ShortSale short_sale = ShortSale::none;
+    Quantity quantity = 0;   // The total, including what has filled.
+    Price price;             // It must never trade beyond this.
+    bool is_market = false;  // The price is then its collar, which may lie between two ticks.
+    Handling handling;
+    std::uint64_t venue_data = 0;
+};
+
+enum class News : std::uint8_t {
+    accepted,   // The order or amend is in force.
+    rejected,   // The order or amend is not, and never will be.
+    ended,      // No more of the order can trade.
+    day_ended,  // The same, unless it is good till cancelled.
+    fill,
+    bust,        // Undoes the trade `undoes`.
+    correction,  // Undoes it, and puts this one in its place.
+};
+
+// Any event may be reported more than once.
+struct Event {
+    News news = News::fill;
+    std::string id;  // Of any request about the order. For a trade of no such order, anything else.
+    std::string venue_id;
+    // For a trade. For an end, all that has filled: the order stays open until those fills are in.
+    Quantity quantity = 0;
+    Price price;
+    std::string trade;   // Tells this fill, bust or correction from every other, on any day.
+    std::string undoes;  // The `trade` of an earlier event.
+    // These three count only if `id` and `undoes` name nothing that is remembered. A bust gives the
+    // side of the trade that it undoes.
+    std::string account;
+    Security security;  // Its symbol, or else an option's terms.
+    Side side = Side::buy;
+    Quantity open = 0;  // For a bust or correction: what the venue says is now left of the order.
+};
+
+enum class State : std::uint8_t {
+    down,
+    cancels_only,  // Cancels and status requests can be sent. Gateways refuse new orders.
+    up,
+};
+
+enum class Level : std::uint8_t { info, warning, alert };
+
+class Link {
+public:
+    virtual ~Link() = default;
+    // The request is on disk. Send it now or never, and don't repeat it: the adapter asks about
+    // whatever goes unanswered. Requests must reach the venue in order.
+    virtual void send(const Request& request) = 0;
+    // Called when a watched descriptor is readable, and at least every 10 ms. It must not block.
+    virtual void poll() = 0;
+};
+
+struct Options {
+    std::string cluster_file;
+    std::uint32_t index = 0;  // Of its exchange node.
+    // SIGTERM and SIGINT end run(). Make the adapter before any thread, as those inherit this.
+    bool stops_on_signals = true;
+};
+
+// Any call throws std::runtime_error, with the cause, if the books can't be read or kept.
+class Adapter {
+public:
+    explicit Adapter(const Options& options);
+    ~Adapter();
+    Adapter(const Adapter&) = delete;
+    Adapter& operator=(const Adapter&) = delete;
+
+    void run(Link& link);
+    void stop();
+    // Until the descriptor is closed.
+    void watch(int descriptor);
+
+    // It starts as `down`. Leave that state only once the venue has sent what it kept meanwhile.
+    void set_state(State state);
+    void report(const Event& event);
+    // Events may have been lost for good, so every open order is to be asked about.
+    void suspect_loss();
+
+    // The link's own few bytes, such as its place in the venue's stream. After a crash they are
+    // never ahead of the events that were reported before them.
+    [[nodiscard]] std::string bookmark() const;
+    void set_bookmark(std::string bookmark);
+    // Returns once all that has been reported or set would survive a power cut.
+    void save();
+
+    void log(Level level, std::string_view text);
+
+private:
+    class Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace headroom::adapter

@@ -1,0 +1,1 @@
+headroom_module(adapter hr_broker hr_csv hr_directory)

@@ -1,0 +1,1 @@
+headroom_module(fix_venue hr_adapter hr_fix)

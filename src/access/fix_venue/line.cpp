@@ -1,0 +1,59 @@
+#include "fix_venue/line.h"
+
+#include <poll.h>
+
+#include <thread>
+
+#include "base/system_failure.h"
+
+namespace headroom::fix_venue {
+
+// The future of std::async would wait for a slow name server when the call is given up.
+Line::Line(adapter::Adapter& adapter, const SessionSettings& settings) : adapter_(adapter) {
+    std::packaged_task resolve([address = settings.address] { return runtime::resolve(address); });
+    resolving_ = resolve.get_future();
+    std::thread(std::move(resolve)).detach();
+}
+
+Result<bool> Line::connect() {
+    if (resolving_.valid()) {
+        if (resolving_.wait_for(0s) != std::future_status::ready) return false;
+        const auto address = resolving_.get();
+        if (!address) return tl::unexpected(address.error());
+        socket_ = runtime::begin_dial(*address);
+        if (!socket_) return failure("{}", last_error());
+    }
+    if (is_connected_) return true;
+    pollfd answered{socket_.get(), POLLOUT, 0};
+    if (poll(&answered, 1, 0) <= 0) return false;
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    errno = error;
+    if (error != 0) return failure("{}", last_error());
+    adapter_.watch(socket_.get());
+    return is_connected_ = true;
+}
+
+Result<> Line::read(std::string& input) {
+    std::array<char, 64 << 10> space;
+    const ssize_t count = recv(socket_.get(), space.data(), space.size(), 0);
+    if (count == 0) return failure("it hung up");
+    if (count < 0 && errno != EAGAIN) return failure("{}", last_error());
+    if (count > 0) input.append(space.data(), count);
+    return {};
+}
+
+Result<> Line::write(std::string& output) {
+    const ssize_t count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN) return failure("{}", last_error());
+    if (count > 0) output.erase(0, count);
+    return {};
+}
+
+void Line::abandon_unsent() {
+    const linger none{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
+}  // namespace headroom::fix_venue

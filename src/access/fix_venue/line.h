@@ -1,0 +1,32 @@
+// One call to a venue, from looking up its name to hanging up. Nothing blocks.
+#pragma once
+
+#include <future>
+
+#include "fix_venue/venue_file.h"
+#include "headroom/adapter.h"
+#include "runtime/socket.h"
+
+namespace headroom::fix_venue {
+
+class Line {
+public:
+    Line(adapter::Adapter& adapter, const SessionSettings& settings);
+
+    // True once it can carry messages.
+    Result<bool> connect();
+    // Adds what has come to `input`. It fails only when there is no more.
+    Result<> read(std::string& input);
+    // Takes what it has sent from the front of `output`.
+    Result<> write(std::string& output);
+    // What this machine has yet to deliver will never be.
+    void abandon_unsent();
+
+private:
+    adapter::Adapter& adapter_;
+    std::future<Result<sockaddr_in>> resolving_;
+    Descriptor socket_;
+    bool is_connected_ = false;
+};
+
+}  // namespace headroom::fix_venue

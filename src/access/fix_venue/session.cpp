@@ -1,0 +1,197 @@
+#include "fix_venue/session.h"
+
+#include "fix/messages.h"
+#include "runtime/clock.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+namespace tag = fix::tag;
+
+constexpr int username_tag = 553;
+constexpr Duration logon_patience = 10s;
+constexpr Duration pause_min = 250ms;
+constexpr Duration pause_max = 5s;
+constexpr Duration answer_patience = 500ms;
+constexpr Duration write_patience = 100ms;
+// An outgoing number must be on disk before it is used. Setting many aside saves a sync for each,
+// and costs one gap fill after a crash.
+constexpr int numbers_set_aside = 256;
+
+std::int64_t wall_us() { return runtime::wall_ns() / 1000; }
+std::int64_t wall_s() { return wall_us() / 1'000'000; }
+
+}  // namespace
+
+Session::Session(adapter::Adapter& adapter, SessionSettings settings, Place place,
+                 Listener& listener)
+    : adapter_(adapter),
+      settings_(std::move(settings)),
+      listener_(listener),
+      place_(place),
+      engine_(settings_.sender, settings_.target, numbers_, *this, wall_us) {
+    numbers_.next_incoming = place.next_incoming;
+    numbers_.next_outgoing = place.unused_from;
+}
+
+void Session::poll() {
+    const Instant now = runtime::now();
+    if (!broken_ && !has_called_) dial(now);
+    if (!broken_ && has_called_) {
+        read(now);
+        engine_.tick(now);
+        test(now);
+        flush();
+    }
+    if (line_ && !is_logged_on_ && now - dial_at_ > logon_patience) on_disconnect("no answer");
+    if (order_unsent_since_ < now - write_patience) on_disconnect("it has stopped reading");
+    if (is_logged_on_ && is_reset_due() && engine_.is_logged_on()) {
+        engine_.log_out("the daily reset");
+        is_in_step_ = false;
+    }
+    if (broken_) hang_up(now);
+}
+
+bool Session::is_reset_due() const {
+    if (!settings_.reset_at) return false;
+    const auto day_of = [&](std::int64_t seconds) {
+        return std::chrono::floor<std::chrono::days>(seconds * 1s - *settings_.reset_at);
+    };
+    return day_of(wall_s()) > day_of(place_.logon_s);
+}
+
+void Session::dial(Instant now) {
+    if (now < dial_at_) return;
+    if (!line_) {
+        line_.emplace(adapter_, settings_);
+        dial_at_ = now;
+    }
+    const auto connected = line_->connect();
+    if (!connected) return on_disconnect(connected.error());
+    if (!*connected) return;
+    has_called_ = true;
+    const bool resets = settings_.reset_on_logon || is_reset_due();
+    if (resets) place_ = {.logon_s = place_.logon_s};
+    engine_.call(now, settings_.heartbeat, resets,
+                 {{username_tag, settings_.username}, {tag::password, settings_.password}});
+}
+
+void Session::read(Instant now) {
+    const auto status = line_->read(input_);
+    std::string_view rest = input_;
+    while (!broken_) {
+        if (!engine_.catch_up()) {
+            fix::Framer::Cut cut = framer_.take(rest);
+            if (!cut.complete) break;
+            if (cut.message) receive(now, std::move(*cut.message));
+        }
+        place_.next_incoming = numbers_.next_incoming;
+    }
+    input_.erase(0, input_.size() - rest.size());
+    if (!status) on_disconnect(status.error());
+}
+
+void Session::receive(Instant now, fix::Incoming message) {
+    unanswered_since_ = Instant::max();
+    is_slow_ = false;
+    const std::string& type = message.field(tag::msg_type);
+    // A gap fill should cover only heartbeats and the like, but nothing proves that it does.
+    if (type == "4" || message.field(tag::reset_seq_num_flag) == "Y") suspects_loss_ = true;
+    engine_.receive(now, std::move(message));
+    if (is_logged_on_ || !engine_.is_logged_on()) return;
+    is_logged_on_ = true;
+    place_.logon_s = wall_s();
+    test_at_ = now;
+}
+
+void Session::test(Instant now) {
+    if (!engine_.is_logged_on()) return;
+    is_slow_ = unanswered_since_ < now - answer_patience;
+    if (is_prompt() || now < test_at_) return;
+    test_at_ = now + answer_patience;
+    engine_.send({'1', {{tag::test_req_id, std::to_string(round_)}}});
+}
+
+void Session::on_session(const fix::Incoming& message) {
+    const std::string& type = message.field(tag::msg_type);
+    if (type == "3") return listener_.on_message(*this, message);
+    if (type == "2") {
+        is_in_step_ = false;
+        ++round_;
+        test_at_ = {};
+    } else if (message.field(tag::test_req_id) == std::to_string(round_) && !is_in_step_) {
+        is_in_step_ = true;
+        pause_ = {};
+        last_complaint_.clear();
+        adapter_.log(adapter::Level::info, name() + ": in step with " + settings_.address.text());
+    }
+}
+
+bool Session::on_application(const fix::Incoming& message) {
+    listener_.on_message(*this, message);
+    return true;
+}
+
+void Session::send(const fix::Outgoing& message, bool is_order) {
+    if (!is_in_step_) return;
+    const Instant now = runtime::now();
+    unanswered_since_ = std::min(unanswered_since_, now);
+    if (is_order) order_unsent_since_ = std::min(order_unsent_since_, now);
+    engine_.send(message);
+    flush();
+}
+
+void Session::write(const std::string& text) {
+    output_ += text;
+    if (numbers_.next_outgoing <= place_.unused_from) return;
+    place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
+    listener_.save_places();
+}
+
+void Session::flush() {
+    if (output_.empty()) return;
+    if (order_unsent_since_ < runtime::now() - write_patience) {
+        return on_disconnect("an order could not be sent in time");
+    }
+    if (const auto written = line_->write(output_); !written) on_disconnect(written.error());
+    if (output_.empty()) order_unsent_since_ = Instant::max();
+}
+
+void Session::on_disconnect(std::string cause) {
+    if (!broken_) broken_ = std::move(cause);
+    is_in_step_ = false;
+}
+
+void Session::hang_up(Instant now) {
+    engine_.disconnect({});
+    if (order_unsent_since_ != Instant::max()) {
+        line_->abandon_unsent();
+    } else if (has_called_) {
+        flush();  // It may hold a Logout.
+    }
+    const std::string complaint =
+        fmt::format("{}: no session with {}: {}", name(), settings_.address.text(), *broken_);
+    if (std::exchange(last_complaint_, complaint) != complaint) {
+        adapter_.log(adapter::Level::alert, complaint);
+    }
+    line_.reset();
+    broken_.reset();
+    framer_ = {};
+    input_.clear();
+    output_.clear();
+    has_called_ = is_logged_on_ = false;
+    ++round_;
+    unanswered_since_ = order_unsent_since_ = Instant::max();
+    pause_ = std::clamp(2 * pause_, pause_min, pause_max);
+    dial_at_ = now + pause_;
+}
+
+void Session::close() {
+    if (engine_.is_logged_on()) {
+        engine_.log_out({});
+        flush();
+    }
+    place_.unused_from = numbers_.next_outgoing;
+}
+
+}  // namespace headroom::fix_venue

@@ -1,0 +1,88 @@
+// One FIX session with a venue, which calls again whenever its connection breaks.
+//
+// It never sends a message twice, since an order must not arrive late: a ResendRequest gets a gap
+// fill. So it stores only its numbers. A gap fill may also cover what was sent just before it, and
+// the session is *in step* only once a later TestRequest has been answered. By then the venue has
+// resent all that it kept, and has read all of ours that it ever will.
+#pragma once
+
+#include "fix/engine.h"
+#include "fix/framing.h"
+#include "fix_venue/line.h"
+
+namespace headroom::fix_venue {
+
+// What outlives the process.
+struct Place {
+    std::int32_t next_incoming = 1;
+    std::int32_t unused_from = 1;  // No outgoing number from here on has been sent.
+    std::int64_t logon_s = 0;      // The last one, since 1970.
+};
+
+class Session final : private fix::Engine::Owner {
+public:
+    class Listener {
+    public:
+        virtual ~Listener() = default;
+        // Every application message, and every Reject.
+        virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
+        // Its place() must be on disk before this returns.
+        virtual void save_places() = 0;
+    };
+
+    Session(adapter::Adapter& adapter, SessionSettings settings, Place place, Listener& listener);
+
+    void poll();
+    // An order that can't be written at once is worth less than the connection.
+    void send(const fix::Outgoing& message, bool is_order);
+    // Says goodbye, and gives back the outgoing numbers that were set aside.
+    void close();
+
+    [[nodiscard]] const std::string& name() const { return settings_.name; }
+    [[nodiscard]] Place place() const { return place_; }
+    [[nodiscard]] bool is_in_step() const { return is_in_step_; }
+    // It is in step, and has not left a request without a word for long.
+    [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_; }
+    // Whether messages of the venue may have been skipped since the last call of this.
+    bool take_suspicion() { return std::exchange(suspects_loss_, false); }
+
+private:
+    void dial(Instant now);
+    void read(Instant now);
+    void receive(Instant now, fix::Incoming message);
+    void test(Instant now);
+    void flush();
+    void hang_up(Instant now);
+    [[nodiscard]] bool is_reset_due() const;
+
+    void write(const std::string& text) override;
+    void on_disconnect(std::string cause) override;
+    bool on_application(const fix::Incoming& message) override;
+    void on_session(const fix::Incoming& message) override;
+
+    adapter::Adapter& adapter_;
+    const SessionSettings settings_;
+    Listener& listener_;
+    Place place_;
+    fix::Numbering numbers_;
+    fix::Engine engine_;
+    std::optional<Line> line_;
+    fix::Framer framer_;
+    std::string input_;
+    std::string output_;
+    std::optional<std::string> broken_;  // Why the line is to be hung up.
+    std::string last_complaint_;
+    bool has_called_ = false;
+    bool is_logged_on_ = false;
+    bool is_in_step_ = false;
+    bool is_slow_ = false;
+    bool suspects_loss_ = false;
+    std::uint64_t round_ = 0;  // Only an answer to a TestRequest of this round counts.
+    Instant dial_at_;
+    Duration pause_{};
+    Instant test_at_;
+    Instant unanswered_since_ = Instant::max();
+    Instant order_unsent_since_ = Instant::max();
+};
+
+}  // namespace headroom::fix_venue

@@ -1,0 +1,129 @@
+#include "fix_venue/venue_file.h"
+
+#include <fmt/format.h>
+
+#include "base/parse.h"
+#include "config/secrets.h"
+#include "config/toml_text.h"
+#include "fix/engine.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+// Keeps the first problem, and knows which keys were asked for.
+class Table {
+public:
+    Table(const std::filesystem::path& path, const toml::table& table, Result<>& status)
+        : path_(path), table_(table), status_(status) {}
+
+    std::string text(std::string_view key, bool required = false) {
+        const toml::node* node = find(key, required);
+        if (node == nullptr) return {};
+        std::string value = node->value_or(std::string());
+        const auto is_control = [](unsigned char each) { return each < ' '; };
+        require(!value.empty() && std::ranges::none_of(value, is_control), key,
+                "text in quotes, with no control character");
+        return value;
+    }
+
+    template <class Value>
+    Value value(std::string_view key, Value fallback, std::string_view wanted) {
+        const toml::node* node = find(key, false);
+        if (node == nullptr) return fallback;
+        require(node->is_boolean() == std::is_same_v<Value, bool> && node->value<Value>(), key,
+                wanted);
+        return node->value_or(fallback);
+    }
+
+    Table table(std::string_view key) {
+        static const toml::table none;
+        const toml::node* node = find(key, true);
+        require(node == nullptr || node->is_table(), key, "a table");
+        return {path_, node != nullptr && node->is_table() ? *node->as_table() : none, status_};
+    }
+
+    void require(bool holds, std::string_view key, std::string_view wanted) {
+        if (!holds) fail(table_.get(key), fmt::format("{} must be {}", key, wanted));
+    }
+
+    void refuse_others() {
+        for (const auto& [key, node] : table_) {
+            if (std::ranges::count(known_, key.str()) != 0) continue;
+            fail(&node, fmt::format("unknown key \"{}\"; the keys here are {}", key.str(),
+                                    fmt::join(known_, ", ")));
+        }
+    }
+
+private:
+    const toml::node* find(std::string_view key, bool required) {
+        known_.push_back(key);
+        const toml::node* node = table_.get(key);
+        if (node == nullptr && required) fail(nullptr, fmt::format("{} is missing", key));
+        return node;
+    }
+
+    void fail(const toml::node* node, const std::string& cause) {
+        const auto line = (node != nullptr ? node->source() : table_.source()).begin.line;
+        if (status_) status_ = failure("{}:{}: {}", path_.string(), line, cause);
+    }
+
+    const std::filesystem::path& path_;
+    const toml::table& table_;
+    Result<>& status_;
+    std::vector<std::string_view> known_;
+};
+
+std::optional<std::chrono::minutes> parse_time(std::string_view text) {
+    if (text.size() != 5 || text[2] != ':') return std::nullopt;
+    const unsigned hours = parse_number<unsigned>(text.substr(0, 2)).value_or(24);
+    const unsigned minutes = parse_number<unsigned>(text.substr(3)).value_or(60);
+    if (hours >= 24 || minutes >= 60) return std::nullopt;
+    return std::chrono::minutes(60 * hours + minutes);
+}
+
+SessionSettings read_session(Table& top, const char* name) {
+    Table table = top.table(name);
+    SessionSettings session{name};
+    const auto address = runtime::parse_address(table.text("address", true));
+    table.require(address && address->port != 0, "address", "like \"fix.example.com:9880\"");
+    session.address = address.value_or(session.address);
+    session.sender = table.text("sender_comp_id", true);
+    session.target = table.text("target_comp_id", true);
+    session.username = table.text("username");
+    session.password = table.text("password");
+    const std::string seconds = fmt::format("from 1 to {}", fix::Engine::heartbeat_s_max);
+    const int heartbeat_s = table.value<int>("heartbeat_s", 30, seconds);
+    table.require(heartbeat_s >= 1 && heartbeat_s <= fix::Engine::heartbeat_s_max, "heartbeat_s",
+                  seconds);
+    session.heartbeat = std::chrono::seconds(heartbeat_s);
+    session.reset_on_logon = table.value("reset_on_logon", false, "true or false");
+    const std::string reset_at = table.text("reset_at");
+    session.reset_at = parse_time(reset_at);
+    table.require(reset_at.empty() || session.reset_at, "reset_at",
+                  "a time in UTC, like \"22:00\"");
+    table.refuse_others();
+    return session;
+}
+
+}  // namespace
+
+Result<VenueFile> load_venue_file(const std::filesystem::path& path) {
+    const auto document =
+        config::read_private_file(path, 1 << 20).and_then([&](const std::string& text) {
+            return config::parse_toml(text, path.string());
+        });
+    if (!document) return tl::unexpected(document.error());
+    Result<> status;
+    Table top(path, *document, status);
+    VenueFile file{read_session(top, "orders"), read_session(top, "drop_copy")};
+    constexpr std::string_view steps = "from 0.000001 to 1000000";
+    const double step = top.value("price_step", to_double(file.price_step), steps);
+    top.require(step >= 1e-6 && step <= 1e6, "price_step", steps);
+    top.refuse_others();
+    return status.map([&] {
+        file.price_step = price_near(step);
+        return file;
+    });
+}
+
+}  // namespace headroom::fix_venue

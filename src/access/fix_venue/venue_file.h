@@ -1,0 +1,33 @@
+// How to reach a FIX venue. See docs/venues.md.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/address.h"
+
+namespace headroom::fix_venue {
+
+struct SessionSettings {
+    std::string name;  // Its table in the file.
+    runtime::Address address;
+    std::string sender;
+    std::string target;
+    std::string username;
+    std::string password;
+    std::chrono::seconds heartbeat{30};
+    bool reset_on_logon = false;
+    std::optional<std::chrono::minutes> reset_at;  // After midnight, UTC.
+};
+
+struct VenueFile {
+    SessionSettings orders;
+    SessionSettings drop_copy;
+    Price price_step{10'000};  // A market order's collar is rounded inwards to a multiple of it.
+};
+
+// It holds passwords, so it is refused if other users have access to it.
+Result<VenueFile> load_venue_file(const std::filesystem::path& path);
+
+}  // namespace headroom::fix_venue

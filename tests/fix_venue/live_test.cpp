@@ -1,0 +1,203 @@
+// The adapter against QuickFIX, which also validates every message that it gets.
+#include <random>
+
+#include "fix_venue/rig.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+using testing::HasSubstr;
+using venue::fill_after;
+
+TEST_F(VenueTest, OrdersFillAmendEndAndAreUndone) {
+    expect_story(placed(buy(10, fill_after(0, 4))), "fill4 cancelled");
+    expect_story(placed(buy(10, venue::pack({venue::Fate::reject}))), "rejected");
+
+    const Token first = placed(buy(10));
+    venue("fill 3");
+    expect_story(first, "fill3");
+    Order larger = buy(20);
+    larger.replaces = {first, 10};
+    const Token second = placed(larger);
+    venue("fill 5");
+    expect_story(second, "amended fill5");
+    ASSERT_TRUE(client.cancel(second));
+    expect_story(second, "amended fill5 cancelled");
+
+    venue("undo 2");
+    venue("undo 0");
+    venue("outside 7 1=A002|55=BOLT|54=2|44=42.1234567");
+    expect_agreement();
+    EXPECT_EQ(booked(), "A001,EMBR,7;A002,BOLT,-7;");
+
+    // The bust puts its quantity back on the venue's book, where nothing is charged for it.
+    const Token busted = placed(buy(10));
+    venue("fill 6");
+    venue("undo 0");
+    expect_story(busted, "fill6 cancelled");
+    expect_agreement();
+}
+
+TEST_F(VenueTest, WhatTheVenueNeverReadIsNotSentLate) {
+    const Token resting = placed(buy(10));
+    venue("deaf orders");
+    const std::string orders = venue("orders");
+    const Token lost = approved(buy(3, fill_after(0, 3)));
+    ASSERT_TRUE(client.cancel(resting));
+    const auto is_refused = [&] {
+        const auto id = client.submit(buy(1, fill_after(0, 1)));
+        return id && wait([&] { return answers.contains(*id); }) &&
+               answers[*id].reason == Reason::exchange_unreachable;
+    };
+    EXPECT_TRUE(wait([&] { return client.poll(100ms), is_refused(); }));
+    EXPECT_EQ(story(resting), "");
+    must(live.nodes->kill("exchange:0"));
+    must(live.nodes->start("exchange:0"));
+    expect_story(lost, "rejected");
+    expect_story(resting, "cancelled");
+    EXPECT_EQ(venue("orders"), orders);
+    expect_agreement();
+    EXPECT_EQ(booked(), "");
+}
+
+TEST_F(VenueTest, ADeadGatewaysOrdersStayChargedUntilTheyEnd) {
+    const Token kept = placed(buy(10));
+    const Token amended = placed(buy(10));
+    venue("hold");
+    Order larger = buy(50);
+    larger.replaces = {amended, 10};
+    placed(larger);
+    const auto account = [&] { return must(session.details(0, {first_account}, 30s)).at(0); };
+    const auto is_in = [&](HolderState state) {
+        return std::ranges::any_of(account().holders, [&](const HolderRow& holder) {
+            return holder.incarnation == kept.incarnation && holder.state == state;
+        });
+    };
+    must(live.nodes->kill("gateway:0"));
+    EXPECT_TRUE(wait([&] { return is_in(HolderState::closing_logins); }));
+    must(live.nodes->kill("exchange:0"));
+    must(live.nodes->start("exchange:0"));
+    EXPECT_TRUE(venue_says("sessions", "2"));
+    EXPECT_TRUE(is_in(HolderState::closing_logins));
+    venue("release");
+    EXPECT_TRUE(wait([&] { return !is_in(HolderState::closing_logins); }));
+    // Without the amend, 20 lots would rest.
+    EXPECT_GT(account().row.exposure, times(kept.unit_charge, 30));
+    EXPECT_TRUE(venue_says("open", "2"));
+
+    venue("fill 4");
+    ASSERT_TRUE(wait([&] { return client.cancel(kept, first_account); }));
+    expect_story(kept, "cancelled");
+    EXPECT_EQ(venue("open"), "1");
+    venue("fill 100");
+    expect_agreement();
+    EXPECT_EQ(booked(), "A001,EMBR,54;");
+    EXPECT_TRUE(wait([&] {
+        const AccountRow row = account().row;
+        return row.exposure <= row.unabsorbed;
+    }));
+}
+
+TEST_F(VenueTest, AKillSwitchCancelsWhileTheDropCopyIsDown) {
+    const Token resting = placed(buy(10));
+    venue("refuse drop_copy");
+    venue("outside 5 1=A003|55=DATA|54=1|44=75");
+    venue("fill 1");
+    const operate::Request kill{"kill",
+                                {{"scope", "account"},
+                                 {"target", "A001"},
+                                 {"cancel", "true"},
+                                 {"who", "test"},
+                                 {"why", "drill"}}};
+    must(operate::perform(session, kill, 30s));
+    expect_story(resting, "fill1 cancelled");
+    venue("admit drop_copy");
+    must(operate::perform(
+        session,
+        {"revive", {{"scope", "account"}, {"target", "A001"}, {"who", "test"}, {"why", "over"}}},
+        30s));
+    expect_agreement();
+    EXPECT_EQ(booked(), "A001,EMBR,1;A003,DATA,5;");
+}
+
+TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
+    must(live.nodes->snapshot("exchange:0"));
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    expect_agreement();
+    must(live.nodes->rollback("exchange:0"));
+    for (int attempt = 0; attempt < 2; ++attempt) {
+        must(live.nodes->start("exchange:0"));
+        Result<> children;
+        wait([&] { return !(children = live.nodes->check_children()); });
+        EXPECT_THAT(support::error_of(children), HasSubstr("is new or out of date"));
+        must(live.nodes->kill("exchange:0"));
+    }
+}
+
+struct ResettingVenueTest : VenueTest {
+    ResettingVenueTest() : VenueTest("reset_on_logon = true\n") {}
+};
+
+TEST_F(ResettingVenueTest, AnEndThatAResetLostIsAskedFor) {
+    const Token resting = placed(buy(10));
+    const Token filled = placed(buy(2));
+    venue("mute orders");
+    venue("fill 2");
+    venue("cancel");
+    expect_story(filled, "fill2");
+    venue("forget orders");
+    expect_story(resting, "fill2 cancelled");
+    expect_agreement();
+}
+
+TEST_F(VenueTest, PositionsAreTheVenuesAfterEveryKindOfFault) {
+    const auto restart = [&](const char* node) {
+        must(live.nodes->kill(node));
+        must(live.nodes->start(node));
+    };
+    const std::vector<std::pair<std::function<void()>, std::function<void()>>> faults{
+        {[&] { restart("exchange:0"); }, [] {}},
+        {[&] { must(live.nodes->pause("exchange:0")); },
+         [&] { must(live.nodes->resume("exchange:0")); }},
+        {[&] { venue("mute orders"), venue("mute drop_copy"); },
+         [&] { venue("hangup orders"), venue("hangup drop_copy"); }},
+        {[&] { venue("deaf orders"); }, [&] { venue("hangup orders"); }},
+        {[&] { venue("skip orders"), venue("undo 0"); }, [&] { venue("undo 1"); }},
+        {[&] { venue("mute orders"); }, [&] { restart("exchange:0"); }},
+        {[&] { must(live.nodes->stop("exchange:0")), venue("fill 1"), venue("undo 0"); },
+         [&] { must(live.nodes->start("exchange:0")); }},
+        {[&] { venue.signal(SIGSTOP); }, [&] { venue.signal(SIGCONT); }},
+        {[&] { restart("gateway:0"); }, [&] { venue("fill 1"); }},
+        {[&] { must(live.nodes->kill("ledger:leader")); },
+         [&] { must(live.nodes->start("ledger:leader")); }}};
+    std::mt19937 random(1);
+    const auto trade = [&](int count) {
+        for (; count > 0; --count) {
+            Order order = buy(4, venue::pack({static_cast<venue::Fate>(random() % 4),
+                                              static_cast<std::uint32_t>(random() % 300'000),
+                                              static_cast<std::uint32_t>(random() % 5)}));
+            order.account = AccountId{static_cast<std::uint32_t>(random() % 6)};
+            order.side = random() % 2 == 0 ? Side::buy : Side::sell;
+            std::ignore = client.submit(order, 100ms);
+            for (const Instant until = runtime::now() + 5ms; runtime::now() < until;) {
+                client.poll(1ms);
+            }
+        }
+    };
+    for (const auto& [begin, end] : faults) {
+        placed(buy(4, fill_after(0, 4)));
+        trade(30);
+        begin();
+        trade(120);
+        end();
+        trade(30);
+    }
+    expect_agreement();
+    EXPECT_GT(view().fills, faults.size());
+    venue("cancel");
+    expect_agreement();
+    EXPECT_EQ(view().open_orders, 0);
+}
+
+}  // namespace
+}  // namespace headroom::fix_venue
