@@ -28,6 +28,22 @@ refuse what shard 0 took. Books change by differences, which commute with fills 
 With 12,000 accounts, 22,000 instruments, 227,568 positions and two idle gateways, on a busy 32-core machine, a new day that
 expired 8,000 options was in force after 471 ms, and a load that changed about 800 prices after 127 ms. No shard lost its leader.
 
+## Giving places back
+
+A day expires 8,000 options in that firm, and `additions_max` is 4,096. Every table of the check goes by the id, clients keep ids, and
+so do records that are read years later.
+
+| Option | Verdict |
+| --- | --- |
+| Give the id itself to the next instrument | A client that kept it would trade something else, and a late fill be booked as that. |
+| New ids for ever, and a map from id to place | A hash and a cache miss more in every check. |
+| New ids for ever, and tables that grow | Memory grows with the cluster's age, and so does every gateway's first update. |
+| A generation in the id's high bits | Chosen. It fits in the half line that the check reads anyway. |
+
+An option's place goes only to an option, so a stock's successor inherits its slot in the tables of prices. Relays know no reference
+data, and simply keep the latest generation that they have seen. Nodes forget an instrument that has left: its symbol is in the
+revision that removed it, which the archive indexes. Taking a place needs no new edition, so an import still stops nobody.
+
 ## Mistakes on the way
 
 - The first version left fills on their way at their old charges. A stalled drop copy then let a full account trade.

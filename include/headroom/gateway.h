@@ -55,6 +55,7 @@ public:
     [[nodiscard]] Incarnation incarnation() const;
 
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
+    // An id never comes to mean another instrument. A symbol that is listed again gets a new one.
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
     // Empty for an unknown account. Valid until the next of these look-ups.
     [[nodiscard]] std::string_view desk_of(AccountId account);

@@ -43,7 +43,6 @@ class Gateway:
         self._connection = _native.Connection()
         self._sequence = 0
         self._accounts: dict[str, int] = {}
-        self._instruments: dict[str, int] = {}
         self._waiting: dict[int, Order] = {}
         self._library.headroom_open_connection(self._handle, self._connection)
 
@@ -127,7 +126,8 @@ class Gateway:
             self._connection,
             self._sequence,
             self._find(self._accounts, self._library.headroom_find_account, order.account),
-            self._find(self._instruments, self._library.headroom_find_instrument, order.symbol),
+            # Not kept, as a symbol that is listed again has a new id.
+            self._find({}, self._library.headroom_find_instrument, order.symbol),
             _convert.within(order.quantity, 64, "quantity"),
             _native.MARKET_PRICE if order.price is None else _convert.micros(order.price, "price"),
             _convert.within(order.venue_data, 64, "venue_data", signed=False),

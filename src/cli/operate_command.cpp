@@ -148,7 +148,7 @@ Result<int> run_what_if(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_actions(Session& session, Arguments& arguments) {
-    return session.refresh_every_shard(arguments.timeout()).map([&] {
+    return session.learn_every_action(arguments.timeout()).map([&] {
         constexpr std::string_view row = "{:<27}  {:<16}  {:<12}  {:<40}  {}\n";
         fmt::print(row, "WHEN", "ID", "WHO", "WHAT", "WHY");
         for (const Command* command : session.actions()) {

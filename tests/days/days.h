@@ -10,6 +10,8 @@ using Lots = std::map<std::string, Quantity>;
 
 class Days : public Floor {
 protected:
+    using Floor::Floor;
+
     // Gives the output, and throws unless it succeeds.
     std::string order(const std::string& arguments) {
         const Ran ran = run(arguments + " --why drill --who tester --timeout 40");
@@ -24,9 +26,13 @@ protected:
     Lots positions(const std::string& name) {
         Lots lots;
         for (const Position& each : account(name).positions) {
-            lots[session_->reference()->instruments()[raw(each.instrument)].symbol] = each.quantity;
+            lots[session_->reference()->instrument(each.instrument).symbol] = each.quantity;
         }
         return lots;
+    }
+    InstrumentId id_of(const std::string& symbol) {
+        must(session_->refresh(30s));
+        return session_->reference()->find_instrument(symbol).value_or(InstrumentId{UINT32_MAX});
     }
     Contract contract(const std::string& symbol) {
         must(session_->refresh(30s));

@@ -46,8 +46,8 @@ protected:
                  venue::ExchangeControl{.with_net_fills = 1}, 30s)) {
             for (const auto& [account, instrument, total] : view.net_fills) {
                 const Quantity before = std::exchange(cleared_[{account, instrument}], total);
-                book_[reference.account(account).name]
-                     [reference.instruments()[raw(instrument)].symbol] += total - before;
+                book_[reference.account(account).name][reference.instrument(instrument).symbol] +=
+                    total - before;
             }
         }
     }

@@ -6,12 +6,14 @@
 
 namespace headroom::operate {
 
-Floor::Floor(std::uint32_t ledgers, std::uint32_t archivers) {
+Floor::Floor(std::uint32_t ledgers, std::uint32_t archivers,
+             const std::function<void(config::ClusterFile&)>& adjust) {
     config::ClusterFile file{.etcd_members = 0, .consoles = 0};
     file.settings.topology.ledgers = ledgers;
     file.settings.archivers = archivers;
     file.settings.tick = 2ms;
     file.settings.ring_records = 1 << 14;
+    if (adjust) adjust(file);
     must(csv::write_reference(cluster::sample_reference(), folder_ / "reference"));
     cluster_ = must(cluster::LocalCluster::create(file, folder_.path()));
     session_ = must(Session::open(cluster_->file()));
@@ -47,8 +49,8 @@ Answer Floor::send(const Ticket& ticket) {
             answer = gateway.check(
                 {.id = last_id_,
                  .account = gateway.find_account(ticket.account).value_or(AccountId{UINT32_MAX}),
-                 .instrument =
-                     gateway.find_instrument(ticket.symbol).value_or(InstrumentId{UINT32_MAX}),
+                 .instrument = ticket.instrument.value_or(
+                     gateway.find_instrument(ticket.symbol).value_or(InstrumentId{UINT32_MAX})),
                  .side = ticket.side,
                  .quantity = ticket.quantity,
                  .price = price_near(ticket.price),

@@ -27,6 +27,7 @@ struct Ticket {
     std::uint32_t gateway = 0;
     Side side = Side::buy;
     bool closes = false;
+    std::optional<InstrumentId> instrument;  // In place of the symbol's.
 };
 
 struct Ran {
@@ -36,7 +37,8 @@ struct Ran {
 
 class Floor : public testing::Test {
 protected:
-    explicit Floor(std::uint32_t ledgers = 3, std::uint32_t archivers = 1);
+    explicit Floor(std::uint32_t ledgers = 3, std::uint32_t archivers = 1,
+                   const std::function<void(config::ClusterFile&)>& adjust = {});
 
     // Kills every process and starts them again.
     void restart();

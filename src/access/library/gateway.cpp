@@ -67,10 +67,11 @@ struct Gateway::Parts {
         agent.join();
     }
 
-    // Only a name that is missing can have been added since the last look.
+    // Until a place has turned, only a name that is missing can have changed since the last look.
     template <class Find>
     auto look_up(Find&& find) {
-        if (auto found = find(*reference)) return found;
+        const bool is_current = reference->extent().turns == core.turns();
+        if (auto found = find(*reference); found && is_current) return found;
         reference = core.reference();
         return find(*reference);
     }
@@ -110,8 +111,7 @@ std::string_view Gateway::desk_of(AccountId account) {
 }
 std::string_view Gateway::kind_of(InstrumentId instrument) {
     const Instrument* found = parts_->look_up([&](const Reference& reference) {
-        const auto& all = reference.instruments();
-        return raw(instrument) < all.size() ? &all[raw(instrument)] : nullptr;
+        return reference.is_listed(instrument) ? &reference.instrument(instrument) : nullptr;
     });
     return found != nullptr ? csv::word_for(found->contract.kind) : std::string_view();
 }

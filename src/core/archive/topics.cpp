@@ -62,6 +62,10 @@ Result<> Marker::add_shard_entry(Bytes entry) {
             add(about_life(record.incarnation));
         } else if constexpr (std::is_same_v<Record, Command>) {
             add(about_commands());
+            for (const Revision& revision : record.revision) {
+                for (const Departed& each : revision.departures)
+                    add(about_departures(each.id, each.id));
+            }
         } else if constexpr (std::is_same_v<Record, records::RunCompleted>) {
             const auto ms = static_cast<std::uint64_t>(record.snapshot_wall_ns / 1'000'000);
             add(about_runs(ms, ms));

@@ -33,6 +33,11 @@ constexpr Mark about_runs(std::uint64_t from_ms, std::uint64_t to_ms) {
     return {8, 0, 0, from_ms, to_ms};
 }
 
+// In shard 0's: the revisions with which these instruments gave their places back.
+constexpr Mark about_departures(InstrumentId low, InstrumentId high) {
+    return {9, 0, 0, raw(low), raw(high)};
+}
+
 // Gathers the marks of one block.
 class Marker {
 public:

@@ -34,6 +34,17 @@ constexpr auto raw(Id id) {
     return static_cast<std::underlying_type_t<Id>>(id);
 }
 
+// Tables of instruments go by an id's low bits, its index. An instrument that is gone leaves that
+// to another, of the next generation, so that no id ever means two.
+inline constexpr int index_bits = 20;
+inline constexpr std::uint32_t generations_max = 512;  // An exchange saves 29 bits of an id.
+
+constexpr std::uint32_t index_of(InstrumentId id) { return raw(id) & ((1U << index_bits) - 1); }
+constexpr std::uint32_t generation_of(InstrumentId id) { return raw(id) >> index_bits; }
+constexpr InstrumentId instrument_id(std::uint32_t index, std::uint32_t generation) {
+    return InstrumentId{generation << index_bits | index};
+}
+
 // No limit, charge or transfer is larger, which leaves room to add a few without overflow.
 inline constexpr Money money_max{1'000'000'000'000'000'000};
 

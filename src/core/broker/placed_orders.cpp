@@ -30,7 +30,7 @@ bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& /*handling*/) const {
     const Extent known = reference_.extent();
     return state_ == State::up && !closing_.contains(login.place) &&
-           raw(request.account) < known.accounts && raw(request.instrument) < known.instruments;
+           raw(request.account) < known.accounts && reference_.is_listed(request.instrument);
 }
 
 void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,

@@ -6,10 +6,10 @@ static_assert(raw(adapter::SecurityKind::put) == raw(InstrumentKind::put));
 
 adapter::Security security_of(const Reference& reference, InstrumentId id) {
     const Contract& contract = reference.contract(id);
-    adapter::Security security{reference.instruments()[raw(id)].symbol,
+    adapter::Security security{reference.instrument(id).symbol,
                                static_cast<adapter::SecurityKind>(contract.kind)};
     if (!contract.is_option()) return security;
-    security.underlying = reference.instruments()[raw(contract.underlying)].symbol;
+    security.underlying = reference.instrument(contract.underlying).symbol;
     security.strike = price_near(contract.strike);
     if (reference.date() != Date::unknown) {
         security.expiry =
@@ -24,7 +24,7 @@ std::optional<InstrumentId> find_security(const Reference& reference,
     const auto underlying = reference.find_instrument(terms.underlying);
     std::optional<InstrumentId> found;
     for (std::uint32_t index = 0; underlying && index < reference.instruments().size(); ++index) {
-        const InstrumentId id{index};
+        const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
         if (!contract.is_option() || contract.underlying != *underlying || contract.retired != 0) {
             continue;

@@ -78,9 +78,16 @@ struct alignas(32) InstrumentLine {
     std::array<std::atomic<model::SideQuote>, 2> quotes{};  // By Side.
     std::atomic<double> multiplier{0};                      // Set before the line is counted.
     std::atomic<std::uint32_t> restricted{~0U};             // One bit for each shard.
-    bool is_option = false;  // It then has no quotes here: the check makes its own.
+    std::atomic<std::uint16_t> listing{0};  // Twice its generation, and one more for an option.
     std::atomic<ControlsPlace> own_controls{0};
+
+    // It then has no quotes here: the check makes its own.
+    [[nodiscard]] bool is_option() const { return listing.load(std::memory_order_relaxed) & 1; }
+    [[nodiscard]] bool is_for(InstrumentId id) const {
+        return listing.load(std::memory_order_acquire) / 2 == generation_of(id);
+    }
 };
+static_assert(sizeof(InstrumentLine) == 32);
 
 struct alignas(64) ShardLine {
     std::atomic<Instant> lease_until{};

@@ -173,7 +173,7 @@ void Claims::on_prices(std::span<const InstrumentId> moved) {
 }
 
 void Claims::prefetch_to_open(InstrumentId instrument) const {
-    if (raw(instrument) >= prices_.underlyings().instruments()) return;
+    if (index_of(instrument) >= prices_.underlyings().instruments()) return;
     prefetch_to_read(&prices_.contract(instrument));
     alarms_.prefetch_list(prices_.underlyings().slot_of(instrument));
 }

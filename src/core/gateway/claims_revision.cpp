@@ -6,12 +6,12 @@ namespace headroom::gateway {
 void Claims::revise(std::uint32_t accounts, std::span<const InstrumentId> instruments,
                     const std::function<void()>& change_contracts) {
     std::vector<bool> is_revised(prices_.underlyings().instruments());
-    for (const InstrumentId id : instruments) is_revised[raw(id)] = true;
+    for (const InstrumentId id : instruments) is_revised[index_of(id)] = true;
     std::vector<Place> places;
     for (std::uint32_t account = 0; account < accounts; ++account) {
         for (Place place = purses_[AccountId{account}].newest; place != SerialMap::none;
              place = orders_[place].older) {
-            if (is_revised[raw(orders_[place].instrument)]) places.push_back(place);
+            if (is_revised[index_of(orders_[place].instrument)]) places.push_back(place);
         }
     }
     for (const Place place : places) hold(orders_[place], -1);

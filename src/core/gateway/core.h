@@ -29,6 +29,7 @@ public:
     // From any thread.
     [[nodiscard]] const Board& board() const { return board_; }
     [[nodiscard]] std::shared_ptr<const Reference> reference() const { return market_.reference(); }
+    [[nodiscard]] std::uint32_t turns() const { return market_.turns(); }
 
 private:
     std::unique_ptr<Life> begin_life();

@@ -85,11 +85,12 @@ bool is_well_formed(const Order& order) {
 }  // namespace
 
 model::SideQuote Judge::quote_of(const Order& order) {
-    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
-    if (!instrument.is_option) return instrument.quotes[raw(order.side)].load(relaxed);
-    model::Quoted& quoted = option_quotes_[raw(order.instrument)];
-    const std::uint32_t edition = board_.values.edition();
-    if (edition != 0 && std::exchange(quote_editions_[raw(order.instrument)], edition) != edition) {
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    if (!instrument.is_option()) return instrument.quotes[raw(order.side)].load(relaxed);
+    model::Quoted& quoted = option_quotes_[index_of(order.instrument)];
+    const std::uint32_t version = board_.values.version();
+    if (version != 0 &&
+        std::exchange(quote_versions_[index_of(order.instrument)], version) != version) {
         quoted = {};
     }
     quoted.follow(board_.values.copy_of(order.instrument),
@@ -99,12 +100,13 @@ model::SideQuote Judge::quote_of(const Order& order) {
 
 Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     if (raw(order.account) >= board_.account_count.load(acquire)) return Reason::unknown_account;
-    if (raw(order.instrument) >= board_.instrument_count.load(acquire)) {
+    if (index_of(order.instrument) >= board_.instrument_count.load(acquire) ||
+        !board_.instruments[index_of(order.instrument)].is_for(order.instrument)) {
         return Reason::unknown_instrument;
     }
     if (!is_well_formed(order)) return Reason::invalid_order;
     AccountLine& line = board_.accounts[raw(order.account)];
-    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const model::SideQuote quote = quote_of(order);
     priced_by_ = quote;
 
@@ -130,9 +132,9 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
 // A mark is on the order's safe side of the value. It stands in for it where that costs less than
 // half of the collar, as for stocks and futures, which spares them two cache lines.
 double Judge::market_value(const Order& order) const {
-    if (board_.instruments[raw(order.instrument)].is_option)
+    if (board_.instruments[index_of(order.instrument)].is_option())
         return board_.values.of(order.instrument);
-    const auto& quotes = board_.instruments[raw(order.instrument)].quotes;
+    const auto& quotes = board_.instruments[index_of(order.instrument)].quotes;
     const double band =
         quotes[raw(Side::sell)].load(relaxed).mark - quotes[raw(Side::buy)].load(relaxed).mark;
     const bool is_narrow = 2 * std::abs(band) < market_collar_ * std::abs(priced_by_.mark);
@@ -149,13 +151,16 @@ bool Judge::is_beyond_collar(const Order& order, double collar) const {
 }
 
 Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts) {
-    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const ShardLine& shard = board_.shards[line.shard];
     const double mark_size = std::abs(priced_by_.mark);
     if (instrument.restricted.load(acquire) >> line.shard & 1) [[unlikely]] {
-        const bool closable = board_.closable[raw(order.instrument)].load() >> line.shard & 1;
+        const bool closable = board_.closable[index_of(order.instrument)].load() >> line.shard & 1;
         if (!closable || !order.closes) return Reason::restricted;
     }
+    // The place may have changed hands since price() began, and that rule be its new holder's.
+    if (!instrument.is_for(order.instrument)) [[unlikely]]
+        return Reason::unknown_instrument;
     const double lot_value =
         std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier;
     const Reason reason = apply_controls(shard.controls, order, lot_value);
@@ -177,7 +182,7 @@ Reason Judge::apply_more_rules(AccountLine& line, const Order& order, double lot
     std::uint32_t orders_per_s_max = shard.controls.orders_per_s_max.load(relaxed);
     for (const ControlsPlace place :
          {line.own_controls.load(relaxed), line.desk_controls.load(relaxed),
-          board_.instruments[raw(order.instrument)].own_controls.load(relaxed)}) {
+          board_.instruments[index_of(order.instrument)].own_controls.load(relaxed)}) {
         if (place == 0) continue;
         const ControlLine& own = shard.own_controls[place];
         const Reason reason = apply_controls(own, order, lot_value);
@@ -255,14 +260,14 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     // account is stopped, that must not pay for a worse price.
     Money replaced = order.replaces.token.unit_charge;
     if (is_stopped && order.replaces.token.serial != 0) {
-        const double multiplier = board_.instruments[raw(order.instrument)].multiplier;
+        const double multiplier = board_.instruments[index_of(order.instrument)].multiplier;
         const Money passive =
             model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.mark));
         if (answer.token.unit_charge > passive + Money{1}) replaced = std::min(replaced, passive);
     }
     by_scenario_.begin(order, answer.token.unit_charge, replaced,
-                       board_.instruments[raw(order.instrument)].is_option
-                           ? option_quotes_[raw(order.instrument)].at
+                       board_.instruments[index_of(order.instrument)].is_option()
+                           ? option_quotes_[index_of(order.instrument)].at
                            : board_.values.underlying_price(order.instrument));
     const std::int64_t charge = answer.charge.micros;
     for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
@@ -305,7 +310,7 @@ bool Judge::stands(const Order& order, const Answer& answer, Terms terms, double
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.
 bool Judge::is_undercharged(const Order& order, const Answer& answer) {
-    const InstrumentLine& instrument = board_.instruments[raw(order.instrument)];
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const model::SideQuote quote = quote_of(order);
     if (quote.mark == priced_by_.mark && quote.loss == priced_by_.loss) return false;
     const Money needed =

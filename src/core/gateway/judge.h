@@ -23,7 +23,7 @@ public:
           market_collar_(settings.market_collar),
           topology_(settings.topology),
           option_quotes_(board.instruments.size()),
-          quote_editions_(board.instruments.size()),
+          quote_versions_(board.instruments.size()),
           by_scenario_(board) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
@@ -57,7 +57,7 @@ private:
     model::SideQuote priced_by_;
     Topology topology_;
     model::QuoteCache option_quotes_;
-    Table<std::uint32_t> quote_editions_;
+    Table<std::uint32_t> quote_versions_;
     ScenarioCheck by_scenario_;
 };
 

@@ -53,7 +53,7 @@ void Market::apply(std::uint32_t shard, const Rules& rules) {
     line.has_more_rules = rules.controls.duplicates_max != 0 ||
                           rules.controls.orders_per_s_max != 0 || !rules.own_controls.empty();
     line.killed = rules.gateway_killed != 0;
-    restrict(shard, {rules.additions.end().instruments, rules.restricted, rules.closable});
+    restrict(shard, {rules.additions.end(), rules.restricted, rules.closable});
 }
 
 void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims) {
@@ -71,7 +71,7 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
     claims.revise(next->extent().accounts, revised, [&] { guard_.revise(*next, revised); });
     for (const InstrumentId id : revised) {
         for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {
-            if (raw(id) < restrictions_[each].instruments)
+            if (next->is_within(id, restrictions_[each].heard))
                 show_restriction(each, id, next->contract(id));
         }
     }
@@ -89,8 +89,9 @@ void Market::set_own_controls(std::uint32_t shard, const std::vector<OwnControls
         set(board_.shards[shard].own_controls.at(++place), each.controls);
         if (each.scope == Scope::desk) desks[each.desk] = place;
         if (each.scope == Scope::account) publish(board_.accounts[each.target].own_controls, place);
-        if (each.scope == Scope::instrument) {
-            publish(board_.instruments[each.target].own_controls, place);
+        const InstrumentId id{each.target};
+        if (each.scope == Scope::instrument && reference_->is_listed(id)) {
+            publish(board_.instruments[index_of(id)].own_controls, place);
         }
     }
     if (desks.empty()) return;
@@ -107,10 +108,11 @@ void Market::restrict(std::uint32_t shard, Restrictions next) {
     std::ranges::sort(next.closable);
     const Restrictions& last = restrictions_[shard];
     const bool is_same = next.restricted == last.restricted && next.closable == last.closable;
-    const std::uint32_t first = is_same ? last.instruments : 0;
+    const Extent shown = is_same ? last.heard : Extent{};
     restrictions_[shard] = std::move(next);
-    for (std::uint32_t id = first; id < restrictions_[shard].instruments; ++id) {
-        show_restriction(shard, InstrumentId{id}, reference_->contract(InstrumentId{id}));
+    for (const InstrumentId id : reference_->ids_beyond(shown)) {
+        if (!reference_->is_within(id, restrictions_[shard].heard)) continue;
+        show_restriction(shard, id, reference_->contract(id));
     }
 }
 
@@ -123,22 +125,25 @@ void Market::show_restriction(std::uint32_t shard, InstrumentId id, const Contra
         restricted = true;
         closable = closable && std::ranges::binary_search(lists.closable, named);
     }
-    set_bit(board_.closable[raw(id)], shard, closable);
-    set_bit(board_.instruments[raw(id)].restricted, shard, restricted);
+    set_bit(board_.closable[index_of(id)], shard, closable);
+    set_bit(board_.instruments[index_of(id)].restricted, shard, restricted);
 }
 
 void Market::add_new(const Additions& additions) {
     const Extent known = reference_->extent();
     const Extent end = additions.end();
-    if (end.instruments <= known.instruments && end.accounts <= known.accounts) return;
+    if (end.instruments <= known.instruments && end.accounts <= known.accounts &&
+        end.turns <= known.turns)
+        return;
     auto next = std::make_shared<Reference>(*reference_);
     INVARIANT(next->add(additions).has_value());
-    for (std::uint32_t id = known.instruments; id < end.instruments; ++id) {
-        client_.set_opening(InstrumentId{id}, next->contract(InstrumentId{id}).opening_price);
+    for (const InstrumentId id : next->ids_beyond(known)) {
+        client_.set_opening(id, next->contract(id).opening_price);
     }
     guard_.extend(*next, prices());
     board_.account_count.store(static_cast<std::uint32_t>(next->accounts().size()));
     const std::lock_guard lock(reference_mutex_);
+    turns_ = next->extent().turns;
     reference_ = std::move(next);
 }
 

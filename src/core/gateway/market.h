@@ -32,13 +32,14 @@ public:
     [[nodiscard]] std::span<const InstrumentId> moved() const { return changed_; }
     [[nodiscard]] PriceGuard& guard() { return guard_; }
     [[nodiscard]] std::span<const Price> prices() const { return client_.prices(); }
-    // From any thread.
+    // These two from any thread. The second is the first's Extent::turns, and takes no lock.
     [[nodiscard]] std::shared_ptr<const Reference> reference() const;
+    [[nodiscard]] std::uint32_t turns() const { return turns_.load(); }
 
 private:
     // What a shard last said. An instrument stays restricted there until the shard has heard of it.
     struct Restrictions {
-        std::uint32_t instruments = 0;
+        Extent heard;
         std::vector<InstrumentId> restricted;  // These two are ascending.
         std::vector<InstrumentId> closable;
     };
@@ -60,6 +61,7 @@ private:
     prices::Client client_;
     PriceGuard guard_;
     std::vector<InstrumentId> changed_;
+    std::atomic<std::uint32_t> turns_{0};
     mutable std::mutex reference_mutex_;
     std::shared_ptr<const Reference> reference_;
 };

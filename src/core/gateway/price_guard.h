@@ -29,9 +29,11 @@ public:
 
     // An option's quote stays as it is, whatever prices do, until this is called.
     void requote(InstrumentId id) {
-        quotes_[raw(id)].follow(contract(id), board_.values.underlying_price(id));
+        quotes_[index_of(id)].follow(contract(id), board_.values.underlying_price(id));
     }
-    [[nodiscard]] const model::Quoted& quoted(InstrumentId id) const { return quotes_[raw(id)]; }
+    [[nodiscard]] const model::Quoted& quoted(InstrumentId id) const {
+        return quotes_[index_of(id)];
+    }
     [[nodiscard]] const Contract& contract(InstrumentId id) const {
         return board_.values.contract(id);
     }
@@ -42,6 +44,7 @@ public:
     }
 
 private:
+    void show(InstrumentId id);
     void publish_quote(InstrumentId id);
 
     Board& board_;

@@ -5,10 +5,10 @@ namespace headroom::gateway {
 const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side side,
                                                 Price quoted_at) {
     Known& known = known_[(2 * raw(instrument) + raw(side)) % known_.size()];
-    const std::uint32_t edition = board_.values.edition();
-    if (known.instrument != instrument || known.edition != edition ||
+    const std::uint32_t version = board_.values.version();
+    if (known.instrument != instrument || known.version != version ||
         !known.reliefs.go_with(quoted_at)) {
-        known = {instrument, edition,
+        known = {instrument, version,
                  model::reliefs_for(board_.values.copy_of(instrument), quoted_at, side)};
     }
     return known.reliefs;

@@ -29,7 +29,7 @@ public:
 private:
     struct Known {
         InstrumentId instrument{};
-        std::uint32_t edition = 0;
+        std::uint32_t version = 0;
         model::Reliefs reliefs;
     };
 

@@ -21,54 +21,55 @@ public:
     // Before the instrument is counted on the Board.
     void add(InstrumentId id, const Contract& contract, Price underlying_price,
              const model::CellMap& cells) {
-        cells_[raw(id)] = &cells;
-        contracts_[raw(id)] = contract;
+        cells_[index_of(id)] = &cells;
+        revise(id, contract);
         set_price(contract.underlying, underlying_price);
     }
-    // The check may read a mix of both contracts meanwhile. No lease runs then, and what it made of
-    // the mix is dropped with the edition.
+    // The check may read a mix of both contracts meanwhile. No lease runs then, or the instrument
+    // is restricted, and what it made of the mix is dropped with the version.
     void revise(InstrumentId id, const Contract& contract) {
-        copy_changing(contract, contracts_[raw(id)]);
+        copy(contract, contracts_[index_of(id)]);
     }
-    void set_edition(std::uint32_t edition) { edition_.store(edition, std::memory_order_release); }
-    [[nodiscard]] std::uint32_t edition() const { return edition_.load(std::memory_order_acquire); }
+    void raise_version() { version_.fetch_add(1, std::memory_order_release); }
+    [[nodiscard]] std::uint32_t version() const { return version_.load(std::memory_order_acquire); }
     void set_price(InstrumentId underlying, Price price) {
-        prices_[raw(underlying)].store(price, std::memory_order_relaxed);
+        prices_[index_of(underlying)].store(price, std::memory_order_relaxed);
     }
 
     // The check's way to read a contract. The agent, which writes them, needs no copy.
     [[nodiscard]] Contract copy_of(InstrumentId id) const {
-        const Contract& shared = contract(id);
-        Contract copy{
-            .underlying = shared.underlying, .kind = shared.kind, .on_future = shared.on_future};
-        copy_changing(shared, copy);
-        return copy;
+        Contract own;
+        copy(contract(id), own);
+        return own;
     }
-    [[nodiscard]] const Contract& contract(InstrumentId id) const { return contracts_[raw(id)]; }
-    [[nodiscard]] const model::CellMap& cells(InstrumentId id) const { return *cells_[raw(id)]; }
+    [[nodiscard]] const Contract& contract(InstrumentId id) const {
+        return contracts_[index_of(id)];
+    }
+    [[nodiscard]] const model::CellMap& cells(InstrumentId id) const {
+        return *cells_[index_of(id)];
+    }
     [[nodiscard]] Price underlying_price(InstrumentId id) const {
-        return prices_[raw(contract(id).underlying)].load(std::memory_order_relaxed);
+        return prices_[index_of(read(contract(id).underlying))].load(std::memory_order_relaxed);
     }
     [[nodiscard]] double of(InstrumentId id) const {
         return model::value_of(copy_of(id), underlying_price(id));
     }
 
 private:
-    static void copy_changing(const Contract& from, Contract& to) {
-        const auto copy = [&]<class Field>(Field Contract::*field) {
-            const std::atomic_ref source(const_cast<Field&>(from.*field));
-            std::atomic_ref(to.*field).store(source.load(std::memory_order_relaxed),
-                                             std::memory_order_relaxed);
+    template <class Field>
+    static Field read(const Field& field) {
+        return std::atomic_ref(const_cast<Field&>(field)).load(std::memory_order_relaxed);
+    }
+    static void copy(const Contract& from, Contract& to) {
+        const auto copy_each = [&](auto... fields) {
+            (std::atomic_ref(to.*fields).store(read(from.*fields), std::memory_order_relaxed), ...);
         };
-        copy(&Contract::multiplier);
-        copy(&Contract::scan_range);
-        copy(&Contract::opening_price);
-        copy(&Contract::strike);
-        copy(&Contract::expiry_days);
-        copy(&Contract::volatility);
+        copy_each(&Contract::underlying, &Contract::kind, &Contract::sector, &Contract::on_future,
+                  &Contract::multiplier, &Contract::scan_range, &Contract::opening_price,
+                  &Contract::strike, &Contract::expiry_days, &Contract::volatility);
     }
 
-    std::atomic<std::uint32_t> edition_{0};
+    std::atomic<std::uint32_t> version_{0};
     Table<Contract> contracts_;
     Table<std::atomic<Price>> prices_;
     Table<const model::CellMap*> cells_;

@@ -45,8 +45,8 @@ private:
         if (raw(lines.account) < board_.accounts.size()) {
             prefetch_to_write(&board_.accounts[raw(lines.account)]);
         }
-        if (raw(lines.instrument) < board_.instruments.size()) {
-            prefetch_to_read(&board_.instruments[raw(lines.instrument)]);
+        if (index_of(lines.instrument) < board_.instruments.size()) {
+            prefetch_to_read(&board_.instruments[index_of(lines.instrument)]);
         }
     }
 

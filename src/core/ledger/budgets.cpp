@@ -23,9 +23,8 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
 void Budgets::on_standing_changed(Instant now) {
     const Books& books = office_.books;
     const bool is_revised = marks_.edition() != books.reference().edition();
-    for (std::size_t index = is_revised ? 0 : marks_.underlyings().instruments();
-         index < books.reference().instruments().size(); ++index) {
-        const auto id = static_cast<InstrumentId>(index);
+    for (const InstrumentId id :
+         books.reference().ids_beyond(is_revised ? Extent{} : marks_.underlyings().extent())) {
         const Contract& contract = books.reference().contract(id);
         if (!contract.is_option()) market_.set_opening(id, contract.opening_price);
     }

@@ -34,7 +34,8 @@ Result<> check_own_controls(const Books& books, const Command& command) {
     }
     if (command.scope != Scope::desk &&
         !(command.scope == Scope::account && command.target < extent.accounts) &&
-        !(command.scope == Scope::instrument && command.target < extent.instruments)) {
+        !(command.scope == Scope::instrument &&
+          books.reference().is_listed(InstrumentId{command.target}))) {
         return failure("controls are for the firm, or for a known account, desk or instrument");
     }
     if (command.scope == Scope::instrument &&
@@ -116,19 +117,19 @@ Commands::Commands(Office& office, const Sessions& sessions, Budgets& budgets)
 Result<> Commands::check_additions(const Command& command, Reference& trial) const {
     const Extent founding = office_.books.founding();
     const bool accounts = command.kind == CommandKind::add_accounts;
-    const std::size_t next = accounts ? trial.accounts().size() : trial.instruments().size();
+    const std::size_t next = accounts ? trial.accounts().size() : trial.extent().listings();
     if (command.target != next) {
         return failure("another import came first: the next free id is {}, not {}", next,
                        command.target);
     }
-    const std::size_t added = accounts ? next - founding.accounts + command.accounts.size()
-                                       : next - founding.instruments + command.instruments.size();
+    auto valid =
+        accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
+    const std::size_t added = accounts ? trial.extent().accounts - founding.accounts
+                                       : trial.extent().instruments - founding.instruments;
     if (added > office_.settings.additions_max) {
         return failure("at most {} may be added while trading (additions_max)",
                        office_.settings.additions_max);
     }
-    auto valid =
-        accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
     if (valid && wire::encode(trial.since(founding)).size() > added_bytes_max) {
         return failure("all imports together may hold at most {} bytes, apart from positions",
                        added_bytes_max);
@@ -147,7 +148,7 @@ Result<> Commands::check_revision(const Revision& revision) const {
     return revise(trial, revision)
         .and_then([&](const Reference&) {
             return check_additions({.kind = CommandKind::add_instruments,
-                                    .target = next.instruments,
+                                    .target = next.listings(),
                                     .instruments = revision.instruments},
                                    trial);
         })
@@ -203,7 +204,7 @@ Result<> Commands::check_one(const Command& command) const {
             }
             return {};
         case CommandKind::restrict:
-            if (command.target >= books.reference().instruments().size()) {
+            if (!books.reference().is_listed(InstrumentId{command.target})) {
                 return failure("there is no instrument {}", command.target);
             }
             return {};

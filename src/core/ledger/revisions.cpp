@@ -15,7 +15,8 @@ void Revisions::on_tick(Instant now) {
                    old_fills_are_booked();
     if (changed) office_.commit(records::EditionConfirmed{edition});
     for (const AwaitedPrice& each : std::vector(turnover.awaited)) {
-        if (now < market_.fresh_until() && each.is_met_by(market_.prices()[raw(each.underlying)])) {
+        if (now < market_.fresh_until() &&
+            each.is_met_by(market_.prices()[index_of(each.underlying)])) {
             office_.commit(records::PriceArrived{each.underlying});
             changed = true;
         }
@@ -74,7 +75,7 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
     view.prices.assign(prices.begin(), prices.end());
     // The feed's price is still for the old shares, and the strikes are for the new.
     for (const AwaitedPrice& each : office_.books.standing().turnover.awaited) {
-        view.prices[raw(each.underlying)] = reference.contract(each.underlying).opening_price;
+        view.prices[index_of(each.underlying)] = reference.contract(each.underlying).opening_price;
     }
 }
 

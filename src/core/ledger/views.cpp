@@ -161,6 +161,8 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .closable = books.closable(),
                    .own_controls = books.standing().own_controls,
                    .query = query};
+    std::erase_if(view.own_controls,
+                  [](const OwnControls& each) { return each.target == OwnControls::nobody; });
     if (query.with_commands != 0) view.commands = books.commands().kept_from(query.first_command);
     if (query.with_additions != 0) {
         view.additions = books.reference().since(query.known, additions_per_view);

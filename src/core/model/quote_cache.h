@@ -36,6 +36,6 @@ struct alignas(32) Quoted {
     }
 };
 
-using QuoteCache = Table<Quoted>;  // By instrument id.
+using QuoteCache = Table<Quoted>;  // By index.
 
 }  // namespace headroom::model

@@ -7,41 +7,57 @@
 namespace headroom::model {
 
 void Underlyings::revise(const Reference& reference) {
-    for (std::uint32_t id = 0; id < slots_.size(); ++id) {
-        const Contract& contract = reference.contract(InstrumentId{id});
-        const Slot slot = slots_[id];
+    for (std::uint32_t index = 0; index < slots_.size(); ++index) {
+        const InstrumentId id = reference.id_at(index);
+        if (!reference.is_listed(id)) continue;
+        const Contract& contract = reference.contract(id);
+        const Slot slot = slots_[index];
         stalenesses_[slot] = std::max(stalenesses_[slot], static_cast<float>(staleness(contract)));
         floors_[slot] =
             std::min(floors_[slot], static_cast<float>(std::max(price_floor(contract), 1e-6)));
     }
 }
 
-void Underlyings::extend(const Reference& reference, std::span<const Price> prices) {
-    while (slots_.size() < reference.instruments().size()) {
-        const auto id = static_cast<InstrumentId>(slots_.size());
+// One that takes another's place takes its slot too.
+void Underlyings::add_underlying(InstrumentId id, const Contract& contract, Price price) {
+    if (!is_underlying(id)) {
+        is_underlying_[index_of(id)] = true;
+        slots_[index_of(id)] = static_cast<Slot>(prices_.size());
+        cells_.emplace_back();
+        for (auto* each : {&prices_, &floors_, &stalenesses_, &far_factors_}) each->push_back(0);
+    }
+    const Slot slot = slot_of(id);
+    cells_[slot] = model_.cells_of(id, contract.sector);
+    prices_[slot] = static_cast<float>(to_double(price));
+    floors_[slot] = static_cast<float>(std::max(price_floor(contract), 1e-6));
+    stalenesses_[slot] = far_factors_[slot] = 0;
+}
+
+std::vector<InstrumentId> Underlyings::extend(const Reference& reference,
+                                              std::span<const Price> prices) {
+    const Extent known = std::exchange(extent_, reference.extent());
+    std::vector<InstrumentId> added = reference.ids_beyond(known);
+    std::erase_if(added, [&](InstrumentId id) {
+        return index_of(id) < known.instruments && !reference.is_listed(id);
+    });
+    slots_.resize(extent_.instruments);
+    is_underlying_.resize(extent_.instruments);
+    for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
-        slots_.push_back(contract.is_option() ? slot_of(contract.underlying)
-                                              : static_cast<Slot>(prices_.size()));
-        is_underlying_.push_back(!contract.is_option());
-        if (!contract.is_option()) {
-            cells_.push_back(model_.cells_of(id, contract.sector));
-            prices_.push_back(static_cast<float>(to_double(prices[raw(id)])));
-            floors_.push_back(static_cast<float>(std::max(price_floor(contract), 1e-6)));
-            stalenesses_.push_back(0);
-            far_factors_.push_back(0);
-        }
-        const Slot slot = slots_.back();
+        if (!contract.is_option()) add_underlying(id, contract, prices[index_of(id)]);
+        const Slot slot = slots_[index_of(id)] = slot_of(contract.underlying);
         // Infinity times a move of zero would be NaN, which no reach is below.
         const auto finite = static_cast<float>(std::min(staleness(contract), 1e38));
         stalenesses_[slot] = std::max(stalenesses_[slot], finite);
         if (contract.is_option()) far_factors_[slot] = 1 / least_loss_part;
     }
+    return added;
 }
 
 void Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId id : changed) {
         if (is_underlying(id))
-            prices_[slot_of(id)] = static_cast<float>(to_double(prices[raw(id)]));
+            prices_[slot_of(id)] = static_cast<float>(to_double(prices[index_of(id)]));
     }
 }
 

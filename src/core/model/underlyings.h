@@ -20,8 +20,8 @@ public:
 
     explicit Underlyings(const Model& model) : model_(model) {}
 
-    // Takes in the instruments that it doesn't have yet.
-    void extend(const Reference& reference, std::span<const Price> prices);
+    // Takes in the instruments that it doesn't have yet, and gives their ids, underlyings first.
+    std::vector<InstrumentId> extend(const Reference& reference, std::span<const Price> prices);
 
     // For new contracts. Orders may have been charged by older ones, so no stretch gets smaller.
     void revise(const Reference& reference);
@@ -33,11 +33,12 @@ public:
     [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
 
     [[nodiscard]] bool is_underlying(InstrumentId id) const {
-        return raw(id) < slots_.size() && is_underlying_[raw(id)];
+        return index_of(id) < slots_.size() && is_underlying_[index_of(id)];
     }
     // For any instrument.
-    [[nodiscard]] Slot slot_of(InstrumentId id) const { return slots_[raw(id)]; }
+    [[nodiscard]] Slot slot_of(InstrumentId id) const { return slots_[index_of(id)]; }
     [[nodiscard]] std::size_t instruments() const { return slots_.size(); }
+    [[nodiscard]] Extent extent() const { return extent_; }
 
     void prefetch_cells(Slot slot) const {
         for (std::size_t scenario = 0; scenario < scenarios_max; scenario += cache_line_bytes) {
@@ -54,8 +55,11 @@ public:
     }
 
 private:
+    void add_underlying(InstrumentId id, const Contract& contract, Price price);
+
     const Model& model_;
-    std::vector<Slot> slots_;  // These two are by instrument id, and the rest by slot.
+    Extent extent_;
+    std::vector<Slot> slots_;  // These two are by index, and the rest by slot.
     std::vector<bool> is_underlying_;
     std::deque<CellMap> cells_;
     Snapshot prices_;

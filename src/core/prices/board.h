@@ -24,14 +24,22 @@ public:
     // Every price that has come from the feed.
     [[nodiscard]] std::vector<Tick> snapshot() const;
     [[nodiscard]] std::span<const Price> prices() const { return prices_; }
+    // Whose price is at this index.
+    [[nodiscard]] InstrumentId id_at(std::uint32_t index) const {
+        return instrument_id(index, marks_[index].generation);
+    }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
 private:
     struct Mark {
-        std::uint64_t sequence : 62 = 0;
+        std::uint64_t sequence : 53 = 0;
+        std::uint64_t generation : 9 = 0;
         std::uint64_t ticked : 1 = 0;
         std::uint64_t changed : 1 = 0;
     };
+    static_assert(generations_max == 1 << 9);
+
+    Mark* mark_for(InstrumentId id);
 
     std::vector<Price> prices_;
     std::vector<Mark> marks_;

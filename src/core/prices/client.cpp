@@ -28,6 +28,10 @@ void Client::set_opening(InstrumentId underlying, Price price) {
 
 std::span<const Price> Client::prices() const { return state_->follower.board().prices(); }
 
+InstrumentId Client::id_at(std::uint32_t index) const {
+    return state_->follower.board().id_at(index);
+}
+
 FeedPlace Client::place() const { return state_->follower.board().place(); }
 
 Instant Client::fresh_until() const {

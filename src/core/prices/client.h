@@ -20,7 +20,7 @@ inline constexpr Duration small_move_wait = 5ms;
 
 class Client {
 public:
-    // `opening` is by instrument id, and its size is the most instruments there will ever be.
+    // `opening` is by index, and its size is the most instruments there will ever be.
     Client(Host& host, const Settings& settings, std::vector<Price> opening);
     ~Client();
 
@@ -33,6 +33,8 @@ public:
     void set_opening(InstrumentId underlying, Price price);
 
     [[nodiscard]] std::span<const Price> prices() const;
+    // Whose price is at this index.
+    [[nodiscard]] InstrumentId id_at(std::uint32_t index) const;
     [[nodiscard]] FeedPlace place() const;
     // Until then, prices() is no more than price_age_max behind the feed. It counts from when this
     // client sent a ping, so heartbeats that sat in a queue prove nothing.

@@ -72,10 +72,13 @@ void Follower::on_echo(Link& link, const Echo& echo) {
 
 void Follower::apply(FeedPlace place, std::span<const Tick> ticks) {
     if (is_relay()) {
-        std::uint32_t id_max = 0;
-        for (const Tick& tick : ticks) id_max = std::max(id_max, raw(tick.underlying));
-        if (id_max >= instruments_max) return host_.reject_frame();
-        board_.grow(id_max + 1);
+        std::uint32_t index_max = 0;
+        for (const Tick& tick : ticks) {
+            if (generation_of(tick.underlying) >= generations_max) return host_.reject_frame();
+            index_max = std::max(index_max, index_of(tick.underlying));
+        }
+        if (index_max >= instruments_max) return host_.reject_frame();
+        board_.grow(index_max + 1);
     }
     board_.apply(place.sequence, ticks);
 }

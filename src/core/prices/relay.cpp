@@ -50,6 +50,7 @@ private:
     struct Name {
         Price passed_on;
         bool waiting = false;
+        std::uint32_t generation = 0;
     };
 
     void note_moves(bool after_snapshot) {
@@ -57,10 +58,11 @@ private:
         names_.resize(prices.size());
         feed_.board().take_changed(changed_);
         for (const InstrumentId id : changed_) {
-            const Price passed_on = names_[raw(id)].passed_on;
-            if (!moved_by(step, passed_on, prices[raw(id)])) continue;
+            const Name& name = names_[index_of(id)];
+            const Price passed_on = name.generation == generation_of(id) ? name.passed_on : Price{};
+            if (!moved_by(step, passed_on, prices[index_of(id)])) continue;
             queue(id);
-            prompt_ = prompt_ || moved_by(prompt_move, passed_on, prices[raw(id)]);
+            prompt_ = prompt_ || moved_by(prompt_move, passed_on, prices[index_of(id)]);
         }
         // Clients may have seen, through another relay, moves that this one missed.
         if (after_snapshot) {
@@ -71,13 +73,16 @@ private:
     }
 
     void queue(InstrumentId id) {
-        if (!std::exchange(names_[raw(id)].waiting, true)) waiting_.push_back({.underlying = id});
+        if (!std::exchange(names_[index_of(id)].waiting, true))
+            waiting_.push_back({.underlying = id});
     }
 
     void pass_on(Instant now) {
         for (Tick& tick : waiting_) {
-            tick.price = feed_.board().prices()[raw(tick.underlying)];
-            names_[raw(tick.underlying)] = {tick.price, false};
+            const std::uint32_t index = index_of(tick.underlying);
+            tick = {.underlying = feed_.board().id_at(index),
+                    .price = feed_.board().prices()[index]};
+            names_[index] = {tick.price, false, generation_of(tick.underlying)};
         }
         publisher_.publish(now, waiting_);
         waiting_.clear();

@@ -1,8 +1,8 @@
-// A list that only grows, with a name for each item, and which is cheap to copy.
+// A list that never shrinks, with a name for each item, and which is cheap to copy.
 //
 // The reference files may list a million instruments, and a copy that takes a tenth of a second
 // costs a shard its leader. So copies share the items that the list had when it was first copied,
-// and each keeps its later ones to itself.
+// and each keeps its later ones, and its replacements, to itself.
 #pragma once
 
 #include <atomic>
@@ -46,37 +46,51 @@ public:
     using const_iterator = Iterator;
 
     NamedList() = default;
-    NamedList(const NamedList& other) : shared_(other.shared_), own_(other.own_) {
+    NamedList(const NamedList& other)
+        : shared_(other.shared_), own_(other.own_), replaced_(other.replaced_) {
         if (shared_) shared_->frozen = true;
     }
     NamedList(NamedList&&) noexcept = default;
     NamedList& operator=(NamedList other) noexcept {
         std::swap(shared_, other.shared_);
         std::swap(own_, other.own_);
+        std::swap(replaced_, other.replaced_);
         return *this;
     }
     ~NamedList() = default;
 
-    // The name must be new.
+    // The name then finds this item, whichever had it before. An empty one finds nothing.
     void add(std::string name, Item item) {
         if (!shared_) shared_ = std::make_shared<Shared>();
         Part& part = shared_->frozen ? own_ : *shared_;
-        part.places.emplace(std::move(name), static_cast<std::uint32_t>(size()));
+        part.places.insert_or_assign(std::move(name), static_cast<std::uint32_t>(size()));
         part.items.push_back(std::move(item));
     }
 
+    // Likewise.
+    void replace(std::uint32_t place, const std::string& old_name, std::string name, Item item) {
+        shared_->frozen = true;
+        if (find(old_name) == place) own_.places.erase(old_name);
+        own_.places.insert_or_assign(std::move(name), place);
+        const std::size_t shared = shared_->items.size();
+        (place < shared ? replaced_[place] : own_.items[place - shared]) = std::move(item);
+    }
+
     [[nodiscard]] std::optional<std::uint32_t> find(std::string_view name) const {
-        if (!shared_) return std::nullopt;
-        for (const Part* part : {static_cast<const Part*>(shared_.get()), &own_}) {
-            const auto found = part->places.find(name);
-            if (found != part->places.end()) return found->second;
-        }
-        return std::nullopt;
+        if (!shared_ || name.empty()) return std::nullopt;
+        if (const auto own = own_.places.find(name); own != own_.places.end()) return own->second;
+        const auto found = shared_->places.find(name);
+        if (found == shared_->places.end() || replaced_.contains(found->second))
+            return std::nullopt;
+        return found->second;
     }
 
     const Item& operator[](std::size_t place) const {
         const std::vector<Item>& first = shared_->items;
-        return place < first.size() ? first[place] : own_.items[place - first.size()];
+        if (place >= first.size()) return own_.items[place - first.size()];
+        if (replaced_.empty()) return first[place];
+        const auto found = replaced_.find(place);
+        return found == replaced_.end() ? first[place] : found->second;
     }
     [[nodiscard]] std::size_t size() const {
         return shared_ ? shared_->items.size() + own_.items.size() : 0;
@@ -102,6 +116,7 @@ private:
 
     std::shared_ptr<Shared> shared_;
     Part own_;
+    std::unordered_map<std::size_t, Item> replaced_;  // Of the shared ones.
 };
 
 }  // namespace headroom

@@ -23,7 +23,7 @@ enum class CommandKind : std::uint8_t {
     restrict,      // target: instrument. flag: a Restriction.
     set_controls,  // controls.
     add_accounts,  // accounts. target: the id of the first, which must be the next free one.
-    add_instruments,   // instruments. target: likewise.
+    add_instruments,   // instruments. target: Extent::listings(). desk: the first symbol.
     close_day,         // Stops trading and cancels every open order.
     open_day,          // It may have a revision, which comes first.
     revise,            // revision. desk: what it does, in words.
@@ -91,7 +91,8 @@ inline std::size_t place_in(const std::vector<OwnControls>& list, const Command&
         return each.scope == command.scope && each.target == command.target &&
                each.desk == command.desk;
     });
-    return found - list.begin();
+    if (found != list.end() || command.scope != Scope::instrument) return found - list.begin();
+    return std::ranges::find(list, OwnControls::nobody, &OwnControls::target) - list.begin();
 }
 
 struct CommandRequest {

@@ -38,8 +38,36 @@ Result<> check_contract(const Contract& contract) {
     return {};
 }
 
+std::uint32_t Reference::number_sector(const std::string& name) {
+    // NamedList finds no empty name, and an earlier release let a sector be blank.
+    const std::string key = ' ' + name;
+    if (!sectors_.find(key)) sectors_.add(key, name);
+    return sectors_.find(key).value_or(0);
+}
+
+void Reference::append(Instrument instrument) {
+    if (!instrument.contract.is_option()) number_sector(instrument.sector);
+    std::string symbol = instrument.symbol;
+    instruments_.add(std::move(symbol), std::move(instrument));
+}
+
+void Reference::take(Turn turn) {
+    const std::uint32_t index = index_of(turn.id);
+    std::set<InstrumentId>& vacancies = vacancies_.at(turn.instrument.contract.is_option() ? 1 : 0);
+    vacancies.erase(id_at(index));
+    if (turn.instrument.symbol.empty() && generation_of(turn.id) + 1 < generations_max) {
+        vacancies.insert(turn.id);
+    }
+    tenures_[index] = {turn.id, turn.number};
+    turns_ = turn.number;
+    std::string symbol = turn.instrument.symbol;
+    instruments_.replace(index, instruments_[index].symbol, std::move(symbol),
+                         std::move(turn.instrument));
+}
+
+void Reference::vacate(InstrumentId id) { take({id, turns_ + 1, {.contract = contract(id)}}); }
+
 Result<InstrumentId> Reference::add(Instrument instrument) {
-    const auto id = static_cast<InstrumentId>(instruments_.size());
     Contract& added = instrument.contract;
     const auto valid =
         check_name("symbol", instrument.symbol).and_then([&] { return check_contract(added); });
@@ -47,11 +75,17 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
     if (find_instrument(instrument.symbol)) {
         return failure("the symbol '{}' exists already", instrument.symbol);
     }
-    if (raw(id) >= instruments_max) {
+    // The lowest id is of the place that has had the fewest generations.
+    const std::set<InstrumentId>& vacancies = vacancies_.at(added.is_option() ? 1 : 0);
+    const bool appends = vacancies.empty();
+    if (appends && instruments_.size() >= instruments_max) {
         return failure("a cluster holds at most {} instruments", instruments_max);
     }
+    const InstrumentId id = appends ? static_cast<InstrumentId>(instruments_.size())
+                                    : instrument_id(index_of(*vacancies.begin()),
+                                                    generation_of(*vacancies.begin()) + 1);
     if (added.is_option()) {
-        if (added.underlying >= id || contract(added.underlying).is_option()) {
+        if (!is_listed(added.underlying) || contract(added.underlying).is_option()) {
             return failure("the underlying of '{}' is not a stock or a future", instrument.symbol);
         }
         added.retired = contract(added.underlying).retired;
@@ -60,12 +94,46 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
         added.on_future = contract(added.underlying).kind == InstrumentKind::future;
     } else {
         added.underlying = id;
-        if (!sectors_.find(instrument.sector)) sectors_.add(instrument.sector, {});
-        added.sector = sectors_.find(instrument.sector).value_or(0);
+        added.sector = number_sector(instrument.sector);
     }
-    std::string symbol = instrument.symbol;
-    instruments_.add(std::move(symbol), std::move(instrument));
+    if (appends) {
+        append(std::move(instrument));
+    } else {
+        take({id, turns_ + 1, std::move(instrument)});
+    }
     return id;
+}
+
+bool Reference::is_listed(InstrumentId id) const {
+    if (turns_ == 0) return raw(id) < instruments_.size();
+    return index_of(id) < instruments_.size() && id_at(index_of(id)) == id &&
+           !instrument(id).symbol.empty();
+}
+
+bool Reference::has_departed(InstrumentId id) const {
+    return index_of(id) < instruments_.size() && id <= id_at(index_of(id)) && !is_listed(id);
+}
+
+std::optional<Departed> Reference::particulars_of(InstrumentId id) const {
+    if (is_listed(id)) return Departed{id, contract(id).underlying, instrument(id).symbol};
+    const auto found = remembered_.find(id);
+    return found != remembered_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+std::vector<InstrumentId> Reference::ids_beyond(Extent extent) const {
+    std::vector<InstrumentId> ids;
+    if (extent.turns < turns_) {
+        for (const auto& [index, tenure] : tenures_) {
+            if (index < extent.instruments && tenure.turn > extent.turns) ids.push_back(tenure.id);
+        }
+        std::ranges::sort(ids);
+    }
+    for (std::uint32_t index = extent.instruments; index < instruments_.size(); ++index) {
+        ids.push_back(id_at(index));
+    }
+    std::stable_partition(ids.begin(), ids.end(),
+                          [&](InstrumentId id) { return !instrument(id).contract.is_option(); });
+    return ids;
 }
 
 Result<AccountId> Reference::add(Account account) {
@@ -82,7 +150,7 @@ Result<AccountId> Reference::add(Account account) {
         return failure("'{}' holds more than {} positions", account.name, opening_positions_max);
     }
     for (const Position& position : account.positions) {
-        if (raw(position.instrument) >= instruments_.size()) {
+        if (!is_listed(position.instrument)) {
             return failure("'{}' holds an unknown instrument", account.name);
         }
     }
@@ -99,22 +167,44 @@ Account without_positions(const Account& account) {
             .equity = account.equity};
 }
 
+Result<> Reference::take_turns(const Additions& additions) {
+    if (additions.end().turns <= turns_) return {};
+    if (additions.first.turns > turns_) return failure("turn {} is missing", turns_ + 1);
+    sectors_ = {};
+    for (const std::string& name : additions.sectors) number_sector(name);
+    for (const Turn& turn : additions.turns) {
+        if (index_of(turn.id) >= instruments_.size())
+            return failure("id {} is missing", raw(turn.id));
+        if (turn.number > turns_) take(turn);
+    }
+    return {};
+}
+
 Result<> Reference::add(const Additions& additions) {
-    const auto add_from = [&](const auto& items, std::size_t first, std::size_t next) -> Result<> {
+    const auto add_from = [&](const auto& items, std::size_t first, std::size_t next,
+                              const auto& add_one) -> Result<> {
         if (first > next) return failure("id {} is missing", next);
         for (std::size_t place = next - first; place < items.size(); ++place) {
-            if (const auto id = add(items[place]); !id) return tl::unexpected(id.error());
+            if (auto added = add_one(items[place]); !added) return added;
         }
         return {};
     };
-    return add_from(additions.instruments, additions.first.instruments, instruments_.size())
+    const auto add_checked = [&](const auto& item) { return add(item).map([](auto) {}); };
+    const auto add_instrument = [&](const Instrument& instrument) {
+        if (additions.has_turned == 0) return add_checked(instrument);
+        append(instrument);
+        return Result<>{};
+    };
+    const Extent first = additions.first;
+    return add_from(additions.instruments, first.instruments, instruments_.size(), add_instrument)
+        .and_then([&] { return take_turns(additions); })
         .and_then([&] {
-            return add_from(additions.accounts, additions.first.accounts, accounts_.size());
+            return add_from(additions.accounts, first.accounts, accounts_.size(), add_checked);
         });
 }
 
 Additions Reference::since(Extent first, std::uint32_t count_max) const {
-    Additions additions{.first = first};
+    Additions additions{.first = first, .has_turned = turns_ != 0};
     for (std::size_t id = first.instruments;
          id < instruments_.size() && additions.instruments.size() < count_max; ++id) {
         additions.instruments.push_back(instruments_[id]);
@@ -123,6 +213,14 @@ Additions Reference::since(Extent first, std::uint32_t count_max) const {
          id < accounts_.size() && additions.accounts.size() < count_max; ++id) {
         additions.accounts.push_back(without_positions(accounts_[id]));
     }
+    if (first.turns >= turns_ || additions.end().instruments < instruments_.size())
+        return additions;
+    for (const auto& [index, tenure] : tenures_) {
+        if (tenure.turn <= first.turns) continue;
+        additions.turns.push_back({tenure.id, tenure.turn, instruments_[index]});
+    }
+    std::ranges::sort(additions.turns, {}, &Turn::number);
+    additions.sectors = sectors_;
     return additions;
 }
 
@@ -130,16 +228,17 @@ void Reference::take(const Edition& edition) {
     std::vector<Revised> all;
     all.reserve(instruments_.size());
     for (std::uint32_t index = 0; index < instruments_.size(); ++index) {
-        const InstrumentId id{index};
+        const InstrumentId id = id_at(index);
         all.push_back({id, edition_of(id), contract(id)});
     }
-    for (const Revised& each : edition.contracts) all.at(raw(each.instrument)) = each;
+    for (const Revised& each : edition.contracts) all.at(index_of(each.instrument)) = each;
     // An option follows its underlying in these two.
     for (Revised& each : all) {
-        const Revised& underlying = all[raw(each.contract.underlying)];
+        const Revised& underlying = all[index_of(each.contract.underlying)];
+        if (underlying.instrument != each.contract.underlying) continue;
         const Contract before = each.contract;
         each.contract.opening_price = underlying.contract.opening_price;
-        each.contract.retired |= underlying.contract.retired;
+        if (each.contract.retired == 0) each.contract.retired = underlying.contract.retired;
         if (each.contract != before) each.edition = edition.number;
     }
     revised_ = std::make_shared<const std::vector<Revised>>(std::move(all));
@@ -150,8 +249,9 @@ void Reference::take(const Edition& edition) {
 Edition Reference::revised_since(std::uint32_t edition) const {
     Edition since{.number = edition_, .date = date_};
     if (edition >= edition_) return since;
-    std::ranges::copy_if(*revised_, std::back_inserter(since.contracts),
-                         [&](const Revised& each) { return each.edition > edition; });
+    std::ranges::copy_if(*revised_, std::back_inserter(since.contracts), [&](const Revised& each) {
+        return each.edition > edition && each.instrument == id_at(index_of(each.instrument));
+    });
     return since;
 }
 
@@ -162,7 +262,7 @@ std::size_t Reference::revised_count() const {
 
 std::optional<InstrumentId> Reference::find_instrument(std::string_view symbol) const {
     const auto found = instruments_.find(symbol);
-    return found ? std::optional(InstrumentId{*found}) : std::nullopt;
+    return found ? std::optional(id_at(*found)) : std::nullopt;
 }
 
 std::optional<AccountId> Reference::find_account(std::string_view name) const {
@@ -173,8 +273,8 @@ std::optional<AccountId> Reference::find_account(std::string_view name) const {
 std::vector<Price> Reference::opening_prices(std::size_t spare) const {
     std::vector<Price> prices;
     prices.reserve(instruments_.size());
-    for (std::uint32_t id = 0; id < instruments_.size(); ++id) {
-        prices.push_back(contract(InstrumentId{id}).opening_price);
+    for (std::uint32_t index = 0; index < instruments_.size(); ++index) {
+        prices.push_back(contract(id_at(index)).opening_price);
     }
     prices.resize(prices.size() + spare);
     return prices;

@@ -1,10 +1,12 @@
-// The firm's instruments and accounts. Both lists only grow, so an id is a position in one.
+// The firm's instruments and accounts. An account's id is its place in its list, and an
+// instrument's is that and a generation: see index_of().
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
-#include <variant>
 #include <vector>
 
 #include "base/date.h"
@@ -22,7 +24,7 @@ struct Contract {
     InstrumentKind kind = InstrumentKind::stock;
     std::uint32_t sector = 0;
     std::uint16_t on_future = 0;  // For an option: its underlying is a future.
-    std::uint16_t retired = 0;    // It has expired or is delisted, and doesn't trade.
+    std::uint16_t retired = 0;    // It has expired or is delisted, and doesn't trade. See aged().
     double multiplier = 1;
     double scan_range = 0;
     Price opening_price;  // Of the underlying.
@@ -50,7 +52,7 @@ struct Edition {
 };
 
 struct Instrument {
-    std::string symbol;
+    std::string symbol;  // Empty once it has given its place back.
     std::string sector;
     Contract contract;  // As first listed. Reference::contract() has the present one.
 };
@@ -72,12 +74,30 @@ struct Account {
     std::vector<Position> positions;  // At the opening, one for each instrument.
 };
 
-// How long the two lists are, and so their next free ids.
+// How long the two lists are, and so their next new places.
 struct Extent {
     std::uint32_t instruments = 0;
     std::uint32_t accounts = 0;
+    std::uint32_t turns =
+        0;  // How often an instrument's place has been given back, or taken again.
 
+    // Every new instrument raises it.
+    [[nodiscard]] std::uint32_t listings() const { return instruments + turns; }
     friend bool operator==(Extent, Extent) = default;
+};
+
+// What a place holds since its latest turn.
+struct Turn {
+    InstrumentId id{};
+    std::uint32_t number = 0;
+    Instrument instrument;
+};
+
+// What old records need to know of an instrument that has given its place back.
+struct Departed {
+    InstrumentId id{};
+    InstrumentId underlying{};
+    std::string symbol;
 };
 
 // A stretch of both lists. The accounts come without their positions.
@@ -85,10 +105,15 @@ struct Additions {
     Extent first;
     std::vector<Instrument> instruments;
     std::vector<Account> accounts;
+    std::uint8_t has_turned = 0;  // Some place has, so `instruments` may rest on turns to come.
+    // These two come only with the last instrument. The turns are in their order.
+    std::vector<Turn> turns;
+    std::vector<std::string> sectors;  // All, if there are turns: some may have no members left.
 
     [[nodiscard]] Extent end() const {
         return {first.instruments + static_cast<std::uint32_t>(instruments.size()),
-                first.accounts + static_cast<std::uint32_t>(accounts.size())};
+                first.accounts + static_cast<std::uint32_t>(accounts.size()),
+                turns.empty() ? first.turns : turns.back().number};
     }
 };
 
@@ -96,6 +121,7 @@ Account without_positions(const Account& account);
 
 // A ledger's prices, a gateway's board and the messages between them are sized for these.
 inline constexpr std::size_t instruments_max = 1'000'000;
+static_assert(instruments_max <= 1U << index_bits);
 // An account's opening positions are saved in one journal record.
 inline constexpr std::size_t opening_positions_max = 1 << 18;
 
@@ -104,15 +130,29 @@ class Reference {
 public:
     // Numbers the sector. For a stock or future it sets `underlying`; an option's must exist, and
     // gives it the opening price. Fails on a repeated name or an impossible contract.
+    // It takes a vacant place if there is one: an option an option's, and any other any other's.
     Result<InstrumentId> add(Instrument instrument);
     Result<AccountId> add(Account account);
     // Takes those that it doesn't have yet. Fails if they would leave a gap.
     Result<> add(const Additions& additions);
 
+    // Frees a listed instrument's place and symbol. Its contract stays until the place is taken.
+    void vacate(InstrumentId id);
+
     [[nodiscard]] Extent extent() const {
         return {static_cast<std::uint32_t>(instruments_.size()),
-                static_cast<std::uint32_t>(accounts_.size())};
+                static_cast<std::uint32_t>(accounts_.size()), turns_};
     }
+    // Of the instrument that has this place, or had it last.
+    [[nodiscard]] InstrumentId id_at(std::uint32_t index) const { return tenure_at(index).id; }
+    [[nodiscard]] bool is_listed(InstrumentId id) const;
+    [[nodiscard]] bool has_departed(InstrumentId id) const;
+    // Its place has been as it is since the lists had that extent.
+    [[nodiscard]] bool is_within(InstrumentId id, Extent extent) const {
+        return index_of(id) < extent.instruments && tenure_at(index_of(id)).turn <= extent.turns;
+    }
+    // Those of all other places, vacant or not, in an order in which add() would give them again.
+    [[nodiscard]] std::vector<InstrumentId> ids_beyond(Extent extent) const;
     // At most `count_max` of each.
     [[nodiscard]] Additions since(Extent first, std::uint32_t count_max = UINT32_MAX) const;
 
@@ -121,7 +161,8 @@ public:
     [[nodiscard]] Edition revised_since(std::uint32_t edition) const;
     [[nodiscard]] std::uint32_t edition() const { return edition_; }
     [[nodiscard]] std::uint32_t edition_of(InstrumentId id) const {
-        return revised_ && raw(id) < revised_->size() ? (*revised_)[raw(id)].edition : 0;
+        const Revised* revised = revision_of(id);
+        return revised != nullptr ? revised->edition : 0;
     }
     [[nodiscard]] std::size_t revised_count() const;
     [[nodiscard]] Date date() const { return date_; }
@@ -130,21 +171,53 @@ public:
 
     [[nodiscard]] const NamedList<Instrument>& instruments() const { return instruments_; }
     [[nodiscard]] const NamedList<Account>& accounts() const { return accounts_; }
+    // These two are for an id that id_at() gives.
+    [[nodiscard]] const Instrument& instrument(InstrumentId id) const {
+        return instruments_[index_of(id)];
+    }
     [[nodiscard]] const Contract& contract(InstrumentId id) const {
-        if (revised_ && raw(id) < revised_->size()) return (*revised_)[raw(id)].contract;
-        return instruments_[raw(id)].contract;
+        const Revised* revised = revision_of(id);
+        return revised != nullptr ? revised->contract : instrument(id).contract;
     }
     [[nodiscard]] const Account& account(AccountId id) const { return accounts_[raw(id)]; }
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol) const;
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name) const;
-    // By instrument id. An option's entry is its underlying's. `spare` zeros follow.
+    // By index. An option's entry is its underlying's. `spare` zeros follow.
     [[nodiscard]] std::vector<Price> opening_prices(std::size_t spare = 0) const;
 
+    // Nodes forget what has departed. A tool that reads old records brings it back from a journal.
+    void remember(const Departed& departed) { remembered_[departed.id] = departed; }
+    // Of one that is listed or remembered.
+    [[nodiscard]] std::optional<Departed> particulars_of(InstrumentId id) const;
+
 private:
+    struct Tenure {
+        InstrumentId id{};
+        std::uint32_t turn = 0;
+    };
+
+    [[nodiscard]] Tenure tenure_at(std::uint32_t index) const {
+        const auto found = tenures_.find(index);
+        return found != tenures_.end() ? found->second : Tenure{InstrumentId{index}};
+    }
+    [[nodiscard]] const Revised* revision_of(InstrumentId id) const {
+        if (!revised_ || index_of(id) >= revised_->size()) return nullptr;
+        const Revised& revised = (*revised_)[index_of(id)];
+        return revised.instrument == id ? &revised : nullptr;
+    }
+    std::uint32_t number_sector(const std::string& name);
+    void append(Instrument instrument);
+    void take(Turn turn);
+    Result<> take_turns(const Additions& additions);
+
     NamedList<Instrument> instruments_;
     NamedList<Account> accounts_;
-    NamedList<std::monostate> sectors_;
-    std::shared_ptr<const std::vector<Revised>> revised_;  // By id, as of the last edition.
+    NamedList<std::string> sectors_;
+    boost::unordered_flat_map<std::uint32_t, Tenure> tenures_;  // By index, where it has turned.
+    std::array<std::set<InstrumentId>, 2> vacancies_;           // By whether they are options'.
+    std::uint32_t turns_ = 0;
+    boost::unordered_flat_map<InstrumentId, Departed> remembered_;
+    std::shared_ptr<const std::vector<Revised>> revised_;  // By index, as of the last edition.
     std::uint32_t edition_ = 0;
     Date date_ = Date::unknown;
 };

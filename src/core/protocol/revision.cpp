@@ -4,10 +4,10 @@ namespace headroom {
 namespace {
 
 Result<> check_change(const Reference& reference, const Revised& change) {
-    if (raw(change.instrument) >= reference.instruments().size()) {
+    if (!reference.is_listed(change.instrument)) {
         return failure("there is no instrument {}", raw(change.instrument));
     }
-    const std::string& symbol = reference.instruments()[raw(change.instrument)].symbol;
+    const std::string& symbol = reference.instrument(change.instrument).symbol;
     const Contract& before = reference.contract(change.instrument);
     const Contract& after = change.contract;
     if (after.kind != before.kind || after.underlying != before.underlying ||
@@ -23,9 +23,7 @@ Result<> check_change(const Reference& reference, const Revised& change) {
 
 Result<> check_books(const Reference& reference, const Revision& revision) {
     const auto is_account = [&](AccountId id) { return raw(id) < revision.extent.accounts; };
-    const auto is_listed = [&](InstrumentId id) {
-        return raw(id) < reference.extent().instruments;
-    };
+    const auto is_listed = [&](InstrumentId id) { return reference.is_listed(id); };
     const auto is_underlying = [&](const auto& each) {
         return is_listed(each.underlying) && !reference.contract(each.underlying).is_option();
     };
@@ -50,9 +48,27 @@ Result<> check_books(const Reference& reference, const Revision& revision) {
     return failure("the change names an unknown account or instrument, or a size is out of range");
 }
 
+Result<> depart(Reference& reference, const Revision& revision) {
+    if (revision.departures.empty()) return {};
+    for (const auto& [id, underlying, symbol] : revision.departures) {
+        if (revision.starts_day == 0 || reference.find_instrument(symbol) != id ||
+            reference.contract(id).retired != long_retired) {
+            return failure("instrument {} can't give its place back", raw(id));
+        }
+        reference.vacate(id);
+    }
+    for (const Instrument& each : reference.instruments()) {
+        if (each.symbol.empty() || reference.is_listed(each.contract.underlying)) continue;
+        return failure("'{}' would outlast its underlying", each.symbol);
+    }
+    return {};
+}
+
 }  // namespace
 
 Contract aged(Contract contract, std::uint32_t days) {
+    if (contract.retired != 0 && days != 0) contract.retired = long_retired;
+    if (contract.retired != 0) return contract;
     if (!contract.is_option()) return contract;
     if (contract.expiry_days < days) contract.retired = 1;
     contract.expiry_days = std::max(0.0, contract.expiry_days - days);
@@ -68,10 +84,11 @@ Result<Reference> revise(Reference reference, const Revision& revision) {
     }
     Edition next{.number = reference.edition() + 1,
                  .date = revision.date == Date::unknown ? reference.date() : revision.date};
-    for (std::uint32_t id = 0; revision.days != 0 && id < revision.extent.instruments; ++id) {
-        const Contract& contract = reference.contract(InstrumentId{id});
-        if (!contract.is_option() || contract.retired != 0) continue;
-        next.contracts.push_back({InstrumentId{id}, next.number, aged(contract, revision.days)});
+    for (std::uint32_t at = 0; revision.days != 0 && at < revision.extent.instruments; ++at) {
+        const InstrumentId id = reference.id_at(at);
+        const Contract contract = aged(reference.contract(id), revision.days);
+        if (contract != reference.contract(id))
+            next.contracts.push_back({id, next.number, contract});
     }
     for (const Instrument& instrument : revision.instruments) {
         if (const auto id = reference.add(instrument); !id) return tl::unexpected(id.error());
@@ -91,7 +108,9 @@ Result<Reference> revise(Reference reference, const Revision& revision) {
         const auto id = reference.add(without_positions(account));
         if (!id) return tl::unexpected(id.error());
     }
-    return check_books(reference, revision).map([&] { return std::move(reference); });
+    return check_books(reference, revision)
+        .and_then([&] { return depart(reference, revision); })
+        .map([&] { return std::move(reference); });
 }
 
 }  // namespace headroom

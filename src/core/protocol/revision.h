@@ -59,6 +59,7 @@ struct Revision {
     std::vector<AwaitedPrice> awaited;
     std::vector<AccountId> closed;
     std::vector<AccountId> reopened;
+    std::vector<Departed> departures;  // Only at the start of a day. They give their places back.
 
     [[nodiscard]] bool makes_edition() const { return starts_day != 0 || !contracts.empty(); }
     // An open order or a fill on its way would be in the old shares, or missing from a statement.
@@ -71,6 +72,10 @@ struct Revision {
 inline constexpr std::size_t revised_contracts_max = 300'000;
 inline constexpr std::uint32_t split_ratio_max = 10'000;
 inline constexpr Quantity adjusted_quantity_max = 1'000'000'000'000;
+
+// Contract::retired becomes this when another day starts. Its last fills then have a whole day to
+// arrive, before the next start lets it depart.
+inline constexpr std::uint16_t long_retired = 2;
 
 // An option trades through its last day, on which it has no days left.
 Contract aged(Contract contract, std::uint32_t days);

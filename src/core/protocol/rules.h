@@ -13,6 +13,9 @@ enum class Scope : std::uint8_t { account, desk, gateway, firm, instrument };
 // Controls that an account, each account of a desk, or an instrument must pass besides the firm's.
 // An entry is zeroed and never removed, so its place is the same on every shard.
 struct OwnControls {
+    // The target once its instrument has departed. Another instrument may take the entry.
+    static constexpr std::uint32_t nobody = UINT32_MAX;
+
     Scope scope = Scope::account;
     std::uint32_t target = 0;
     std::string desk;

@@ -114,10 +114,13 @@ private:
         const std::span<const Price> prices = prices_.prices();
         if (raw(id) < contracts_.size() && contracts_[raw(id)].is_option()) {
             const Contract& option = contracts_[raw(id)];
-            return price_near(model::value_of(option, prices[raw(option.underlying)]));
+            return price_near(model::value_of(option, prices[index_of(option.underlying)]));
         }
-        if (raw(id) >= prices.size() || prices[raw(id)] == market_price) return std::nullopt;
-        return prices[raw(id)];
+        const std::uint32_t index = index_of(id);
+        if (index >= prices.size() || prices_.id_at(index) != id || prices[index] == market_price) {
+            return std::nullopt;
+        }
+        return prices[index];
     }
 
     std::vector<Contract> contracts_;

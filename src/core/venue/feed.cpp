@@ -51,7 +51,7 @@ public:
         const Instant next_due = source_->take_due(now, ticks_);
         std::erase_if(ticks_, [&](const Tick& tick) { return !is_listed(tick.underlying); });
         for (Tick& tick : ticks_) {
-            const double factor = factors_[raw(tick.underlying)];
+            const double factor = factors_[index_of(tick.underlying)];
             if (factor != 1) tick.price = scaled(tick.price, factor);
         }
         play(now, ticks_);
@@ -60,7 +60,9 @@ public:
     }
 
 private:
-    [[nodiscard]] bool is_listed(InstrumentId id) const { return raw(id) < factors_.size(); }
+    [[nodiscard]] bool is_listed(InstrumentId id) const {
+        return index_of(id) < factors_.size() && generation_of(id) < generations_max;
+    }
 
     [[nodiscard]] bool is_valid(const MovePrices& move) const {
         bool valid = move.factor > 0 && move.factor <= 1e6;
@@ -83,9 +85,9 @@ private:
     void play_lasting(Instant now, std::span<const Tick> ticks) {
         for (const Tick& tick : ticks) {
             const double ratio =
-                to_double(tick.price) / to_double(board_.prices()[raw(tick.underlying)]);
+                to_double(tick.price) / to_double(board_.prices()[index_of(tick.underlying)]);
             // A move to, from or across zero has no factor, so it lasts only until the next tick.
-            if (std::isfinite(ratio) && ratio > 0) factors_[raw(tick.underlying)] *= ratio;
+            if (std::isfinite(ratio) && ratio > 0) factors_[index_of(tick.underlying)] *= ratio;
         }
         play(now, ticks);
     }

@@ -299,6 +299,7 @@ Result<std::string> prices_json(const Snapshot& snapshot, Query query) {
     };
     std::vector<const Instrument*> found;
     for (const Instrument& each : snapshot.reference->instruments()) {
+        if (each.symbol.empty()) continue;
         if (search.empty() ? !each.contract.is_option() : boost::icontains(each.symbol, search))
             found.push_back(&each);
     }

@@ -134,7 +134,7 @@ private:
         const auto offset = parse_number<std::size_t>(query["offset"]);
         if (!offset || query.size() != 1)
             return error_response(400, "give only 'offset', a whole number");
-        if (auto all = session.refresh_every_shard(ledger_timeout); !all)
+        if (auto all = session.learn_every_action(ledger_timeout); !all)
             return error_response(503, all.error());
         return {200, actions_json(actions_of(session, *offset))};
     }

@@ -19,7 +19,7 @@ Prices::Prices(const Reference& reference, const ShardView& view) : fresh_(view.
 }
 
 Price Prices::of(const Contract& contract) const {
-    const std::size_t id = raw(contract.underlying);
+    const std::size_t id = index_of(contract.underlying);
     return id < by_id_.size() ? by_id_[id] : contract.opening_price;
 }
 
@@ -84,7 +84,7 @@ Result<AccountReport> value_account(Session& session, const std::string& name, D
     const Reference& reference = *session.reference();
     AccountReport report{std::move(*detail), Prices(reference, reply->message)};
     for (const Position& position : report.detail.positions) {
-        if (raw(position.instrument) >= reference.instruments().size()) {
+        if (!reference.is_listed(position.instrument)) {
             return failure("an import came while '{}' was read; ask again", name);
         }
         const Contract& contract = reference.contract(position.instrument);

@@ -171,8 +171,9 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
     if (removes && has_archivers) {
         if (auto trimmed = trim(session); !trimmed) return tl::unexpected(trimmed.error());
     }
-    const auto journals =
-        config::create_folder(folder).and_then([&] { return list_gateway_journals(session); });
+    const auto journals = config::create_folder(folder)
+                              .and_then([&] { return session.learn_every_name(); })
+                              .and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     std::uint64_t records = 0;
     for (const journal::JournalInfo& info : *journals) {

@@ -98,6 +98,7 @@ bool covers(const Command& command, const Record& answer, const Reference& refer
 
 bool bears_on(const Command& command, const Record& answer, const Reference& reference) {
     const CommandKind kind = command.kind;
+    const auto known = reference.particulars_of(answer.instrument);
     switch (answer.reason) {
         case Reason::kill_switch:
             return kind == CommandKind::close_day || kind == CommandKind::open_day ||
@@ -106,8 +107,7 @@ bool bears_on(const Command& command, const Record& answer, const Reference& ref
         case Reason::restricted:
             return kind == CommandKind::restrict &&
                    (command.target == raw(answer.instrument) ||
-                    (raw(answer.instrument) < reference.instruments().size() &&
-                     command.target == raw(reference.contract(answer.instrument).underlying)));
+                    (known && command.target == raw(known->underlying)));
         case Reason::order_too_large:
         case Reason::price_collar:
         case Reason::duplicate_order:
@@ -245,8 +245,12 @@ Result<std::string> explain(Session& session, const OrderId& id) {
         return search_journal(session, incarnation, id, story);
     });
     if (found && !story.answer) found = search_further(session, id, story);
-    if (!found) return tl::unexpected(found.error());
     const Record answer = story.answer.value_or(Record{});
+    if (found) found = session.recall({answer.instrument});
+    if (const auto known = session.reference()->particulars_of(answer.instrument); known && found) {
+        found = session.recall({known->underlying});
+    }
+    if (!found) return tl::unexpected(found.error());
     return describe_books(session, answer).map([&](const std::string& books) {
         return describe_story(story, answer, *session.reference()) +
                describe_room(session, answer) + books + describe_actions(session, answer);

@@ -117,7 +117,7 @@ Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& ta
 
 Result<std::uint64_t> export_approvals(Session& session, const config::Path& file) {
     const auto journals =
-        session.refresh(ledger_patience).and_then([&] { return list_gateway_journals(session); });
+        session.learn_every_name().and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     const Header header{"token",           "order",  "time",      "gateway", "account",
                         "symbol",          "side",   "quantity",  "price",   "charge",
@@ -130,7 +130,7 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
 }
 
 Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
-    if (auto fresh = session.refresh(ledger_patience); !fresh) return tl::unexpected(fresh.error());
+    if (auto known = session.learn_every_name(); !known) return tl::unexpected(known.error());
     std::map<std::pair<std::uint32_t, std::uint32_t>, ledger::DropCursor> seen;
     const Header header{"fill",  "exchange", "account",    "symbol", "side", "quantity",
                         "price", "token",    "short_sale", "time",   "order"};

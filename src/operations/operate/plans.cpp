@@ -12,14 +12,14 @@ namespace {
 constexpr Duration ask_again_after = 20ms;
 // A mistyped month or year would expire every option, and that can't be undone.
 constexpr std::int32_t days_between_max = 14;
+// With the longest symbols, these take under half of a command.
+constexpr std::size_t departures_max = 25'000;
 
 template <class Visit>
 void for_each_on(const Reference& reference, InstrumentId underlying, const Visit& visit) {
-    for (std::uint32_t id = 0; id < reference.extent().instruments; ++id) {
-        const Contract& contract = reference.contract(InstrumentId{id});
-        if (contract.underlying == underlying && contract.retired == 0) {
-            visit(InstrumentId{id}, contract);
-        }
+    for (const InstrumentId id : reference.ids_beyond({})) {
+        const Contract& contract = reference.contract(id);
+        if (contract.underlying == underlying && contract.retired == 0) visit(id, contract);
     }
 }
 
@@ -130,19 +130,47 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
 
 void Planner::expire(Plan& plan, const Reference& after, std::span<const Price> prices) const {
     std::set<InstrumentId> underlyings;
-    for (std::uint32_t index = 0; index < reference_->extent().instruments; ++index) {
-        const InstrumentId id{index};
-        if (after.contract(id).retired == reference_->contract(id).retired) continue;
-        if (after.contract(id).retired == 0) continue;
+    for (const InstrumentId id : reference_->ids_beyond({})) {
+        if (reference_->contract(id).retired != 0 || after.contract(id).retired == 0) continue;
         const InstrumentId underlying = after.contract(id).underlying;
         underlyings.insert(underlying);
-        plan.differences.push_back(fmt::format("{}: expires with {} at {}",
-                                               after.instruments()[index].symbol,
-                                               after.instruments()[raw(underlying)].symbol,
-                                               client::decimal_of(prices[raw(underlying)].micros)));
+        plan.differences.push_back(
+            fmt::format("{}: expires with {} at {}", after.instrument(id).symbol,
+                        after.instrument(underlying).symbol,
+                        client::decimal_of(prices[index_of(underlying)].micros)));
     }
     for (const InstrumentId id : underlyings) {
-        plan.revision.settlements.push_back({.underlying = id, .price = prices[raw(id)]});
+        plan.revision.settlements.push_back({.underlying = id, .price = prices[index_of(id)]});
+    }
+}
+
+// If a shard doesn't answer, the day starts all the same, and the next one frees them.
+void Planner::free_places(Plan& plan, const Reference& stated) {
+    const std::vector<InstrumentId> all = reference_->ids_beyond({});
+    std::set<InstrumentId> leaving;
+    for (const InstrumentId id : all) {
+        if (reference_->contract(id).retired == long_retired && reference_->is_listed(id) &&
+            !stated.find_instrument(reference_->instrument(id).symbol)) {
+            leaving.insert(id);
+        }
+    }
+    if (leaving.empty() || plan.revision.days == 0) return;
+    const auto ours = books();
+    if (!ours) return;
+    for (const AccountDetail& book : *ours) {
+        for (const Position& each : book.positions) leaving.erase(each.instrument);
+    }
+    for (const InstrumentId id : all) {
+        if (reference_->is_listed(id) && !leaving.contains(id)) {
+            leaving.erase(reference_->contract(id).underlying);
+        }
+    }
+    // Options go before their underlyings, in case only some fit in the command.
+    for (auto each = all.rbegin(); each != all.rend(); ++each) {
+        const InstrumentId id = *each;
+        if (!leaving.contains(id) || plan.revision.departures.size() == departures_max) continue;
+        plan.revision.departures.push_back(
+            {id, reference_->contract(id).underlying, reference_->instrument(id).symbol});
     }
 }
 
@@ -152,7 +180,10 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
     const auto after =
         begin_day(*plan, date).and_then([&] { return revise(*reference_, plan->revision); });
     if (!after) return tl::unexpected(after.error());
-    const auto expires = [&](const Revised& each) { return each.contract.retired != 0; };
+    free_places(*plan, {});
+    const auto expires = [&](const Revised& each) {
+        return each.contract.retired != 0 && reference_->contract(each.instrument).retired == 0;
+    };
     if (std::ranges::none_of(after->revised_since(reference_->edition()).contracts, expires)) {
         return plan;
     }
@@ -205,8 +236,7 @@ Result<Plan> Planner::risk_terms(const config::Path& file) {
         }
     }
     if (auto status = reader.status(); !status) return tl::unexpected(status.error());
-    for (std::uint32_t index = 0; index < reference_->extent().instruments; ++index) {
-        const InstrumentId id{index};
+    for (const InstrumentId id : reference_->ids_beyond({})) {
         const Contract& before = reference_->contract(id);
         Contract after = changed.contains(id) ? changed.at(id) : before;
         if (!has_range.contains(id) && has_range.contains(before.underlying) &&
@@ -214,7 +244,7 @@ Result<Plan> Planner::risk_terms(const config::Path& file) {
             before.scan_range == reference_->contract(before.underlying).scan_range) {
             after.scan_range = changed.at(before.underlying).scan_range;
         }
-        change_contract(*plan, reference_->instruments()[index].symbol, id, before, after);
+        change_contract(*plan, reference_->instrument(id).symbol, id, before, after);
     }
     return plan;
 }
@@ -240,7 +270,7 @@ Result<Plan> Planner::split(const std::string& symbol, std::uint32_t after, std:
     if (auto rest = wait_for_rest(); !rest) return tl::unexpected(rest.error());
     const Price price = price_near(to_double(last_price) / ratio);
     for_each_on(*reference_, *stock, [&](InstrumentId id, const Contract& old) {
-        const std::string& name = reference_->instruments()[raw(id)].symbol;
+        const std::string& name = reference_->instrument(id).symbol;
         Contract contract = old;
         contract.opening_price = price;
         contract.strike = old.strike * before / after;
@@ -266,7 +296,7 @@ Result<Plan> Planner::delist(const std::string& symbol, Price price) {
     for_each_on(*reference_, *id, [&](InstrumentId each, const Contract& old) {
         Contract contract = old;
         contract.retired = 1;
-        change_contract(*plan, reference_->instruments()[raw(each)].symbol, each, old, contract);
+        change_contract(*plan, reference_->instrument(each).symbol, each, old, contract);
     });
     plan->revision.settlements = {{.underlying = *id, .price = price}};
     return plan;

@@ -43,6 +43,8 @@ private:
     Result<AccountId> account_named(const std::string& name) const;
     // Settles, at these prices, the options that the plan's days expire.
     void expire(Plan& plan, const Reference& after, std::span<const Price> prices) const;
+    // Gives back the places of the long retired, but not of any that is held or in `stated`.
+    void free_places(Plan& plan, const Reference& stated);
     Result<> load_instruments(Plan& plan, const Reference& stated, std::span<const Price> feed);
     Result<> load_accounts(Plan& plan, const Reference& stated, const Reference& after);
 

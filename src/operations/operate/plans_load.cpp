@@ -29,8 +29,7 @@ Result<Reference> read_statement(const config::Path& folder, Date date,
 }
 
 InstrumentId id_in(const Reference& to, const Reference& from, InstrumentId id) {
-    return to.find_instrument(from.instruments()[raw(id)].symbol)
-        .value_or(InstrumentId{UINT32_MAX});
+    return to.find_instrument(from.instrument(id).symbol).value_or(InstrumentId{UINT32_MAX});
 }
 
 }  // namespace
@@ -67,7 +66,7 @@ Result<> Planner::load_instruments(Plan& plan, const Reference& stated,
         }
         const Contract before = aged(reference_->contract(*id), plan.revision.days);
         if (contract.kind != before.kind || contract.underlying != before.underlying ||
-            (!before.is_option() && instrument.sector != listed.instruments()[raw(*id)].sector)) {
+            (!before.is_option() && instrument.sector != listed.instrument(*id).sector)) {
             return failure("the kind, underlying and sector of '{}' can't change", symbol);
         }
         if (reference_->contract(before.underlying).retired != 0) {
@@ -75,14 +74,15 @@ Result<> Planner::load_instruments(Plan& plan, const Reference& stated,
         }
         contract.sector = before.sector;
         change_contract(plan, symbol, *id, before, contract);
-        const double factor = to_double(feed[raw(*id)]) / to_double(contract.opening_price);
+        const double factor = to_double(feed[index_of(*id)]) / to_double(contract.opening_price);
         if (contract.kind == InstrumentKind::stock && factor > 0 && std::isfinite(factor) &&
             std::max(factor, 1 / factor) > split_factor_min) {
-            plan.revision.awaited.push_back(awaiting(*id, feed[raw(*id)], contract.opening_price));
+            plan.revision.awaited.push_back(
+                awaiting(*id, feed[index_of(*id)], contract.opening_price));
             plan.differences.push_back(
                 fmt::format("{}: the feed has {}, so it and its holders wait for a price near the "
                             "file's, or for `unrestrict`",
-                            symbol, client::decimal_of(feed[raw(*id)].micros)));
+                            symbol, client::decimal_of(feed[index_of(*id)].micros)));
         }
     }
     return {};
@@ -125,8 +125,8 @@ Result<> Planner::load_accounts(Plan& plan, const Reference& stated, const Refer
             if (both.first == both.second) continue;
             adjustment.positions.push_back({instrument, 0, both.second - both.first});
             plan.differences.push_back(fmt::format("{}: {} {} -> {}", known.name,
-                                                   after.instruments()[raw(instrument)].symbol,
-                                                   both.first, both.second));
+                                                   after.instrument(instrument).symbol, both.first,
+                                                   both.second));
         }
         if (adjustment.cash == Money{} && adjustment.positions.empty()) continue;
         plan.revision.adjustments.push_back(std::move(adjustment));
@@ -155,6 +155,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
         if (id) (*market)[index] = stated->contract(*id).opening_price;
     }
     expire(*plan, *after, *market);
+    free_places(*plan, *stated);
     return load_accounts(*plan, *stated, *after).map([&] { return std::move(*plan); });
 }
 
@@ -168,17 +169,19 @@ Result<Reference> Planner::snapshot() {
     std::set<InstrumentId> held;
     for (const AccountDetail& book : *ours) {
         for (const Position& each : book.positions) {
-            if (raw(each.instrument) >= market->size()) return failure("an import is under way");
+            if (!reference_->is_listed(each.instrument) ||
+                index_of(each.instrument) >= market->size())
+                return failure("an import is under way");
             held.insert({each.instrument, reference_->contract(each.instrument).underlying});
         }
     }
     Reference stated;
     stated.set_date(reference_->date());
-    for (std::uint32_t index = 0; index < reference_->extent().instruments; ++index) {
-        Instrument instrument = reference_->instruments()[index];
-        Contract& contract = instrument.contract = reference_->contract(InstrumentId{index});
-        if (contract.retired != 0 && !held.contains(InstrumentId{index})) continue;
-        contract.opening_price = (*market)[index];
+    for (const InstrumentId id : reference_->ids_beyond({})) {
+        Instrument instrument = reference_->instrument(id);
+        Contract& contract = instrument.contract = reference_->contract(id);
+        if (contract.retired != 0 && !held.contains(id)) continue;
+        contract.opening_price = (*market)[index_of(id)];
         contract.underlying = id_in(stated, *reference_, contract.underlying);
         if (auto added = stated.add(instrument); !added) return tl::unexpected(added.error());
     }

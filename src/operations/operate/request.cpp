@@ -208,9 +208,11 @@ Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
 
     Command instruments = new_command(who, why);
     instruments.kind = CommandKind::add_instruments;
-    instruments.target = static_cast<std::uint32_t>(base->instruments().size());
-    instruments.instruments.assign(all->instruments().begin() + instruments.target,
-                                   all->instruments().end());
+    instruments.target = base->extent().listings();
+    for (const InstrumentId id : all->ids_beyond(base->extent())) {
+        instruments.instruments.push_back(all->instrument(id));
+    }
+    if (!instruments.instruments.empty()) instruments.desk = instruments.instruments.front().symbol;
     Command accounts = new_command(who, why);
     accounts.kind = CommandKind::add_accounts;
     accounts.target = static_cast<std::uint32_t>(base->accounts().size());

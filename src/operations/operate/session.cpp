@@ -129,6 +129,45 @@ Result<> Session::refresh_every_shard(Duration timeout) {
     return {};
 }
 
+Result<> Session::learn_every_action(Duration timeout) {
+    if (auto fresh = refresh_every_shard(timeout); !fresh) return fresh;
+    std::vector<InstrumentId> named;
+    for (const auto& [number, command] : lists_[0].heads) {
+        if (command.kind == CommandKind::restrict || command.scope == Scope::instrument) {
+            named.push_back(InstrumentId{command.target});
+        }
+    }
+    return recall(std::move(named));
+}
+
+Result<> Session::read_departures(journal::Sieve sieve) {
+    auto fuller = std::make_shared<Reference>(*reference_);
+    const auto remember = [&](const Command& command) {
+        for (const Revision& revision : command.revision) {
+            for (const Departed& each : revision.departures) fuller->remember(each);
+        }
+    };
+    const auto visit = [&](Bytes entry) { return for_each<Command>(entry, remember); };
+    return read_entries(*this, journal::journal_of_shard(0), visit, std::move(sieve)).map([&] {
+        reference_ = std::move(fuller);
+    });
+}
+
+Result<> Session::recall(std::vector<InstrumentId> instruments) {
+    std::erase_if(instruments, [&](InstrumentId id) {
+        return !reference_->has_departed(id) || reference_->particulars_of(id);
+    });
+    if (instruments.empty()) return {};
+    const auto [low, high] = std::ranges::minmax(instruments);
+    return read_departures({archive::about_departures(low, high)});
+}
+
+Result<> Session::learn_every_name() {
+    if (auto fresh = refresh(ledger_patience); !fresh) return fresh;
+    if (reference_->extent().turns == 0) return {};
+    return read_departures({archive::about_departures({}, InstrumentId{UINT32_MAX})});
+}
+
 Result<std::vector<AccountDetail>> Session::details(std::uint32_t shard,
                                                     std::vector<AccountId> accounts,
                                                     Duration timeout) {

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "cluster/probes.h"
+#include "journal/sieve.h"
 #include "operate/history.h"
 
 namespace headroom::operate {
@@ -46,6 +47,12 @@ public:
     Result<> refresh(Duration timeout);
     // Also learns every command, which takes a pass over the journal of a shard that has had many.
     Result<> refresh_every_shard(Duration timeout);
+    // The same, and recalls the instruments that they name.
+    Result<> learn_every_action(Duration timeout);
+    // Lets reference() name those of these instruments that have departed.
+    Result<> recall(std::vector<InstrumentId> instruments);
+    // Brings reference() up to date, and recalls all that have.
+    Result<> learn_every_name();
     Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
                                                Duration timeout);
 
@@ -76,6 +83,7 @@ private:
             std::shared_ptr<const Reference> founding);
     Result<> learn(ShardView& view);
     Result<> fill_gaps(std::uint32_t shard);
+    Result<> read_departures(journal::Sieve sieve);
     Result<Command> read_in_full(const Command& head);
     Result<std::uint64_t> unused_until(const CommandRequest& request, Duration timeout,
                                        bool may_be_old);

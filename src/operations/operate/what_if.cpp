@@ -13,7 +13,7 @@ void add_fill(Fields& fields, const Reference& reference, const Prices& prices,
     if (!sells && !fields.take_if("side", "buy")) fields.fail("'side' must be buy or sell");
     const Quantity lots = Quantity{fields.count("quantity", order_quantity_max)} * (sells ? -1 : 1);
     const InstrumentId id = fields.instrument("symbol", reference);
-    if (raw(id) >= reference.instruments().size()) return;
+    if (!reference.is_listed(id)) return;
     const Contract& contract = reference.contract(id);
     const double price =
         fields.has("price")
@@ -36,8 +36,7 @@ void move_prices(Fields& fields, const Reference& reference, model::Portfolio& p
     const bool moves_all = !fields.has("underlying");
     const InstrumentId only =
         moves_all ? InstrumentId{} : fields.instrument("underlying", reference);
-    if (!moves_all && raw(only) < reference.instruments().size() &&
-        reference.contract(only).is_option()) {
+    if (!moves_all && reference.is_listed(only) && reference.contract(only).is_option()) {
         fields.fail("'underlying' must be a stock or a future");
     }
     for (model::Holding& holding : portfolio.holdings) {

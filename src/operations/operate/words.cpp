@@ -32,8 +32,8 @@ std::string account_name(const Reference& reference, AccountId id) {
 }
 
 std::string symbol_of(const Reference& reference, InstrumentId id) {
-    if (raw(id) >= reference.instruments().size()) return fmt::format("#{}", raw(id));
-    return reference.instruments()[raw(id)].symbol;
+    auto known = reference.particulars_of(id);
+    return known ? std::move(known->symbol) : fmt::format("#{}", raw(id));
 }
 
 std::string_view state_name(HolderState state) {
@@ -163,7 +163,9 @@ std::string describe(const Command& command, const Reference& reference) {
             return fmt::format("import accounts: {}, from {} on", command.imported, account);
         case CommandKind::add_instruments:
             return fmt::format("import instruments: {}, from {} on", command.imported,
-                               symbol_of(reference, InstrumentId{command.target}));
+                               command.desk.empty()
+                                   ? symbol_of(reference, InstrumentId{command.target})
+                                   : command.desk);
         case CommandKind::close_day:
             return "close the day";
         case CommandKind::open_day:

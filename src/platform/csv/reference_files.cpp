@@ -118,7 +118,7 @@ Result<InstrumentId> add_instrument(Reference& reference, InstrumentRow row) {
     if (contract.is_option()) {
         const auto id = reference.find_instrument(row.underlying);
         if (!id) return failure("the underlying '{}' is not a known symbol", row.underlying);
-        const Instrument& underlying = reference.instruments()[raw(*id)];
+        const Instrument& underlying = reference.instrument(*id);
         contract.underlying = *id;
         if (!row.has_scan_range) contract.scan_range = reference.contract(*id).scan_range;
         if (row.instrument.sector.empty()) row.instrument.sector = underlying.sector;
@@ -271,7 +271,7 @@ Result<> write_instruments(const Reference& reference, const fs::path& file) {
     for (const Instrument& instrument : reference.instruments()) {
         const Contract& contract = instrument.contract;
         writer.text(instrument.symbol)
-            .text(reference.instruments()[raw(contract.underlying)].symbol)
+            .text(reference.instrument(contract.underlying).symbol)
             .text(instrument.sector)
             .text(word_for(contract.kind))
             .number(contract.multiplier);
@@ -306,8 +306,7 @@ Result<> write_positions(const Reference& reference, const fs::path& file) {
     Writer writer(file, {"account", "symbol", "quantity"});
     for (const Account& account : reference.accounts()) {
         for (const Position& position : account.positions) {
-            writer.text(account.name)
-                .text(reference.instruments()[raw(position.instrument)].symbol);
+            writer.text(account.name).text(reference.instrument(position.instrument).symbol);
             writer.integer(position.quantity).end_row();
         }
     }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 
 #include "ledger/books/account_book.h"
@@ -174,7 +175,9 @@ private:
     void outdate(AccountId id, bool overnight);
     void adjust(AccountId id, InstrumentId instrument, Quantity lots, WideMicros cash);
     void split(AccountId id, const Split& split);
-    void settle(AccountId id, const Revision& revision);
+    // Ends each position for which it is given the underlying's price.
+    void settle(AccountId id, const std::function<std::optional<Price>(InstrumentId)>& price_for);
+    void forget_departed();
     [[nodiscard]] bool holds_any_on(AccountId id, InstrumentId underlying) const;
     void book(std::uint32_t exchange, const DropEvent& event);
     void book_trade(std::uint32_t exchange, const DropEvent& event);

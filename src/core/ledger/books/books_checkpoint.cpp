@@ -85,7 +85,7 @@ bool Books::restore_current(Bytes bytes) {
                  .turnover = rest.turnover};
     if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
     for (const Revised& each : rest.edition.contracts) {
-        if (raw(each.instrument) >= reference_.instruments().size()) return false;
+        if (index_of(each.instrument) >= reference_.instruments().size()) return false;
     }
     if (rest.edition.number != 0) reference_.take(rest.edition);
     return true;

@@ -53,8 +53,8 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::set_own_controls: {
             std::vector<OwnControls>& all = standing_.own_controls;
             const std::size_t place = place_in(all, command);
-            if (place == all.size()) all.push_back({command.scope, command.target, command.desk});
-            all[place].controls = command.controls;
+            if (place == all.size()) all.emplace_back();
+            all[place] = {command.scope, command.target, command.desk, command.controls};
             break;
         }
         case CommandKind::set_controls:

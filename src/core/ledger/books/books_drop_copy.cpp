@@ -24,13 +24,13 @@ bool DropCursor::note_fill(std::uint64_t id) {
 }
 
 bool Books::can_book(const DropEvent& event) const {
-    return owns(event.account) && raw(event.instrument) < reference_.instruments().size() &&
-           event.quantity > 0 && event.token.unit_charge >= Money{};
+    return owns(event.account) && reference_.is_listed(event.instrument) && event.quantity > 0 &&
+           event.token.unit_charge >= Money{};
 }
 
 bool Books::can_hold(const DropEvent& event) const {
     return event.kind == DropKind::fill && raw(event.account) % shards_ == shard_ &&
-           event.quantity > 0;
+           event.quantity > 0 && !reference_.has_departed(event.instrument);
 }
 
 void Books::apply(const records::Dropped& record) {

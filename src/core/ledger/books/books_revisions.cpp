@@ -18,10 +18,12 @@ Quantity whole_part(long double lots) {
     return static_cast<Quantity>(std::clamp(lots * (1 + 1e-18L), -lots_max, lots_max));
 }
 
-const UnderlyingPrice* find_price(const Revision& revision, InstrumentId underlying) {
+std::optional<Price> settlement_of(const Revision& revision, const Contract& contract) {
+    const InstrumentId underlying = contract.underlying;
     const auto& all = revision.settlements;
     const auto found = std::ranges::lower_bound(all, underlying, {}, &UnderlyingPrice::underlying);
-    return found != all.end() && found->underlying == underlying ? &*found : nullptr;
+    if (contract.retired == 0 || found == all.end() || found->underlying != underlying) return {};
+    return found->price;
 }
 
 }  // namespace
@@ -52,13 +54,14 @@ void Books::split(AccountId id, const Split& split) {
 }
 
 // Options come first, as they may deliver an underlying that is itself retired.
-void Books::settle(AccountId id, const Revision& revision) {
+void Books::settle(AccountId id,
+                   const std::function<std::optional<Price>(InstrumentId)>& price_for) {
     for (const bool options : {true, false}) {
         for (const auto& [instrument, padding, lots] : account(id).positions()) {
             const Contract& contract = reference_.contract(instrument);
-            const UnderlyingPrice* found = find_price(revision, contract.underlying);
-            if (contract.retired == 0 || contract.is_option() != options || !found) continue;
-            const double price = to_double(found->price);
+            const std::optional<Price> found = price_for(instrument);
+            if (contract.is_option() != options || !found) continue;
+            const double price = to_double(*found);
             const long double units = static_cast<long double>(lots) * contract.multiplier;
             adjust(id, instrument, -lots, options ? 0 : worth(units, price));
             const int way = contract.kind == InstrumentKind::call ? 1 : -1;
@@ -68,6 +71,31 @@ void Books::settle(AccountId id, const Revision& revision) {
             const long double undelivered = way * units - 1.0L * delivered * lot_size;
             adjust(id, contract.underlying, delivered,
                    worth(undelivered, price) - worth(way * units, contract.strike));
+        }
+    }
+}
+
+// The sender leaves out what is held. But a fill or a correction may have come since it looked, and
+// a shard can't refuse, nor keep a position that would become one in the place's next holder.
+void Books::forget_departed() {
+    const auto has_departed = [&](InstrumentId id) { return reference_.has_departed(id); };
+    for (std::size_t place = 0; place < size(); ++place) {
+        const AccountId id = account_at(place);
+        if (std::ranges::none_of(account(id).holdings, has_departed, &Holding::instrument))
+            continue;
+        outdate(id, true);
+        settle(id, [&](InstrumentId held) {
+            return has_departed(held) ? std::optional(reference_.contract(held).opening_price)
+                                      : std::nullopt;
+        });
+    }
+    std::erase_if(standing_.restricted, has_departed);
+    std::erase_if(standing_.closable, has_departed);
+    std::erase_if(standing_.turnover.awaited,
+                  [&](const AwaitedPrice& each) { return has_departed(each.underlying); });
+    for (OwnControls& each : standing_.own_controls) {
+        if (each.scope == Scope::instrument && has_departed(InstrumentId{each.target})) {
+            each = {Scope::instrument, OwnControls::nobody};
         }
     }
 }
@@ -94,8 +122,10 @@ void Books::apply_revision(const Revision& revision) {
         for (const Position& each : positions) adjust(id, each.instrument, each.quantity, 0);
     }
     for (std::size_t place = 0; place < known && !revision.settlements.empty(); ++place) {
-        settle(account_at(place), revision);
+        settle(account_at(place),
+               [&](InstrumentId id) { return settlement_of(revision, reference_.contract(id)); });
     }
+    if (!revision.departures.empty()) forget_departed();
     for (const AccountId id : revision.closed) {
         if (owns(id)) edit(id).closed = 1;
     }
@@ -148,9 +178,10 @@ bool Books::awaits_price(AccountId id) const {
 std::vector<InstrumentId> Books::restricted() const {
     std::vector<InstrumentId> all = standing_.restricted;
     for (const AwaitedPrice& each : standing_.turnover.awaited) {
-        for (std::uint32_t id = 0; id < reference_.extent().instruments; ++id) {
-            if (reference_.contract(InstrumentId{id}).underlying != each.underlying) continue;
-            all.push_back(InstrumentId{id});
+        for (std::uint32_t index = 0; index < reference_.extent().instruments; ++index) {
+            const InstrumentId id = reference_.id_at(index);
+            if (reference_.contract(id).underlying != each.underlying) continue;
+            if (reference_.is_listed(id)) all.push_back(id);
         }
     }
     return all;

@@ -25,7 +25,7 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
     for (const Position& position : book.positions()) {
         const Contract& contract = office_.books.reference().contract(position.instrument);
         const Price price =
-            prices.empty() ? contract.opening_price : prices[raw(contract.underlying)];
+            prices.empty() ? contract.opening_price : prices[index_of(contract.underlying)];
         portfolio.holdings.push_back({.instrument = position.instrument,
                                       .quantity = position.quantity,
                                       .underlying_price = price,

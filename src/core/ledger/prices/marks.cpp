@@ -5,11 +5,11 @@
 namespace headroom::ledger {
 
 void Marks::extend(const Reference& reference, std::span<const Price> market) {
-    const std::size_t known = underlyings_.instruments();
-    underlyings_.extend(reference, market);
-    for (std::size_t id = known; id < underlyings_.instruments(); ++id) {
-        if (underlyings_.is_underlying(static_cast<InstrumentId>(id)))
-            prices_.push_back(market[id]);
+    const std::vector<InstrumentId> added = underlyings_.extend(reference, market);
+    prices_.resize(underlyings_.snapshot().size());
+    for (const InstrumentId id : added) {
+        if (underlyings_.is_underlying(id))
+            prices_[underlyings_.slot_of(id)] = market[index_of(id)];
     }
 }
 
@@ -24,7 +24,8 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
                  FeedPlace place) {
     place_ = place;
     for (const InstrumentId id : changed) {
-        if (underlyings_.is_underlying(id)) prices_[underlyings_.slot_of(id)] = market[raw(id)];
+        if (underlyings_.is_underlying(id))
+            prices_[underlyings_.slot_of(id)] = market[index_of(id)];
     }
     underlyings_.move(market, changed);
     version_ += changed.empty() ? 0 : 1;
