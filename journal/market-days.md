@@ -89,15 +89,46 @@ instant, counts by scenario, and knows the true limit 200 times a run. Names are
 
 ## The first design on this scale
 
-Commit `564e30e` has release 4b40c14's counting and price guard. At 60 gateways and 2M orders/s, valid orders denied:
+Commit `564e30e` stands in for release 4b40c14, whose own bench has no `day` or `tight`. It has that release's counting and price
+guard, under the new bench and audit. Each row is one run of `headroom bench NAME --seed N` on a 32-core virtual machine: 60 gateways,
+2M orders/s, 20 s. No run broke a promise.
 
-| Workload, seed | Per million | Held for prices | On another gateway | Counted apart | In a release |
-| --- | --- | --- | --- | --- | --- |
-| `peak`, 9101 | 17,711 | 472 | 621,945 | 64,466 | 21,427 |
-| `shock`, 9101 | 50,955 | 535,679 | 847,913 | 748,206 | 3,833 |
-| `day`, 9001 | 941,064 | 31,761,710 | 5,755,743 | 68,789 | 41 |
-| `day`, 9002 | 880,905 | 29,839,172 | 5,353,219 | 24,656 | 8,753 |
-| `day`, 9003 | 913,562 | 31,410,548 | 5,124,098 | 5,562 | 1,096 |
+Missed, denied, blocked and the floors are per million. The last five columns count the valid orders that were denied, by cause.
 
-The causes are counts of orders. `tight`, `fragmentation` and seeds 1 to 20 of `day` have not been run on it. Seeds 9001 to 9003 were
-among the reserved ones, and were played too early by mistake.
+| Workload, seed | Approved | Missed | Denied | Blocked | Floor, denied | Floor, late | Held for prices | On another gateway | Counted apart | In a release | Behind a fault |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak`, 9101 | 98.2% | 25,382 | 17,711 | 459 | 0 | 4,894 | 472 | 621,945 | 64,466 | 21,427 | 0 |
+| `tight`, 9101 | 86.6% | 168,346 | 134,235 | 795 | 38 | 50,724 | 3,172 | 1,168,717 | 92,873 | 25,628 | 4,078,312 |
+| `fragmentation`, 9101 | 96.5% | 54,967 | 34,804 | 461 | 0 | 20,312 | 1,885 | 1,311,916 | 62,163 | 16,022 | 0 |
+| `shock`, 9101 | 94.4% | 57,311 | 50,955 | 25,427 | 26 | 6,472 | 535,679 | 847,913 | 748,206 | 3,833 | 0 |
+| `day`, 1 | 2.0% | 980,180 | 979,690 | 180,454 | 55 | 27,854 | 18,261,388 | 20,651,304 | 24,803 | 4 | 232,810 |
+| `day`, 2 | 1.6% | 984,256 | 983,735 | 212,444 | 62 | 27,326 | 13,488,810 | 24,064,093 | 24,993 | 0 | 1,753,147 |
+| `day`, 3 | 1.9% | 980,620 | 980,292 | 380,048 | 27 | 15,176 | 31,291,968 | 6,470,506 | 713,310 | 3 | 73,493 |
+| `day`, 4 | 4.1% | 959,540 | 958,960 | 351,603 | 249 | 15,554 | 28,445,714 | 8,872,833 | 255,342 | 1 | 532,663 |
+| `day`, 5 | 4.4% | 956,321 | 955,994 | 240,574 | 41 | 6,525 | 31,219,347 | 6,920,329 | 15,978 | 0 | 74,229 |
+| `day`, 6 | 12.2% | 879,699 | 878,367 | 132,437 | 17 | 12,857 | 24,973,729 | 10,137,917 | 8,779 | 1,734 | 10,437 |
+| `day`, 7 | 4.3% | 957,009 | 956,681 | 278,457 | 324 | 7,879 | 29,345,838 | 8,651,394 | 148,821 | 1 | 779 |
+| `day`, 8 | 7.9% | 921,827 | 921,218 | 111,028 | 555 | 5,630 | 30,397,616 | 6,426,656 | 16,334 | 330 | 0 |
+| `day`, 9 | 9.1% | 909,173 | 908,540 | 181,332 | 40 | 6,238 | 30,030,708 | 5,956,854 | 77,237 | 315 | 220,790 |
+| `day`, 10 | 8.1% | 919,016 | 918,528 | 77,143 | 418 | 5,179 | 31,711,938 | 5,002,817 | 18,104 | 881 | 0 |
+| `day`, 11 | 7.2% | 928,967 | 928,408 | 126,349 | 5 | 4,665 | 30,206,594 | 6,897,789 | 18,635 | 457 | 0 |
+| `day`, 12 | 7.6% | 924,192 | 923,797 | 198,032 | 42 | 5,663 | 28,297,032 | 8,607,418 | 28,045 | 10 | 0 |
+| `day`, 13 | 8.6% | 914,175 | 913,627 | 85,272 | 43 | 5,866 | 29,494,508 | 7,025,848 | 16,261 | 1,622 | 0 |
+| `day`, 14 | 2.4% | 976,344 | 976,199 | 440,555 | 14 | 5,538 | 30,057,426 | 8,643,514 | 100,625 | 0 | 160,188 |
+| `day`, 15 | 5.3% | 947,412 | 947,188 | 93,243 | 139 | 2,302 | 33,221,650 | 4,569,765 | 55,772 | 1 | 0 |
+| `day`, 16 | 9.4% | 906,722 | 906,301 | 194,049 | 54 | 3,557 | 29,192,091 | 7,020,612 | 15,496 | 2,344 | 15,014 |
+| `day`, 17 | 9.0% | 910,554 | 910,159 | 479,902 | 387 | 3,475 | 30,231,332 | 5,886,361 | 135,138 | 879 | 24,453 |
+| `day`, 18 | 10.0% | 900,779 | 900,124 | 170,883 | 2,540 | 4,091 | 26,624,304 | 9,322,126 | 10,519 | 247 | 43,085 |
+| `day`, 19 | 5.7% | 943,203 | 942,911 | 346,879 | 4 | 3,427 | 28,822,240 | 7,898,969 | 318,868 | 0 | 368,433 |
+| `day`, 20 | 8.2% | 918,669 | 918,324 | 105,508 | 41 | 3,047 | 31,222,403 | 5,479,859 | 19,266 | 700 | 0 |
+| `day`, 9001 | 5.9% | 941,363 | 941,064 | 115,524 | 119 | 5,570 | 31,761,710 | 5,755,743 | 68,789 | 41 | 0 |
+| `day`, 9002 | 11.9% | 881,702 | 880,905 | 357,916 | 313 | 10,760 | 29,839,172 | 5,353,219 | 24,656 | 8,753 | 0 |
+| `day`, 9003 | 8.6% | 914,167 | 913,562 | 105,325 | 86 | 9,753 | 31,410,548 | 5,124,098 | 5,562 | 1,096 | 0 |
+
+- Over seeds 1 to 20 the median day missed 926,580 per million, and none approved more than 12.2%. Of their denials,
+  76% were held for prices and 23% had their room on another gateway. A day completed only 1 to 11 risk runs.
+- No fault was played. "Behind a fault" is the cluster falling behind by itself, or a host that took its cores away.
+- The host was at its worst during `tight`, `fragmentation` and days 1 and 2, as the floor of lateness shows. Read `tight` with that in mind:
+  without the orders behind a fault, it denied about 32,000 per million.
+- In `fragmentation`, the hot account got 43% of what the ideal checker approves.
+- Seeds 9001 to 9003 were among the reserved ones, and were played too early by mistake.
