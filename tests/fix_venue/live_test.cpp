@@ -1,6 +1,7 @@
 // The adapter against QuickFIX, which also validates every message that it gets.
 #include <random>
 
+#include "config/x509.h"
 #include "fix_venue/rig.h"
 
 namespace headroom::fix_venue {
@@ -51,8 +52,7 @@ TEST_F(VenueTest, WhatTheVenueNeverReadIsNotSentLate) {
     };
     EXPECT_TRUE(wait([&] { return client.poll(100ms), is_refused(); }));
     EXPECT_EQ(story(resting), "");
-    must(live.nodes->kill("exchange:0"));
-    must(live.nodes->start("exchange:0"));
+    restart_adapter();
     expect_story(lost, "rejected");
     expect_story(resting, "cancelled");
     EXPECT_EQ(venue("orders"), orders);
@@ -75,8 +75,7 @@ TEST_F(VenueTest, ADeadGatewaysOrdersStayChargedUntilTheyEnd) {
     };
     must(live.nodes->kill("gateway:0"));
     EXPECT_TRUE(wait([&] { return is_in(HolderState::closing_logins); }));
-    must(live.nodes->kill("exchange:0"));
-    must(live.nodes->start("exchange:0"));
+    restart_adapter();
     EXPECT_TRUE(venue_says("sessions", "2"));
     EXPECT_TRUE(is_in(HolderState::closing_logins));
     venue("release");
@@ -134,11 +133,48 @@ TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
     }
 }
 
-struct ResettingVenueTest : VenueTest {
-    ResettingVenueTest() : VenueTest("reset_on_logon = true\n") {}
+TEST_F(VenueTest, TlsTakesOnlyACertificateThatNamesTheVenue) {
+    const auto holder = config::p256_holder("venue", {1});
+    const auto certificate_for = [&](const std::string& host) {
+        return config::issue_certificate(
+            holder, holder,
+            {.extensions = {{NID_subject_alt_name, config::alternative_name(host)}}});
+    };
+    const auto serve = [&](const std::string& host) {
+        const auto path = live.folder / "venue.pem";
+        must(config::replace_file(path, certificate_for(host) + config::private_key_of(holder),
+                                  config::Readers::owner));
+        venue("tls " + path.string());
+        return fmt::format("authority_file = \"{}\"\n", path.string());
+    };
+    restart_adapter(serve("127.0.0.2"));
+    EXPECT_TRUE(wait([&] { return log().find("address mismatch") != std::string::npos; }));
+    EXPECT_EQ(venue("sessions"), "0");
+    serve("127.0.0.1");
+    restart_adapter();
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    expect_agreement();
+}
+
+struct OwnAdapterTest : VenueTest {
+    OwnAdapterTest() : VenueTest("'" BUILD_FOLDER "/example_paper_venue'") {}
 };
 
-TEST_F(ResettingVenueTest, AnEndThatAResetLostIsAskedFor) {
+TEST_F(OwnAdapterTest, TheExampleKeepsItsFillsThroughAKill) {
+    for (int round = 0; round < 2; ++round) {
+        Token token;
+        do {
+            token = approved(buy(3));
+        } while (wait([&] { return !story(token).empty(); }) && story(token) == "rejected");
+        EXPECT_EQ(story(token), "fill3");
+        restart_adapter();
+    }
+    EXPECT_TRUE(wait([&] { return view().drop_backlog == 0; }));
+    EXPECT_EQ(booked(), "A001,EMBR,6;");
+}
+
+TEST_F(VenueTest, AnEndThatAResetLostIsAskedFor) {
+    restart_adapter("reset_on_logon = true\n");
     const Token resting = placed(buy(10));
     const Token filled = placed(buy(2));
     venue("mute orders");

@@ -69,27 +69,36 @@ protected:
     static constexpr AccountId first_account{0};
     static constexpr InstrumentId embr{4};
 
-    explicit VenueTest(std::string_view session_keys = {}) : live(cluster_file(session_keys)) {
+    explicit VenueTest(const std::string& command = {}) : live(cluster_file(command)) {
         EXPECT_TRUE(client.wait_until_connected(30s));
     }
 
     void TearDown() override {
         if (!HasFailure()) return;
-        std::cerr << must(config::read_file(live.nodes->file().log_file("exchange:0")));
+        std::cerr << log();
     }
 
-    config::ClusterFile cluster_file(std::string_view session_keys) {
+    config::ClusterFile cluster_file(const std::string& command) {
         venue.wait_until_ready();
-        std::string text = must(config::read_file(venue.file()));
-        for (const std::string_view table : {"[orders]\n", "[drop_copy]\n"}) {
-            text.insert(text.find(table) + table.size(), session_keys);
-        }
-        must(config::replace_file(venue.file(), text, config::Readers::owner));
         config::ClusterFile file;
         file.settings.topology.exchanges = 1;
-        file.placements["exchange:0"].venue_file = venue.file();
+        file.placements["exchange:0"].command = command;
+        if (command.empty()) file.placements["exchange:0"].venue_file = venue.file();
         return file;
     }
+
+    // With these keys added to both sessions.
+    void restart_adapter(const std::string& keys = {}) {
+        must(live.nodes->kill("exchange:0"));
+        std::string text = must(config::read_file(venue.file()));
+        for (const std::string_view table : {"[orders]\n", "[drop_copy]\n"}) {
+            text.insert(text.find(table) + table.size(), keys);
+        }
+        must(config::replace_file(venue.file(), text, config::Readers::owner));
+        must(live.nodes->start("exchange:0"));
+    }
+
+    std::string log() { return must(config::read_file(live.nodes->file().log_file("exchange:0"))); }
 
     bool wait(const std::function<bool()>& done) {
         return support::eventually([&] { return client.poll(2ms), done(); });

@@ -9,7 +9,8 @@
 namespace headroom::fix_venue {
 
 // The future of std::async would wait for a slow name server when the call is given up.
-Line::Line(adapter::Adapter& adapter, const SessionSettings& settings) : adapter_(adapter) {
+Line::Line(adapter::Adapter& adapter, const SessionSettings& settings)
+    : adapter_(adapter), settings_(settings) {
     std::packaged_task resolve([address = settings.address] { return runtime::resolve(address); });
     resolving_ = resolve.get_future();
     std::thread(std::move(resolve)).detach();
@@ -32,22 +33,27 @@ Result<bool> Line::connect() {
     errno = error;
     if (error != 0) return failure("{}", last_error());
     adapter_.watch(socket_.get());
+    stream_ = runtime::Stream(socket_.get());
+    if (settings_.tls) stream_.start_tls(*settings_.tls, settings_.address.host);
     return is_connected_ = true;
 }
 
-Result<> Line::read(std::string& input) {
-    std::array<char, 64 << 10> space;
-    const ssize_t count = recv(socket_.get(), space.data(), space.size(), 0);
+tl::unexpected<std::string> Line::last_failure() const {
+    return tl::unexpected(errno == EPROTO ? std::string(stream_.problem()) : last_error());
+}
+
+Result<> Line::read(runtime::ByteQueue& input) {
+    const ssize_t count = stream_.receive(input, 64 << 10);
     if (count == 0) return failure("it hung up");
-    if (count < 0 && errno != EAGAIN) return failure("{}", last_error());
-    if (count > 0) input.append(space.data(), count);
+    if (count < 0 && errno != EAGAIN) return last_failure();
     return {};
 }
 
-Result<> Line::write(std::string& output) {
-    const ssize_t count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno != EAGAIN) return failure("{}", last_error());
-    if (count > 0) output.erase(0, count);
+Result<> Line::write(runtime::ByteQueue& output) {
+    if (output.empty() && !stream_.awaits_room()) return {};
+    const ssize_t count = stream_.send(output.bytes());
+    if (count < 0) return last_failure();
+    output.consume(count);
     return {};
 }
 

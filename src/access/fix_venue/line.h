@@ -6,6 +6,7 @@
 #include "fix_venue/venue_file.h"
 #include "headroom/adapter.h"
 #include "runtime/socket.h"
+#include "runtime/stream.h"
 
 namespace headroom::fix_venue {
 
@@ -15,17 +16,21 @@ public:
 
     // True once it can carry messages.
     Result<bool> connect();
-    // Adds what has come to `input`. It fails only when there is no more.
-    Result<> read(std::string& input);
+    // Adds what has come to `input`.
+    Result<> read(runtime::ByteQueue& input);
     // Takes what it has sent from the front of `output`.
-    Result<> write(std::string& output);
+    Result<> write(runtime::ByteQueue& output);
     // What this machine has yet to deliver will never be.
     void abandon_unsent();
 
 private:
+    [[nodiscard]] tl::unexpected<std::string> last_failure() const;
+
     adapter::Adapter& adapter_;
+    const SessionSettings& settings_;
     std::future<Result<sockaddr_in>> resolving_;
     Descriptor socket_;
+    runtime::Stream stream_;
     bool is_connected_ = false;
 };
 

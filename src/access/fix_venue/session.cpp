@@ -78,7 +78,7 @@ void Session::dial(Instant now) {
 
 void Session::read(Instant now) {
     const auto status = line_->read(input_);
-    std::string_view rest = input_;
+    std::string_view rest(reinterpret_cast<const char*>(input_.bytes().data()), input_.size());
     while (!broken_) {
         if (!engine_.catch_up()) {
             fix::Framer::Cut cut = framer_.take(rest);
@@ -87,7 +87,7 @@ void Session::read(Instant now) {
         }
         place_.next_incoming = numbers_.next_incoming;
     }
-    input_.erase(0, input_.size() - rest.size());
+    input_.consume(input_.size() - rest.size());
     if (!status) on_disconnect(status.error());
 }
 
@@ -142,14 +142,13 @@ void Session::send(const fix::Outgoing& message, bool is_order) {
 }
 
 void Session::write(const std::string& text) {
-    output_ += text;
+    output_.append({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
     if (numbers_.next_outgoing <= place_.unused_from) return;
     place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
     listener_.save_places();
 }
 
 void Session::flush() {
-    if (output_.empty()) return;
     if (order_unsent_since_ < runtime::now() - write_patience) {
         return on_disconnect("an order could not be sent in time");
     }
@@ -177,8 +176,8 @@ void Session::hang_up(Instant now) {
     line_.reset();
     broken_.reset();
     framer_ = {};
-    input_.clear();
-    output_.clear();
+    input_ = {};
+    output_ = {};
     has_called_ = is_logged_on_ = false;
     ++round_;
     unanswered_since_ = order_unsent_since_ = Instant::max();

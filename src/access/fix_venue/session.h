@@ -68,8 +68,8 @@ private:
     fix::Engine engine_;
     std::optional<Line> line_;
     fix::Framer framer_;
-    std::string input_;
-    std::string output_;
+    runtime::ByteQueue input_;
+    runtime::ByteQueue output_;
     std::optional<std::string> broken_;  // Why the line is to be hung up.
     std::string last_complaint_;
     bool has_called_ = false;

@@ -106,12 +106,13 @@ adapter::Security security_in(const fix::Incoming& message) {
     const std::string& date = message.field(tag::maturity_date);
     const bool is_option = message.field(tag::security_type) == "OPT" || code.starts_with('O') ||
                            !message.field(tag::strike_price).empty();
-    const bool has_own = message.field(tag::security_id_source) == "8";
     if (!is_option || date.size() != 8) {
-        if (has_own && !message.field(tag::security_id).empty()) {
-            return {message.field(tag::security_id)};
-        }
-        return {symbol, is_option ? SecurityKind::call : SecurityKind::stock};
+        const bool is_future = message.field(tag::security_type) == "FUT" || code.starts_with('F');
+        const std::string& own = message.field(tag::security_id);
+        const bool has_own = !own.empty() && message.field(tag::security_id_source) == "8";
+        return {has_own && (is_option || is_future) ? own : symbol,
+                is_option ? SecurityKind::call
+                          : (is_future ? SecurityKind::future : SecurityKind::stock)};
     }
     const bool is_put = message.field(tag::put_or_call) == "0" || code.starts_with("OP");
     return {
@@ -133,6 +134,9 @@ Result<Event> trade_in(const fix::Incoming& message, News news) {
     if (message.field(tag::exec_id).empty()) return failure("it has no ExecID(17)");
     const bool is_priced = !message.field(tag::last_px).empty();
     if (news != News::bust && !is_priced) return failure("it has no LastPx(31)");
+    if (news != News::bust && message.field(tag::last_qty).empty()) {
+        return failure("it has no LastQty(32)");
+    }
     const std::string& order = message.field(tag::order_id);
     return Event{.news = news,
                  .id = message.field(tag::cl_ord_id),

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include "base/parse.h"
+#include "config/files.h"
 #include "config/secrets.h"
 #include "config/toml_text.h"
 #include "fix/engine.h"
 
 namespace headroom::fix_venue {
 namespace {
+
+constexpr std::size_t bytes_max = 1 << 20;
 
 // Keeps the first problem, and knows which keys were asked for.
 class Table {
@@ -33,6 +36,17 @@ public:
         require(node->is_boolean() == std::is_same_v<Value, bool> && node->value<Value>(), key,
                 wanted);
         return node->value_or(fallback);
+    }
+
+    // Of the file that the key names, from this file's folder.
+    std::string contents(std::string_view key, bool is_private) {
+        const std::string name = text(key);
+        if (name.empty()) return {};
+        const auto read = is_private ? config::read_private_file : config::read_file;
+        const auto found = read(path_.parent_path() / name, bytes_max);
+        if (!found) fail(table_.get(key), found.error());
+        require(!found || !found->empty(), key, "a file that is not empty");
+        return found.value_or("");
     }
 
     Table table(std::string_view key) {
@@ -81,6 +95,22 @@ std::optional<std::chrono::minutes> parse_time(std::string_view text) {
     return std::chrono::minutes(60 * hours + minutes);
 }
 
+std::optional<runtime::TlsContext> read_tls(Table& table, const runtime::Address& address) {
+    const std::string authorities = table.contents("authority_file", false);
+    const runtime::TlsCertificate own{table.contents("certificate_file", false),
+                                      table.contents("key_file", true)};
+    table.require(own.chain.empty() == own.key.empty(), "certificate_file", "given with key_file");
+    const bool has_files = !authorities.empty() || !own.chain.empty();
+    if (!table.value("tls", has_files || !address.is_loopback(), "true or false")) {
+        table.require(!has_files, "tls", "true where there are certificates");
+        return std::nullopt;
+    }
+    auto context = runtime::TlsContext::client(authorities, own);
+    if (context) return std::move(*context);
+    table.require(false, "tls", "given files that it can use: " + context.error());
+    return std::nullopt;
+}
+
 SessionSettings read_session(Table& top, const char* name) {
     Table table = top.table(name);
     SessionSettings session{name};
@@ -101,6 +131,7 @@ SessionSettings read_session(Table& top, const char* name) {
     session.reset_at = parse_time(reset_at);
     table.require(reset_at.empty() || session.reset_at, "reset_at",
                   "a time in UTC, like \"22:00\"");
+    session.tls = read_tls(table, session.address);
     table.refuse_others();
     return session;
 }
@@ -109,7 +140,7 @@ SessionSettings read_session(Table& top, const char* name) {
 
 Result<VenueFile> load_venue_file(const std::filesystem::path& path) {
     const auto document =
-        config::read_private_file(path, 1 << 20).and_then([&](const std::string& text) {
+        config::read_private_file(path, bytes_max).and_then([&](const std::string& text) {
             return config::parse_toml(text, path.string());
         });
     if (!document) return tl::unexpected(document.error());

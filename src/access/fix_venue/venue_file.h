@@ -6,12 +6,14 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "runtime/address.h"
+#include "runtime/tls.h"
 
 namespace headroom::fix_venue {
 
 struct SessionSettings {
     std::string name;  // Its table in the file.
     runtime::Address address;
+    std::optional<runtime::TlsContext> tls;
     std::string sender;
     std::string target;
     std::string username;

@@ -47,9 +47,7 @@ public:
         });
         host_.dispatch<ShardView>(frame, [&](const ShardView& view) {
             if (!learn(view.additions, view.edition)) return host_.reject_frame();
-            for (const Event& trade : std::exchange(unbooked_, {})) {
-                if (!book(now, trade)) unbooked_.push_back(trade);
-            }
+            book_held(now);
         });
         host_.dispatch<venue::ExchangeControl>(frame, [&](const venue::ExchangeControl& control) {
             if (control.action > venue::ExchangeAction::cancel_all) return host_.reject_frame();
@@ -95,7 +93,7 @@ public:
             ends_at_start_[shard] = clearing_.drop_copy(shard).end();
         }
         for (const Trade& trade : saved->trades) trades_.add(trade);
-        unbooked_ = std::move(saved->unbooked);
+        for (const Event& trade : saved->unbooked) hold(trade);
         bookmark_ = std::move(saved->bookmark);
         return {};
     }
@@ -113,14 +111,18 @@ private:
     void on_link(Instant now, Frame frame) {
         host_.dispatch<StateChanged>(frame,
                                      [&](auto changed) { orders_.set_state(changed.state); });
-        host_.dispatch<LossSuspected>(frame, [&](auto) { orders_.ask_about_all(); });
+        host_.dispatch<LossSuspected>(frame, [&](auto) { orders_.ask_about_all(now); });
         host_.dispatch<Bookmarked>(frame, [&](const auto& set) { bookmark_ = set.bookmark; });
         host_.dispatch<Reported>(frame, [&](const Reported& reported) {
             const Event& event = reported.event;
             if (event.news < News::fill) return orders_.on_event(now, event);
-            const auto is_same = [&](const Event& each) { return each.trade == event.trade; };
-            if (book(now, event) || std::ranges::any_of(unbooked_, is_same)) return;
-            unbooked_.push_back(event);
+            const std::uint64_t key = Trades::key_of(event.trade);
+            if (held_keys_.contains(key)) return;
+            if (book(now, event)) {
+                if (awaited_keys_.contains(key)) book_held(now);
+                return;
+            }
+            hold(event);
             host_.log(
                 Severity::alert,
                 fmt::format("trade {} is held until its account and instrument are "
@@ -131,17 +133,31 @@ private:
         });
     }
 
+    void hold(const Event& trade) {
+        unbooked_.push_back(trade);
+        held_keys_.insert(Trades::key_of(trade.trade));
+        if (trade.news != News::fill) awaited_keys_.insert(Trades::key_of(trade.undoes));
+    }
+
+    // One may be what an earlier one waits for.
+    void book_held(Instant now) {
+        for (std::size_t before = SIZE_MAX; unbooked_.size() < before;) {
+            before = unbooked_.size();
+            held_keys_.clear();
+            awaited_keys_.clear();
+            for (const Event& trade : std::exchange(unbooked_, {})) {
+                if (!book(now, trade)) hold(trade);
+            }
+        }
+    }
+
     // False if it can't yet be told what traded.
     bool book(Instant now, const Event& event) {
         const std::uint64_t key = Trades::key_of(event.trade);
         if (trades_.has(key)) return true;
-        const bool is_sized = event.quantity > 0 && event.quantity <= order_quantity_max;
-        if (event.news != News::bust &&
-            (event.quantity < 0 || event.quantity > order_quantity_max)) {
-            return false;
-        }
+        if (event.quantity < 0 || event.quantity > order_quantity_max) return false;
         if (event.news != News::fill) return undo(now, event, key);
-        if (!is_sized) return true;
+        if (event.quantity == 0) return true;
         if (const auto ours = orders_.on_fill(now, event)) {
             trades_.add(
                 {key, 0, ours->price, ours->account, ours->instrument, ours->quantity, ours->side});
@@ -156,7 +172,7 @@ private:
 
     bool undo(Instant now, const Event& event, std::uint64_t key) {
         Trade* standing = trades_.standing(Trades::key_of(event.undoes));
-        // A bust may repeat the terms of a trade that is older than the memory of it.
+        // A bust may repeat the terms of a trade that is forgotten, or has yet to come.
         auto undone = standing != nullptr ? *standing : stated_in(event, key);
         if (!undone || (standing == nullptr && event.news != News::bust)) return false;
         post(now, *undone, undone->side == Side::buy ? Side::sell : Side::buy);
@@ -172,9 +188,7 @@ private:
     [[nodiscard]] std::optional<Trade> stated_in(const Event& event, std::uint64_t key) const {
         const auto account = reference_.find_account(event.account);
         const auto instrument = find_security(reference_, event.security);
-        if (!account || !instrument || event.quantity <= 0 || event.quantity > order_quantity_max) {
-            return std::nullopt;
-        }
+        if (!account || !instrument || event.quantity == 0) return std::nullopt;
         return Trade{key,       0,           event.price,
                      *account,  *instrument, static_cast<std::int32_t>(event.quantity),
                      event.side};
@@ -196,6 +210,8 @@ private:
     PlacedOrders orders_;
     Trades trades_;
     std::vector<Event> unbooked_;
+    std::set<std::uint64_t> held_keys_;
+    std::set<std::uint64_t> awaited_keys_;  // Of the trades that those undo.
     std::string bookmark_;
     // Of the drop copies whose shards have yet to confirm, and so have been sent nothing since.
     std::map<std::uint32_t, std::uint64_t> ends_at_start_;

@@ -106,9 +106,9 @@ void PlacedOrders::set_state(State state) {
     }
 }
 
-void PlacedOrders::ask_about_all() {
+void PlacedOrders::ask_about_all(Instant now) {
     for (const auto& [number, ticket] : tickets_.all()) {
-        if (ticket.is_open()) tickets_.make_due(ticket);
+        if (ticket.is_open() && !ticket.is_in_doubt()) tickets_.await(now, ticket);
     }
 }
 
@@ -136,10 +136,13 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     if (!event.venue_id.empty()) ticket->venue_id = event.venue_id;
     const bool lasts = ticket->terms.handling.time_in_force == TimeInForce::good_till_cancelled;
     if (event.news == News::rejected) return on_rejected(now, *ticket, version);
-    if (event.news == News::accepted || (event.news == News::day_ended && lasts)) {
-        return on_accepted(now, *ticket, event.news == News::accepted ? version : 0);
+    if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
+        return on_ended(now, *ticket, event.quantity);
     }
-    on_ended(now, *ticket, event.quantity);
+    if (ticket->is_open() && event.quantity > book_[slot_of(*ticket)].filled) {
+        alert(*ticket, "has filled more than was reported; have the venue send those fills");
+    }
+    on_accepted(now, *ticket, event.news == News::accepted ? version : 0);
 }
 
 void PlacedOrders::on_accepted(Instant now, Ticket& ticket, std::uint64_t version) {

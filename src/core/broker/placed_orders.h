@@ -21,7 +21,7 @@ public:
                  venue::ExchangeObserver& observer, Outlet& outlet);
 
     void set_state(adapter::State state);
-    void ask_about_all();
+    void ask_about_all(Instant now);
     void on_tick(Instant now);
     // For any news but a trade.
     void on_event(Instant now, const adapter::Event& event);

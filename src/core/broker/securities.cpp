@@ -20,7 +20,16 @@ adapter::Security security_of(const Reference& reference, InstrumentId id) {
 
 std::optional<InstrumentId> find_security(const Reference& reference,
                                           const adapter::Security& terms) {
-    if (!terms.symbol.empty()) return reference.find_instrument(terms.symbol);
+    if (!terms.symbol.empty()) {
+        // A venue may name a derivative by its underlying's symbol.
+        const auto id = reference.find_instrument(terms.symbol);
+        if (!id || terms.kind == adapter::SecurityKind::stock) return id;
+        const Contract& contract = reference.contract(*id);
+        const bool fits = terms.kind == adapter::SecurityKind::future
+                              ? contract.kind == InstrumentKind::future
+                              : contract.is_option();
+        return fits ? id : std::nullopt;
+    }
     const auto underlying = reference.find_instrument(terms.underlying);
     std::optional<InstrumentId> found;
     for (std::uint32_t index = 0; underlying && index < reference.instruments().size(); ++index) {

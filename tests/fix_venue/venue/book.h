@@ -34,7 +34,7 @@ public:
     long requests = 0;
     long orders = 0;
     long faults = 0;     // Rejects by its session layer, and ClOrdIDs that were used twice.
-    bool holds = false;  // It answers no cancel or amend, other than to say that it is pending.
+    bool holds = false;  // It answers no cancel or amend, until release_held().
     std::string last_order;
     std::vector<Fields> held;
     void release_held();

@@ -22,10 +22,13 @@
 //   skip SESSION            loses the next message that comes in
 //   forget SESSION          hangs up, and forgets its numbers and stored messages
 //   refuse SESSION, admit SESSION     hangs up and takes no call, or takes them again
+//   tls FILE                later calls need TLS; the file has its certificate and key
 //
 // QuickFIX's own acceptor would listen on every address, so the sockets are ours.
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 #include <quickfix/Parser.h>
 #include <quickfix/Responder.h>
@@ -35,6 +38,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <fstream>
 
 #include "fix_venue/venue/book.h"
@@ -64,6 +68,7 @@ public:
     void disconnect() override {
         if (peer >= 0) close(peer);
         peer = -1;
+        ssl_.reset();
         is_deaf = is_mute = false;
         output_.clear();
         parser_ = {};
@@ -77,11 +82,13 @@ public:
             peer = caller;
             const int on = 1;
             setsockopt(peer, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+            if (tls) ssl_.reset(SSL_new(tls.get()), SSL_free);
+            if (tls) SSL_set_fd(ssl_.get(), peer), SSL_set_accept_state(ssl_.get());
             session->setResponder(this);
         }
         if (peer < 0) return;
         std::array<char, 1 << 16> space;
-        const ssize_t count = recv(peer, space.data(), space.size(), 0);
+        const ssize_t count = receive(space.data(), space.size());
         if (count == 0 || (count < 0 && errno != EAGAIN)) return session->disconnect();
         if (count > 0 && !is_deaf) parser_.addToStream(space.data(), count);
         for (std::string text; parser_.readFixMessage(text);) {
@@ -99,13 +106,28 @@ public:
     bool is_deaf = false;
     bool is_mute = false;
     bool skips = false;
+    std::shared_ptr<SSL_CTX> tls;
 
 private:
+    ssize_t receive(char* space, int size) {
+        if (!ssl_) return recv(peer, space, size, 0);
+        ERR_clear_error();
+        const int count = SSL_read(ssl_.get(), space, size);
+        if (count > 0) return count;
+        const bool waits = SSL_get_error(ssl_.get(), count) == SSL_ERROR_WANT_READ;
+        errno = EAGAIN;
+        return waits ? -1 : 0;
+    }
+
     void flush() {
-        const ssize_t count = ::send(peer, output_.data(), output_.size(), MSG_NOSIGNAL);
+        if (output_.empty()) return;
+        const int size = static_cast<int>(output_.size());
+        const ssize_t count =
+            ssl_ ? SSL_write(ssl_.get(), output_.data(), size) : write(peer, output_.data(), size);
         if (count > 0) output_.erase(0, count);
     }
 
+    std::shared_ptr<SSL> ssl_;
     FIX::Parser parser_;
     std::string output_;
 };
@@ -123,6 +145,14 @@ FIX::Dictionary settings_with(const char* dictionary) {
     settings.setBool("ValidateUserDefinedFields", false);
     if (dictionary != nullptr) settings.setString("DataDictionary", dictionary);
     return settings;
+}
+
+std::shared_ptr<SSL_CTX> tls_from(const std::string& path) {
+    std::shared_ptr<SSL_CTX> tls(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+    SSL_CTX_set_mode(tls.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+    SSL_CTX_use_certificate_chain_file(tls.get(), path.c_str());
+    SSL_CTX_use_PrivateKey_file(tls.get(), path.c_str(), SSL_FILETYPE_PEM);
+    return tls;
 }
 
 bool obey_at(Door& door, const std::string& verb) {
@@ -163,6 +193,7 @@ std::string obey(const std::string& line, Book& book, Door& orders, Door& drop_c
     if (verb == "fill") return book.fill_open(std::stol(argument)), "ok";
     if (verb == "outside") return book.trade_outside(fields_in(words), std::stol(argument)), "ok";
     if (verb == "cancel") return book.cancel_open(), "ok";
+    if (verb == "tls") return orders.tls = drop_copy.tls = tls_from(argument), "ok";
     if (verb == "hold") return book.holds = true, "ok";
     if (verb == "release") return book.release_held(), "ok";
     return obey_at(argument == "orders" ? orders : drop_copy, verb) ? "ok" : "unknown command";
@@ -213,6 +244,7 @@ void run(const char* venue_file, const char* dictionary) {
 
 int main(int count, char** arguments) {
     if (count != 2 && count != 3) return 2;
+    std::signal(SIGPIPE, SIG_IGN);
     try {
         test_venue::run(arguments[1], count == 3 ? arguments[2] : nullptr);
     } catch (const std::exception& error) {

@@ -1,0 +1,1 @@
+headroom_test(broker hr_fix_venue)

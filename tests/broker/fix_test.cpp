@@ -1,0 +1,111 @@
+// The venue file, and FIX's words for requests and events.
+#include <gmock/gmock.h>
+
+#include "broker/securities.h"
+#include "config/files.h"
+#include "fix_venue/translate.h"
+#include "fix_venue/venue_file.h"
+#include "support/results.h"
+#include "support/temporary_folder.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+using adapter::News;
+using support::error_of;
+using support::must;
+using testing::HasSubstr;
+
+std::string text_of(const adapter::Request& request) {
+    std::string text = fix::encode({}, message_for(request, price_near(0.05), 0));
+    std::ranges::replace(text, fix::separator, '|');
+    return text;
+}
+
+Result<std::vector<adapter::Event>> read(const std::string& fields) {
+    std::string text = "8=FIX.4.4|9=0|35=8|11=X|37=V|17=E|" + fields;
+    std::ranges::replace(text, '|', fix::separator);
+    return events_in(fix::parse(text).value());
+}
+
+std::vector<News> news_in(const std::string& fields) {
+    std::vector<News> news;
+    for (const adapter::Event& event : must(read(fields))) news.push_back(event.news);
+    return news;
+}
+
+TEST(Translate, ACollarIsRoundedInwardsAndALimitNotAtAll) {
+    const auto sent = [](Side side, double price, bool is_market = true) {
+        return text_of({.side = side, .price = price_near(price), .is_market = is_market});
+    };
+    EXPECT_THAT(sent(Side::buy, 10.09), HasSubstr("|40=2|44=10.05|"));
+    EXPECT_THAT(sent(Side::sell, 10.01), HasSubstr("|44=10.05|"));
+    EXPECT_THAT(sent(Side::sell, 10.05), HasSubstr("|44=10.05|"));
+    EXPECT_THAT(sent(Side::buy, -10.01), HasSubstr("|44=-10.05|"));
+    EXPECT_THAT(sent(Side::buy, 10.09, false), HasSubstr("|44=10.09|"));
+}
+
+TEST(Translate, AnOptionGoesAndComesByItsTerms) {
+    Reference reference;
+    reference.set_date(parse_date("2027-03-01").value());
+    must(reference.add({"S", "all", {.scan_range = 0.1}}));
+    Contract option{.scan_range = 0.1, .strike = 92.5, .expiry_days = 18, .volatility = 0.2};
+    option.kind = InstrumentKind::call;
+    must(reference.add({"call", "all", option}));
+    option.kind = InstrumentKind::put;
+    const InstrumentId put = must(reference.add({"put", "all", option}));
+    EXPECT_THAT(text_of({.security = broker::security_of(reference, put)}),
+                testing::ContainsRegex("55=S.*167=OPT.200=202703.201=0.202=92.5.*541=20270319"));
+    const auto found = [&](const std::string& terms) {
+        const auto events = must(read("150=F|32=1|31=2|54=1|" + terms));
+        return broker::find_security(reference, events.at(0).security);
+    };
+    EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.50|541=20270319|"), put);
+    EXPECT_EQ(found("55=S|461=OPASPS|202=92.5|541=20270319|"), put);
+    EXPECT_EQ(found("55=put|167=OPT|"), put);
+    EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.5|541=20270320|"), std::nullopt);
+    // Never as its underlying.
+    EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.5|"), std::nullopt);
+    EXPECT_EQ(found("55=S|167=FUT|200=202703|"), std::nullopt);
+}
+
+TEST(Translate, OnlyWhatTheVenueHasSettledIsNews) {
+    for (const char* pending : {"150=A|39=A|", "150=6|39=6|", "150=E|39=E|", "150=I|39=E|"}) {
+        EXPECT_TRUE(news_in(pending).empty()) << pending;
+    }
+    EXPECT_EQ(news_in("150=I|39=8|"), std::vector{News::rejected});
+    EXPECT_EQ(news_in("150=I|39=1|"), std::vector{News::accepted});
+    EXPECT_EQ(news_in("150=3|39=3|"), std::vector{News::day_ended});
+    EXPECT_EQ(news_in("150=2|39=2|32=1|31=2|54=1|"), (std::vector{News::fill, News::ended}));
+    EXPECT_THAT(error_of(read("150=F|32=1.5|31=2|54=1|")), HasSubstr("tag 32"));
+    EXPECT_THAT(error_of(read("150=F|32=1|54=1|")), HasSubstr("LastPx"));
+    EXPECT_THAT(error_of(read("150=F|31=2|54=1|")), HasSubstr("LastQty"));
+}
+
+TEST(VenueFile, TlsIsTheDefaultBeyondLoopbackAndMistakesAreNamed) {
+    const support::TemporaryFolder folder;
+    const auto load = [&](const std::string& keys,
+                          config::Readers readers = config::Readers::owner) {
+        const std::string names = "sender_comp_id = 'A'\ntarget_comp_id = 'B'\n";
+        must(config::replace_file(folder / "venue.toml",
+                                  "[drop_copy]\naddress = 'localhost:1'\n" + names +
+                                      "[orders]\naddress = 'venue.invalid:1'\n" + names + keys,
+                                  readers));
+        return load_venue_file(folder / "venue.toml");
+    };
+    const VenueFile file = must(load("reset_at = '22:30'"));
+    EXPECT_TRUE(file.orders.tls);
+    EXPECT_FALSE(file.drop_copy.tls);
+    EXPECT_EQ(file.orders.reset_at, std::chrono::minutes(1350));
+    EXPECT_FALSE(must(load("tls = false")).orders.tls);
+    EXPECT_THAT(error_of(load("pasword = 'x'")), HasSubstr(":9: unknown key \"pasword\""));
+    EXPECT_THAT(error_of(load("tls = 0")), HasSubstr(":9: tls must be true or false"));
+    EXPECT_THAT(error_of(load("heartbeat_s = 0")), HasSubstr("from 1 to 300"));
+    EXPECT_THAT(error_of(load("reset_at = '25:00'")), HasSubstr("like \"22:00\""));
+    EXPECT_THAT(error_of(load("password = \"a\\u0001\"")), HasSubstr("control character"));
+    EXPECT_THAT(error_of(load("authority_file = 'none.pem'")), HasSubstr("none.pem"));
+    EXPECT_FALSE(load("", config::Readers::everyone));
+}
+
+}  // namespace
+}  // namespace headroom::fix_venue
