@@ -99,11 +99,16 @@ Result<AccountReport> value_account(Session& session, const std::string& name, D
 }
 
 Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout) {
-    return value_account(session, name, timeout).map([&](AccountReport report) {
-        report.activity =
-            activity_of(session, report.detail.row.account, session.file().nodes(Role::gateway));
-        return report;
-    });
+    auto report = value_account(session, name, timeout);
+    if (!report) return report;
+    Activity activity =
+        activity_of(session, report->detail.row.account, session.file().nodes(Role::gateway));
+    // The figures have aged during the wait for a gateway that is gone.
+    if (!activity.silent.empty()) {
+        if (auto later = value_account(session, name, timeout)) report = std::move(later);
+    }
+    report->activity = std::move(activity);
+    return report;
 }
 
 }  // namespace headroom::operate
