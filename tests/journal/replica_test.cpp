@@ -1,5 +1,6 @@
 // Leaders and standbys. The times here are simulated, so they are exact.
 #include "journal/site.h"
+#include "journal/unrest.h"
 
 namespace headroom::journal {
 namespace {
@@ -104,6 +105,36 @@ TEST_F(Replicas, ALeaderThatIsSlowToTakeOfficeIsLeftToServeInTheEnd) {
     world.run_for(30s);
     world.isolate(ledger(*newest));
     EXPECT_TRUE(world.run_until(someone_takes_office, 300ms)) << "the grace has ended";
+}
+
+TEST_F(Replicas, LeadersThatEachServeForASecondAreReplacedAtTheUsualSpeed) {
+    const auto leads = [&](std::uint32_t node) {
+        return site.ledger_node(node)->shard(0).leading();
+    };
+    std::uint32_t leader = 0;
+    for (int fault = 0; fault < 6; ++fault) {
+        const std::uint32_t paused = leader;
+        world.pause(ledger(paused));
+        const auto has_successor = [&] {
+            leader = leads((paused + 1) % 3) ? (paused + 1) % 3 : (paused + 2) % 3;
+            return leads(leader);
+        };
+        ASSERT_TRUE(world.run_until(has_successor, 260ms)) << fault;
+        world.resume(ledger(paused));
+        world.run_for(1s);
+    }
+}
+
+TEST(Unrest, RivalBidsAreOneTerm) {
+    Unrest unrest(200ms);
+    Instant now{10s};
+    unrest.on_promise(now, 0);
+    for (Epoch takeovers = 1; takeovers < 8; takeovers += 2) {
+        unrest.on_promise(now += 30ms, takeovers << 32);
+    }
+    EXPECT_EQ(unrest.grace(now), 0ms);
+    unrest.on_promise(now += 500ms, Epoch{9} << 32);
+    EXPECT_EQ(unrest.grace(now), 600ms);
 }
 
 TEST_F(Replicas, SlowDisksUnseatNobody) {

@@ -6,7 +6,8 @@ namespace headroom::journal {
 
 namespace {
 constexpr int vote_life_intervals = 5;
-}
+constexpr int hurried_asks = 5;
+}  // namespace
 
 Ballot::Ballot(Host& host, const Topology& topology, JournalId journal, Duration interval,
                Epoch epoch)
@@ -33,6 +34,10 @@ void Ballot::on_tick(Instant now) {
         if (now - voted_at_[copy] > vote_life_intervals * interval_) votes_[copy] = {};
         host_.send(placement_.keeper(copy), canvass_);
     }
+}
+
+void Ballot::hurry(Instant now) {
+    if (now - asked_at_ >= interval_ / hurried_asks) asked_at_ = {};
 }
 
 Standings Ballot::standings() const {

@@ -13,6 +13,8 @@ public:
 
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
+    // The next on_tick() asks after a small part of the interval.
+    void hurry(Instant now);
 
     // The latest of each copy. One that is missing or old is empty.
     [[nodiscard]] const std::array<Vote, copy_count>& votes() const { return votes_; }

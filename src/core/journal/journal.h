@@ -60,6 +60,9 @@ public:
     [[nodiscard]] virtual bool is_busy() const { return false; }
     // Replaces the state with a checkpoint's or, given no bytes, with the empty state.
     virtual void restore(Instant now, Bytes checkpoint) = 0;
+    // The leader seems to be gone. Does a small part of what taking office needs, and says whether
+    // all is done. Entries may still follow, and on_elected comes only straight after a yes.
+    [[nodiscard]] virtual bool prepare(Instant /*now*/) { return true; }
     // All of the journal is applied, and this node may append. Epochs ascend.
     virtual void on_elected(Instant now, std::uint64_t epoch) = 0;
     // The state may hold unsaved entries, so restore() comes before any further apply().

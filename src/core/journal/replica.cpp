@@ -61,9 +61,8 @@ public:
         if (!cursor_ || checkpoints_.index() > applied_) restore(now);
         if (is_leaderless()) checkpoints_.drop_draft();
         if (!checkpoints_.drafting()) follow(now);
-        if (!takeover_) {
-            watch_leader(now);
-        } else if (takeover_->won()) {
+        if (!takeover_) watch_leader(now);
+        if (may_lead_soon() && state_.prepare(now) && takeover_ && takeover_->won()) {
             lead_if_caught_up(now);
         }
     }
@@ -137,6 +136,12 @@ private:
         return takeover_ || (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
     }
 
+    // A node that leads another shard leaves this one to an idle standby, if it can.
+    [[nodiscard]] bool may_lead_soon() const {
+        return takeover_ ||
+               (is_leaderless() && applied_ >= ballot_->highest_saved() && !state_.is_busy());
+    }
+
     void follow(Instant now) {
         // A shard with no leader is worse off than one whose leader waits a few milliseconds.
         const std::uint64_t bytes_max = sizes_.applied_per_tick_bytes * (is_leaderless() ? 16 : 1);
@@ -156,12 +161,18 @@ private:
         if (!ballot_) {
             ballot_.emplace(host_, settings_.topology, journal_, settings_.leader_heartbeat);
         }
+        if (is_leaderless()) ballot_->hurry(now);
         ballot_->on_tick(now);
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         unrest_.on_promise(now, promised);
+        // A rival's bid may show in one keeper's vote a moment before it does in the others'.
+        if (std::exchange(promised_, promised) < promised) {
+            bids_from_ = now + 2 * settings_.leader_heartbeat;
+        }
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
-            if (!ahead_of_keepers(now) && (promised != 0 || had_time_to_found(now))) {
+            if (now >= bids_from_ && !ahead_of_keepers(now) &&
+                (promised != 0 || had_time_to_found(now))) {
                 bid(now, Succession::after_silence);
             }
         } else if (is_far_behind(saved) && now >= search_at_) {
@@ -273,6 +284,8 @@ private:
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant started_at_;
     Instant applied_at_;
+    Epoch promised_ = 0;
+    Instant bids_from_;
     Instant bid_at_;
     Succession succession_ = Succession::after_silence;
     Instant search_at_;

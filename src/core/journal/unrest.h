@@ -5,6 +5,8 @@
 // served, for ever. See journal/election-storms.md.
 #pragma once
 
+#include <utility>
+
 #include "journal/takeover.h"
 
 namespace headroom::journal {
@@ -15,14 +17,21 @@ public:
 
     void on_promise(Instant now, Epoch promised) {
         const std::uint64_t takeovers = takeovers_in(promised);
+        const Instant watched_at = std::exchange(watched_at_, now);
         if (takeovers <= seen_) return;
         if (seen_ == 0 || now - seen_at_ > calm_timeouts * timeout_) {
             short_terms_ = 0;
-        } else if ((now - seen_at_) / (takeovers - seen_) <
-                   short_timeouts * timeout_ + grace(now)) {
-            short_terms_ = std::min(short_terms_ + (takeovers - seen_), short_terms_max);
+        } else {
+            // Unseating takes a whole timeout. Bids that come faster are rivals for one term.
+            const auto terms =
+                std::min<std::uint64_t>(takeovers - seen_, (now - unseen_at_) / timeout_);
+            if (now - seen_at_ <
+                static_cast<int>(terms) * (short_timeouts * timeout_ + grace(now))) {
+                short_terms_ = std::min(short_terms_ + terms, short_terms_max);
+            }
         }
         seen_ = takeovers;
+        unseen_at_ = watched_at;
         seen_at_ = now;
     }
 
@@ -33,13 +42,16 @@ public:
     }
 
 private:
-    static constexpr int short_timeouts = 10;
+    // A leader that lasted longer has served, and its successor is owed at the usual speed.
+    static constexpr int short_timeouts = 5;
     static constexpr int calm_timeouts = 150;
     static constexpr std::uint64_t short_terms_max = 5;
 
     Duration timeout_;
     std::uint64_t seen_ = 0;
+    Instant unseen_at_;  // The latest takeover came between these two.
     Instant seen_at_;
+    Instant watched_at_;
     std::uint64_t short_terms_ = 0;
 };
 
