@@ -42,11 +42,10 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     topology.gateways = prepared.orders_by_gateway.size();
     const double orders_per_s =
         static_cast<double>(prepared.orders()) * 1e6 / std::max<double>(1e6, prepared.length_us);
-    // What docs/operations.md advises for a firm's peak: more shards, and standbys that lead
-    // nothing.
+    // What docs/operations.md advises for a firm's peak: more shards, and a node for each replica.
     if (options.config.empty()) {
         if (options.shards == 0 && orders_per_s >= peak_orders_per_s) topology.shards = peak_shards;
-        topology.ledgers = std::min(2 * topology.shards, shards_max);
+        topology.ledgers = std::min(3 * topology.shards, shards_max);
     }
     topology.ledgers = std::max(topology.ledgers, 3U);
     const auto needed =
