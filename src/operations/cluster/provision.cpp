@@ -1,6 +1,7 @@
 #include "cluster/provision.h"
 
 #include "config/founding.h"
+#include "config/serving.h"
 #include "csv/reference_files.h"
 #include "directory/certificates.h"
 #include "frontend/clients.h"
@@ -26,7 +27,9 @@ Result<Descriptor> provision(config::ClusterFile& file) {
     auto claim = config::found(file);
     if (!claim) return claim;
     if (auto tls = directory::prepare_tls(file); !tls) return tl::unexpected(tls.error());
-    return admit_first_client(file).and_then([&] { return std::move(claim); });
+    return config::prepare_authority(file)
+        .and_then([&] { return admit_first_client(file); })
+        .and_then([&] { return std::move(claim); });
 }
 
 }  // namespace headroom::cluster

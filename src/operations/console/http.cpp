@@ -10,6 +10,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/socket.h"
+#include "runtime/stream.h"
 
 namespace headroom::console {
 namespace {
@@ -24,12 +25,13 @@ bool wait_for(int socket, short event, Instant deadline) {
     return left > 0ms && poll(&watched, 1, static_cast<int>(left.count())) > 0;
 }
 
-void send_all(int socket, std::string_view bytes) {
+void send_all(int socket, runtime::Stream& stream, std::string_view text) {
+    Bytes bytes(reinterpret_cast<const std::uint8_t*>(text.data()), text.size());
     const Instant deadline = runtime::now() + response_time_max;
     while (!bytes.empty() && wait_for(socket, POLLOUT, deadline)) {
-        const ssize_t sent = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-        if (sent < 0 && errno != EAGAIN) return;
-        bytes.remove_prefix(std::max<ssize_t>(sent, 0));
+        const ssize_t sent = stream.send(bytes);
+        if (sent < 0) return;
+        bytes = bytes.subspan(sent);
     }
 }
 
@@ -43,8 +45,8 @@ void linger(int socket) {
     }
 }
 
-std::string refusal(int status, std::string_view phrase) {
-    const std::string body = error_response(status, phrase).body;
+std::string refusal(int status, std::string_view phrase, std::string_view cause = {}) {
+    const std::string body = error_response(status, cause.empty() ? phrase : cause).body;
     return fmt::format(
         "HTTP/1.1 {} {}\r\nConnection: close\r\nContent-Type: application/json\r\n"
         "Content-Length: {}\r\n\r\n{}",
@@ -54,12 +56,27 @@ std::string refusal(int status, std::string_view phrase) {
 // Reads one request within the limits, and collects the response.
 class BoundedStream final : public httplib::Stream {
 public:
-    explicit BoundedStream(int socket) : socket_(socket) {}
+    explicit BoundedStream(int socket) : socket_(socket), stream_(socket) {}
+
+    // False if the client has begun in plain HTTP, or not at all. The first is told so.
+    bool start_tls(const runtime::TlsContext& tls) {
+        constexpr char handshake_record = 0x16;
+        char first = 0;
+        if (!wait_for(socket_, POLLIN, deadline_) || recv(socket_, &first, 1, MSG_PEEK) != 1) {
+            return false;
+        }
+        if (first == handshake_record) {
+            stream_.start_tls(tls);
+        } else {
+            send_all(socket_, stream_, refusal(400, "Bad Request", "use https beyond loopback"));
+        }
+        return stream_.is_encrypted();
+    }
 
     ssize_t read(char* out, size_t size) override {
-        if (!refusal_.empty() || (next_ == filled_ && !fill())) return -1;
-        size = std::min(size, filled_ - next_);
-        std::copy_n(&input_[next_], size, out);
+        if (!refusal_.empty() || (next_ == input_.size() && !fill())) return -1;
+        size = std::min(size, input_.size() - next_);
+        std::copy_n(&input_.bytes()[next_], size, out);
         next_ += size;
         return static_cast<ssize_t>(size);
     }
@@ -81,8 +98,9 @@ public:
     [[nodiscard]] socket_t socket() const override { return socket_; }
 
     // Browsers open spare connections and leave them silent. Those get no response.
-    [[nodiscard]] std::string_view response() const {
-        return filled_ == 0 ? std::string_view() : refusal_.empty() ? response_ : refusal_;
+    void send_response() {
+        if (!input_.empty()) send_all(socket_, stream_, refusal_.empty() ? response_ : refusal_);
+        stream_.finish();
     }
 
 private:
@@ -92,15 +110,20 @@ private:
     }
 
     bool fill() {
-        if (filled_ == input_.size()) return refuse(413, "Content Too Large");
+        if (input_.size() >= request_bytes_max) return refuse(413, "Content Too Large");
         // All that is written before the request has ended is a 100 Continue.
-        send_all(socket_, std::exchange(response_, {}));
-        if (!wait_for(socket_, POLLIN, deadline_)) return refuse(408, "Request Timeout");
-        const ssize_t count = recv(socket_, &input_[filled_], input_.size() - filled_, 0);
-        if (count <= 0) return false;
-        filled_ += count;
+        send_all(socket_, stream_, std::exchange(response_, {}));
+        ssize_t count = -1;
+        while (count < 0) {
+            const short events = stream_.awaits_room() ? POLLIN | POLLOUT : POLLIN;
+            if (!wait_for(socket_, events, deadline_)) return refuse(408, "Request Timeout");
+            if (!stream_.flush()) return false;
+            count = stream_.receive(input_, request_bytes_max - input_.size());
+            if (count == 0 || (count < 0 && errno != EAGAIN)) return false;
+        }
+        if (input_.size() > request_bytes_max) return refuse(413, "Content Too Large");
         // The library matches some lines with std::regex, which recurses once for each character.
-        for (const char c : std::string_view(&input_[filled_ - count], count)) {
+        for (const std::uint8_t c : input_.bytes().last(count)) {
             line_bytes_ = c == '\n' ? 0 : line_bytes_ + 1;
             if (line_bytes_ > line_bytes_max) return refuse(413, "Content Too Large");
         }
@@ -108,9 +131,9 @@ private:
     }
 
     int socket_;
+    runtime::Stream stream_;
     Instant deadline_ = runtime::now() + request_time_max;
-    std::array<char, request_bytes_max> input_{};
-    std::size_t filled_ = 0;
+    runtime::ByteQueue input_;
     std::size_t next_ = 0;
     std::size_t line_bytes_ = 0;
     std::string response_;
@@ -161,8 +184,9 @@ void settle_expectation(httplib::Request& in) {
 
 class ThreadedServer final : public HttpServer, private httplib::Server {
 public:
-    ThreadedServer(Descriptor listener, HttpServer::Handler handler)
-        : listener_(std::move(listener)), handler_(std::move(handler)) {
+    ThreadedServer(Descriptor listener, HttpServer::Handler handler,
+                   std::optional<runtime::TlsContext> tls)
+        : listener_(std::move(listener)), handler_(std::move(handler)), tls_(std::move(tls)) {
         set_default_headers(
             {{"Cache-Control", "no-store"},
              {"X-Content-Type-Options", "nosniff"},
@@ -191,7 +215,9 @@ private:
             if (!socket) {
                 std::this_thread::sleep_for(1ms);  // Out of descriptors, perhaps.
             } else if (open.size() >= connections_max) {
-                send_all(socket.get(), refusal(503, "Service Unavailable"));
+                if (needs_tls(socket)) continue;  // Its handshake would hold up this thread.
+                runtime::Stream plain(socket.get());
+                send_all(socket.get(), plain, refusal(503, "Service Unavailable"));
             } else {
                 open.push_back(std::async(std::launch::async, &ThreadedServer::serve, this,
                                           std::move(socket)));
@@ -199,8 +225,13 @@ private:
         }
     }
 
+    [[nodiscard]] bool needs_tls(const Descriptor& socket) const {
+        return tls_ && runtime::may_leave_machine(socket.get());
+    }
+
     void serve(Descriptor socket) {
         BoundedStream stream(socket.get());
+        if (needs_tls(socket) && !stream.start_tls(*tls_)) return linger(socket.get());
         bool closed = false;
         process_request(stream, true, closed, [](httplib::Request& in) {
             // The library's Brotli runs at its slowest level, and no response is large.
@@ -208,12 +239,13 @@ private:
             in.ranges.clear();
             settle_expectation(in);
         });
-        send_all(socket.get(), stream.response());
+        stream.send_response();
         linger(socket.get());
     }
 
     Descriptor listener_;
     HttpServer::Handler handler_;
+    std::optional<runtime::TlsContext> tls_;
     std::jthread acceptor_;
 };
 
@@ -225,10 +257,15 @@ HttpResponse error_response(int status, std::string_view cause) {
 }
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const runtime::Address& address,
-                                                      Handler handler) {
+                                                      Handler handler,
+                                                      std::optional<runtime::TlsContext> tls) {
     auto listener = runtime::listen_on(address);
     if (!listener) return tl::unexpected(listener.error());
-    return std::make_unique<ThreadedServer>(std::move(*listener), std::move(handler));
+    if (!tls && runtime::may_leave_machine(listener->get())) {
+        return failure("can't listen on {} without TLS", address.text());
+    }
+    return std::make_unique<ThreadedServer>(std::move(*listener), std::move(handler),
+                                            std::move(tls));
 }
 
 }  // namespace headroom::console

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "runtime/address.h"
+#include "runtime/tls.h"
 
 namespace headroom::console {
 
@@ -42,8 +43,10 @@ public:
     // Called on many threads at once.
     using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
+    // Without `tls`, it serves only loopback.
     static Result<std::unique_ptr<HttpServer>> start(const runtime::Address& address,
-                                                     Handler handler);
+                                                     Handler handler,
+                                                     std::optional<runtime::TlsContext> tls = {});
     // Waits for the requests in hand.
     virtual ~HttpServer() = default;
 };

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/parse.h"
+#include "config/serving.h"
 #include "console/assets.h"
 #include "console/commands.h"
 #include "console/documents.h"
@@ -54,9 +55,10 @@ public:
 
     Result<> listen() {
         const auto handle = [this](const HttpRequest& request) { return route(request); };
-        return HttpServer::start(file_.console_address(), handle).map([&](auto server) {
-            server_ = std::move(server);
-        });
+        const runtime::Address address = file_.console_address();
+        return config::serving_tls(file_, address)
+            .and_then([&](auto tls) { return HttpServer::start(address, handle, std::move(tls)); })
+            .map([&](auto server) { server_ = std::move(server); });
     }
 
     void on_message(Instant /*now*/, NodeId /*from*/, Frame /*frame*/) override {}

@@ -1,6 +1,7 @@
 #include "console/tokens.h"
 
 #include "config/secrets.h"
+#include "config/serving.h"
 
 namespace headroom::console {
 
@@ -57,7 +58,7 @@ bool has_logins(const config::ClusterFile& file) {
 
 Result<std::string> sign_in_link(const config::ClusterFile& file, const std::string& token) {
     if (file.consoles == 0) return failure("{} sets consoles = 0", file.path.string());
-    return fmt::format("http://{}/#token={}", file.console_address().text(), token);
+    return fmt::format("{}#token={}", config::console_url(file), token);
 }
 
 Result<std::string> sign_in_link(const config::ClusterFile& file, Access access) {
