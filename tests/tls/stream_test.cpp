@@ -188,6 +188,22 @@ TEST_F(TlsStream, LeavesWithTheCallerWhatAStoppedReaderDoesNotTake) {
     EXPECT_FALSE(client.stream.awaits_room());
 }
 
+TEST_F(TlsStream, ChangesItsKeyOnALongLinkAndLosesNothing) {
+    join_by_key();
+    expect_talk();
+    constexpr ssize_t one_byte_record = 23;
+    constexpr std::size_t count = 70'000;
+    int longer = 0;
+    for (std::size_t i = 0; i < count; ++i) {
+        ASSERT_EQ(client.stream.send(Buffer{'x'}), 1);
+        std::array<char, 100> sent{};
+        longer += recv(server.socket.get(), sent.data(), sent.size(), MSG_PEEK) > one_byte_record;
+        server.step();
+    }
+    EXPECT_EQ(longer, 1);
+    EXPECT_TRUE(server.heard() == "question" + std::string(count, 'x'));
+}
+
 TEST_F(TlsStream, KeepsEveryByteInOrderThroughPartialWritesAndReads) {
     join_by_key();
     std::mt19937 random(1);

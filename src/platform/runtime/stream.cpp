@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t record_bytes_max = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t batch_bytes_max = 8 * record_bytes_max;
 // TLS 1.3 allows one AES key about 24 million full records, and OpenSSL does not count them.
-constexpr std::uint32_t batches_per_key = 1 << 20;
+constexpr std::uint32_t batches_per_key = 1 << 16;
 
 struct Queues {
     ByteQueue incoming;
