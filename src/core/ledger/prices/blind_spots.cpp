@@ -132,20 +132,29 @@ double BlindSpots::stretch_max() const {
     return most;
 }
 
+static double unknown_weight(const Allocation& allocation) {
+    double weight = 1;
+    for (Seat seat = 0; seat < allocation.scenario_seats.size(); ++seat) {
+        weight -= allocation.weight_of(seat).value_or(0);
+    }
+    return std::max(weight, 0.0);
+}
+
 BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& allocation) const {
     Unseen unseen;
     const auto add = [&](const Spot& spot, double held) {
         unseen.held += held;
         if (held > 0) unseen.rise += held * spot.stretch;
     };
-    // One that this leader has never heard from may hold all of the weight.
-    double weight_left = 1;
+    const double lent = book.slack_lent.step * Slack::steps_max;
+    const Spot* unheard = nullptr;
     for (const Spot& spot : gateways_) {
-        const double weight = std::min(allocation.weight_of(spot.seat).value_or(1), weight_left);
-        weight_left -= weight;
-        add(spot, to_double(book.stake_of(spot.seat).claim()) +
-                      weight * book.slack_lent.step * Slack::steps_max);
+        const std::optional<double> weight = allocation.weight_of(spot.seat);
+        if (!weight && (unheard == nullptr || spot.stretch > unheard->stretch)) unheard = &spot;
+        add(spot, to_double(book.stake_of(spot.seat).claim()) + weight.value_or(0) * lent);
     }
+    // Those that this leader has never heard from may hold all the weight that the others don't.
+    if (unheard != nullptr) add(*unheard, unknown_weight(allocation) * lent);
     if (exchanges_.since) add(exchanges_, to_double(book.in_transit));
     return unseen;
 }
