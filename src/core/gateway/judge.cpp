@@ -93,9 +93,10 @@ model::SideQuote Judge::quote_of(const Order& order) {
         std::exchange(quote_versions_[index_of(order.instrument)], version) != version) {
         quoted = {};
     }
-    quoted.follow(board_.values.copy_of(order.instrument),
-                  board_.values.underlying_price(order.instrument));
-    return quoted.quote.of(order.side);
+    const Contract contract = board_.values.copy_of(order.instrument);
+    quoted.follow(contract, board_.values.underlying_price(order.instrument));
+    const float guess = board_.values.guess(order.instrument);
+    return model::widened(quoted.quote, contract, quoted.at, guess).of(order.side);
 }
 
 Reason Judge::price(const Order& order, Answer& answer, bool counts) {
@@ -220,7 +221,11 @@ Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t d
 
 Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
-    const Reason reason = spend_money(line, order, answer);
+    Reason reason = spend_money(line, order, answer);
+    // A charge that rests on a guess proves nothing.
+    if (reason == Reason::no_headroom && board_.values.guess(order.instrument) != 0) {
+        reason = Reason::price_move;
+    }
     if (!order.closes || order.replaces.token.serial != 0) return reason;
     const ClosingKey key{order.account, order.instrument, order.side};
     if (reason != Reason::none) {

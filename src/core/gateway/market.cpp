@@ -30,7 +30,7 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
       editions_(settings.topology.shards),
       pointed_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
-      guard_(board, settings.price_grace + settings.gateway_tick()),
+      guard_(board, settings.price_grace + settings.gateway_tick(), settings.price_age_max),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
     board_.turn_max = 2 * settings.gateway_tick() + turn_spare;
     guard_.extend(*reference_, prices());

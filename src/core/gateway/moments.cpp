@@ -19,15 +19,13 @@ Moments::Moments(MoveTable& table, const model::Underlyings& underlyings, std::s
         free_.push_back(static_cast<Copy>(copy));
 }
 
-void Moments::extend() {
+void Moments::add(model::Underlyings::Slot slot) {
     const model::Underlyings::Snapshot& prices = underlyings_.snapshot();
+    on_price(slot);
     for (const Copy copy : kept_) {
-        auto& known = moments_[copy].prices;
-        for (std::size_t slot = known.size(); slot < prices.size(); ++slot) {
-            known.push_back(prices[slot]);
-            table_.copy(copy)[slot].store(prices[slot]);
-            table_.copy(0)[slot].store(prices[slot]);
-        }
+        moments_[copy].prices.resize(prices.size());
+        moments_[copy].prices[slot] = prices[slot];
+        table_.copy(copy)[slot].store(prices[slot]);
     }
 }
 

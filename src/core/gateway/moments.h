@@ -16,8 +16,8 @@ public:
     Moments(MoveTable& table, const model::Underlyings& underlyings, std::size_t shards,
             Duration grace);
 
-    // Takes in new underlyings, as if they had always had their present prices.
-    void extend();
+    // Takes in a new underlying, as if it had always had its present price.
+    void add(model::Underlyings::Slot slot);
     void on_price(model::Underlyings::Slot slot) {
         table_.copy(0)[slot].store(underlyings_.snapshot()[slot], std::memory_order_release);
     }

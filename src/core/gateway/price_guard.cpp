@@ -12,6 +12,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
             line.own_controls = board_.closable[index_of(id)] = 0;
         }
         board_.values.add(id, contract, prices[index_of(contract.underlying)], cells(id));
+        if (!contract.is_option()) add_underlying(id, contract);
         show(id);
     }
     // What the check has kept of a place's last holder goes before the next one can be named.
@@ -21,7 +22,12 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
             2 * generation_of(id) + (contract(id).is_option() ? 1 : 0);
     }
     board_.instrument_count.store(static_cast<std::uint32_t>(underlyings_.instruments()));
-    moments_.extend();
+}
+
+void PriceGuard::add_underlying(InstrumentId id, const Contract& contract) {
+    moments_.add(underlyings_.slot_of(id));
+    quiet_.add(underlyings_.slot_of(id), id, contract);
+    board_.values.set_guess(id, 0);
 }
 
 void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId> instruments) {
@@ -51,7 +57,9 @@ void PriceGuard::on_prices(std::span<const Price> prices, std::span<const Instru
     underlyings_.move(prices, changed);
     for (const InstrumentId underlying : changed) {
         if (!underlyings_.is_underlying(underlying)) continue;
-        moments_.on_price(underlyings_.slot_of(underlying));
+        const model::Underlyings::Slot slot = underlyings_.slot_of(underlying);
+        moments_.on_price(slot);
+        if (quiet_.on_price(slot)) set_guess(underlying, 0);
         board_.values.set_price(underlying, prices[index_of(underlying)]);
         if (quoted(underlying).band.holds(model::PriceRange::rounded(prices[index_of(underlying)])))
             continue;
@@ -66,10 +74,24 @@ void PriceGuard::on_prices(std::span<const Price> prices, std::span<const Instru
     left_band_.clear();
 }
 
+void PriceGuard::on_tick(Instant now) {
+    moments_.on_tick(now);
+    for (const auto [underlying, move] : quiet_.on_tick(now, underlyings_.snapshot())) {
+        set_guess(underlying, move);
+    }
+}
+
+void PriceGuard::set_guess(InstrumentId underlying, float move) {
+    board_.values.set_guess(underlying, move);
+    publish_quote(underlying);
+}
+
 void PriceGuard::publish_quote(InstrumentId id) {
+    const model::Quote quote =
+        model::widened(quoted(id).quote, contract(id), quoted(id).at, board_.values.guess(id));
     auto& cells = board_.instruments[index_of(id)].quotes;
-    cells[raw(Side::buy)].store(quoted(id).quote.buy, std::memory_order_relaxed);
-    cells[raw(Side::sell)].store(quoted(id).quote.sell, std::memory_order_relaxed);
+    cells[raw(Side::buy)].store(quote.buy, std::memory_order_relaxed);
+    cells[raw(Side::sell)].store(quote.sell, std::memory_order_relaxed);
 }
 
 }  // namespace headroom::gateway

@@ -4,6 +4,7 @@
 
 #include "gateway/board.h"
 #include "gateway/moments.h"
+#include "gateway/quiet_names.h"
 #include "model/quote_cache.h"
 #include "model/underlyings.h"
 
@@ -11,11 +12,12 @@ namespace headroom::gateway {
 
 class PriceGuard {
 public:
-    PriceGuard(Board& board, Duration grace)
+    PriceGuard(Board& board, Duration grace, Duration age_max = Settings{}.price_age_max)
         : board_(board),
           quotes_(board.instruments.size()),
           underlyings_(board.model),
-          moments_(board.moves, underlyings_, board.shards.size(), grace) {}
+          moments_(board.moves, underlyings_, board.shards.size(), grace),
+          quiet_(age_max) {}
 
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);
@@ -24,7 +26,7 @@ public:
 
     void on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                    FeedPlace place);
-    void on_tick(Instant now) { moments_.on_tick(now); }
+    void on_tick(Instant now);
     [[nodiscard]] Moments& moments() { return moments_; }
 
     // An option's quote stays as it is, whatever prices do, until this is called.
@@ -44,13 +46,16 @@ public:
     }
 
 private:
+    void add_underlying(InstrumentId id, const Contract& contract);
     void show(InstrumentId id);
+    void set_guess(InstrumentId underlying, float move);
     void publish_quote(InstrumentId id);
 
     Board& board_;
     model::QuoteCache quotes_;
     model::Underlyings underlyings_;
     Moments moments_;
+    QuietNames quiet_;
     std::vector<InstrumentId> left_band_;
 };
 

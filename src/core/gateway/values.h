@@ -16,7 +16,10 @@ namespace headroom::gateway {
 class Values {
 public:
     explicit Values(std::size_t instruments_max)
-        : contracts_(instruments_max), prices_(instruments_max), cells_(instruments_max) {}
+        : contracts_(instruments_max),
+          prices_(instruments_max),
+          guesses_(instruments_max),
+          cells_(instruments_max) {}
 
     // Before the instrument is counted on the Board.
     void add(InstrumentId id, const Contract& contract, Price underlying_price,
@@ -34,6 +37,13 @@ public:
     [[nodiscard]] std::uint32_t version() const { return version_.load(std::memory_order_acquire); }
     void set_price(InstrumentId underlying, Price price) {
         prices_[index_of(underlying)].store(price, std::memory_order_relaxed);
+    }
+    // How far QuietNames takes the underlying to have moved unseen.
+    void set_guess(InstrumentId underlying, float move) {
+        guesses_[index_of(underlying)].store(move, std::memory_order_relaxed);
+    }
+    [[nodiscard]] float guess(InstrumentId id) const {
+        return guesses_[index_of(read(contract(id).underlying))].load(std::memory_order_relaxed);
     }
 
     // The check's way to read a contract. The agent, which writes them, needs no copy.
@@ -72,6 +82,7 @@ private:
     std::atomic<std::uint32_t> version_{0};
     Table<Contract> contracts_;
     Table<std::atomic<Price>> prices_;
+    Table<std::atomic<float>> guesses_;
     Table<const model::CellMap*> cells_;
 };
 

@@ -106,6 +106,16 @@ Quote quote_for(const Contract& contract, Price underlying_price) {
                      loss_of(seller_risk(contract, underlying_price, band, unshocked.at()))}};
 }
 
+Quote widened(Quote quote, const Contract& contract, Price underlying_price, double move) {
+    if (move == 0) return quote;
+    const double price = to_double(underlying_price);
+    const Quote moved = quote_for(contract, price_near(price + move * std::abs(price)));
+    return {
+        .buy = {std::min(quote.buy.mark, moved.buy.mark), std::max(quote.buy.loss, moved.buy.loss)},
+        .sell = {std::max(quote.sell.mark, moved.sell.mark),
+                 std::max(quote.sell.loss, moved.sell.loss)}};
+}
+
 Reliefs reliefs_for(const Contract& contract, Price underlying_price, Side side) {
     Reliefs reliefs{.centre = underlying_price, .reach = 0};
     if (!contract.is_option()) {

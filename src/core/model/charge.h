@@ -26,6 +26,9 @@ struct Quote {
 
 double quote_band(const Contract& contract);
 Quote quote_for(const Contract& contract, Price underlying_price);
+// Sound as `quote` is, and also if the underlying has really moved by that part of its price's
+// size.
+Quote widened(Quote quote, const Contract& contract, Price underlying_price, double move);
 
 // Always above zero. It saturates at money_max.
 inline Money unit_charge(SideQuote quote, double multiplier, Side side, Price price) {

@@ -256,6 +256,9 @@ Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& ran
 }
 
 Result<> require_room_to_be_usable(Cluster& cluster, const Traders& traders, Random& random) {
+    // A name that others have moved without would be charged for more than its last price.
+    cluster.market().move(cluster.market().underlyings(), 1 + prices::conflation);
+    cluster.world().run_for(cluster.settings().price_age_max);
     const auto details = scarce_accounts(cluster);
     if (!details) return tl::unexpected(details.error());
     for (const AccountDetail& detail : *details) {

@@ -1,0 +1,96 @@
+#include "gateway/quiet_names.h"
+
+#include <algorithm>
+
+namespace headroom::gateway {
+namespace {
+
+constexpr int sweeps_per_age = 3;
+constexpr std::size_t market_names_min = 5;
+// In scan ranges. A quote's own band is about as wide.
+constexpr float move_ignored = 0.02;
+constexpr float fall_max = 0.99;
+
+}  // namespace
+
+void QuietNames::Group::take_median() {
+    step = 0;
+    if (levels.size() >= market_names_min) {
+        const auto middle = levels.begin() + std::ssize(levels) / 2;
+        std::ranges::nth_element(levels, middle);
+        step = *middle - std::exchange(median, *middle);
+    }
+    levels.clear();
+    fresh = 0;
+}
+
+void QuietNames::add(Slot slot, InstrumentId id, const Contract& contract) {
+    const auto sector = std::ranges::find(sector_ids_, contract.sector) - sector_ids_.begin();
+    if (sector == std::ssize(sector_ids_)) {
+        sector_ids_.push_back(contract.sector);
+        sectors_.push_back({.median = market_.median, .level = market_.median});
+    }
+    if (slot >= names_.size()) {
+        names_.resize(slot + 1);
+        states_.resize(slot + 1);
+    }
+    states_[slot] = State::still;
+    const auto opening = static_cast<float>(to_double(contract.opening_price));
+    names_[slot] = {.id = id,
+                    .sector = static_cast<std::uint32_t>(sector),
+                    .opening = opening,
+                    .scan_range = static_cast<float>(contract.scan_range),
+                    .price = opening,
+                    .followed = sectors_[sector].level};
+}
+
+void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
+    for (std::size_t slot = 0; slot < names_.size(); ++slot) {
+        Name& name = names_[slot];
+        if (states_[slot] == State::ticked || prices[slot] != name.price) {
+            name.changed_at = now;
+            name.has_ticked = true;
+        }
+        if (!name.has_ticked || name.opening == 0) continue;
+        Group& sector = sectors_[name.sector];
+        sector.levels.push_back(name.level_at(prices[slot]));
+        sector.fresh += now - name.changed_at < age_max_ ? 1 : 0;
+        market_.levels.push_back(sector.levels.back());
+    }
+    market_.take_median();
+    for (Group& sector : sectors_) {
+        const bool is_small = sector.levels.size() < market_names_min;
+        const bool is_live = !is_small && 2 * sector.fresh >= sector.levels.size();
+        sector.take_median();
+        if (is_small) sector.step = market_.step;
+        sector.level = is_live ? sector.median : sector.level + market_.step;
+    }
+}
+
+std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<const float> prices) {
+    changed_.clear();
+    if (now < due_) return changed_;
+    due_ = now + age_max_ / sweeps_per_age;
+    follow_markets(now, prices);
+    for (std::size_t slot = 0; slot < names_.size(); ++slot) {
+        Name& name = names_[slot];
+        const Group& sector = sectors_[name.sector];
+        if (name.changed_at == now) {
+            // It may have stopped anywhere since the last sweep, so it is given what it has moved.
+            const float own_step = name.level_at(prices[slot]) - name.level_at(name.price);
+            name.followed =
+                sector.level - sector.step +
+                std::clamp(own_step, std::min(sector.step, 0.0F), std::max(sector.step, 0.0F));
+            name.price = prices[slot];
+        }
+        const float behind = sector.level - name.followed;
+        const bool is_fresh = name.has_ticked && now - name.changed_at < age_max_;
+        const bool is_off = !is_fresh && std::abs(behind) > move_ignored;
+        const float guess = is_off ? std::max(behind * name.scan_range, -fall_max) : 0;
+        states_[slot] = is_off ? State::guessed : State::still;
+        if (std::exchange(name.guess, guess) != guess) changed_.push_back({name.id, guess});
+    }
+    return changed_;
+}
+
+}  // namespace headroom::gateway

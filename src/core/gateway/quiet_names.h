@@ -1,0 +1,77 @@
+// Guesses where a name would be that has stopped ticking, or never has, while its market moved.
+//
+// Its market is the median of its sector, or of all names while the sector is too small or is quiet
+// itself. A median, so that no single name's move can charge orders in another.
+#pragma once
+
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "model/underlyings.h"
+
+namespace headroom::gateway {
+
+class QuietNames {
+public:
+    using Slot = model::Underlyings::Slot;
+
+    // A price that has not changed for `age_max` is not fresh.
+    explicit QuietNames(Duration age_max) : age_max_(age_max) {}
+
+    void add(Slot slot, InstrumentId id, const Contract& contract);
+    // True if the name had a guess, which is then void.
+    bool on_price(Slot slot) {
+        return std::exchange(states_[slot], State::ticked) == State::guessed;
+    }
+
+    struct Guess {
+        InstrumentId underlying{};
+        float move = 0;  // As a part of the last price. Zero takes an earlier guess back.
+    };
+    // The guesses that have changed.
+    std::span<const Guess> on_tick(Instant now, std::span<const float> prices);
+
+private:
+    enum class State : std::uint8_t { still, ticked, guessed };  // Since the last sweep.
+
+    // Levels and moves are in scan ranges, since the opening.
+    struct Name {
+        InstrumentId id{};
+        std::uint32_t sector = 0;
+        float opening = 0;
+        float scan_range = 1;
+        float price = 0;
+        float followed = 0;  // The level of its market that its price has taken in.
+        float guess = 0;
+        Instant changed_at;
+        bool has_ticked = false;
+
+        [[nodiscard]] float level_at(float at) const {
+            return opening == 0 ? 0 : (at - opening) / (std::abs(opening) * scan_range);
+        }
+    };
+
+    struct Group {
+        std::vector<float> levels;  // These two are filled by a sweep.
+        std::size_t fresh = 0;
+        float median = 0;
+        float step = 0;   // Of the median, since the sweep before.
+        float level = 0;  // The median, or where the whole market has taken it since that was live.
+
+        void take_median();
+    };
+
+    void follow_markets(Instant now, std::span<const float> prices);
+
+    const Duration age_max_;
+    std::vector<State> states_;
+    std::vector<Name> names_;
+    std::vector<std::uint32_t> sector_ids_;
+    std::vector<Group> sectors_;
+    Group market_;
+    Instant due_;
+    std::vector<Guess> changed_;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,114 @@
+// Names that have stopped ticking, or never have, while their market moves.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+// Each stock is at 100 with a scan range of 10%, so a share at the market is charged about 10.
+class QuietNames : public Scenario {
+protected:
+    QuietNames() {
+        for (int index = 0; index < 8; ++index) banks.push_back(list("B"));
+        for (int index = 0; index < 12; ++index) mines.push_back(list("M"));
+        quiet_bank = list("B");
+        put = blueprint.firm
+                  .add(Instrument{"BPUT",
+                                  "B",
+                                  {.underlying = quiet_bank,
+                                   .kind = InstrumentKind::put,
+                                   .scan_range = 0.1,
+                                   .strike = 100,
+                                   .expiry_days = 30,
+                                   .volatility = 0.3}})
+                  .value();
+    }
+
+    InstrumentId list(const std::string& sector) {
+        const auto id = static_cast<InstrumentId>(blueprint.firm.instruments().size());
+        const Contract contract{
+            .underlying = id, .scan_range = 0.1, .opening_price = price_near(100)};
+        return blueprint.firm
+            .add(Instrument{fmt::format("{}{}", sector, raw(id)), sector, contract})
+            .value();
+    }
+    // The names go on ticking for half a second, to end at that factor.
+    void slide(const Market::Underlyings& names, double factor) {
+        cluster().market().move(names, factor, 500ms);
+        world().run_for(600ms);
+    }
+    double charge(Order order, std::optional<double> price = {}) {
+        if (price) order.price = price_near(*price);
+        const Ticket& ticket = ask(0, order, 100ms);
+        EXPECT_TRUE(ticket.approved());
+        return to_double(ticket.answer.value_or(Answer{}).charge);
+    }
+
+    Market::Underlyings banks;
+    Market::Underlyings mines;
+    InstrumentId quiet_bank{};
+    InstrumentId put{};
+};
+
+TEST_F(QuietNames, ANameThatHasNeverTickedIsChargedAsIfItMayHaveFollowedItsSector) {
+    start();
+    cluster().market().move(mines, 1.04, 500ms);
+    slide(banks, 0.95);
+    EXPECT_NEAR(charge(order(roomy, 1, quiet_bank), 100), 15, 0.4);
+    EXPECT_NEAR(charge(order(roomy, 1, quiet_bank), 94), 10, 0.4);
+    EXPECT_NEAR(charge(sale(roomy, 1, quiet_bank), 100), 10, 0.4);
+    EXPECT_NEAR(charge(order(roomy, 1, banks[0]), 95), 9.5, 0.4);
+}
+
+TEST_F(QuietNames, SoIsAnOptionOnIt) {
+    start();
+    const Order sold = sale(roomy, 1, put);
+    const double before = charge(sold);
+    slide(banks, 0.95);
+    const double guessed = charge(sold);
+    cluster().market().move({quiet_bank}, 0.95);
+    world().run_for(10ms);
+    EXPECT_GT(guessed, 1.3 * before);
+    EXPECT_NEAR(guessed, charge(sold), 0.02 * guessed);
+}
+
+TEST_F(QuietNames, AHaltedNameIsBehindOnlyByWhatHasMovedSinceAndNotOnceItTicks) {
+    start();
+    slide(banks, 1.05);
+    const InstrumentId halted = banks.back();
+    banks.pop_back();
+    slide(banks, 1.03);
+    EXPECT_NEAR(charge(sale(roomy, 1, halted), 105), 14, 0.5);
+    cluster().market().move({halted}, 1.001);
+    world().run_for(10ms);
+    EXPECT_NEAR(charge(sale(roomy, 1, halted), 105.2), 10.5, 0.4);
+}
+
+TEST_F(QuietNames, AHaltedSectorFollowsTheWholeMarket) {
+    start();
+    slide(mines, 0.95);
+    EXPECT_NEAR(charge(order(roomy, 1, banks[0]), 100), 15, 0.4);
+}
+
+TEST_F(QuietNames, NoSingleNameMovesAnother) {
+    start();
+    slide(banks, 1.001);
+    slide({banks[0]}, 3);
+    EXPECT_NEAR(charge(sale(roomy, 1, quiet_bank), 100), 10, 0.4);
+}
+
+TEST_F(QuietNames, AnOrderThatFitsOnlyAtTheLastPriceIsRefusedAndNotBlocked) {
+    start();
+    slide(banks, 0.95);
+    EXPECT_EQ(reason(0, order(tight, 120, quiet_bank), 100ms), Reason::price_move);
+    EXPECT_EQ(reason(0, order(tight, 80, quiet_bank), 100ms), Reason::none);
+}
+
+TEST_F(QuietNames, AnAccountThatHoldsOneKeepsAllItsRoomForOthers) {
+    const AccountId holder = add_account(blueprint.firm, 11'000, {{quiet_bank, 0, 1000}});
+    start();
+    slide(banks, 0.95);
+    EXPECT_EQ(reason(0, order(holder, 100, banks[0]), 100ms), Reason::none);
+}
+
+}  // namespace
+}  // namespace headroom::sim
