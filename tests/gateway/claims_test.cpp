@@ -91,7 +91,7 @@ public:
 private:
     std::vector<Price> prices_ = dice.reference.opening_prices();
     Board board_{{.shards = 1}, model::stand_in, 1, prices_.size()};
-    PriceGuard guard_{board_, 20ms};
+    PriceGuard guard_{board_, Settings{}};
     Purses purses_{board_};
     Closings closings_{board_};
     OpenOrders orders_{purses_, closings_, guard_, 4};

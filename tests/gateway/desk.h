@@ -12,7 +12,7 @@ struct Desk : Listener {
     static constexpr AccountId account{0};
     static constexpr InstrumentId stock{0};
     static constexpr Incarnation life{7};
-    static constexpr Duration grace = 20ms;
+    static constexpr Duration grace = Settings{}.price_grace;
 
     explicit Desk(AnswerWhen when = AnswerWhen::recorded, std::uint32_t ring_records = 1024)
         : settings{.topology = {.shards = 1}, .answer_when = when, .answers_remembered = 8},
@@ -25,8 +25,7 @@ struct Desk : Listener {
         board.account_count = 1;
         board.incarnation = life;
         board.instruments[0].restricted = 0;
-        board.turn_max = 1s;
-        board.moves.seen_at = now;
+        board.moves.watched_until = board.moves.heard_until = now + 1s;
         board.prices_until = board.shards[0].lease_until = now + 1s;
         line().terms.publish(Terms{.stop = Reason::none});
         checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
@@ -98,7 +97,7 @@ struct Desk : Listener {
     Ring ring;
     Reference reference;
     Board board{settings.topology, model::stand_in, 2, 2};
-    PriceGuard guard{board, grace};
+    PriceGuard guard{board, settings};
     FeedPlace place{.life = 1};
     ReportQueue reports{16};
     std::unique_ptr<Checker> checker;

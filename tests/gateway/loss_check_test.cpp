@@ -65,7 +65,7 @@ TEST_F(OwnGuard, WithNoSheetEverythingIsTakenToBeInTheWorstMover) {
 TEST_F(OwnGuard, OpenOrdersElsewhereAreTakenToRiseOnceTheWordIsOverdue) {
     desk.hold(0, 1024, 4096);
     EXPECT_EQ(reason_at(95, Desk::grace - 1ms), Reason::none);
-    desk.wait(2ms);
+    desk.wait(3ms);
     EXPECT_EQ(reason_now(95), Reason::price_move);
     desk.hold(0, 2560, 4096);
     EXPECT_EQ(reason_now(95), Reason::none);
@@ -117,14 +117,26 @@ TEST_F(OwnGuard, AShardThatLagsIsChargedAboutItsLagAndNeverLess) {
     }
 }
 
+// Each millisecond unseen is taken to cost 41.
 TEST_F(OwnGuard, AnAgentThatIsHeldUpIsTakenToBeMissingAMove) {
     desk.hold(1000, 1024);
-    desk.board.turn_max = 3ms;
     desk.wait(1ms);
-    desk.now += 20ms;
+    desk.now += 30ms;
     EXPECT_EQ(reason_now(100), Reason::none);
-    desk.now += 20ms;
+    desk.now += 10ms;
     EXPECT_EQ(reason_now(100), Reason::price_move);
+}
+
+TEST_F(OwnGuard, WhileTheMarketSlidesThatBeginsOnceItHasMissedATurn) {
+    desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 10s;
+    desk.hold(1000, 0);
+    desk.move_to(99);
+    vouch(desk.place);
+    desk.now += 5ms;
+    EXPECT_EQ(reason_now(99), Reason::price_move);
+    desk.wait(2s);
+    desk.now += 10ms;
+    EXPECT_EQ(reason_now(99), Reason::none);
 }
 
 // As the agent does, this stops the account before it takes the shard's word. No moment allows an

@@ -128,8 +128,6 @@ struct Board {
     std::atomic<Incarnation> incarnation{};
     // If the agent is stuck, this runs out by itself.
     std::atomic<Instant> prices_until{};
-    // After a turn this long ago, prices may have moved without it.
-    Duration turn_max{};
     std::atomic<Reason> overload{Reason::none};
     std::atomic<std::uint32_t> retry_after_us{0};
     std::atomic<std::uint32_t> unreachable{0};  // One bit for each exchange.

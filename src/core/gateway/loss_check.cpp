@@ -10,16 +10,17 @@ constexpr double unseen_stretch_per_s = 4;
 // The agent publishes a look before it vouches for more time, so these are read the other way.
 bool bears(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
     const MoveTable& moves = board.moves;
-    const Duration unseen_for =
-        now - moves.seen_at.load(std::memory_order_acquire) - board.turn_max;
+    const Duration unseen_for = now - moves.watched_until.load(std::memory_order_acquire);
+    const bool is_unheard = now > moves.heard_until.load(std::memory_order_acquire);
     const MoveTable::Look look =
         moves.looks[board.accounts[raw(account)].shard].load(std::memory_order_acquire);
     const double unseen = unseen_stretch_per_s * std::max(0.0, seconds_in(unseen_for));
     const double gross = terms.gross.value();
+    double left = terms.allowance.value() + spare - gross * unseen;
     // Until its word is overdue, the shard answers for open orders, as it hears of their rise.
-    const double unlisted = std::max(0.0, terms.unlisted.value() - spare);
-    const double left = terms.allowance.value() + spare - gross * unseen -
-                        unlisted * (unseen + (look.is_overdue != 0 ? look.stretch : 0));
+    if (look.is_overdue != 0 || is_unheard) [[unlikely]] {
+        left -= std::max(0.0, terms.unlisted.value() - spare) * (look.stretch + unseen);
+    }
     if (gross * look.stretch <= left) [[likely]]
         return true;
     if (left < 0) return false;

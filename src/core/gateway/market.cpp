@@ -7,9 +7,6 @@
 namespace headroom::gateway {
 namespace {
 
-// An agent is held up once it has missed a whole turn, and this much more.
-constexpr Duration turn_spare = 500us;
-
 void set(ControlLine& line, const Controls& controls) {
     publish(line.quantity_max, controls.quantity_max);
     publish(line.value_max, to_double(controls.value_max));
@@ -30,9 +27,8 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
       editions_(settings.topology.shards),
       pointed_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
-      guard_(board, settings.price_grace + settings.gateway_tick(), settings.price_age_max),
+      guard_(board, settings),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
-    board_.turn_max = 2 * settings.gateway_tick() + turn_spare;
     guard_.extend(*reference_, prices());
     board_.account_count.store(reference_->extent().accounts);
 }

@@ -6,13 +6,21 @@ namespace {
 // Prices are copied at most this often. A loss may be counted from this much too early.
 constexpr Duration copy_interval = 3ms;
 
+// An agent is held up once it has missed a whole turn, and this much more. That holds for a while
+// after the whole market has stretched so fast. In a calm one it has half of the grace, since hosts
+// often keep a thread waiting for a few milliseconds.
+constexpr Duration turn_spare = 500us;
+constexpr double sliding_stretch_per_s = 0.25;
+constexpr Duration sliding_memory = 1s;
+
 }  // namespace
 
 Moments::Moments(MoveTable& table, const model::Underlyings& underlyings, std::size_t shards,
-                 Duration grace)
+                 const Settings& settings)
     : table_(table),
       underlyings_(underlyings),
-      grace_(grace),
+      grace_(settings.price_grace + settings.gateway_tick()),
+      turn_max_(2 * settings.gateway_tick() + turn_spare),
       moments_(table.copies + 1),
       shards_(shards) {
     for (std::size_t copy = table.copies; copy > 1; --copy)
@@ -66,6 +74,10 @@ Moments::Copy Moments::take_free_copy() {
 }
 
 void Moments::make_copy(Instant now) {
+    const double slid = underlyings_.mean_stretch_since(moments_[kept_.back()].prices);
+    if (slid > sliding_stretch_per_s * seconds_in(std::min(now - copied_at_, grace_))) {
+        sliding_until_ = now + sliding_memory;
+    }
     const Copy copy = kept_.emplace_back(take_free_copy());
     Moment& moment = moments_[copy];
     moment.prices = underlyings_.snapshot();
@@ -105,7 +117,9 @@ void Moments::on_tick(Instant now) {
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
         table_.looks[shard].store(look_of(now, shards_[shard]), std::memory_order_release);
     }
-    table_.seen_at.store(now, std::memory_order_release);
+    const Duration watched = now < sliding_until_ ? turn_max_ : std::max(turn_max_, grace_ / 2);
+    table_.heard_until.store(now + grace_, std::memory_order_release);
+    table_.watched_until.store(now + watched, std::memory_order_release);
 }
 
 }  // namespace headroom::gateway

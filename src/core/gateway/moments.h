@@ -14,7 +14,7 @@ namespace headroom::gateway {
 class Moments {
 public:
     Moments(MoveTable& table, const model::Underlyings& underlyings, std::size_t shards,
-            Duration grace);
+            const Settings& settings);
 
     // Takes in a new underlying, as if it had always had its present price.
     void add(model::Underlyings::Slot slot);
@@ -55,6 +55,7 @@ private:
     MoveTable& table_;
     const model::Underlyings& underlyings_;
     const Duration grace_;
+    const Duration turn_max_;
     std::vector<Moment> moments_;  // By the number of their copy.
     std::vector<Copy> kept_{1};    // Oldest first.
     std::vector<Copy> free_;
@@ -62,6 +63,7 @@ private:
     FeedPlace moved_at_;  // The place of the last change of a price.
     bool has_moved_ = false;
     Instant copied_at_;
+    Instant sliding_until_;
 };
 
 }  // namespace headroom::gateway

@@ -38,7 +38,9 @@ struct MoveTable {
     const std::size_t copies;
     Table<std::atomic<float>> prices;
 
-    alignas(64) std::atomic<Instant> seen_at{};  // The agent's last turn.
+    alignas(
+        64) std::atomic<Instant> watched_until{};  // Past this, prices may move without the agent.
+    std::atomic<Instant> heard_until{};  // And past this, a shard's word is overdue for lack of it.
     std::atomic<std::uint64_t> copies_begun{0};  // It grows before a copy is written over.
     std::array<std::atomic<Look>, shards_max> looks{};
 };

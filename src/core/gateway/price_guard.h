@@ -12,12 +12,12 @@ namespace headroom::gateway {
 
 class PriceGuard {
 public:
-    PriceGuard(Board& board, Duration grace, Duration age_max = Settings{}.price_age_max)
+    PriceGuard(Board& board, const Settings& settings)
         : board_(board),
           quotes_(board.instruments.size()),
           underlyings_(board.model),
-          moments_(board.moves, underlyings_, board.shards.size(), grace),
-          quiet_(age_max) {}
+          moments_(board.moves, underlyings_, board.shards.size(), settings),
+          quiet_(settings.price_age_max) {}
 
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);

@@ -30,6 +30,8 @@ public:
 
     // The largest stretch from those prices to the present ones.
     [[nodiscard]] double stretch_since(const Snapshot& earlier) const;
+    // How far the market as a whole has stretched. Rises and falls cancel.
+    [[nodiscard]] double mean_stretch_since(const Snapshot& earlier) const;
     [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
 
     [[nodiscard]] bool is_underlying(InstrumentId id) const {
