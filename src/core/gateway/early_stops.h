@@ -2,38 +2,47 @@
 // belong to arrives. Older updates that are still on their way must not lift them.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
+#include "base/prefetch.h"
 #include "protocol/budget.h"
 
 namespace headroom::gateway {
 
 class EarlyStops {
 public:
+    explicit EarlyStops(std::uint32_t shards = 1) : shards_(shards) {}
+
     // `updates` is how many the session will have had once it has the one that they belong to.
     void add(const AccountTerms& early, std::uint64_t updates) {
-        Bound& bound = bounds_.try_emplace(raw(early.account), Bound{early.terms}).first->second;
-        bound = {stricter_of(bound.terms, early.terms), updates};
+        const std::size_t place = place_of(early.account);
+        if (place >= bounds_.size()) bounds_.resize(place + 1);
+        Bound& bound = bounds_[place];
+        bound = {bound.updates == 0 ? early.terms : stricter_of(bound.terms, early.terms), updates};
     }
 
     // What may be published of terms from the update with this sequence.
     Terms allow(AccountId account, Terms terms, std::uint64_t sequence) {
-        const auto found = bounds_.find(raw(account));
-        if (found == bounds_.end()) return terms;
-        if (sequence + 1 < found->second.updates) return stricter_of(terms, found->second.terms);
-        bounds_.erase(found);
+        if (place_of(account) >= bounds_.size()) return terms;
+        Bound& bound = bounds_[place_of(account)];
+        if (sequence + 1 < bound.updates) return stricter_of(terms, bound.terms);
+        bound.updates = 0;
         return terms;
     }
 
+    void prefetch(AccountId account) const {
+        if (place_of(account) < bounds_.size()) prefetch_to_read(&bounds_[place_of(account)]);
+    }
     void clear() { bounds_.clear(); }
 
 private:
     struct Bound {
         Terms terms;
-        std::uint64_t updates = 0;
+        std::uint64_t updates = 0;  // Zero if there is none.
     };
 
-    boost::unordered_flat_map<std::uint32_t, Bound> bounds_;
+    [[nodiscard]] std::size_t place_of(AccountId account) const { return raw(account) / shards_; }
+
+    std::uint32_t shards_;
+    std::vector<Bound> bounds_;
 };
 
 }  // namespace headroom::gateway

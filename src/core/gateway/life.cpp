@@ -7,6 +7,7 @@ namespace {
 constexpr std::uint64_t records_per_turn = 512;
 constexpr std::uint64_t records_ahead = 64;
 constexpr std::uint64_t purses_ahead = 12;
+constexpr std::size_t accounts_ahead = 128;
 // A ring is sized for a second of orders, and an order is open for about two.
 constexpr std::uint64_t open_orders_per_ring_record = 2;
 // It is not called ready before the exchanges have answered, or a first order would be refused.
@@ -75,9 +76,28 @@ void Life::tighten(AccountId account, Terms terms) {
     if (terms.stop != before) purses_.on_stop(account);
 }
 
+// A message names a few dozen accounts, and few of their lines are in the cache.
+void Life::prefetch(std::uint32_t shard, std::span<const AccountTerms> terms) {
+    for (const AccountTerms& each : terms.first(std::min(terms.size(), accounts_ahead))) {
+        if (raw(each.account) >= around_.board.accounts.size()) continue;
+        prefetch_to_write(&around_.board.accounts[raw(each.account)]);
+        links_[shard].early_stops().prefetch(each.account);
+    }
+}
+
+void Life::prefetch(std::span<const Budget> budgets) const {
+    for (const Budget& each : budgets.first(std::min(budgets.size(), accounts_ahead))) {
+        if (raw(each.account) >= around_.board.accounts.size()) continue;
+        prefetch_to_read(&around_.board.scenario_lines[raw(each.account)]);
+        prefetch_to_read(&purses_[each.account].granted);
+        purses_.prefetch(each.account);
+    }
+}
+
 void Life::on_word(const PriceWord& word) {
     Board& board = around_.board;
     ShardLink& link = links_[word.shard];
+    prefetch(word.shard, word.bounds);
     for (const AccountTerms& bound : word.bounds) {
         const AccountId account = bound.account;
         if (!link.is_ahead(word) || raw(account) >= board.accounts.size()) continue;
@@ -102,6 +122,8 @@ void Life::take_sheets(const BudgetUpdate& update) {
 // The lease comes last, so it never runs on terms that the same update replaces.
 void Life::on_update(Instant now, const BudgetUpdate& update) {
     known_to_a_shard_ = true;
+    prefetch(update.shard, update.terms);
+    prefetch(update.budgets);
     Board& board = around_.board;
     Market& market = around_.market;
     const auto is_known = [&](AccountId account) { return raw(account) < board.accounts.size(); };

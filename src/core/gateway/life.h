@@ -66,6 +66,8 @@ private:
     void on_report(const Report& report);
     void deliver(const Report& report);
     void tighten(AccountId account, Terms terms);
+    void prefetch(std::uint32_t shard, std::span<const AccountTerms> terms);
+    void prefetch(std::span<const Budget> budgets) const;
     void on_word(const PriceWord& word);
     void take_sheets(const BudgetUpdate& update);
     void on_update(Instant now, const BudgetUpdate& update);

@@ -9,7 +9,8 @@ ShardLink::ShardLink(Host& host, const Settings& settings, std::uint32_t shard,
       settings_(settings),
       purses_(purses),
       closings_(closings),
-      report_{.shard = shard, .incarnation = incarnation, .predecessor = predecessor} {}
+      report_{.shard = shard, .incarnation = incarnation, .predecessor = predecessor},
+      early_stops_(settings.topology.shards) {}
 
 void ShardLink::on_invitation(NodeId from, const Invitation& invitation) {
     const bool broken = invitation.epoch == epoch_ && invitation.broken_session == report_.session;

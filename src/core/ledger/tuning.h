@@ -64,14 +64,16 @@ inline constexpr Duration cushion_memory = 300ms;
 inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
 
-// The amounts in an account's terms have at least this factor to spare. They are set with its
-// square, and eased only after a rest, so that they seldom change.
+// The amounts in an account's terms are set with this factor to spare, so that they seldom change.
+// An allowance has its square, and is cut when it has less than the factor itself.
 inline constexpr double terms_spare = 1.4;
 inline constexpr Duration terms_rest = 250ms;
 // Open orders come and go, so at least this part of what is left is said to be in them.
 inline constexpr double unlisted_part_min = 1.0 / 16;
-// An allowance for less than this stretch of all that is at stake is not worth its messages.
+// An allowance is not worth its messages below this stretch of all that is at stake, or this part
+// of a large order.
 inline constexpr double allowance_stretch_min = 1.0 / 4096;
+inline constexpr double allowance_orders_min = 0.1;
 
 // A sheet is sent again after `sheet_rest` if it is off by this part of the account's open orders
 // and allowance, and after `sheet_age_max` if it is off at all.

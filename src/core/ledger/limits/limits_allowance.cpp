@@ -29,26 +29,34 @@ void Limits::tell(const Case& each) {
     if (!std::exchange(safety.terms_changed, false)) return;
     changed_terms.push_back({.account = each.id, .terms = safety.terms});
     const Terms before = std::exchange(safety.told, safety.terms);
+    // What is at stake grows by little at a time, and can wait for the journal.
+    bound.gross = before.gross;
+    bound.unlisted = before.unlisted;
     if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
 }
 
-// Whenever the terms change, all their amounts are set afresh.
+// Each change costs every gateway, so an amount is eased only after a rest or with a new stop.
 void Limits::set_amounts(const Case& each, double left, double gross, double unlisted) {
     Safety& safety = each.safety;
     Terms& told = safety.terms;
-    Terms next = told;
     const double allowance = left / (terms_spare * terms_spare);
-    const bool is_worth_telling = allowance >= allowance_stretch_min * (gross + unlisted);
-    next.allowance = Coarse::below(is_worth_telling ? allowance : 0);
-    next.gross = Coarse::above(gross * terms_spare);
-    next.unlisted = Coarse::above(unlisted * terms_spare);
-    const bool must = told.allowance.value() * terms_spare > left || told.gross.value() < gross ||
-                      told.unlisted.value() < unlisted;
-    const bool is_far_off = next.allowance.value() > terms_spare * told.allowance.value() ||
-                            2 * next.gross.value() < told.gross.value() ||
-                            2 * next.unlisted.value() < told.unlisted.value();
-    const bool may = is_far_off && each.now - safety.terms_set_at > terms_rest;
-    if (next == told || (!must && !may && !safety.terms_changed)) return;
+    const double least = std::max(allowance_stretch_min * (gross + unlisted),
+                                  allowance_orders_min * each.allocation.flow.large);
+    const Terms fresh{Coarse::below(allowance >= least ? allowance : 0),
+                      Coarse::above(gross * terms_spare), Coarse::above(unlisted * terms_spare)};
+    const bool is_far_off = fresh.allowance.value() > terms_spare * told.allowance.value() ||
+                            2 * fresh.gross.value() < told.gross.value() ||
+                            2 * fresh.unlisted.value() < told.unlisted.value();
+    Terms next = told;
+    if (is_far_off && (safety.terms_changed || each.now - safety.terms_set_at > terms_rest)) {
+        next.allowance = std::max(told.allowance, fresh.allowance);
+        next.gross = std::min(told.gross, fresh.gross);
+        next.unlisted = std::min(told.unlisted, fresh.unlisted);
+    }
+    if (told.allowance.value() * terms_spare > left) next.allowance = fresh.allowance;
+    if (told.gross.value() < gross) next.gross = fresh.gross;
+    if (told.unlisted.value() < unlisted) next.unlisted = fresh.unlisted;
+    if (next == told) return;
     told = next;
     safety.terms_changed = true;
     safety.terms_set_at = each.now;
