@@ -70,6 +70,11 @@ public:
     // gateway needs the order's account, unless the client may trade every account. The outcome is
     // a report or on_cancel_refused. False if no gateway is connected.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
+    // Cancels the account's orders, whoever sent them and through whichever gateway. The outcome is
+    // a `mass_cancelled` report or on_cancel_refused, under the token that this returns. If neither
+    // comes, the gateway was lost: ask again. Empty if no gateway is connected.
+    [[nodiscard]] std::optional<Token> cancel_all(AccountId account,
+                                                  InstrumentId instrument = any_instrument);
     // Asks, until it is known, what became of an order, such as one whose reports were missed.
     void inquire(const OrderId& id, AccountId account);
 

@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "headroom/types.h"
 
@@ -61,6 +62,9 @@ public:
     [[nodiscard]] std::string_view desk_of(AccountId account);
     // "stock", "future", "call" or "put". Empty for an unknown instrument.
     [[nodiscard]] std::string_view kind_of(InstrumentId instrument);
+    // The options with this strike that still trade, on a stock or a future. An option stands for
+    // itself alone. The first call after a change of contracts takes a pass over all of them.
+    [[nodiscard]] std::vector<ListedOption> find_options(InstrumentId underlying, Price strike);
 
     // Allocates, so call it ahead of the orders. Empty if all connections are in use.
     [[nodiscard]] std::optional<Connection> open_connection();

@@ -14,6 +14,7 @@ extern "C" {
 
 #define HEADROOM_ABI_VERSION 1
 #define HEADROOM_MARKET_PRICE INT64_MIN
+#define HEADROOM_ANY_INSTRUMENT UINT32_MAX
 
 // The last two are sales with a short mark. An amend must repeat its order's side.
 enum { HEADROOM_BUY, HEADROOM_SELL, HEADROOM_SELL_SHORT, HEADROOM_SELL_SHORT_EXEMPT };
@@ -24,7 +25,15 @@ enum {
     HEADROOM_REJECTED,
     HEADROOM_AMENDED,
     HEADROOM_AMEND_REJECTED,
-    HEADROOM_CANCEL_REJECTED
+    HEADROOM_CANCEL_REJECTED,
+    HEADROOM_MASS_CANCELLED
+};
+enum {
+    HEADROOM_DAY,
+    HEADROOM_GOOD_TILL_CANCELLED,
+    HEADROOM_IMMEDIATE_OR_CANCEL,
+    HEADROOM_FILL_OR_KILL,
+    HEADROOM_AT_THE_CLOSE
 };
 enum { HEADROOM_ON_ANSWER, HEADROOM_ON_ACKNOWLEDGED, HEADROOM_ON_REPORT, HEADROOM_ON_RESTART };
 // Flags for headroom_open.
@@ -56,6 +65,16 @@ typedef struct {
     uint8_t side;
     bool closes;  // Reduce-only, as Order::closes. Send it with headroom_submit and some patience.
 } headroom_order;
+
+// As headroom::Handling. Zeros make a plain order. An event's order comes without it.
+typedef struct {
+    int64_t stop_price;  // Zero unless `is_stop` is set.
+    int32_t display_quantity;
+    uint8_t time_in_force;
+    bool is_stop;
+    bool post_only;
+    bool cancel_on_disconnect;
+} headroom_handling;
 
 typedef struct {
     headroom_token token;
@@ -103,7 +122,15 @@ void headroom_check(headroom_gateway* gateway, const headroom_order* order,
 // False if the answer will come as an event.
 bool headroom_submit(headroom_gateway* gateway, const headroom_order* order, int64_t patience_ns,
                      headroom_answer* answer);
-// These two are false if the gateway's queue is full: call again.
+// As those two, for an order that isn't plain.
+void headroom_check_with(headroom_gateway* gateway, const headroom_order* order,
+                         const headroom_handling* handling, headroom_answer* answer);
+bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order,
+                          const headroom_handling* handling, int64_t patience_ns,
+                          headroom_answer* answer);
+// These three are false if the gateway's queue is full: call again.
+bool headroom_cancel_all(headroom_gateway* gateway, uint32_t account, uint32_t instrument,
+                         headroom_token* token);
 bool headroom_cancel(headroom_gateway* gateway, const headroom_token* token);
 bool headroom_pass_report(headroom_gateway* gateway, const headroom_report* report);
 // False if there is no event now. It never waits.

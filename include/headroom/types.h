@@ -6,6 +6,8 @@
 #include <chrono>
 #include <compare>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 
 namespace headroom {
@@ -41,6 +43,13 @@ enum class AccountId : std::uint32_t {};
 enum class InstrumentId : std::uint32_t {};
 inline constexpr AccountId any_account{UINT32_MAX};
 inline constexpr InstrumentId any_instrument{UINT32_MAX};
+
+// An option, as it is after any split.
+struct ListedOption {
+    std::string symbol;
+    bool is_call = false;
+    std::optional<std::chrono::sys_days> last_day;  // Empty until the business date is known.
+};
 
 // One life of one gateway. Zero is none.
 enum class Incarnation : std::uint64_t {};

@@ -11,6 +11,7 @@ from .values import (
     ReportKind,
     Restarted,
     Side,
+    TimeInForce,
     Token,
     Verdict,
 )
@@ -27,6 +28,7 @@ __all__ = [
     "ReportKind",
     "Restarted",
     "Side",
+    "TimeInForce",
     "Token",
     "Verdict",
 ]

@@ -8,7 +8,7 @@ import functools
 from decimal import Decimal
 
 from . import _native
-from .values import Answer, Report, ReportKind, Token, Verdict
+from .values import Answer, Order, Report, ReportKind, Token, Verdict
 
 
 def within(value: int, bits: int, name: str, signed: bool = True) -> int:
@@ -45,6 +45,17 @@ def token_to_c(token: Token) -> _native.Token:
 
 def token_from_c(token: _native.Token) -> Token:
     return Token(token.incarnation, token.serial, decimal(token.unit_charge))
+
+
+def handling_to_c(order: Order) -> _native.Handling:
+    return _native.Handling(
+        0 if order.stop_price is None else micros(order.stop_price, "stop_price"),
+        within(order.display_quantity, 32, "display_quantity"),
+        order.time_in_force.value,
+        order.stop_price is not None,
+        order.post_only,
+        order.cancel_on_disconnect,
+    )
 
 
 @functools.cache

@@ -6,6 +6,7 @@ import os
 
 ABI_VERSION = 1
 MARKET_PRICE = -(2**63)
+ANY_INSTRUMENT = 2**32 - 1
 OWN_EXCHANGE_CONNECTION = 1
 ON_ANSWER, ON_ACKNOWLEDGED, ON_REPORT, ON_RESTART = range(4)
 
@@ -31,6 +32,17 @@ class Order(c.Structure):
         ("replaces_quantity", c.c_int64),
         ("side", c.c_uint8),
         ("closes", c.c_bool),
+    ]
+
+
+class Handling(c.Structure):
+    _fields_ = [
+        ("stop_price", c.c_int64),
+        ("display_quantity", c.c_int32),
+        ("time_in_force", c.c_uint8),
+        ("is_stop", c.c_bool),
+        ("post_only", c.c_bool),
+        ("cancel_on_disconnect", c.c_bool),
     ]
 
 
@@ -85,9 +97,10 @@ def library() -> c.CDLL:
     declare("find_instrument", c.c_bool, gateway, c.c_char_p, to(c.c_uint32))
     declare("open_connection", c.c_bool, gateway, to(Connection))
     declare("close_connection", None, gateway, to(Connection))
-    declare("check", None, gateway, to(Order), to(Answer))
-    declare("submit", c.c_bool, gateway, to(Order), c.c_int64, to(Answer))
+    declare("check_with", None, gateway, to(Order), to(Handling), to(Answer))
+    declare("submit_with", c.c_bool, gateway, to(Order), to(Handling), c.c_int64, to(Answer))
     declare("cancel", c.c_bool, gateway, to(Token))
+    declare("cancel_all", c.c_bool, gateway, c.c_uint32, c.c_uint32, to(Token))
     declare("pass_report", c.c_bool, gateway, to(Report))
     declare("next_event", c.c_bool, gateway, to(Event))
     return loaded

@@ -63,14 +63,18 @@ class Gateway:
     def check(self, order: Order) -> Answer:
         """Answers at once, from the budget that this gateway holds."""
         answer = _native.Answer()
-        self._library.headroom_check(self._handle, self._numbered(order), answer)
+        handling = _convert.handling_to_c(order)
+        self._library.headroom_check_with(self._handle, self._numbered(order), handling, answer)
         return _convert.answer_from_c(answer)
 
     def submit(self, order: Order, patience_s: float) -> Answer | None:
         """Like check, but may wait for budget. After None, `poll` brings the answer."""
         answer = _native.Answer()
         numbered = self._numbered(order)
-        if self._library.headroom_submit(self._handle, numbered, _nanos(patience_s), answer):
+        handling, patience_ns = _convert.handling_to_c(order), _nanos(patience_s)
+        if self._library.headroom_submit_with(
+            self._handle, numbered, handling, patience_ns, answer
+        ):
             return _convert.answer_from_c(answer)
         self._waiting[numbered.sequence] = order
         return None
@@ -78,6 +82,26 @@ class Gateway:
     def cancel(self, token: Token) -> bool:
         """False if the gateway's queue is full: call again."""
         return bool(self._library.headroom_cancel(self._handle, _convert.token_to_c(token)))
+
+    def cancel_all(self, account: str, symbol: str | None = None) -> Token | None:
+        """Cancels the account's orders, through whichever gateway they came.
+
+        A MASS_CANCELLED report follows under the token. None means that the queue is full: call
+        again. An unknown name raises ValueError.
+        """
+        account_id = self._find(self._accounts, self._library.headroom_find_account, account)
+        if account_id == _UNKNOWN_ID:
+            raise ValueError(f"there is no account {account!r}")
+        instrument = _native.ANY_INSTRUMENT
+        if symbol is not None:
+            find = self._library.headroom_find_instrument
+            instrument = self._find(self._instruments, find, symbol)
+            if instrument == _UNKNOWN_ID:
+                raise ValueError(f"there is no symbol {symbol!r}")
+        token = _native.Token()
+        if not self._library.headroom_cancel_all(self._handle, account_id, instrument, token):
+            return None
+        return _convert.token_from_c(token)
 
     def report(self, report: Report) -> bool:
         """With own_exchange_connection, passes on a report. False means: call again."""

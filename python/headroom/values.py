@@ -12,6 +12,14 @@ class Side(Enum):
     SELL_SHORT_EXEMPT = 3
 
 
+class TimeInForce(Enum):
+    DAY = 0
+    GOOD_TILL_CANCELLED = 1
+    IMMEDIATE_OR_CANCEL = 2
+    FILL_OR_KILL = 3
+    AT_THE_CLOSE = 4
+
+
 class Verdict(Enum):
     APPROVE = 0
     BLOCK = 1  # A rule or the limit says no.
@@ -25,6 +33,7 @@ class ReportKind(Enum):
     AMENDED = 3
     AMEND_REJECTED = 4
     CANCEL_REJECTED = 5
+    MASS_CANCELLED = 6  # The answer to `cancel_all`. Its quantity is the number of orders.
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +62,12 @@ class Order:
     replaces: tuple[Token, int] | None = None  # For an amend: the latest token and its quantity.
     closes: bool = False
     venue_data: int = 0
+    # An amend repeats these, and may change only the two numbers.
+    time_in_force: TimeInForce = TimeInForce.DAY
+    stop_price: Decimal | None = None
+    display_quantity: int = 0  # For an iceberg.
+    post_only: bool = False
+    cancel_on_disconnect: bool = False  # It is cancelled if this gateway stops or dies.
 
 
 @dataclass(frozen=True, slots=True)

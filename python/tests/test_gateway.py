@@ -5,7 +5,17 @@ import unittest
 from decimal import Decimal
 from typing import TypeVar
 
-from headroom import Answer, Answered, Gateway, HeadroomError, Order, Report, ReportKind, Side
+from headroom import (
+    Answer,
+    Answered,
+    Gateway,
+    HeadroomError,
+    Order,
+    Report,
+    ReportKind,
+    Side,
+    TimeInForce,
+)
 
 Wanted = TypeVar("Wanted")
 
@@ -54,6 +64,27 @@ class GatewayTest(unittest.TestCase):
         self.assertTrue(self.answer_to(Order("A001", "ACME", Side.SELL, 1, closes=True)).approved)
         opening = Order("A001", "ACME", Side.BUY, 1, closes=True)
         self.assertEqual(self.answer_to(opening).reason, "would_open")
+
+    def test_a_handling_reaches_the_exchange(self) -> None:
+        now = Order("A006", "ACME", Side.BUY, 1, time_in_force=TimeInForce.IMMEDIATE_OR_CANCEL)
+        taking = Order("A006", "ACME", Side.BUY, 1, Decimal(105), post_only=True)
+        for order, kind in [(now, ReportKind.CANCELLED), (taking, ReportKind.REJECTED)]:
+            token = self.answer_to(order).token
+            report = self.next_event(Report)
+            self.assertEqual((report.kind, report.token), (kind, token))
+
+    def test_a_stop_is_bounded_and_rests_until_a_mass_cancel(self) -> None:
+        stop = Order("A006", "ACME", Side.BUY, 1, stop_price=Decimal(110))
+        self.assertEqual(self.answer_to(stop).worst_price, Decimal("111.1"))
+        with self.assertRaisesRegex(ValueError, "no symbol"):
+            self.gateway.cancel_all("A006", "nothing")
+        token = self.gateway.cancel_all("A006")
+        reports: list[Report] = []
+        while len(reports) < 2:
+            reports += [event for event in self.gateway.poll() if isinstance(event, Report)]
+        self.assertEqual(reports[0].kind, ReportKind.CANCELLED)
+        assert token is not None
+        self.assertEqual(reports[1], Report(token, ReportKind.MASS_CANCELLED, 1))
 
     def test_unknown_names_are_blocked_with_the_reason(self) -> None:
         for account, symbol, reason in [

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "client/names.h"
 #include "frontend/local_client.h"
+#include "protocol/exchange.h"
 #include "runtime/clock.h"
 #include "venue/script.h"
 
@@ -23,11 +24,15 @@ struct Arguments {
 
     std::string account;
     std::string symbol;
+    bool has_symbol = false;
     Quantity quantity = 0;
     std::string price;
     bool closes = false;
     bool short_sale = false;
     bool short_exempt = false;
+    std::string stop;
+    std::string time_in_force = "day";
+    Handling handling;
     std::uint32_t patience_ms = 100;
     std::uint32_t fill = 0;
     std::string id;
@@ -59,6 +64,10 @@ public:
             fmt::print("filled        {} at {}\n", report.quantity,
                        decimal_of(report.price.micros));
             filled += report.quantity;
+        } else if (report.kind == ReportKind::mass_cancelled) {
+            fmt::print("cancelled     {} order{}\n", report.quantity,
+                       report.quantity == 1 ? "" : "s");
+            status = 0;
         } else {
             fmt::print("{}\n", report.kind == ReportKind::cancelled ? "cancelled" : "rejected");
             ended = true;
@@ -115,25 +124,53 @@ struct Errand {
         if (const auto found = client.find_account(arguments.account)) return *found;
         return failure("client {} has no account \"{}\"", arguments.client, arguments.account);
     }
+    [[nodiscard]] Result<InstrumentId> instrument() const {
+        if (const auto found = client.find_instrument(arguments.symbol)) return *found;
+        return failure("there is no symbol \"{}\"", arguments.symbol);
+    }
 };
+
+Result<> read_price(std::string_view option, const std::string& text, Price& price) {
+    if (text.empty()) return {};
+    const auto micros = client::parse_decimal(text);
+    if (!micros || Price{*micros} == market_price) {
+        return failure("{} {}: expected a number such as 99.5, with at most six decimals", option,
+                       text);
+    }
+    price = {*micros};
+    return {};
+}
+
+Result<> read_handling(const Arguments& arguments, Order& order) {
+    order.handling = arguments.handling;
+    TimeInForce& life = order.handling.time_in_force;
+    while (name_of(life) != arguments.time_in_force) {
+        if (life == TimeInForce::at_the_close) {
+            return failure("--time-in-force {}: expected day, gtc, ioc, fok or close",
+                           arguments.time_in_force);
+        }
+        life = static_cast<TimeInForce>(raw(life) + 1);
+    }
+    if (auto read = read_price("--stop", arguments.stop, order.handling.stop_price); !read)
+        return read;
+    if (can_be_worked(order)) return {};
+    return failure(
+        "--display and --post-only need a limit order that may rest, and a stop can't be post-only "
+        "or at the close");
+}
 
 Result<int> send_order(const Errand& errand, Side side) {
     const Arguments& arguments = errand.arguments;
     Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
     if (arguments.short_sale) order.short_sale = ShortSale::short_sale;
     if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
-    if (!arguments.price.empty()) {
-        const auto price = client::parse_decimal(arguments.price);
-        if (!price)
-            return failure("--price {}: expected a number such as 99.5, with at most six decimals",
-                           arguments.price);
-        order.price = {*price};
-    }
     if (arguments.fill != 0) order.venue_data = venue::fill_after(0, arguments.fill);
-    const auto account = errand.account();
+    const auto account = read_price("--price", arguments.price, order.price)
+                             .and_then([&] { return read_handling(arguments, order); })
+                             .and_then([&] { return errand.account(); });
     if (!account) return tl::unexpected(account.error());
-    const auto instrument = errand.client.find_instrument(arguments.symbol);
-    if (!instrument) return failure("there is no symbol \"{}\"", arguments.symbol);
+    const auto instrument = errand.instrument();
+    if (!instrument) return tl::unexpected(instrument.error());
     order.account = *account;
     order.instrument = *instrument;
 
@@ -144,7 +181,12 @@ Result<int> send_order(const Errand& errand, Side side) {
         return failure("the order may be live; ask with `headroom order status {} {}`",
                        text_of(*id), arguments.account);
     }
-    if (narrator.status == 0 && arguments.fill != 0) {
+    const Handling& handling = order.handling;
+    const TimeInForce life = handling.time_in_force;
+    const bool ends_now = !handling.is_stop() && life != TimeInForce::at_the_close &&
+                          (arguments.fill != 0 || life > TimeInForce::good_till_cancelled);
+    if (narrator.status == 0 && (ends_now || handling.cancel_on_disconnect)) {
+        std::fflush(stdout);
         errand.wait_until([&] { return narrator.ended || narrator.filled >= order.quantity; });
     }
     return *narrator.status;
@@ -165,6 +207,20 @@ Result<int> cancel_order(const Errand& errand) {
     if (!errand.wait_until(told, std::min(errand.arguments.timeout_s, 0.25)))
         fmt::print("cancel requested\n");
     return errand.narrator.status.value_or(0);
+}
+
+Result<int> cancel_all(const Errand& errand) {
+    const auto account = errand.account();
+    if (!account) return tl::unexpected(account.error());
+    const auto instrument = errand.arguments.has_symbol ? errand.instrument() : any_instrument;
+    if (!instrument) return tl::unexpected(instrument.error());
+    if (!errand.client.cancel_all(*account, *instrument)) {
+        return failure("not sent: {}", errand.client.last_error());
+    }
+    const std::optional<int>& status = errand.narrator.status;
+    errand.wait_until([&] { return status.has_value(); });
+    if (status) return *status;
+    return failure("not every exchange has answered; orders may be live, so ask again");
 }
 
 Result<int> show_order(const Errand& errand) {
@@ -201,6 +257,17 @@ Result<int> run(const Arguments& arguments, const Task& task) {
     return failure("no gateway took the login:{}", error);
 }
 
+void add_handling_options(CLI::App& send, Arguments& arguments) {
+    Handling& handling = arguments.handling;
+    send.add_option("--time-in-force", arguments.time_in_force, "day, gtc, ioc, fok or close");
+    send.add_option("--stop", arguments.stop, "It waits until the market reaches this price");
+    send.add_option("--display", handling.display_quantity, "An iceberg, which shows this many")
+        ->check(CLI::Range(Quantity{1}, order_quantity_max));
+    send.add_flag("--post-only", handling.post_only, "It is rejected if it would trade at once");
+    send.add_flag("--cancel-on-disconnect", handling.cancel_on_disconnect,
+                  "It lives only while this command follows it, up to --timeout");
+}
+
 }  // namespace
 
 void add_order_command(Commands& commands) {
@@ -223,6 +290,7 @@ void add_order_command(Commands& commands) {
         send.add_option("quantity", arguments->quantity)->required();
         send.add_option("--price", arguments->price, "The limit; without it, a market order");
         send.add_flag("--closes", arguments->closes, "Reduce-only: it never opens a position");
+        add_handling_options(send, *arguments);
         if (side == Side::sell) {
             send.add_flag("--short", arguments->short_sale, "Mark it as a short sale");
             send.add_flag("--short-exempt", arguments->short_exempt, "Mark it as short exempt")
@@ -238,6 +306,10 @@ void add_order_command(Commands& commands) {
     cancel.add_option(
         "account", arguments->account,
         "Needed if the order's gateway is gone and the client is limited to some accounts");
+    CLI::App& all = add("cancel-all", "Cancel an account's open orders", cancel_all);
+    all.add_option("account", arguments->account)->required();
+    all.add_option("symbol", arguments->symbol, "Only those in this instrument")
+        ->each([=](const std::string&) { arguments->has_symbol = true; });
     CLI::App& status = add("status", "Say what became of an order id", show_order);
     status.add_option("id", arguments->id)->required();
     status.add_option("account", arguments->account)->required();

@@ -65,6 +65,22 @@ TEST_F(Examples, EachBuildsByItselfAgainstAnInstalledPackage) {
     EXPECT_EQ(run("binary/own/example_binary " + live->options.gateways[1]), whole_story);
 }
 
+TEST_F(Examples, AProgramWhoseOrderHasNoHandlingWorksWithoutBeingBuiltAgain) {
+    if (sanitized) GTEST_SKIP();
+    ASSERT_THAT(run("cp -r \"$SOURCE/include\" older && sed -i -e '/Handling handling{};/d' "
+                    "-e 's/\\[\\[gnu::abi_tag(.*)]] //' older/headroom/types.h"),
+                EndsWith("exit 0\n"));
+    const auto story_of = [](const std::string& name, const std::string& arguments) {
+        return run(fmt::format(
+            "c++ -std=c++20 -Iolder \"$SOURCE/examples/{0}/main.cpp\" -o older/{0} -L\"$BUILD\" "
+            "-Wl,-rpath,\"$BUILD\" -lheadroom && ! nm -u older/{0} | grep handling && older/{0} "
+            "{1}",
+            name, arguments));
+    };
+    EXPECT_EQ(story_of("embedded", "cluster.toml 2"), whole_story);
+    EXPECT_EQ(story_of("binary", live->options.gateways[1]), whole_story);
+}
+
 TEST_F(Examples, OwnExchangeConnectionIsRefusedBesideASimulatedExchange) {
     EXPECT_EQ(run("example_own_exchange cluster.toml 2"),
               "refuse-unavailable no_adapter\nexit 1\n");
@@ -115,6 +131,28 @@ TEST_F(Examples, AShortSaleByHandIsMarkedInBothExports) {
                 table)),
             testing::ContainsRegex(",exempt(,[^\n]*)?\nexit 0\n$"));
     }
+}
+
+TEST_F(Examples, OtherKindsOfOrderByHand) {
+    const auto order = [](const std::string& words) {
+        return run("headroom order buy A005 BOLT " + words + " --patience-ms 1000 2>&1");
+    };
+    EXPECT_THAT(order("5 --time-in-force ioc --fill 2"), ContainsRegex("filled +2 at.*cancelled"));
+    EXPECT_THAT(order("6 --price 40 --cancel-on-disconnect --timeout 3"), EndsWith("exit 0\n"));
+    EXPECT_THAT(order("7 --price 40 --post-only --display 2"), EndsWith("exit 0\n"));
+    const std::string sent = order("8 --stop 45 --time-in-force gtc");
+    EXPECT_THAT(order("1 --time-in-force soon"), HasSubstr("expected day, gtc"));
+    EXPECT_THAT(order("1 --post-only"), HasSubstr("need a limit order"));
+    EXPECT_EQ(run("headroom order cancel-all A005 ACME"), "cancelled     0 orders\nexit 0\n");
+    EXPECT_THAT(run("headroom order cancel-all A005 '' 2>&1"), EndsWith("exit 1\n"));
+    EXPECT_EQ(run("headroom order cancel-all A005"), "cancelled     2 orders\nexit 0\n");
+
+    EXPECT_THAT(run("sh -c 'headroom export approvals kinds.csv && cat kinds.csv'"),
+                testing::AllOf(ContainsRegex("BOLT,buy,7,40,[^\n]*,day,,2,yes,no\n"),
+                               ContainsRegex("BOLT,buy,8,45.45,[^\n]*,gtc,45,,no,no\n")));
+    std::smatch found;
+    ASSERT_TRUE(std::regex_search(sent, found, std::regex("order +(\\S+)\n"))) << sent;
+    EXPECT_THAT(run("headroom explain " + found.str(1)), HasSubstr("handling  gtc, stop at 45\n"));
 }
 
 TEST_F(Examples, TheStatusOfAnOrderThatWasNotApprovedIsNotSuccess) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <random>
 #include <set>
 
 #include "clients/initiator.h"
@@ -7,6 +8,7 @@
 #include "fix/tags.h"
 #include "frontend/fix_rig.h"
 #include "operate/explain.h"
+#include "operate/request.h"
 #include "venue/script.h"
 
 namespace headroom::frontend {
@@ -160,6 +162,15 @@ TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
     }
 }
 
+const std::string dictionary =
+    SOURCE_FOLDER "/tests/clients/jspurefix/node_modules/jspurefix/data/FIX44.xml";
+
+void list_a_call(FixRig& rig) {
+    rig.backend->instruments.emplace_back("C", "call");
+    rig.backend->options[{InstrumentId{0}, Price{9'000'000}}] = {
+        {"C", true, std::chrono::year{2027} / 3 / 19}};
+}
+
 TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
     FixRig rig;
     const std::string terms = "1=A0|55=XYZ|54=5|40=2|44=9|38=10|";
@@ -178,10 +189,16 @@ TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
         {'D', "115=x|116=y|11=|"},
         {'D', "11=" + std::string(65, 'x') + "|" + terms},
         {'D', "11=i|167=OPT|" + terms},
+        {'D', "11=j|18=6 o|111=2|59=1|" + terms},
+        {'D', "11=k|1=A0|55=XYZ|54=1|40=3|99=9|38=1|201=1|202=9|200=202703|461=OCXXXX|"},
+        {'q', "11=l|530=1|55=C|"},
+        {'q', "11=m|530=2|"},
+        {'H', "11=l|"},
         {'*', ""},
         {'R', "131=x|"},
         {'0', "-1=x|"},
         {'1', "112=x|"}};
+    list_a_call(rig);
     rig.log_on("141=Y|");
     for (const auto& [type, fields] : requests) rig.send(type, fields);
     rig.backend->report(2, ReportKind::amended);
@@ -198,10 +215,54 @@ TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
     std::set<std::string> types;
     const auto messages = rig.received();
     for (const FixRig::Message& message : messages) types.insert(message.at(tag::msg_type));
-    EXPECT_THAT(types, testing::ElementsAre("0", "1", "2", "3", "4", "5", "8", "9", "A", "j"));
-    EXPECT_EQ(validate_fix(rig.transcript, SOURCE_FOLDER
-                           "/tests/clients/jspurefix/node_modules/jspurefix/data/FIX44.xml"),
+    EXPECT_THAT(types, testing::ElementsAre("0", "1", "2", "3", "4", "5", "8", "9", "A", "j", "r"));
+    EXPECT_EQ(validate_fix(rig.transcript, dictionary),
               std::vector<std::string>(messages.size(), "valid"));
+}
+
+// A reply repeats parts of its request, and must be valid whatever those were.
+TEST(FixInterop, RepliesToScrambledRequestsPassAnOutsideDictionary) {
+    const std::vector<std::string> requests{
+        "1=A0|55=XYZ|54=5|40=2|44=9|38=10|18=6|111=2|59=1|41=r0|37=1|77=O|",
+        "1=A0|55=XYZ|54=1|40=4|44=9|99=8|38=1|167=OPT|461=OCXXXX|201=1|202=9|200=202703|41=r1|",
+        "115=x|116=y|55=XYZ|530=1|54=2|201=1|202=9|541=20270319|790=x|", "530=7|112=x|41=r2|"};
+    const std::vector<std::string> values{"",
+                                          "0",
+                                          "-1",
+                                          "1",
+                                          "2",
+                                          "3",
+                                          "7",
+                                          "Z",
+                                          "+1",
+                                          "1.",
+                                          ".5",
+                                          "1e3",
+                                          " ",
+                                          "a b",
+                                          "FUT",
+                                          "20270319",
+                                          "99999999999999999999"};
+    std::mt19937 random(1);
+    FixRig rig;
+    list_a_call(rig);
+    rig.log_on("141=Y|");
+    for (int round = 0; round < 6000; ++round) {
+        std::string fields = requests[random() % requests.size()] + fmt::format("11=r{}|", round);
+        for (auto changes = random() % 3; changes > 0; --changes) {
+            const std::size_t end = fields.find('|', random() % fields.size());
+            const std::size_t start = fields.rfind('=', end) + 1;
+            fields.replace(start, end - start, values[random() % values.size()]);
+        }
+        rig.send("DDDFGHqq1R"[random() % 10], fields);
+        rig.backend->acknowledge();
+        rig.received();
+    }
+    rig.send('2', "7=1|16=0|");
+    rig.received();
+    const auto verdicts = validate_fix(rig.transcript, dictionary);
+    EXPECT_GT(verdicts.size(), 6000);
+    EXPECT_THAT(std::set(verdicts.begin(), verdicts.end()), testing::ElementsAre("valid"));
 }
 
 TEST(FixInterop, JspurefixTradesAndCarriesOnAfterAKill) {
@@ -221,6 +282,34 @@ TEST(FixInterop, JspurefixTradesAndCarriesOnAfterAKill) {
     }
     EXPECT_EQ(pclose(pipe), 0);
     EXPECT_EQ(replies, "a A\na 0\nb E\nb 5\nc 6\nc 4\nb I\n");
+}
+
+TEST_F(FixLive, AnOptionByItsTermsTradesAtOnceOrNotAtAll) {
+    operate::Session desk = must(operate::Session::open(live.nodes->file()));
+    const FixFields notes{
+        {tag::symbol, "ACME"},      {tag::security_type, "OPT"},      {tag::put_or_call, "0"},
+        {tag::strike_price, "100"}, {tag::maturity_date, "20270502"}, {tag::time_in_force, "4"}};
+    send("D", "undated", notes);
+    expect_story("undated", "8");
+    EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("business date"));
+    const std::map<std::string, std::string> signed_by{{"who", "tester"}, {"why", "drill"}};
+    must(operate::perform(desk, {"close-day", signed_by}, 30s));
+    operate::Request open{"open-day", signed_by};
+    open.fields["date"] = "2027-03-19";
+    must(operate::perform(desk, open, 30s));
+    // Accounts are refused until they have a run on the new day.
+    int tries = 0;
+    FixFields filling = notes;
+    filling[tag::venue_data] = std::to_string(venue::fill_after(0, 1));
+    ASSERT_TRUE(wait([&] {
+        const std::string name = fmt::format("try{}", ++tries);
+        send("D", name, filling);
+        return wait([&] { return !stories()[name].empty(); }) && stories()[name][0] == 'A';
+    }));
+    const InstrumentId put = cluster::sample_reference().find_instrument("ACME-P100").value();
+    EXPECT_TRUE(wait([&] { return live.position(AccountId{0}, put) == 1; }));
+    send("D", "killed", notes);
+    expect_story("killed", "A04");
 }
 
 TEST_F(FixLive, AClosingOrderNeedsNoPatienceAndStaysReduceOnly) {

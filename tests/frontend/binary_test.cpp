@@ -306,6 +306,51 @@ TEST_F(Binary, AShortSaleReachesTheCheckWithItsMark) {
     EXPECT_EQ(first.backend.checked.at(0).short_sale, ShortSale::exempt);
 }
 
+TEST_F(Binary, AHandlingReachesTheCheckAndAnAmendMustKeepItsKind) {
+    log_in();
+    const Handling handling{Price{5}, 3, TimeInForce::good_till_cancelled, false, true};
+    submit({.quantity = 5, .handling = handling});
+    submit({.quantity = 6, .replaces = {first.backend.token(1)}});
+    submit({.quantity = 6, .replaces = {first.backend.token(1)}, .handling = handling});
+    EXPECT_THAT(next_events(3), ElementsAre("1 none", "2 invalid_order", "3 none"));
+    for (const Order& order : first.backend.checked) EXPECT_EQ(order.handling, handling);
+}
+
+TEST_F(Binary, AMassCancelIsHeldToTheClientsAccountsAndTakesOrdersThatWait) {
+    log_in(1);
+    submit({.quantity = 5}, 1s);
+    submit({.account = AccountId{2}, .quantity = 5}, 1s);
+    ASSERT_TRUE(client->cancel_all(AccountId{1}));
+    ASSERT_TRUE(client->cancel_all(AccountId{0}, InstrumentId{9}));
+    EXPECT_EQ(client->cancel_all(AccountId{0}).value().serial, 3);
+    until([&] { return !first.backend.mass_cancels.empty(); });
+    first.backend.report({{first.backend.life, 1}, {}, 7, ReportKind::mass_cancelled});
+    first.backend.answer_waiting();
+    EXPECT_THAT(next_events(5), ElementsAre("cancel not_permitted", "cancel unknown_instrument",
+                                            "report 3 7", "1 none", "2 none"));
+    until([&] { return !first.backend.cancelled.empty(); });
+    EXPECT_THAT(first.backend.cancelled, ElementsAre(first.backend.token(2)));
+    EXPECT_THAT(first.backend.mass_cancels, ElementsAre(std::pair(AccountId{0}, any_instrument)));
+}
+
+TEST_F(Binary, AClientMayHaveAllButItsLastingOrdersCancelledWhenItLeaves) {
+    Credentials careful = test_clients[0];
+    careful.cancel_on_disconnect = true;
+    first.permits[0] = Permit(careful, first.backend);
+    log_in();
+    submit({.quantity = 5, .handling = {.time_in_force = TimeInForce::good_till_cancelled}});
+    submit({.quantity = 5});
+    submit({.quantity = 5});
+    next_events(3);
+    first.backend.report(2, ReportKind::fill, 5);
+    next_events(1);
+    EXPECT_TRUE(first.backend.checked.at(2).handling.cancel_on_disconnect);
+    EXPECT_THAT(first.backend.cancelled, IsEmpty());
+    client.reset();
+    until([&] { return !first.backend.cancelled.empty(); });
+    EXPECT_THAT(first.backend.cancelled, ElementsAre(first.backend.token(3)));
+}
+
 TEST_F(Binary, OversizedAndSilentInputIsCutOffWhileOthersTrade) {
     log_in();
     const sockaddr_in address = runtime::resolve(first.address).value();

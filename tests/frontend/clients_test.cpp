@@ -28,6 +28,10 @@ TEST(Clients, ErrorsNameTheLineAndTheCause) {
     const auto error_in = [](const std::string& text) { return parse_clients(text, "f").error(); };
     EXPECT_EQ(error_in(good + "desk = ['x']"), "f:4: unknown key \"desk\"");
     EXPECT_EQ(error_in(good + "accounts = [1]"), "f:4: accounts must be a list of strings");
+    EXPECT_EQ(error_in(good + "cancel_on_disconnect = 1"),
+              "f:4: cancel_on_disconnect must be true or false");
+    EXPECT_TRUE(
+        parse_clients(good + "cancel_on_disconnect = true", "f")->at(0).cancel_on_disconnect);
     EXPECT_EQ(error_in(good + good), "f:4: a second client is named a");
     EXPECT_THAT(error_in("[[client]]\nname = 'a'\nsecret = 'x'"), HasSubstr("f:1: secret must"));
     EXPECT_THAT(error_in("[[client]]\nname = '../a'"), HasSubstr("f:1: name must"));

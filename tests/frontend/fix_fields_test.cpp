@@ -31,23 +31,23 @@ protected:
 
 TEST_F(FixFields, AnOptionNamedByItsRootIsNotTradedAsTheStock) {
     EXPECT_EQ(text_for('D', terms + "167=OPT|461=OCXXXX|201=1|202=100|200=202703|"),
-              "8 block: invalid_order; unsupported tags 461, 201, 202, 200");
+              "8 block: invalid_order; XYZ has no option with these terms");
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
 TEST_F(FixFields, AFieldThatIsNotHonouredIsRefusedOnEveryKindOfRequest) {
     open_order("a");
-    for (const std::string field : {"15=EUR",         "18=6",
+    for (const std::string field : {"15=EUR",         "19=x",
                                     "21=3",           "48=US0378331005",
                                     "63=1",           "65=PR",
-                                    "78=2|79=x|79=y", "99=4",
+                                    "78=2|79=x|79=y", "140=4",
                                     "100=XLON",       "107=ESH7",
-                                    "110=5",          "111=1",
+                                    "110=5",          "210=1",
                                     "114=Y",          "126=20270115-13:00:00",
                                     "152=100",        "168=20270115-13:00:00",
                                     "207=XLON",       "211=1",
                                     "231=10",         "423=9",
-                                    "541=20270319",   "847=1",
+                                    "432=20270319",   "847=1",
                                     "854=0",          "1138=1",
                                     "5700=x",         "20003=1"}) {
         const std::string named = field.starts_with("78=")

@@ -201,6 +201,12 @@ TEST_F(FixSession, AStaleOrMisaddressedMessageEndsTheSession) {  // 2f, 2i, 2k, 
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
+TEST_F(FixSession, AStaleMessageIsRejectedInFixsWordsAndTheLogoutSaysHowStale) {  // 2o
+    feed(fix_text('0', 2, "firm", "", wall_us + 121'000'000));
+    EXPECT_THAT(replies({58}), ElementsAre("3 SendingTime accuracy problem",
+                                           testing::HasSubstr("5 SendingTime is 121 s ahead")));
+}
+
 TEST_F(FixSession, ALogoutBeyondAGapDoesNotSkipWhatIsMissing) {  // 13
     send_as(3, '5', "");
     EXPECT_THAT(replies(), ElementsAre("5"));

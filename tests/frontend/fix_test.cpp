@@ -82,7 +82,7 @@ TEST_F(Fix, ARejectCarriesTheReason) {
         {"1=A0|55=NOPE|54=1|40=1|38=1|", "unknown_instrument"},
         {"1=A0|55=XYZ|54=1|40=1|38=1.5|", "OrderQty(38)"},
         {"1=A0|55=XYZ|54=1|40=2|38=1|", "Price(44)"},
-        {"1=A0|55=XYZ|54=1|40=1|38=1|59=3|", "TimeInForce(59)"}};
+        {"1=A0|55=XYZ|54=1|40=1|38=1|59=6|", "TimeInForce(59)"}};
     for (const auto& [fields, cause] : bad) {
         send('D', fmt::format("11={}|{}", sequence, fields));
         replies();

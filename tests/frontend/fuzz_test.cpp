@@ -80,6 +80,9 @@ Buffer binary_requests(const ScriptedBackend& backend) {
     client::put_frame(frames, client::Submit{.sequence = 1, .quantity = 5});
     client::put_frame(frames, client::Amend{{.sequence = 2, .quantity = 9}, backend.token(next)});
     client::put_frame(frames, client::Cancel{backend.token(next)});
+    client::put_frame(frames, client::Handled{.request = {{.sequence = 3, .quantity = 5}},
+                                              .cancel_on_disconnect = 1});
+    client::put_frame(frames, client::CancelAll{1, AccountId{0}});
     client::put_frame(frames, client::Inquiry{backend.life, 1, 1});
     client::put_frame(frames, client::Find{.name = "A0"});
     return frames;
@@ -119,6 +122,10 @@ TEST_F(Fuzz, TheBinaryProtocolNeverLetsAClientPastItsAccounts) {
     for (const Order& order : backend.checked) {
         ASSERT_TRUE(order.account == AccountId{0} || order.account == AccountId{2});
         ASSERT_LE(order.side, Side::sell);
+    }
+    EXPECT_FALSE(backend.mass_cancels.empty());
+    for (const auto& [account, instrument] : backend.mass_cancels) {
+        ASSERT_TRUE(account == AccountId{0} || account == AccountId{2});
     }
 }
 

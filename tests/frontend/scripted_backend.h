@@ -31,12 +31,20 @@ public:
         return std::nullopt;
     }
     std::optional<InstrumentId> find_instrument(std::string_view symbol) override {
-        return symbol == "XYZ" ? std::optional(InstrumentId{0}) : std::nullopt;
+        for (std::uint32_t id = 0; id < instruments.size(); ++id) {
+            if (symbol == instruments[id].first) return InstrumentId{id};
+        }
+        return std::nullopt;
     }
     std::string_view desk_of(AccountId account) override {
         return raw(account) < desks_.size() ? desks_[raw(account)] : "";
     }
-    std::string_view kind_of(InstrumentId /*instrument*/) override { return "stock"; }
+    std::string_view kind_of(InstrumentId instrument) override {
+        return raw(instrument) < instruments.size() ? instruments[raw(instrument)].second : "";
+    }
+    std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
+        return options[{underlying, strike}];
+    }
     [[nodiscard]] std::size_t connections_max() const override { return 8; }
     std::optional<Connection> open_connection() override {
         return *open.insert({life, ++opened_}).first;
@@ -52,6 +60,10 @@ public:
         cancelled_for.push_back(account);
         cancelled.push_back(token);
         return true;
+    }
+    std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) override {
+        mass_cancels.emplace_back(account, instrument);
+        return Token{life, ++serial_};
     }
     std::size_t poll(Listener& listener) override {
         const auto events = std::exchange(events_, {});
@@ -87,6 +99,9 @@ public:
     Incarnation life;
     bool is_ready = true;
     bool is_strict = false;
+    std::vector<std::pair<std::string, std::string_view>> instruments{{"XYZ", "stock"}};
+    std::map<std::pair<InstrumentId, Price>, std::vector<ListedOption>> options;
+    std::vector<std::pair<AccountId, InstrumentId>> mass_cancels;
     std::set<Connection> open;
     std::vector<Order> checked;
     std::vector<Token> cancelled;

@@ -13,11 +13,14 @@ static_assert(HEADROOM_SELL == raw(Side::sell));
 static_assert(HEADROOM_SELL_SHORT == HEADROOM_SELL + raw(ShortSale::short_sale));
 static_assert(HEADROOM_SELL_SHORT_EXEMPT == HEADROOM_SELL + raw(ShortSale::exempt));
 static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
-static_assert(HEADROOM_CANCEL_REJECTED == raw(ReportKind::cancel_rejected));
+static_assert(HEADROOM_MASS_CANCELLED == raw(ReportKind::mass_cancelled));
+static_assert(HEADROOM_AT_THE_CLOSE == raw(TimeInForce::at_the_close));
+static_assert(HEADROOM_ANY_INSTRUMENT == raw(any_instrument));
 static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
 // python/headroom/_native.py repeats these layouts.
 static_assert(sizeof(headroom_order) == 96 && sizeof(headroom_answer) == 48);
 static_assert(sizeof(headroom_report) == 40 && sizeof(headroom_event) == 200);
+static_assert(sizeof(headroom_handling) == 16);
 
 Token from_c(const headroom_token& token) {
     return {Incarnation{token.incarnation}, token.serial, Money{token.unit_charge}};
@@ -41,6 +44,19 @@ Order from_c(const headroom_order& order) {
             .replaces = {from_c(order.replaces), order.replaces_quantity},
             .closes = order.closes,
             .short_sale = static_cast<ShortSale>(short_sale ? order.side - HEADROOM_SELL : 0)};
+}
+
+// A stop price without `is_stop`, or the reverse, must not trade at once. It is made invalid.
+Order from_c(const headroom_order& order, const headroom_handling& handling) {
+    const bool has_price = handling.stop_price != (handling.is_stop ? no_stop.micros : 0);
+    Order whole = from_c(order);
+    whole.handling = {.stop_price = handling.is_stop ? Price{handling.stop_price} : no_stop,
+                      .display_quantity = handling.display_quantity,
+                      .time_in_force = TimeInForce{handling.time_in_force},
+                      .post_only = handling.post_only,
+                      .cancel_on_disconnect = handling.cancel_on_disconnect,
+                      .padding = has_price != handling.is_stop};
+    return whole;
 }
 
 headroom_token to_c(const Token& token) {
@@ -173,8 +189,27 @@ void headroom_check(headroom_gateway* gateway, const headroom_order* order,
 
 bool headroom_submit(headroom_gateway* gateway, const headroom_order* order, int64_t patience_ns,
                      headroom_answer* answer) {
-    const auto given = gateway->gateway.submit(from_c(*order), Duration{patience_ns});
+    const headroom_handling plain{};
+    return headroom_submit_with(gateway, order, &plain, patience_ns, answer);
+}
+
+void headroom_check_with(headroom_gateway* gateway, const headroom_order* order,
+                         const headroom_handling* handling, headroom_answer* answer) {
+    *answer = to_c(gateway->gateway.check(from_c(*order, *handling)));
+}
+
+bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order,
+                          const headroom_handling* handling, int64_t patience_ns,
+                          headroom_answer* answer) {
+    const auto given = gateway->gateway.submit(from_c(*order, *handling), Duration{patience_ns});
     if (given) *answer = to_c(*given);
+    return given.has_value();
+}
+
+bool headroom_cancel_all(headroom_gateway* gateway, uint32_t account, uint32_t instrument,
+                         headroom_token* token) {
+    const auto given = gateway->gateway.cancel_all(AccountId{account}, InstrumentId{instrument});
+    if (given) *token = to_c(*given);
     return given.has_value();
 }
 

@@ -64,7 +64,9 @@ public:
         Link* link = replaces == Token{} ? preferred_link() : link_to(replaces.incarnation);
         if (link == nullptr || orders.unsettled() >= unsettled_max) return std::nullopt;
         order.id = {link->connection(), ++sequence_};
-        if (replaces == Token{}) {
+        if (!order.handling.is_plain()) {
+            link->send(to_wire(Amend{to_wire(order, patience), replaces}, order.handling));
+        } else if (replaces == Token{}) {
             link->send(to_wire(order, patience));
         } else {
             link->send(Amend{to_wire(order, patience), replaces});
@@ -112,6 +114,7 @@ public:
 
     OrderTracker orders;
     std::string last_error;
+    std::uint64_t mass_cancels = 0;
 
 private:
     // An incarnation that lives knows best. Any other gateway looks in the records.
@@ -198,6 +201,14 @@ bool Client::cancel(const Token& token, AccountId account) {
     if (link == nullptr) link = parts_->preferred_link();
     if (link != nullptr) link->send(Cancel{token, account});
     return link != nullptr;
+}
+
+std::optional<Token> Client::cancel_all(AccountId account, InstrumentId instrument) {
+    Link* link = parts_->preferred_link();
+    if (link == nullptr) return std::nullopt;
+    const CancelAll request{++parts_->mass_cancels, account, instrument};
+    link->send(request);
+    return request.token();
 }
 
 void Client::inquire(const OrderId& id, AccountId account) { parts_->orders.inquire(id, account); }

@@ -31,6 +31,21 @@ Order from_wire(const Submit& message, Connection connection) {
             .short_sale = std::min(message.short_sale, ShortSale{127})};
 }
 
+Handled to_wire(const Amend& request, const Handling& handling) {
+    return {request,
+            handling.stop_price,
+            handling.display_quantity,
+            handling.time_in_force,
+            handling.post_only,
+            handling.cancel_on_disconnect,
+            handling.padding};
+}
+
+Handling from_wire(const Handled& message) {
+    return {message.stop_price,     message.display_quantity,          message.time_in_force,
+            message.post_only != 0, message.cancel_on_disconnect != 0, message.padding};
+}
+
 Answered to_wire(std::uint64_t sequence, const Answer& answer) {
     return {.sequence = sequence,
             .token = answer.token,

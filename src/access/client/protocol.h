@@ -109,6 +109,27 @@ struct Inquiry {
     [[nodiscard]] OrderId id() const { return {{incarnation, connection}, sequence}; }
 };
 
+// An order or an amend that isn't plain.
+struct Handled {
+    static constexpr std::uint16_t type = 14;
+    Amend request;  // A new order has a token of zeros.
+    Price stop_price = no_stop;
+    std::int32_t display_quantity = 0;
+    TimeInForce time_in_force = TimeInForce::day;
+    std::uint8_t post_only = 0;
+    std::uint8_t cancel_on_disconnect = 0;
+    std::uint8_t padding = 0;
+};
+// It is answered by a report or a CancelRefused, under token().
+struct CancelAll {
+    static constexpr std::uint16_t type = 15;
+    std::uint64_t request = 0;
+    AccountId account{};
+    InstrumentId instrument = any_instrument;
+
+    [[nodiscard]] Token token() const { return {.serial = request}; }
+};
+
 struct Answered {
     static constexpr std::uint16_t type = 20;
     std::uint64_t sequence = 0;
@@ -151,9 +172,12 @@ struct Finding {
 static_assert(sizeof(Greeting) == 40 && sizeof(Welcome) == 24 && sizeof(Submit) == 48);
 static_assert(sizeof(Amend) == 72 && sizeof(Inquiry) == 24 && sizeof(Answered) == 56);
 static_assert(sizeof(Reported) == 40 && sizeof(CancelRefused) == 32 && sizeof(Finding) == 112);
+static_assert(sizeof(Handled) == 88 && sizeof(CancelAll) == 16);
 
 Submit to_wire(const Order& order, Duration patience);
 Order from_wire(const Submit& message, Connection connection);
+Handled to_wire(const Amend& request, const Handling& handling);
+Handling from_wire(const Handled& message);
 Answered to_wire(std::uint64_t sequence, const Answer& answer);
 Answer from_wire(const Answered& message);
 Finding to_wire(const Inquiry& inquiry, const Outcome& outcome);

@@ -1,7 +1,9 @@
 #include "fix/blotter.h"
 
 #include "base/parse.h"
+#include "fix/instrument_names.h"
 #include "fix/order_fields.h"
+#include "protocol/exchange.h"
 
 namespace headroom::fix {
 namespace {
@@ -18,8 +20,15 @@ const char* const maybe_forgotten =
 // These are kept with the ticket, even if the order is rejected.
 bool is_too_long(const Incoming& message) {
     constexpr std::size_t bytes_max = 256;
-    return std::max(message.field(tag::account).size(), message.field(tag::symbol).size()) >
-           bytes_max;
+    return std::ranges::any_of(message.fields, [](const Field& field) {
+        return field.value.size() > bytes_max &&
+               (field.tag == tag::account || field.tag == tag::symbol || is_naming_tag(field.tag));
+    });
+}
+
+// Many engines cancel a short sale as a plain sale.
+bool is_cancelled_by(const Ticket& ticket, const std::string& side) {
+    return side.empty() || (side == "2" ? ticket.side != "1" : ticket.side == side);
 }
 
 }  // namespace
@@ -43,17 +52,20 @@ Blotter::~Blotter() {
 bool Blotter::on_request(const Incoming& message) {
     const std::string& type = message.field(tag::msg_type);
     if (type == "j") return true;  // Rejecting a reject could go on for ever.
-    if (type != "D" && type != "F" && type != "G" && type != "H") return false;
+    if (type != "D" && type != "F" && type != "G" && type != "H" && type != "q") return false;
     const std::string& name = message.field(tag::cl_ord_id);
     if (name.size() > name_bytes_max) {
         lifecycle_.send(business_reject(
             message, fmt::format("ClOrdID(11) must have 1 to {} bytes", name_bytes_max)));
     } else if (is_too_long(message)) {
-        lifecycle_.send(business_reject(message, "Account or Symbol is too long"));
+        lifecycle_.send(
+            business_reject(message, "Account, Symbol or a term of the instrument is too long"));
     } else if (type == "D") {
         on_new_order(message);
     } else if (type == "H") {
         on_status_request(message);
+    } else if (type == "q") {
+        on_mass_cancel(message);
     } else {
         on_change(message, type == "F" ? Change::cancel : Change::replace);
     }
@@ -95,17 +107,29 @@ void Blotter::on_new_order(const Incoming& message) {
     Leg& leg = ticket.legs.emplace_back(Leg{.name = message.field(tag::cl_ord_id)});
     store_.add_name(ticket, leg.name);
 
-    const auto terms =
-        check_fields(message, ticket.symbol, router_.backend()).and_then([&](auto...) {
-            return read_terms(message);
-        });
+    std::vector<Field> naming = naming_in(message);
+    const auto terms = check_fields(message)
+                           .and_then([&] { return find_symbol(message, ticket.symbol, naming); })
+                           .and_then([&](const std::string& listed) {
+                               if (listed != ticket.symbol) ticket.listed = listed;
+                               return read_terms(message);
+                           });
     if (!terms) {
         return lifecycle_.reject(ticket, Reason::invalid_order,
                                  text_of(Reason::invalid_order) + "; " + terms.error());
     }
     leg.quantity = terms->order.quantity;
     leg.price = terms->order.price;
+    ticket.naming = std::move(naming);
+    if (!terms->order.handling.is_plain()) ticket.handlings = {terms->order.handling};
     check(ticket, *terms);
+}
+
+Result<std::string> Blotter::find_symbol(const Incoming& message, const std::string& root,
+                                         const std::vector<Field>& naming) {
+    if (naming.empty()) return root;
+    const std::int64_t now_us = parse_timestamp(message.field(tag::sending_time)).value_or(0);
+    return listed_symbol(root, naming, now_us, router_.backend());
 }
 
 void Blotter::on_change(const Incoming& message, Change change) {
@@ -140,17 +164,31 @@ Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
         return !message.field(tag).empty() && message.field(tag) != value;
     };
     if (differs(tag::account, ticket.account)) return failure("Account(1) is not the order's");
-    if (differs(tag::symbol, ticket.symbol)) return failure("Symbol(55) is not the order's");
-    // Many engines cancel a short sale as a plain sale.
-    const bool loosely = message.field(tag::msg_type) == "F" && message.field(tag::side) == "2";
-    if (loosely ? ticket.side == "1" : differs(tag::side, ticket.side)) {
+    if (differs(tag::symbol, ticket.symbol) && differs(tag::symbol, ticket.listed)) {
+        return failure("Symbol(55) is not the order's");
+    }
+    if (message.field(tag::msg_type) == "F" ? !is_cancelled_by(ticket, message.field(tag::side))
+                                            : differs(tag::side, ticket.side)) {
         return failure("Side(54) is not the order's");
     }
     const Ticket* numbered =
         store_.find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0));
     if (numbered != nullptr && numbered != &ticket)
         return failure("OrderID(37) is another order's");
-    return check_fields(message, ticket.symbol, router_.backend());
+    return check_fields(message).and_then([&] { return check_instrument(ticket, message); });
+}
+
+// The order's own words need no look-up, which a later listing could make ambiguous.
+Result<> Blotter::check_instrument(const Ticket& ticket, const Incoming& message) {
+    const Incoming first{ticket.naming};
+    std::vector<Field> naming = naming_in(message);
+    const auto is_repeated = [&](const Field& each) { return first.field(each.tag) == each.value; };
+    if (std::ranges::all_of(naming, is_repeated)) return {};
+    naming.insert(naming.end(), ticket.naming.begin(), ticket.naming.end());
+    const auto listed = find_symbol(message, ticket.symbol, naming);
+    if (!listed) return tl::unexpected(listed.error());
+    if (*listed == ticket.listed_symbol()) return {};
+    return failure("it names {}, but the order is for {}", *listed, ticket.listed_symbol());
 }
 
 Reason Blotter::send_cancel(const Ticket& ticket) {
@@ -181,6 +219,13 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
     if (ticket.names.size() >= names_per_ticket_max) return failure("too many replacements");
     auto terms = read_terms(message);
     if (!terms) return tl::unexpected(terms.error());
+    if (!may_amend(ticket.handlings.empty() ? Handling{} : ticket.handlings.front(),
+                   terms->order.handling)) {
+        return failure(
+            "repeat the order's TimeInForce(59) and ExecInst(18); a StopPx(99) or MaxFloor(111) "
+            "can change, but not come or go");
+    }
+    if (!ticket.handlings.empty()) ticket.handlings.push_back(terms->order.handling);
     terms->order.replaces.token = ticket.in_force().token;
     ticket.legs.push_back({.name = message.field(tag::cl_ord_id),
                            .quantity = terms->order.quantity,
@@ -204,6 +249,73 @@ void Blotter::on_status_request(const Incoming& message) {
     lifecycle_.send(std::move(report));
 }
 
+// Its ClOrdID is remembered in a ticket, as a repeat must not cancel the orders that came since.
+void Blotter::on_mass_cancel(const Incoming& message) {
+    const std::string& name = message.field(tag::cl_ord_id);
+    if (const Ticket* earlier = store_.find(name)) {
+        return lifecycle_.send(
+            mass_cancel_report(message, earlier, failure("the ClOrdID is in use")));
+    }
+    if (answer_if_seen(message, std::nullopt)) return;
+    const Result<std::size_t> orders = cancel_all(message);
+    Ticket* ticket =
+        orders && store_.tickets().size() < tickets_max ? &store_.add_ticket() : nullptr;
+    if (ticket != nullptr) {
+        ticket->status = Status::rejected;
+        ticket->legs = {{.name = name}};
+        ticket->text = "the ClOrdID is that of a mass cancel";
+        store_.add_name(*ticket, name);
+        store_.save(*ticket);
+    }
+    Outgoing report = mass_cancel_report(message, ticket, orders);
+    if (orders && store_.may_have_forgotten_any()) {
+        report.fields.push_back({tag::text, "any order that this gateway has lost is left open"});
+    }
+    lifecycle_.send(std::move(report));
+}
+
+Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
+    const std::string& type = message.field(tag::mass_cancel_request_type);
+    const std::string& account = message.field(tag::account);
+    const std::string& root = message.field(tag::symbol);
+    const std::vector<Field> naming = naming_in(message);
+    if (type != "1" && type != "7") return failure("MassCancelRequestType(530) must be 1 or 7");
+    // Some engines must always send a Symbol.
+    const bool has_symbol = !root.empty() && root != "[N/A]";
+    if (type == "1" ? !has_symbol : has_symbol || !naming.empty()) {
+        return failure("MassCancelRequestType(530) 1 needs an instrument, and 7 can't have one");
+    }
+    const auto listed =
+        check_fields(message).and_then([&] { return find_symbol(message, root, naming); });
+    if (!listed) return tl::unexpected(listed.error());
+    if (has_symbol && !router_.backend().find_instrument(*listed)) {
+        return failure("{}", text_of(Reason::unknown_instrument));
+    }
+    if (!account.empty() && !permit_.find_account(account)) {
+        return failure("{}", text_of(Reason::unknown_account));
+    }
+    std::vector<std::uint64_t> numbers = orphans_.tickets();
+    for (const auto* open : {&live_, &unanswered_}) {
+        for (const auto& [key, number] : *open) numbers.push_back(number);
+    }
+    std::size_t count = 0;
+    for (const std::uint64_t number : numbers) {
+        Ticket& ticket = *store_.find(number);
+        if (ticket.ended() || !ticket.cancel_name.empty() ||
+            (!account.empty() && ticket.account != account) ||
+            (has_symbol && ticket.listed_symbol() != *listed) ||
+            !is_cancelled_by(ticket, message.field(tag::side))) {
+            continue;
+        }
+        // One that has no token yet is cancelled once it has.
+        if (ticket.in_force().token != Token{} && send_cancel(ticket) != Reason::none) continue;
+        ticket.cancel_name = message.field(tag::cl_ord_id);
+        store_.save(ticket);
+        ++count;
+    }
+    return count;
+}
+
 // Checks the ticket's last leg.
 void Blotter::check(Ticket& ticket, Terms terms) {
     const auto deny = [&](Reason reason) {
@@ -211,7 +323,7 @@ void Blotter::check(Ticket& ticket, Terms terms) {
     };
     const auto account = permit_.find_account(ticket.account);
     if (!account) return deny(Reason::unknown_account);
-    const auto instrument = router_.backend().find_instrument(ticket.symbol);
+    const auto instrument = router_.backend().find_instrument(ticket.listed_symbol());
     if (!instrument) return deny(Reason::unknown_instrument);
     if (!connection_) connection_ = router_.join(*this, permit_);
     if (!connection_) return deny(Reason::gateway_down);
@@ -234,6 +346,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
         if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
+        if (!ticket.cancel_name.empty()) send_cancel(ticket);  // A mass cancel came meanwhile.
     }
     retire_if_closed(ticket);
     publish_();
@@ -302,6 +415,10 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     held_.clear();
     due_.clear();
     orphans_.adopt_all();
+}
+
+void Blotter::on_disconnect() {
+    if (connection_) router_.on_disconnect(*connection_);
 }
 
 void Blotter::on_tick(bool logged_on) {

@@ -22,6 +22,7 @@ public:
     // Reports a little of what is due. False if nothing was.
     bool on_turn();
     void on_tick(bool logged_on);
+    void on_disconnect();
 
 private:
     struct Event {
@@ -33,6 +34,11 @@ private:
     void on_new_order(const Incoming& message);
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
+    void on_mass_cancel(const Incoming& message);
+    Result<std::size_t> cancel_all(const Incoming& message);
+    Result<std::string> find_symbol(const Incoming& message, const std::string& root,
+                                    const std::vector<Field>& naming);
+    Result<> check_instrument(const Ticket& ticket, const Incoming& message);
     [[nodiscard]] bool answer_if_seen(const Incoming& message, std::optional<Change> change);
     Result<> check_change(const Ticket& ticket, const Incoming& message);
     Reason send_cancel(const Ticket& ticket);

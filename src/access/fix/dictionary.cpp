@@ -42,6 +42,7 @@ constexpr auto definitions = [] {
                           59, 60, 63, 77, 98, 108, 110, 112, 114, 123, 141, 167, 423, 464, 554}) {
         all[tag].single = true;
     }
+    for (const int tag : {18, 99, 111, 200, 201, 202, 461, 530, 541}) all[tag].single = true;
     for (const int tag : {7, 16, 34, 36, 45, 98, 108, 369}) all[tag].format = Format::number;
     for (const int tag : {38, 44, 99, 110, 111, 152, 202}) all[tag].format = Format::decimal;
     for (const int tag : {52, 60, 122, 126, 168, 586}) all[tag].format = Format::timestamp;
@@ -51,6 +52,8 @@ constexpr auto definitions = [] {
     all[tag::side].letters = "123456789ABCDEFG";
     all[tag::time_in_force].letters = "01234567";
     all[tag::position_effect].letters = "OCRF";
+    all[tag::put_or_call].letters = "01";
+    all[tag::mass_cancel_request_type].letters = "1234567";
     for (const int tag :
          {90, 95, 212, 348, 350, 352, 354, 356, 358, 360, 362, 364, 445, 618, 621}) {
         all[tag].data_tag = tag + 1;
@@ -104,7 +107,8 @@ const Grammar* grammar_of(std::string_view type) {
         {"D", {{11, 55, 54, 40}, {}}},
         {"F", {{11, 41}, {}}},
         {"G", {{11, 41, 55, 54, 40}, {}}},
-        {"H", {{11}, {}}}};
+        {"H", {{11}, {}}},
+        {"q", {{11, 530}, {}}}};
     const auto found = grammars.find(type);
     return found == grammars.end() ? nullptr : &found->second;
 }

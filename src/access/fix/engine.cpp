@@ -162,7 +162,7 @@ void Engine::receive(Instant now, Incoming message) {
     if (sequence < 0) return log_out("MsgSeqNum(34) is missing or not a number");
     if (const auto flaw = find_fatal_flaw(message)) {
         if (is_next) count_in(sequence);
-        reject(message, *flaw);
+        reject(message, {flaw->defect});  // In FIX's own words. The Logout has ours.
         return log_out(flaw->text());
     }
     // These three are acted on whatever their numbers, or two gaps could wait for each other.

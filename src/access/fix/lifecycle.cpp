@@ -102,6 +102,7 @@ void Lifecycle::recall_replacements(Ticket& ticket, const lookup::Reply& first_l
     for (auto amend = forgotten; amend != amends.end(); ++amend) {
         ticket.legs.push_back(
             {ticket.legs.back().name, amend->id, amend->token, amend->quantity, amend->price});
+        if (!amend->handling.is_plain()) ticket.handlings = {amend->handling};
     }
     announce(ticket, ExecType::restated,
              {{tag::exec_restatement_reason, "99"},
@@ -170,13 +171,16 @@ void Lifecycle::cancel(Ticket& ticket) {
 }
 
 void Lifecycle::replace(Ticket& ticket) {
-    if (std::exchange(ticket.replacing, false)) announce(ticket, ExecType::replaced);
+    if (!std::exchange(ticket.replacing, false)) return;
+    if (!ticket.handlings.empty()) ticket.handlings = {ticket.handlings.back()};
+    announce(ticket, ExecType::replaced);
 }
 
 void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string text) {
     if (!std::exchange(ticket.replacing, false)) return;
     const std::string name = std::move(ticket.legs.back().name);
     ticket.legs.pop_back();
+    if (!ticket.handlings.empty()) ticket.handlings.resize(1);
     store_.save(ticket);
     send(cancel_reject(&ticket, Change::replace, name, ticket.in_force().name, objection,
                        std::move(text)));

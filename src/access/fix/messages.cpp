@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "client/names.h"
 #include "client/protocol.h"
+#include "protocol/exchange.h"
 
 namespace headroom::fix {
 namespace {
@@ -38,23 +39,78 @@ std::pair<std::string, std::string> names_in(const Ticket& ticket, ExecType type
     return {in_force, {}};
 }
 
-Result<Price> read_price(const Incoming& message) {
-    const std::string& type = message.field(tag::ord_type);
-    const std::string& text = message.field(tag::price);
+// The values of TimeInForce(59), in the order of the enum.
+constexpr std::string_view times_in_force = "01347";
+
+Result<Price> price_in(const std::string& text, std::string_view name) {
     const auto price = client::parse_decimal(text);
-    if (type == "1") {
-        if (text.empty() || price == 0) return market_price;
-        return failure("a market order can't have a Price(44)");
-    }
-    if (type != "2") return failure("OrdType(40) must be 1 or 2");
     if (price && Price{*price} != market_price) return Price{*price};
-    if (text.empty()) return failure("a limit order needs a Price(44)");
     constexpr std::size_t decimals_max = 6;
     const std::size_t point = std::min(text.find('.'), text.size());
     if (text.find_first_not_of('0', point + 1 + decimals_max) != std::string::npos) {
-        return failure("Price(44) has more than {} decimals, and is never rounded", decimals_max);
+        return failure("{} has more than {} decimals, and is never rounded", name, decimals_max);
     }
-    return failure("Price(44) is too large");
+    return failure("{} is too large", name);
+}
+
+Result<Price> read_price(const Incoming& message) {
+    const std::string& type = message.field(tag::ord_type);
+    const std::string& text = message.field(tag::price);
+    if (type == "1" || type == "3") {
+        if (text.empty() || client::parse_decimal(text) == 0) return market_price;
+        return failure("a {} order can't have a Price(44)", type == "1" ? "market" : "stop");
+    }
+    if (type != "2" && type != "4") return failure("OrdType(40) must be 1, 2, 3 or 4");
+    if (text.empty()) return failure("a limit order needs a Price(44)");
+    return price_in(text, "Price(44)");
+}
+
+Result<Price> read_stop(const Incoming& message) {
+    const std::string& type = message.field(tag::ord_type);
+    const std::string& text = message.field(tag::stop_px);
+    if (type == "3" || type == "4") {
+        if (text.empty()) return failure("a stop order needs a StopPx(99)");
+        return price_in(text, "StopPx(99)");
+    }
+    if (text.empty() || client::parse_decimal(text) == 0) return no_stop;
+    return failure("StopPx(99) needs OrdType(40) 3 or 4");
+}
+
+Result<Handling> read_handling(const Incoming& message) {
+    const auto stop = read_stop(message);
+    if (!stop) return tl::unexpected(stop.error());
+    Handling handling{.stop_price = *stop};
+    const std::size_t life = times_in_force.find(message.field(tag::time_in_force));
+    if (life == std::string_view::npos) return failure("TimeInForce(59) must be 0, 1, 3, 4 or 7");
+    handling.time_in_force = static_cast<TimeInForce>(life);
+    if (const std::string& text = message.field(tag::max_floor); !text.empty()) {
+        const std::int64_t shown = client::parse_decimal(text).value_or(0);
+        if (shown <= 0 || shown % micros_per_unit != 0 ||
+            shown / micros_per_unit > order_quantity_max) {
+            return failure("MaxFloor(111) must be a whole number from 1 to {}", order_quantity_max);
+        }
+        handling.display_quantity = static_cast<std::int32_t>(shown / micros_per_unit);
+    }
+    // Later versions of FIX have `o` for a lost connection, and clients send it in 4.4 too.
+    const std::string& instructions = message.field(tag::exec_inst);
+    if (instructions.find_first_not_of("6Qo ") != std::string::npos) {
+        return failure("ExecInst(18) may have only 6, Q and o");
+    }
+    handling.post_only = instructions.find('6') != std::string::npos;
+    handling.cancel_on_disconnect = instructions.find_first_of("Qo") != std::string::npos;
+    return handling;
+}
+
+void describe(const Handling& handling, const Leg& leg, std::vector<Field>& fields) {
+    fields.push_back({tag::time_in_force, letter(times_in_force.at(raw(handling.time_in_force)))});
+    if (handling.is_stop()) {
+        fields.push_back({tag::ord_type, leg.price == market_price ? "3" : "4"});
+        fields.push_back({tag::stop_px, client::decimal_of(handling.stop_price.micros)});
+    }
+    if (handling.display_quantity != 0) {
+        fields.push_back({tag::max_floor, std::to_string(handling.display_quantity)});
+    }
+    if (handling.post_only) fields.push_back({tag::exec_inst, "6"});
 }
 
 // A rejection goes back the way that its message came.
@@ -91,8 +147,14 @@ Result<Terms> read_terms(const Incoming& message) {
     const auto price = read_price(message);
     if (!price) return tl::unexpected(price.error());
     order.price = *price;
-    const std::string& life = message.field(tag::time_in_force);
-    if (!life.empty() && life != "0") return failure("TimeInForce(59) must be 0");
+    const auto handling = read_handling(message);
+    if (!handling) return tl::unexpected(handling.error());
+    order.handling = *handling;
+    if (!can_be_worked(order)) {
+        return failure(
+            "MaxFloor(111) and ExecInst(18) 6 need a limit order that may rest, and a stop can't "
+            "be post-only or at the close");
+    }
     const std::string& effect = message.field(tag::position_effect);
     if (!effect.empty() && effect != "O" && effect != "C") {
         return failure("PositionEffect(77) must be O or C");
@@ -161,6 +223,8 @@ Outgoing execution_report(const Ticket& ticket, ExecType type) {
     add(tag::exec_type, letter(type));
     add(tag::leaves_qty, std::to_string(ticket.ended() ? 0 : leg.quantity - ticket.filled));
     if (leg.id != OrderId{}) add(tag::secondary_order_id, client::text_of(leg.id));
+    if (!ticket.handlings.empty()) describe(ticket.handlings.front(), leg, report.fields);
+    report.fields.insert(report.fields.end(), ticket.naming.begin(), ticket.naming.end());
     return report;
 }
 
@@ -194,6 +258,20 @@ Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& n
              {tag::text, std::move(text)},
              {tag::cxl_rej_reason, std::to_string(raw(objection))},
              {tag::cxl_rej_response_to, letter(change)}}};
+}
+
+Outgoing mass_cancel_report(const Incoming& message, const Ticket* ticket,
+                            const Result<std::size_t>& orders) {
+    const std::string& type = message.field(tag::mass_cancel_request_type);
+    const bool is_supported = type == "1" || type == "7";
+    return {'r',
+            {{tag::cl_ord_id, message.field(tag::cl_ord_id)},
+             {tag::order_id, ticket != nullptr ? std::to_string(ticket->number) : "NONE"},
+             {tag::text, orders ? "" : orders.error()},
+             {tag::mass_cancel_request_type, type},
+             {tag::mass_cancel_response, orders ? type : "0"},
+             {tag::mass_cancel_reject_reason, orders || is_supported ? "" : "0"},
+             {tag::total_affected_orders, orders ? std::to_string(*orders) : ""}}};
 }
 
 Outgoing business_reject(const Incoming& message, std::string text) {

@@ -28,6 +28,9 @@ Outgoing unknown_order_report(const Incoming& message);
 // `ticket` is null for an unknown order.
 Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& name,
                        const std::string& original_name, Objection objection, std::string text);
+// With how many orders are being cancelled, or why none is.
+Outgoing mass_cancel_report(const Incoming& message, const Ticket* ticket,
+                            const Result<std::size_t>& orders);
 // Says nothing about any order's state.
 Outgoing business_reject(const Incoming& message, std::string text);
 Outgoing unsupported_type(const Incoming& message);

@@ -7,15 +7,20 @@
 
 #include "client/names.h"
 #include "fix/dictionary.h"
+#include "fix/instrument_names.h"
 #include "fix/tags.h"
 
 namespace headroom::fix {
 namespace {
 
 constexpr std::array honoured{
-    tag::account,         tag::cl_ord_id,  tag::order_id,    tag::order_qty,    tag::ord_type,
-    tag::orig_cl_ord_id,  tag::price,      tag::side,        tag::symbol,       tag::time_in_force,
-    tag::position_effect, tag::venue_data, tag::patience_us, tag::security_type};
+    tag::account,     tag::cl_ord_id,      tag::order_id,        tag::order_qty,
+    tag::ord_type,    tag::orig_cl_ord_id, tag::price,           tag::side,
+    tag::symbol,      tag::time_in_force,  tag::position_effect, tag::venue_data,
+    tag::patience_us, tag::stop_px,        tag::max_floor,       tag::exec_inst};
+
+constexpr std::array honoured_in_mass_cancel{tag::account, tag::cl_ord_id, tag::side, tag::symbol,
+                                             tag::mass_cancel_request_type};
 
 // They say who sent the order, when and why, and nothing of what is to be traded or how.
 constexpr std::array harmless{
@@ -49,35 +54,29 @@ bool is_default(const Field& field) {
     }
 }
 
-bool is_accepted(const Field& field) {
+bool is_accepted(const Field& field, bool is_mass_cancel) {
     const auto is_in = [&](const auto& tags) {
         return std::ranges::find(tags, field.tag) != tags.end();
     };
     if (is_header_tag(field.tag)) return !is_in(unsupported_in_header);
-    return is_in(honoured) || is_trailer_tag(field.tag) || is_in(harmless) || is_default(field);
-}
-
-// A root such as ES may be both a stock's symbol and a future's.
-Result<> check_type(const std::string& type, std::string_view symbol, frontend::Backend& backend) {
-    const auto instrument = type.empty() ? std::nullopt : backend.find_instrument(symbol);
-    if (!instrument) return {};
-    const std::string_view kind = backend.kind_of(*instrument);
-    if (type == (kind == "stock" ? "CS" : kind == "future" ? "FUT" : "OPT")) return {};
-    return failure("SecurityType(167) is {}, but {} is a {}", type, symbol, kind);
+    if (is_mass_cancel ? is_in(honoured_in_mass_cancel) : is_in(honoured)) return true;
+    return is_naming_tag(field.tag) || is_trailer_tag(field.tag) || is_in(harmless) ||
+           is_default(field);
 }
 
 }  // namespace
 
-Result<> check_fields(const Incoming& request, std::string_view symbol,
-                      frontend::Backend& backend) {
+Result<> check_fields(const Incoming& request) {
+    const bool is_mass_cancel = request.field(tag::msg_type) == "q";
     constexpr std::size_t named_max = 16;
     std::vector<int> refused;
     for (const Field& field : request.fields) {
-        if (is_accepted(field) || std::ranges::count(refused, field.tag) != 0) continue;
+        if (is_accepted(field, is_mass_cancel) || std::ranges::count(refused, field.tag) != 0)
+            continue;
         refused.push_back(field.tag);
         if (refused.size() == named_max) break;
     }
-    if (refused.empty()) return check_type(request.field(tag::security_type), symbol, backend);
+    if (refused.empty()) return {};
     return failure("unsupported tag{} {}", refused.size() == 1 ? "" : "s",
                    fmt::join(refused, ", "));
 }

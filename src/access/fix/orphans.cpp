@@ -18,6 +18,12 @@ void Orphans::adopt_all() {
     }
 }
 
+std::vector<std::uint64_t> Orphans::tickets() const {
+    std::vector<std::uint64_t> numbers;
+    for (const Orphan& orphan : orphans_) numbers.push_back(orphan.ticket);
+    return numbers;
+}
+
 Reason Orphans::cancel(const Ticket& ticket) {
     return router_.cancel_foreign(permit_, ticket.in_force().token, ticket.account_id,
                                   std::nullopt);

@@ -19,6 +19,7 @@ public:
     // Reason::none if the request is on its way.
     Reason cancel(const Ticket& ticket);
     void on_tick();
+    [[nodiscard]] std::vector<std::uint64_t> tickets() const;
 
 private:
     struct Orphan {

@@ -76,6 +76,7 @@ private:
     void write(const std::string& text) override { unsent_ += text; }
     void on_disconnect(std::string cause) override {
         closing_ = true;
+        blotter_.on_disconnect();
         if (!cause.empty()) connection_->complaint = fmt::format("FIX: {}: {}", name_, cause);
     }
     bool on_application(const Incoming& message) override { return blotter_.on_request(message); }

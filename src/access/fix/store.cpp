@@ -6,6 +6,14 @@ namespace {
 // An idle session's clock is saved this often, so a reboot sets it back by no more.
 constexpr Duration clock_saved_every = std::chrono::minutes(10);
 
+std::optional<Ticket> decode_ticket(Bytes record) {
+    if (auto ticket = wire::decode<Ticket>(record)) return ticket;
+    // Version 1 ends before three lists, which are then empty.
+    Buffer lengthened(record.begin(), record.end());
+    lengthened.resize(record.size() + 3 * sizeof(std::uint32_t));
+    return wire::decode<Ticket>(lengthened);
+}
+
 }  // namespace
 
 template <class Record>
@@ -58,7 +66,7 @@ Result<std::optional<Ticket>> Store::look_up(const std::filesystem::path& log,
     const auto visit = [&](Bytes record) {
         Kind kind{};
         if (!wire::take(record, kind) || kind != Kind::ticket) return;
-        auto ticket = wire::decode<Ticket>(record);
+        auto ticket = decode_ticket(record);
         if (ticket && std::ranges::count(ticket->names, name) != 0) found = std::move(ticket);
     };
     return MappedLog::read({log, {}}, visit).map([&](bool) { return std::move(found); });
@@ -95,7 +103,7 @@ void Store::replay(Bytes record, std::deque<Message>& messages) {
     } else if (kind == Kind::message) {
         if (auto message = wire::decode<Message>(record)) messages.push_back(std::move(*message));
         if (messages.size() > messages_max) messages.pop_front();
-    } else if (auto ticket = wire::decode<Ticket>(record)) {
+    } else if (auto ticket = decode_ticket(record)) {
         const std::uint64_t number = ticket->number;
         tickets_[number] = std::move(*ticket);
     }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "fix/codec.h"
 #include "fix/tags.h"
 #include "headroom/types.h"
 
@@ -34,6 +35,15 @@ struct Ticket {
     double value = 0;             // The sum of quantity x price over its fills.
     std::int64_t changed_ns = 0;  // On the store's own clock.
 
+    // Version 1 of the store has none of these three.
+    std::string listed;         // Its symbol in the instruments file, if `symbol` is only a root.
+    std::vector<Field> naming;  // The fields beside Symbol that named the instrument.
+    // Empty for a plain order. The first is in force, and the last is the last leg's.
+    std::vector<Handling> handlings;
+
+    [[nodiscard]] const std::string& listed_symbol() const {
+        return listed.empty() ? symbol : listed;
+    }
     [[nodiscard]] const Leg& in_force() const { return legs[legs.size() - (replacing ? 2 : 1)]; }
     [[nodiscard]] bool ended() const {
         return status == Status::filled || status == Status::cancelled ||

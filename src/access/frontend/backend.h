@@ -18,11 +18,13 @@ public:
     virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
     virtual std::string_view kind_of(InstrumentId instrument) = 0;
+    virtual std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) = 0;
     [[nodiscard]] virtual std::size_t connections_max() const = 0;
     virtual std::optional<Connection> open_connection() = 0;
     virtual void close_connection(Connection connection) = 0;
     virtual std::optional<Answer> submit(const Order& order, Duration patience) = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;
+    virtual std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) = 0;
     virtual std::size_t poll(Listener& listener) = 0;
     // What is known so far. The first call starts the search, so ask again.
     virtual lookup::Reply look_up(const lookup::Question& question) = 0;

@@ -108,9 +108,9 @@ public:
         const auto handler = [this](const auto& message) { on(message); };
         for (int count = 0; count < frames_per_turn_max; ++count) {
             if (ended) return false;
-            const Parsed parsed =
-                seat_ ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find>(in, handler)
-                      : take_frame<Login>(in, handler);
+            const Parsed parsed = seat_ ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry,
+                                                     Find, Handled, CancelAll>(in, handler)
+                                        : take_frame<Login>(in, handler);
             if (parsed == Parsed::malformed) end("malformed, oversized or unexpected frame");
             if (parsed != Parsed::handled) return false;
             heard_at_ = now;
@@ -151,9 +151,12 @@ private:
     void on(const Heartbeat& /*heartbeat*/) {}
     void on(const Submit& message) { on(Amend{.order = message}); }
 
-    void on(const Amend& message) {
+    void on(const Handled& message) { on(message.request, from_wire(message)); }
+
+    void on(const Amend& message, const Handling& handling = {}) {
         Order order = from_wire(message.order, seat_->connection());
         order.replaces.token = message.replaces;
+        order.handling = handling;
         seat_->submit(order, std::min<Duration>(message.order.patience_us * 1us, patience_max));
     }
 
@@ -167,6 +170,13 @@ private:
                                                           seat_->connection())
                                   : router.cancel(*permit_, message.token);
         if (reason != Reason::none) put_frame(output, CancelRefused{message.token, reason});
+    }
+
+    void on(const CancelAll& message) {
+        const Reason reason =
+            seat_->void_now() ? Reason::gateway_down
+                              : service_.router.cancel_all(*permit_, seat_->connection(), message);
+        if (reason != Reason::none) put_frame(output, CancelRefused{message.token(), reason});
     }
 
     void on(const Inquiry& inquiry) {

@@ -45,6 +45,11 @@ Result<Credentials> read_client(const toml::table& table) {
             if (read_list(value, key == "desks" ? client.desks : client.accounts)) continue;
             return failure("{}: {} must be a list of strings", line, key.str());
         }
+        if (key == "cancel_on_disconnect") {
+            client.cancel_on_disconnect = value.value_or(false);
+            if (value.is_boolean()) continue;
+            return failure("{}: {} must be true or false", line, key.str());
+        }
         return failure("{}: unknown key \"{}\"", line, key.str());
     }
     const auto line = table.source().begin.line;

@@ -14,6 +14,7 @@ struct Credentials {
     std::string secret;
     std::vector<std::string> accounts;  // "*" stands for all.
     std::vector<std::string> desks;
+    bool cancel_on_disconnect = false;  // For all its orders but the good-till-cancelled.
 };
 
 // Errors name the file, the line and the cause.

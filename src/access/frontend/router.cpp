@@ -1,11 +1,17 @@
 #include "frontend/router.h"
 
+#include <boost/range/iterator_range_core.hpp>
+
+#include "protocol/exchange.h"
+
 namespace headroom::frontend {
 namespace {
 
 // As many as a gateway remembers by default.
 constexpr std::size_t ended_orders_max = 1 << 19;
 constexpr std::size_t foreign_cancels_max = 1'000'000;
+// Each takes the exchanges a pass over an account's orders.
+constexpr std::size_t mass_cancels_max = 16'384;
 // The right to close is fetched for each order. This outlasts another gateway's unspent hold on it.
 constexpr Duration reduce_only_patience = 500ms;
 
@@ -16,6 +22,7 @@ Router::Router(Backend& backend, std::size_t clients)
       incarnation_(backend.incarnation()),
       places_(backend.connections_max(), clients > 1),
       ended_(ended_orders_max),
+      mass_shares_(mass_cancels_max, clients > 1),
       foreign_shares_(foreign_cancels_max, clients > 1) {}
 
 bool Router::takes_orders() {
@@ -54,6 +61,10 @@ void Router::leave(Connection connection) {
 }
 
 void Router::submit(Permit& permit, Order order, Duration patience) {
+    if (permit.credentials().cancel_on_disconnect &&
+        order.handling.time_in_force != TimeInForce::good_till_cancelled) {
+        order.handling.cancel_on_disconnect = true;
+    }
     Reason reason = Reason::none;
     if (!permit.allows(order.account)) {
         reason = Reason::not_permitted;
@@ -66,7 +77,10 @@ void Router::submit(Permit& permit, Order order, Duration patience) {
     if (reason != Reason::none) {
         answer(order, {.verdict = verdict_of(reason), .reason = reason});
     } else if (const auto first = backend_.submit(order, patience)) {
-        on_answer(order, *first);
+        settle(order, *first, false);
+    } else {
+        unanswered_[{order.id.connection.number, order.id.sequence}] = {
+            order.account, order.instrument, order.handling.cancel_on_disconnect};
     }
 }
 
@@ -77,8 +91,12 @@ Reason Router::prepare_amend(Order& amend) {
     if (old == nullptr || old->connection != amend.id.connection.number) {
         return Reason::invalid_order;
     }
-    const bool same = old->account == amend.account && old->instrument == amend.instrument &&
-                      old->side == amend.side && (old->closes || !amend.closes);
+    const Handling handling = old->is_handled
+                                  ? handlings_.at({old->connection, amend.replaces.token.serial})
+                                  : Handling{};
+    const bool same = may_amend(handling, amend.handling) && old->account == amend.account &&
+                      old->instrument == amend.instrument && old->side == amend.side &&
+                      (old->closes || !amend.closes);
     if (!same || old->amending || old->cancelling || old->replaces != 0) {
         return Reason::invalid_order;
     }
@@ -93,13 +111,54 @@ Reason Router::cancel(Permit& permit, const Token& token) {
     OpenOrder* order = find(token);
     if (order == nullptr) return Reason::invalid_order;
     if (!permit.allows(order->account)) return Reason::not_permitted;
-    // With an amend pending, either token may be the one in force when the cancel arrives.
-    for (const std::uint64_t serial : {order->replaces, token.serial, order->successor}) {
-        OpenOrder* target = find(serial);
-        if (target == nullptr || std::exchange(target->cancelling, true)) continue;
-        cancels_.push_back({{incarnation_, serial, target->unit_charge}});
-    }
+    cancel(token.serial, *order);
     return Reason::none;
+}
+
+// With an amend pending, either token may be the one in force when the cancel arrives.
+void Router::cancel(std::uint64_t serial, const OpenOrder& order) {
+    for (const std::uint64_t each : {order.replaces, serial, order.successor}) {
+        OpenOrder* target = find(each);
+        if (target == nullptr || std::exchange(target->cancelling, true)) continue;
+        cancels_.push_back({{incarnation_, each, target->unit_charge}});
+    }
+}
+
+Reason Router::cancel_all(Permit& permit, Connection asker, const client::CancelAll& request) {
+    if (!permit.allows(request.account)) return Reason::not_permitted;
+    if (backend_.desk_of(request.account).empty()) return Reason::unknown_account;
+    const bool any = request.instrument == any_instrument;
+    if (!any && backend_.kind_of(request.instrument).empty()) return Reason::unknown_instrument;
+    if (!mass_shares_.take(&permit)) return Reason::too_many_orders;
+    for (auto& [key, order] : unanswered_) {
+        order.cancelling |=
+            order.account == request.account && (any || order.instrument == request.instrument);
+    }
+    unsent_mass_cancels_.push_back({request, asker.number, &permit});
+    // At once, so that it spares the orders that follow it.
+    send_mass_cancels();
+    return Reason::none;
+}
+
+void Router::send_mass_cancels() {
+    for (; !unsent_mass_cancels_.empty(); unsent_mass_cancels_.pop_front()) {
+        const MassCancel& next = unsent_mass_cancels_.front();
+        const auto token = backend_.cancel_all(next.request.account, next.request.instrument);
+        if (!token) return;
+        mass_cancels_[*token] = next;
+    }
+}
+
+void Router::on_disconnect(Connection connection) {
+    if (connection.incarnation != incarnation_) return;
+    const auto those_in = [&](auto& map) {
+        return boost::make_iterator_range(map.lower_bound({connection.number, 0}),
+                                          map.upper_bound({connection.number, UINT64_MAX}));
+    };
+    for (auto& [key, order] : those_in(unanswered_)) order.cancelling |= order.cancel_on_disconnect;
+    for (const auto& [key, handling] : those_in(handlings_)) {
+        if (handling.cancel_on_disconnect) cancel(key.second, *find(key.second));
+    }
 }
 
 Reason Router::cancel_foreign(Permit& permit, const Token& token, AccountId account,
@@ -123,6 +182,7 @@ std::size_t Router::poll() {
             queue->pop_front();
         }
     }
+    send_mass_cancels();
     return backend_.poll(*this);
 }
 
@@ -149,12 +209,16 @@ void Router::answer(const Order& order, const Answer& answer) {
 }
 
 void Router::on_answer(const Order& order, const Answer& given) {
+    const auto waited = unanswered_.extract({order.id.connection.number, order.id.sequence});
+    settle(order, given, waited && waited.mapped().cancelling);
+}
+
+void Router::settle(const Order& order, const Answer& given, bool cancelling) {
     const bool approved = given.verdict == Verdict::approve;
-    bool cancelling = false;
     if (OpenOrder* old = find(order.replaces.token)) {
         old->amending = approved;
         old->successor = approved ? given.token.serial : 0;
-        cancelling = old->cancelling;
+        cancelling = cancelling || old->cancelling;
     }
     if (approved && given.token.incarnation == incarnation_) {
         find_or_add(given.token.serial) = {.unit_charge = given.token.unit_charge,
@@ -165,7 +229,11 @@ void Router::on_answer(const Order& order, const Answer& given) {
                                            .instrument = order.instrument,
                                            .side = order.side,
                                            .cancelling = cancelling,
-                                           .closes = order.closes};
+                                           .closes = order.closes,
+                                           .is_handled = !order.handling.is_plain()};
+        if (!order.handling.is_plain()) {
+            handlings_[{order.id.connection.number, given.token.serial}] = order.handling;
+        }
         if (cancelling) cancels_.push_back({given.token});
     }
     answer(order, given);
@@ -191,7 +259,17 @@ void Router::on_foreign_report(const Report& report) {
     if (trader != traders_.end()) trader->second.listener->on_report(report);
 }
 
+void Router::on_mass_cancelled(Report report) {
+    const auto asked = mass_cancels_.extract(report.token);
+    if (!asked) return;
+    mass_shares_.give_back(asked.mapped().permit);
+    report.token = asked.mapped().request.token();
+    const auto trader = traders_.find(asked.mapped().asker);
+    if (trader != traders_.end()) trader->second.listener->on_report(report);
+}
+
 void Router::on_report(const Report& report) {
+    if (report.kind == ReportKind::mass_cancelled) return on_mass_cancelled(report);
     if (is_foreign(report.token)) return on_foreign_report(report);
     OpenOrder* order = find(report.token);
     if (order == nullptr) return on_late_fill(report);
@@ -214,6 +292,7 @@ void Router::end(std::uint64_t serial) {
     const auto trader = traders_.find(orders_[place].connection);
     if (trader != traders_.end())
         ended_.push_back({serial, trader->second.listener, trader->first});
+    if (orders_[place].is_handled) handlings_.erase({orders_[place].connection, serial});
     orders_.remove(place);
     order_places_->erase(serial);
 }
@@ -246,7 +325,12 @@ void Router::on_restart(Incarnation incarnation) {
     known_to_shards_ = false;
     orders_ = Slab<OpenOrder>();
     order_places_ = std::make_unique<SerialMap>();
+    handlings_.clear();
+    unanswered_.clear();
     ended_.clear();
+    unsent_mass_cancels_.clear();
+    mass_cancels_.clear();
+    mass_shares_.clear();
     cancels_.clear();
     unsent_foreign_cancels_.clear();
     foreign_cancels_.clear();

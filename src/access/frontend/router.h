@@ -12,6 +12,7 @@
 
 #include "base/serial_map.h"
 #include "base/slab.h"
+#include "client/protocol.h"
 #include "frontend/permit.h"
 
 namespace headroom::frontend {
@@ -46,6 +47,10 @@ public:
     // For a token of another incarnation. Unless it is refused here, `asker` gets one report.
     Reason cancel_foreign(Permit& permit, const Token& token, AccountId account,
                           std::optional<Connection> asker);
+    // Unless it is refused here, `asker` gets one report, under the request's token.
+    Reason cancel_all(Permit& permit, Connection asker, const client::CancelAll& request);
+    // Cancels the connection's orders that have `cancel_on_disconnect`.
+    void on_disconnect(Connection connection);
     [[nodiscard]] bool is_foreign(const Token& token) const {
         return token.incarnation != incarnation_;
     }
@@ -74,7 +79,22 @@ private:
         bool amending = false;  // From an amend's submission to its denial or its report.
         bool cancelling = false;
         bool closes = false;
+        bool is_handled = false;
     };
+    // An order whose answer is still to come. A cancel can't name it yet.
+    struct Unanswered {
+        AccountId account{};
+        InstrumentId instrument{};
+        bool cancel_on_disconnect = false;
+        bool cancelling = false;
+    };
+    struct MassCancel {
+        client::CancelAll request;
+        std::uint32_t asker = 0;
+        const Permit* permit = nullptr;
+    };
+    // A connection's number, and a serial or a sequence.
+    using Key = std::pair<std::uint32_t, std::uint64_t>;
 
     struct EndedOrder {
         std::uint64_t serial = 0;
@@ -99,10 +119,14 @@ private:
     OpenOrder& find_or_add(std::uint64_t serial);
     OpenOrder* find(const Token& token);
     Reason prepare_amend(Order& amend);
+    void cancel(std::uint64_t serial, const OpenOrder& order);
     void answer(const Order& order, const Answer& answer);
+    void settle(const Order& order, const Answer& answer, bool cancelling);
     void end(std::uint64_t serial);
     void on_late_fill(const Report& report);
     void settle_amend(const Report& report, OpenOrder amend);
+    void send_mass_cancels();
+    void on_mass_cancelled(Report report);
     void on_foreign_report(const Report& report);
 
     void on_answer(const Order& order, const Answer& answer) override;
@@ -121,11 +145,16 @@ private:
     // Not a hash map: one of millions stalls every client for a second when it grows.
     Slab<OpenOrder> orders_;
     std::unique_ptr<SerialMap> order_places_ = std::make_unique<SerialMap>();
+    std::map<Key, Handling> handlings_;
+    std::map<Key, Unanswered> unanswered_;
     boost::circular_buffer<EndedOrder> ended_;
     std::set<Listener*> heirs_;
     // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
     std::deque<Cancel> cancels_;
     std::deque<Cancel> unsent_foreign_cancels_;
+    std::deque<MassCancel> unsent_mass_cancels_;
+    std::map<Token, MassCancel> mass_cancels_;
+    lookup::Shares mass_shares_;
     lookup::Shares foreign_shares_;
     // A report names only the token. So that nobody gets the outcome of a request made for another
     // account, only the first of a token's requests is under way.

@@ -14,7 +14,11 @@ bool Seat::join() {
 }
 
 void Seat::attach(Session& session, std::uint64_t reports_seen) {
-    if (session_ != nullptr) session_->ended = true;
+    if (session_ != nullptr) {
+        // The client saw its connection break, even if the gateway didn't.
+        session_->ended = true;
+        router_.on_disconnect(connection_);
+    }
     session_ = &session;
     const std::uint64_t oldest = reports_sent_ - reports_.size();
     const std::uint64_t first = std::clamp(reports_seen, oldest, reports_sent_);
@@ -37,6 +41,7 @@ void Seat::detach(const Session& session, Instant now) {
     if (session_ != &session) return;
     session_ = nullptr;
     detached_at_ = now;
+    router_.on_disconnect(connection_);
 }
 
 std::optional<Instant> Seat::idle_since() const {

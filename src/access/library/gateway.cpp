@@ -12,6 +12,7 @@
 #include "csv/reference_files.h"
 #include "directory/member.h"
 #include "gateway/core.h"
+#include "library/option_chains.h"
 #include "library/ring_file.h"
 #include "runtime/clock.h"
 
@@ -81,6 +82,7 @@ struct Gateway::Parts {
     std::unique_ptr<directory::Member> member;
     gateway::Core core;
     std::shared_ptr<const Reference> reference;
+    library::OptionChains options_by_terms;
     std::thread agent;
 };
 
@@ -114,6 +116,9 @@ std::string_view Gateway::kind_of(InstrumentId instrument) {
         return reference.is_listed(instrument) ? &reference.instrument(instrument) : nullptr;
     });
     return found != nullptr ? csv::word_for(found->contract.kind) : std::string_view();
+}
+std::vector<ListedOption> Gateway::find_options(InstrumentId underlying, Price strike) {
+    return parts_->options_by_terms.find(parts_->core.reference(), underlying, strike);
 }
 
 std::optional<Connection> Gateway::open_connection() {

@@ -134,7 +134,7 @@ std::vector<Amendment> Inquest::amends_of(std::uint64_t serial, const Aftermath&
     for (std::uint64_t at = last->first; at != serial; at = family.at(at).replaces) {
         const records::Record& amend = family.at(at);
         amends.push_back({order_id_of(amend), amend.token, amend.quantity,
-                          amend.is_market ? market_price : amend.price});
+                          amend.is_market ? market_price : amend.price, amend.handling});
     }
     std::reverse(amends.begin(), amends.end());
     return amends;

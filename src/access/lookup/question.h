@@ -28,6 +28,7 @@ struct Amendment {
     Token token;
     Quantity quantity = 0;
     Price price = market_price;
+    Handling handling;  // Plain too if only an exchange knew of it.
 };
 
 struct Reply {

@@ -43,6 +43,9 @@ public:
     std::string_view kind_of(InstrumentId instrument) override {
         return gateway_.kind_of(instrument);
     }
+    std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
+        return gateway_.find_options(underlying, strike);
+    }
     std::optional<Connection> open_connection() override { return gateway_.open_connection(); }
     void close_connection(Connection connection) override { gateway_.close_connection(connection); }
     std::optional<Answer> submit(const Order& order, Duration patience) override {
@@ -50,6 +53,9 @@ public:
     }
     bool cancel(const Token& token, AccountId account) override {
         return gateway_.cancel(token, account);
+    }
+    std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) override {
+        return gateway_.cancel_all(account, instrument);
     }
     std::size_t poll(Listener& listener) override { return gateway_.poll(listener); }
     lookup::Reply look_up(const lookup::Question& question) override {

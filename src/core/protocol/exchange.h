@@ -75,6 +75,19 @@ struct PlacedHandling {
     Handling handling;
 };
 
+// Only a limit order that may rest can be an iceberg or post-only.
+constexpr bool can_be_worked(const Order& order) {
+    const Handling& handling = order.handling;
+    const TimeInForce life = handling.time_in_force;
+    if (life > TimeInForce::at_the_close || handling.padding != 0) return false;
+    if (handling.is_stop() && (life == TimeInForce::at_the_close || handling.post_only)) {
+        return false;
+    }
+    const bool rests = life <= TimeInForce::good_till_cancelled && order.price != market_price;
+    return handling.display_quantity >= 0 &&
+           (rests || (handling.display_quantity == 0 && !handling.post_only));
+}
+
 // An amend that doesn't fit its order's handling in this way is rejected.
 constexpr bool may_amend(const Handling& order, const Handling& amend) {
     return order.time_in_force == amend.time_in_force && order.post_only == amend.post_only &&

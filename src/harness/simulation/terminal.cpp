@@ -160,6 +160,10 @@ Ticket& Terminal::submit(const Order& order, Duration patience) {
     return ticket;
 }
 
+void Terminal::cancel_all(AccountId account, InstrumentId instrument) {
+    if (checking()) static_cast<void>(process_->core().checker().cancel_all(account, instrument));
+}
+
 void Terminal::cancel(const Token& token) {
     // With a full ring the order just rests on, as if the client had not tried again.
     if (checking()) std::ignore = process_->core().checker().cancel(token);

@@ -46,6 +46,7 @@ public:
     // Sends the order again under the same id.
     const Ticket& retry(const Ticket& first);
     void cancel(const Token& token);
+    void cancel_all(AccountId account, InstrumentId instrument);
 
     [[nodiscard]] const std::deque<Ticket>& tickets() const { return tickets_; }
 

@@ -1,6 +1,7 @@
 #include "simulation/traders.h"
 
 #include "model/run.h"
+#include "protocol/exchange.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -26,6 +27,11 @@ void Traders::act() {
     const double choice = random_.fraction();
     if (choice < 0.6 || terminal.tickets().empty()) return send_new(terminal);
     if (choice < 0.68) return send_closing(terminal);
+    if (choice < 0.685) {
+        const AccountId account = random_account();
+        return terminal.cancel_all(account,
+                                   random_.chance(0.5) ? random_instrument() : any_instrument);
+    }
 
     const std::size_t count = terminal.tickets().size();
     const std::size_t reach = std::min<std::size_t>(count, random_.chance(0.8) ? 10 : 200);
@@ -90,10 +96,28 @@ Order Traders::random_order(AccountId account, InstrumentId instrument, Side sid
     return order;
 }
 
+// Stops lie on both sides of the market, and near enough for it to reach many of them.
+Handling Traders::random_handling(const Order& order) {
+    Handling handling{.time_in_force = static_cast<TimeInForce>(random_.below(5)),
+                      .post_only = random_.chance(0.2),
+                      .cancel_on_disconnect = random_.chance(0.3)};
+    if (random_.chance(0.3)) handling.display_quantity = static_cast<int>(1 + random_.below(5));
+    if (random_.chance(0.4)) {
+        const Price now = plain_order(order.account, order.instrument, order.side, 1).price;
+        handling.stop_price = price_near(to_double(now) * random_.between(0.98, 1.02));
+    }
+    return handling;
+}
+
 void Traders::send_new(Terminal& terminal) {
     const AccountId account = random_account();
     const InstrumentId instrument = random_instrument();
-    const Order order = random_order(account, instrument, random_side());
+    Order order = random_order(account, instrument, random_side());
+    if (random_.chance(0.25)) {
+        do {
+            order.handling = random_handling(order);
+        } while (!can_be_worked(order));
+    }
     terminal.send(order, random_.chance(0.1) ? 30ms : 0ms);
 }
 
@@ -113,6 +137,7 @@ void Traders::send_amend(Terminal& terminal, const Ticket& original) {
     Order amend =
         random_order(original.order.account, original.order.instrument, original.order.side);
     amend.replaces = {original.answer.value_or(Answer{}).token, original.order.quantity};
+    if (random_.chance(0.9)) amend.handling = original.order.handling;
     terminal.send(amend);
 }
 

@@ -39,6 +39,7 @@ private:
     void send_closing(Terminal& terminal);
     void send_amend(Terminal& terminal, const Ticket& original);
     [[nodiscard]] Order random_order(AccountId account, InstrumentId instrument, Side side);
+    [[nodiscard]] Handling random_handling(const Order& order);
     [[nodiscard]] std::uint64_t random_fate(Quantity quantity);
     [[nodiscard]] AccountId random_account();
     [[nodiscard]] AccountId unspared_account();

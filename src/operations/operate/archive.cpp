@@ -42,6 +42,7 @@ void write_report(csv::Writer& out, const Reference& reference, const Record& re
     }
     out.integer(record.quantity).micros(record.price.micros).blank().blank();
     out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
+    write_handling(out, approval);
 }
 
 Result<> write_records(Session& session, const std::vector<Record>& all, Table& table) {
@@ -58,6 +59,7 @@ Result<> write_records(Session& session, const std::vector<Record>& all, Table& 
             out.text(record.kind == Kind::denial ? name_of(record.reason) : "");
             write_order(out, *session.reference(), record);
             out.text(short_sale_name(record.short_sale));
+            write_handling(out, &record);
         } else {
             write_report(out, *session.reference(), record, approvals.find(record.token));
         }
@@ -85,9 +87,25 @@ Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
     const std::string prefix = id_text(raw(journal)) + "-";
     const config::Path unnamed = folder / (prefix + "new.csv.zst");
     last = last_archived(folder, prefix);
-    const Header header{"event",   "reason",  "token",           "order",     "time",
-                        "gateway", "account", "symbol",          "side",      "quantity",
-                        "price",   "charge",  "replaces_serial", "short_sale"};
+    const Header header{"event",
+                        "reason",
+                        "token",
+                        "order",
+                        "time",
+                        "gateway",
+                        "account",
+                        "symbol",
+                        "side",
+                        "quantity",
+                        "price",
+                        "charge",
+                        "replaces_serial",
+                        "short_sale",
+                        "time_in_force",
+                        "stop_price",
+                        "display_quantity",
+                        "post_only",
+                        "cancel_on_disconnect"};
     std::vector<Record> batch;
     const auto collect = [&](const journal::Entry& entry) {
         last = entry.index;

@@ -209,6 +209,9 @@ std::string describe_story(const Story& story, const Record& answer, const Refer
     if (const auto mark = short_sale_name(answer.short_sale); !mark.empty()) {
         text += fmt::format("marked    {}\n", mark);
     }
+    if (const std::string handling = handling_text(answer.handling); !handling.empty()) {
+        text += fmt::format("handling  {}\n", handling);
+    }
     if (answer.replaces != 0) text += fmt::format("amends    serial {}\n", answer.replaces);
     text += fmt::format("answer    {}{}{}, from gateway:{}{}\n", name_of(verdict_of(answer.reason)),
                         approved ? "" : " ", approved ? "" : name_of(answer.reason),

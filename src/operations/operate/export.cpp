@@ -68,6 +68,7 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
         if (strays.voided.contains(Strays::key_of(record.token))) source = "voided";
         write_order(table.out, *session.reference(), record);
         table.out.text(source).text(short_sale_name(record.short_sale));
+        write_handling(table.out, &record);
         table.end_row();
     };
     for (const journal::JournalInfo& each : journals) {
@@ -119,9 +120,24 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
     const auto journals =
         session.learn_every_name().and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
-    const Header header{"token",           "order",  "time",      "gateway", "account",
-                        "symbol",          "side",   "quantity",  "price",   "charge",
-                        "replaces_serial", "source", "short_sale"};
+    const Header header{"token",
+                        "order",
+                        "time",
+                        "gateway",
+                        "account",
+                        "symbol",
+                        "side",
+                        "quantity",
+                        "price",
+                        "charge",
+                        "replaces_serial",
+                        "source",
+                        "short_sale",
+                        "time_in_force",
+                        "stop_price",
+                        "display_quantity",
+                        "post_only",
+                        "cancel_on_disconnect"};
     return write_table(file, header, [&](Table& table) {
         return find_strays(session, *journals).and_then([&](Strays strays) {
             return write_approvals(session, *journals, std::move(strays), table);

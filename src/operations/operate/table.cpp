@@ -38,4 +38,27 @@ void write_order(csv::Writer& out, const Reference& reference, const records::Re
     record.replaces == 0 ? out.blank() : out.integer(static_cast<std::int64_t>(record.replaces));
 }
 
+void write_handling(csv::Writer& out, const records::Record* answer) {
+    if (answer == nullptr || answer->wall_us == 0) {
+        out.blank().blank().blank().blank().blank();
+        return;
+    }
+    const Handling& handling = answer->handling;
+    out.text(name_of(handling.time_in_force));
+    handling.is_stop() ? out.micros(handling.stop_price.micros) : out.blank();
+    handling.display_quantity != 0 ? out.integer(handling.display_quantity) : out.blank();
+    out.text(handling.post_only ? "yes" : "no").text(handling.cancel_on_disconnect ? "yes" : "no");
+}
+
+std::string handling_text(const Handling& handling) {
+    if (handling.is_plain()) return {};
+    std::string text(name_of(handling.time_in_force));
+    if (handling.is_stop()) text += ", stop at " + client::decimal_of(handling.stop_price.micros);
+    if (handling.display_quantity != 0)
+        text += fmt::format(", shows {}", handling.display_quantity);
+    if (handling.post_only) text += ", post-only";
+    if (handling.cancel_on_disconnect) text += ", cancel on disconnect";
+    return text;
+}
+
 }  // namespace headroom::operate

@@ -29,5 +29,10 @@ Result<std::uint64_t> write_table(const std::filesystem::path& file, Header head
 std::string_view short_sale_name(ShortSale mark);
 // The columns from `token` to `replaces_serial`.
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record);
+// The columns from `time_in_force` on. They are empty if `answer` is null, or only from an
+// exchange.
+void write_handling(csv::Writer& out, const records::Record* answer);
+// Such as "gtc, stop at 95". Empty for a plain order.
+std::string handling_text(const Handling& handling);
 
 }  // namespace headroom::operate

@@ -1,0 +1,22 @@
+// Finds the instrument that a request names by a root and its terms.
+//
+// A near match would trade something else. So every term that is given must be known to hold, and
+// exactly one instrument may have them all.
+#pragma once
+
+#include "base/result.h"
+#include "fix/codec.h"
+#include "frontend/backend.h"
+
+namespace headroom::fix {
+
+bool is_naming_tag(int tag);
+// The request's fields with such a tag.
+std::vector<Field> naming_in(const Incoming& request);
+
+// Gives the symbol in the instruments file, which for an unknown root is the root. `now_us` settles
+// the decade of a future whose symbol has one digit for its year.
+Result<std::string> listed_symbol(const std::string& root, const std::vector<Field>& naming,
+                                  std::int64_t now_us, frontend::Backend& backend);
+
+}  // namespace headroom::fix
