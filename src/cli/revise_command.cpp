@@ -82,6 +82,9 @@ Result<int> carry_out(const Arguments& arguments, const Change& change) {
         for (const std::string& line : plan->differences) fmt::print("{}\n", line);
         if (plan->differences.empty()) fmt::print("no differences\n");
         if (plan->differences.empty() && plan->revision.starts_day == 0) return 0;
+        const auto ended =
+            arguments.applies ? planner.end_outdated_orders(plan->revision) : Result<>{};
+        if (!ended) return tl::unexpected(ended.error());
         command->revision = {std::move(plan->revision)};
     }
     if (!arguments.applies) {

@@ -41,6 +41,36 @@ TEST_F(Days, OptionsDecayAndThenAreExercisedAssignedOrLapse) {
     }
 }
 
+TEST_F(Days, ALastingOrderOutlivesNightsAndLoadsButNotItsContract) {
+    write("new.csv", std::string(option_header) + "LAST,CHIP,,call,100,,,500,2027-03-19,0.3\n");
+    act("close-day");
+    order("open-day --date 2027-03-19");
+    order("import --instruments new.csv");
+    const Handling lasting{.time_in_force = TimeInForce::good_till_cancelled};
+    for (const char* symbol : {"ACME", "ACME-C100", "LAST", "BOLT"}) {
+        ASSERT_EQ(reason({.symbol = symbol, .quantity = 1, .price = 0.01, .handling = lasting}),
+                  "none");
+    }
+    ASSERT_EQ(reason({}), "none");
+    ASSERT_TRUE(open_orders_become(5));
+    act("close-day");
+    EXPECT_TRUE(open_orders_become(4));
+    order("split ACME 2:1 --price 100");
+    EXPECT_EQ(exchanges().open_orders, 2);
+    order("open-day");
+    EXPECT_EQ(exchanges().open_orders, 1);
+
+    restart();
+    act("close-day");
+    ASSERT_EQ(run("snapshot morning").exit_code, 0);
+    order("load morning --date 2027-03-22 --apply");
+    order("open-day");
+    EXPECT_EQ(exchanges().open_orders, 1);
+    Gateway& gateway = *entrances_[1].gateway;
+    ASSERT_TRUE(gateway.cancel_all(gateway.find_account("A001").value()));
+    EXPECT_TRUE(open_orders_become(0));
+}
+
 TEST_F(Days, ExpiriesAreDatesOnceTheBusinessDateIsKnown) {
     write("new.csv", std::string(option_header) + "SAT,ACME,,call,100,,,500,2027-03-20,0.3\n");
     EXPECT_THAT(refusal("import --instruments new.csv"), HasSubstr("today's date is unknown"));

@@ -34,7 +34,7 @@ protected:
     std::string traded(const std::string& instrument) {
         const std::size_t before = backend->checked.size();
         send('D', fmt::format("11=n{}|1=A0|54=1|38=1|40=1|{}", sequence, instrument));
-        const std::string text = replies({58}).at(0);
+        std::string text = replies({58}).at(0);
         if (backend->checked.size() == before) return text;
         return backend->instruments.at(raw(backend->checked.back().instrument)).first;
     }
@@ -146,7 +146,7 @@ TEST_F(FixOrders, NothingTradesOnANearMatch) {
              {"55=ES|167=FUT|541=20270319|", "by its month"}}) {
         EXPECT_THAT(traded(fields), HasSubstr(cause));
     }
-    backend->options.begin()->second[2].last_day.reset();
+    backend->options.at({InstrumentId{0}, Price{100'500'000}})[2].last_day.reset();
     EXPECT_THAT(traded("55=XYZ|201=0|202=100.5|200=202703|"), HasSubstr("business date"));
     EXPECT_THAT(backend->checked, IsEmpty());
 }

@@ -55,7 +55,8 @@ Answer Floor::send(const Ticket& ticket) {
                  .quantity = ticket.quantity,
                  .price = price_near(ticket.price),
                  .venue_data = ticket.venue_data,
-                 .closes = ticket.closes});
+                 .closes = ticket.closes,
+                 .handling = ticket.handling});
             return answer.verdict != Verdict::refuse_unavailable;
         },
         30s);

@@ -27,6 +27,7 @@ struct Ticket {
     std::uint32_t gateway = 0;
     Side side = Side::buy;
     bool closes = false;
+    Handling handling;
     std::optional<InstrumentId> instrument;  // In place of the symbol's.
 };
 

@@ -7,7 +7,7 @@ std::vector<ListedOption> OptionChains::find(const std::shared_ptr<const Referen
     if (std::exchange(indexed_, reference) != reference) {
         chains_.clear();
         for (std::uint32_t index = 0; index < reference->extent().instruments; ++index) {
-            const InstrumentId id{index};
+            const InstrumentId id = reference->id_at(index);
             const Contract& contract = reference->contract(id);
             if (contract.is_option()) chains_[contract.underlying].push_back(id);
         }
@@ -18,14 +18,14 @@ std::vector<ListedOption> OptionChains::find(const std::shared_ptr<const Referen
         if (!contract.is_option() || contract.retired != 0) return;
         if (price_near(contract.strike) != strike) return;
         ListedOption& option = found.emplace_back();
-        option.symbol = reference->instruments()[raw(id)].symbol;
+        option.symbol = reference->instrument(id).symbol;
         option.is_call = contract.kind == InstrumentKind::call;
         if (reference->date() == Date::unknown) return;
         option.last_day = day_of(reference->date() + static_cast<int>(contract.expiry_days));
     };
     if (const auto chain = chains_.find(underlying); chain != chains_.end()) {
         for (const InstrumentId id : chain->second) consider(id);
-    } else if (raw(underlying) < reference->extent().instruments) {
+    } else if (reference->is_listed(underlying)) {
         consider(underlying);
     }
     return found;

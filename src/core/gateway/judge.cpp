@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "gateway/loss_check.h"
+#include "protocol/exchange.h"
 
 namespace headroom::gateway {
 namespace {
@@ -45,18 +46,9 @@ std::optional<Money> charge_of(const Order& order, Money unit_charge) {
     return *after - *before;
 }
 
-// Only a limit order that rests can be an iceberg or post-only.
 [[gnu::noinline]] bool has_sound_handling(const Order& order) {
-    const Handling& handling = order.handling;
-    const TimeInForce life = handling.time_in_force;
-    if (life > TimeInForce::at_the_close || handling.padding != 0) return false;
-    if (handling.is_stop() && (std::abs(to_double(handling.stop_price)) > price_max ||
-                               life == TimeInForce::at_the_close || handling.post_only)) {
-        return false;
-    }
-    const bool rests = life <= TimeInForce::good_till_cancelled && order.price != market_price;
-    return handling.display_quantity >= 0 &&
-           (rests || (handling.display_quantity == 0 && !handling.post_only));
+    const Price stop = order.handling.stop_price;
+    return can_be_worked(order) && (stop == no_stop || std::abs(to_double(stop)) <= price_max);
 }
 
 // The market's value when the order can first trade, if it has a stop that is still to be reached.

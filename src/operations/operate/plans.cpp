@@ -64,26 +64,6 @@ Result<Plan> Planner::begin() {
     return Plan{.revision = {.extent = reference_->extent(), .edition = reference_->edition()}};
 }
 
-Result<> Planner::wait_for_rest() {
-    if (!day_closed_) return failure("the day is open; close it first");
-    const Instant deadline = runtime::now() + timeout_;
-    for (std::uint32_t shard = 0; shard < session_.shards();) {
-        session_.repair();
-        const auto reply = session_.look({.shard = shard, .brief = 1, .with_market = 1}, timeout_);
-        if (!reply) return tl::unexpected(reply.error());
-        if (reply->message.at_rest != 0 && session_.commands_lacking(shard) == 0) {
-            ++shard;
-        } else if (runtime::now() < deadline) {
-            std::this_thread::sleep_for(ask_again_after);
-        } else {
-            return failure(
-                "shard {} still has open orders or fills on their way, or doesn't hear an exchange",
-                shard);
-        }
-    }
-    return {};
-}
-
 Result<std::vector<Price>> Planner::prices() {
     for (const Instant deadline = runtime::now() + timeout_; runtime::now() < deadline;) {
         auto reply = session_.look({.brief = 1, .with_market = 1}, timeout_);
@@ -199,8 +179,10 @@ Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> d
     if (auto begun = planner.begin(); !begun) return tl::unexpected(begun.error());
     const bool is_today = !date || *date == planner.reference_->date();
     if (is_today && (!planner.day_closed_ || planner.day_is_dated_)) return {};
-    return planner.next_day(date).map(
-        [&](Plan plan) { open_day.revision = {std::move(plan.revision)}; });
+    return planner.next_day(date).and_then([&](Plan plan) {
+        open_day.revision = {std::move(plan.revision)};
+        return planner.end_outdated_orders(open_day.revision.front());
+    });
 }
 
 // An option whose range was its underlying's follows it, unless it has a row of its own.

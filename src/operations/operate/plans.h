@@ -12,7 +12,8 @@ struct Plan {
     std::vector<std::string> differences;  // For people, a line each.
 };
 
-// Whatever needs a closed day first waits for its orders to end and its fills to be booked.
+// Whatever needs a closed day first waits for its orders to end, but for the good-till-cancelled,
+// and for its fills to be booked.
 class Planner {
 public:
     Planner(Session& session, Duration timeout) : session_(session), timeout_(timeout) {}
@@ -33,10 +34,17 @@ public:
     Result<Plan> load(const config::Path& folder, Date date);
     Result<Reference> snapshot();
 
+    // In plans_rest.cpp. Call it just before the last plan is applied. It cancels the
+    // good-till-cancelled orders in instruments that the plan retires, splits or reprices.
+    Result<> end_outdated_orders(const Revision& revision);
+
 private:
     Result<Plan> begin();
     Result<> begin_day(Plan& plan, std::optional<Date> date);
-    Result<> wait_for_rest();
+    Result<> wait_for_rest(const std::vector<InstrumentId>& ending = {});
+    // Both give what is in the way, or nothing.
+    Result<std::string> unrest_in_shards();
+    std::string unrest_at_exchanges(const std::vector<InstrumentId>& ending);
     Result<std::vector<Price>> prices();
     Result<std::vector<AccountDetail>> books();
     Result<InstrumentId> live_instrument(const std::string& symbol) const;
@@ -53,6 +61,7 @@ private:
     std::shared_ptr<const Reference> reference_;
     bool day_closed_ = false;
     bool day_is_dated_ = false;
+    std::optional<Instant> all_closed_at_;  // Every shard had closed the day by then.
 
     friend Result<> add_next_day(Session&, Command&, std::optional<Date>, Duration);
 };
