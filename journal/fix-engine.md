@@ -69,8 +69,12 @@ validation, on elapsed time, in steps of one message.
 
 The last row is three runs each of 100,000, taking turns, at a load average of 94. The cost is that the session
 rules are ours to get right. `tests/frontend/fix_session_test.cpp` follows the standard's test cases. QuickFIX
-and jspurefix remain in the tests as clients, and QuickFIX validates what we send. QuickFIX's own acceptance
-scripts have not been run against this layer.
+and jspurefix remain in the tests as clients, and QuickFIX validates what we send.
+
+We also played the 59 FIX 4.4 acceptance scripts from Debian's source of QuickFIX 1.15.1 against a live gateway. The player
+put in our names and password, took our reply to an order for the scripts' echo of it, allowed a Text on a Logout, and compared
+every other field but times and lengths. One of the 57 that apply failed, on the Text of the Reject for a stale SendingTime.
+That now has FIX's own words, and the Logout has ours.
 
 A ClOrdID's day was measured by the wall clock too, so a step of 25 hours forgot every closed order. The store
 now counts only elapsed time. It can't count across a reboot, and errs towards remembering: the worst case is a
