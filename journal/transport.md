@@ -112,9 +112,8 @@ Wrong guesses about this stall:
 A replaced connection used to leave no trace, so the silent logs of the failed runs proved less than we
 thought. It is now a warning, and so is a connection that times out.
 
-## Authentication without encryption
+## Authentication
 
-The handshake proves the secret, and frames then travel in the clear. Sealing each send was not
-built or measured, so the manual says plainly that the network must be private. The handshake also
+The handshake proves the secret, and beyond loopback [TLS](encryption.md) follows it. It also
 compares a digest of the lease settings. A gateway configured with a longer lease than its ledger
 would overspend without any fault at all, and one stale copy of the file is enough for that.

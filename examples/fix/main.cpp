@@ -1,8 +1,11 @@
 // Sends an order to gateway 0 with QuickFIX's initiator, and cancels it once it is New.
 //
 //     HEADROOM_SECRET=... example_fix HOST PORT [ACCOUNT SYMBOL PRICE]
+//
+// Beyond loopback it needs TLS: set HEADROOM_AUTHORITY to the path of the cluster's authority.crt.
 #include <quickfix/Application.h>
 #include <quickfix/MessageStore.h>
+#include <quickfix/SSLSocketInitiator.h>
 #include <quickfix/Session.h>
 #include <quickfix/SocketInitiator.h>
 
@@ -80,6 +83,7 @@ int main(int count, char** arguments) {
          << "HeartBtInt=30\nReconnectInterval=1\nUseDataDictionary=N\nResetOnLogon=Y\n"
          << "[SESSION]\nBeginString=FIX.4.4\nSenderCompID=default\nTargetCompID=HEADROOM0\n"
          << "SocketConnectHost=" << arguments[1] << "\nSocketConnectPort=" << arguments[2] << '\n';
+    const char* authority = std::getenv("HEADROOM_AUTHORITY");
     Trader trader;
     if (count == 6) {
         trader.account = arguments[3];
@@ -87,11 +91,21 @@ int main(int count, char** arguments) {
         trader.price = arguments[5];
     }
     FIX::MemoryStoreFactory store;
-    FIX::SocketInitiator initiator(trader, store, FIX::SessionSettings(text));
+    FIX::SessionSettings settings(text);
+    std::unique_ptr<FIX::Initiator> initiator;
+    if (authority == nullptr) {
+        initiator = std::make_unique<FIX::SocketInitiator>(trader, store, settings);
+    } else {
+        FIX::Dictionary defaults = settings.get();
+        defaults.setString("CertificationAuthoritiesFile", authority);
+        defaults.setInt("CertificateVerifyLevel", 1);
+        settings.set(defaults);
+        initiator = std::make_unique<FIX::SSLSocketInitiator>(trader, store, settings);
+    }
     auto status = trader.status.get_future();
-    initiator.start();
+    initiator->start();
     const bool done = status.wait_for(std::chrono::seconds(30)) == std::future_status::ready;
-    initiator.stop();
+    initiator->stop();
     if (!done) std::cerr << "No reply. If the Logon was refused, the gateway's log says why.\n";
     return done ? status.get() : 1;
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/socket.h"
+#include "client/tls_key.h"
 #include "fix/framing.h"
 #include "runtime/clock.h"
 #include "runtime/socket.h"
@@ -16,6 +17,12 @@ namespace {
 class SocketWay : public Way {
 public:
     explicit SocketWay(const sockaddr_in& address) : socket_(runtime::begin_dial(address)) {}
+
+    void secure(const ClientOptions& options) {
+        if (!runtime::may_leave_machine(socket_.descriptor())) return;
+        socket_.stream().start_tls(
+            runtime::TlsContext::keyed_client(client::tls_key(options.name, options.secret)));
+    }
 
     void poll() override {
         if (!socket_.send(output) || !socket_.receive()) throw std::runtime_error("disconnected");
@@ -36,6 +43,7 @@ class Fix final : public SocketWay {
 public:
     Fix(const sockaddr_in& address, const ClientOptions& options)
         : SocketWay(address), name_(options.name) {
+        secure(options);
         send('A', "98=0|108=300|141=Y|554=" + options.secret + "|");
         while (!logged_on_) poll();
     }

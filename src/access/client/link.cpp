@@ -1,5 +1,7 @@
 #include "client/link.h"
 
+#include "client/tls_key.h"
+
 namespace headroom::client {
 namespace {
 
@@ -8,17 +10,27 @@ constexpr Duration reconnect_after = 100ms;
 }  // namespace
 
 void Link::flush(Instant now) {
-    if (!socket_) {
-        if (now < connect_at_) return;
-        socket_.emplace(runtime::begin_dial(address_));
-        heard_at_ = now;
-        if (descriptor() < 0) return close(now, "can't connect: " + last_error());
-    }
+    if (!socket_ && now >= connect_at_) connect(now);
+    if (!socket_) return;
     if (up_ && now >= heartbeat_at_) {
         heartbeat_at_ = now + heartbeat_every;
         send(Heartbeat{});
     }
-    if (!socket_->send(output_)) close(now, "the connection broke");
+    if (!socket_->send(output_)) on_end(now);
+}
+
+void Link::connect(Instant now) {
+    socket_.emplace(runtime::begin_dial(address_));
+    heard_at_ = now;
+    if (descriptor() < 0) return close(now, "can't connect: " + last_error());
+    if (!runtime::may_leave_machine(descriptor())) return;
+    socket_->stream().start_tls(
+        runtime::TlsContext::keyed_client(tls_key(options_.name, options_.secret)));
+}
+
+void Link::on_end(Instant now) {
+    const std::string problem(socket_ ? socket_->stream().problem() : "");
+    close(now, !problem.empty() ? problem : up_ ? "the connection broke" : "can't connect");
 }
 
 std::size_t Link::receive(Instant now) {
@@ -39,7 +51,7 @@ std::size_t Link::receive(Instant now) {
     if (!trouble_.empty()) {
         close(now, std::exchange(trouble_, {}));
     } else if (!open) {
-        close(now, up_ ? "the connection broke" : "can't connect");
+        on_end(now);
     }
     return count;
 }

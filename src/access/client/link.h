@@ -36,7 +36,9 @@ public:
     [[nodiscard]] bool has_failed() const { return connect_at_ != Instant{}; }  // Ever.
     [[nodiscard]] Connection connection() const { return connection_; }
     [[nodiscard]] int descriptor() const { return socket_ ? socket_->descriptor() : -1; }
-    [[nodiscard]] bool has_output() const { return !output_.empty(); }
+    [[nodiscard]] bool has_output() const {
+        return !output_.empty() || (socket_ && socket_->stream().awaits_room());
+    }
 
     template <class Message>
     void send(const Message& message) {
@@ -59,6 +61,8 @@ private:
         if constexpr (std::is_same_v<Message, Reported>) ++reports_;
         owner_.on(connection_, message);
     }
+    void connect(Instant now);
+    void on_end(Instant now);
     void close(Instant now, const std::string& cause);
 
     const ClientOptions& options_;

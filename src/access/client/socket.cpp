@@ -1,7 +1,5 @@
 #include "client/socket.h"
 
-#include <sys/socket.h>
-
 namespace headroom::client {
 namespace {
 
@@ -10,19 +8,17 @@ bool try_later() { return errno == EAGAIN || errno == EINTR; }
 }  // namespace
 
 bool Socket::receive() {
-    const std::size_t unread = input_.size();
-    if (unread == storage_.size()) return true;
-    if (unread != 0) std::memmove(storage_.data(), input_.data(), unread);
-    const ssize_t got = ::recv(descriptor(), storage_.data() + unread, storage_.size() - unread, 0);
-    input_ = Bytes(storage_).first(unread + std::max<ssize_t>(got, 0));
+    if (input_.size() >= input_bytes_max) return true;
+    storage_.consume(storage_.size() - input_.size());
+    const ssize_t got = stream_.receive(storage_, input_bytes_max - input_.size());
+    input_ = storage_.bytes();
     return got > 0 || (got < 0 && try_later());
 }
 
 bool Socket::send(Buffer& output) {
-    if (output.empty()) return true;
-    const ssize_t put =
-        ::send(descriptor(), output.data() + sent_, output.size() - sent_, MSG_NOSIGNAL);
-    if (put < 0) return try_later();
+    if (output.empty()) return stream_.flush();
+    const ssize_t put = stream_.send(Bytes(output).subspan(sent_));
+    if (put < 0) return false;
     sent_ += put;
     // Waiting until half is sent keeps the copying for a slow reader in proportion to its traffic.
     if (2 * sent_ >= output.size()) {
@@ -30,6 +26,12 @@ bool Socket::send(Buffer& output) {
         sent_ = 0;
     }
     return true;
+}
+
+void Socket::close() {
+    stream_.finish();
+    stream_ = runtime::Stream();
+    descriptor_ = {};
 }
 
 }  // namespace headroom::client

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/descriptor.h"
-#include "base/wire.h"
+#include "runtime/stream.h"
 
 namespace headroom::client {
 
@@ -12,9 +12,11 @@ public:
 
     // With no descriptor, it is a connection that has ended.
     explicit Socket(Descriptor descriptor)
-        : descriptor_(std::move(descriptor)), storage_(input_bytes_max) {}
+        : descriptor_(std::move(descriptor)), stream_(descriptor_.get()) {}
 
     [[nodiscard]] int descriptor() const { return descriptor_.get(); }
+    runtime::Stream& stream() { return stream_; }
+    [[nodiscard]] const runtime::Stream& stream() const { return stream_; }
     // Adds to the input what has arrived and fits. False if the connection has ended.
     [[nodiscard]] bool receive();
     // Take from its front what has been handled.
@@ -22,10 +24,13 @@ public:
     // Sends what the kernel will take. `output` must be the same buffer each time, only ever
     // appended to, and is empty once all is sent. False if the connection has ended.
     [[nodiscard]] bool send(Buffer& output);
+    // Ends it at once. A TLS peer learns that nothing was cut off.
+    void close();
 
 private:
     Descriptor descriptor_;
-    Buffer storage_;
+    runtime::Stream stream_;
+    runtime::ByteQueue storage_;
     Bytes input_;
     std::size_t sent_ = 0;
 };

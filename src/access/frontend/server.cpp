@@ -15,20 +15,32 @@ constexpr Duration send_again_after = 200us;
 
 }  // namespace
 
+Server::Server(Router& router, std::optional<runtime::TlsContext> tls) : router_(router) {
+    if (!tls) return;
+    doorman_.emplace(std::move(*tls), strangers_max, [this](Doorman::Visitor& visitor) {
+        if (!visitor.complaint.empty()) return note_end(runtime::now(), visitor.complaint);
+        welcome(runtime::now(), std::move(visitor.socket), visitor.service);
+    });
+    if (!poller_.add(doorman_->descriptor(), EPOLLIN, *doorman_)) doorman_.reset();
+}
+
 Result<std::uint16_t> Server::listen(const runtime::Address& address, Service& service) {
     auto listener = runtime::listen_on(address);
     if (!listener) return tl::unexpected(listener.error());
+    if (!doorman_ && runtime::may_leave_machine(listener->get())) {
+        return failure("can't listen on {} without TLS", address.text());
+    }
     sockaddr_in bound{};
     socklen_t size = sizeof bound;
     if (getsockname(listener->get(), reinterpret_cast<sockaddr*>(&bound), &size) != 0 ||
-        watch(std::move(*listener), service) == nullptr) {
+        watch(client::Socket(std::move(*listener)), service) == nullptr) {
         return failure("can't listen on {}: {}", address.text(), last_error());
     }
     return ntohs(bound.sin_port);
 }
 
-Server::Peer* Server::watch(Descriptor descriptor, Service& service) {
-    Peer& peer = peers_.emplace_back(*this, std::move(descriptor), service);
+Server::Peer* Server::watch(client::Socket socket, Service& service) {
+    Peer& peer = peers_.emplace_back(*this, std::move(socket), service);
     if (poller_.add(peer.socket.descriptor(), EPOLLIN, peer)) return &peer;
     peers_.pop_back();
     return nullptr;
@@ -47,7 +59,10 @@ std::size_t Server::turn(Duration wait) {
         const bool worked = !peer->session && peer->service.on_turn();
         backlog_ = backlog_ || peer->backlog || worked;
         const bool ended = peer->session && peer->session->ended;
-        if (ended) note_end(now, *peer->session);
+        if (ended) {
+            note_end(now, peer->session->complaint);
+            peer->socket.close();
+        }
         peer = ended ? peers_.erase(peer) : std::next(peer);
     }
     return std::exchange(work_, 0);
@@ -59,19 +74,33 @@ void Server::on_ready(Peer& peer) {
     if (peer.backlog || peer.session->ended) return;
     const bool open = peer.socket.receive();
     serve(runtime::now(), peer);
-    if (!open) peer.session->ended = true;
+    if (open) return;
+    peer.session->ended = true;
+    if (const auto problem = peer.socket.stream().problem(); !problem.empty()) {
+        peer.session->refuse(std::string(problem));
+    }
 }
 
 void Server::accept(Instant now, Peer& listener) {
     Descriptor descriptor = runtime::accept_from(listener.socket.descriptor());
     if (!descriptor) return;
+    client::Socket socket(std::move(descriptor));
+    if (doorman_ && runtime::may_leave_machine(socket.descriptor())) {
+        doorman_->admit({std::move(socket), listener.service, now + login_deadline});
+    } else {
+        welcome(now, std::move(socket), listener.service);
+    }
+}
+
+void Server::welcome(Instant now, client::Socket socket, Service& service) {
     std::size_t strangers = 0;
     for (auto peer = peers_.rbegin(); peer != peers_.rend(); ++peer) {
         if (!peer->session || peer->session->logged_in()) continue;
         if (++strangers >= strangers_max) peer->session->refuse("too many are waiting to log in");
     }
-    if (Peer* peer = watch(std::move(descriptor), listener.service)) {
-        peer->session = listener.service.accept(now);
+    if (Peer* peer = watch(std::move(socket), service)) {
+        peer->session = service.accept(now);
+        peer->backlog = !peer->socket.input().empty();  // It came with the handshake's end.
         peer->accepted_at = now;
     }
 }
@@ -93,10 +122,10 @@ void Server::send(Instant now, Peer& peer) {
 }
 
 // The log is written from the check thread, so a flood of bad connections gets only a few lines.
-void Server::note_end(Instant now, const Session& session) {
-    if (session.complaint.empty() || now < log_at_) return;
+void Server::note_end(Instant now, const std::string& complaint) {
+    if (complaint.empty() || now < log_at_) return;
     log_at_ = std::max(log_at_, now - log_burst_lines * log_every) + log_every;
-    log_.write(Severity::warning, "closed a connection: " + session.complaint);
+    log_.write(Severity::warning, "closed a connection: " + complaint);
 }
 
 void Server::tick(Instant now) {

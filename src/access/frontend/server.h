@@ -7,6 +7,7 @@
 #include <list>
 
 #include "client/socket.h"
+#include "frontend/doorman.h"
 #include "frontend/router.h"
 #include "frontend/service.h"
 #include "runtime/address.h"
@@ -21,7 +22,8 @@ public:
     static constexpr std::size_t strangers_max = 128;  // Not logged in. The oldest makes room.
     static constexpr std::size_t output_bytes_max = 16 << 20;
 
-    explicit Server(Router& router) : router_(router) {}
+    // Without `tls`, it serves only loopback.
+    explicit Server(Router& router, std::optional<runtime::TlsContext> tls = {});
 
     // Returns the port, which is a free one if the address gives zero.
     Result<std::uint16_t> listen(const runtime::Address& address, Service& service);
@@ -31,8 +33,8 @@ public:
 private:
     // A listening socket, if it has no session.
     struct Peer final : runtime::Pollable {
-        Peer(Server& server, Descriptor descriptor, Service& service)
-            : server(server), socket(std::move(descriptor)), service(service) {}
+        Peer(Server& server, client::Socket socket, Service& service)
+            : server(server), socket(std::move(socket)), service(service) {}
         void on_ready(std::uint32_t /*events*/) override { server.on_ready(*this); }
 
         Server& server;
@@ -45,13 +47,14 @@ private:
         bool widened = false;  // Its TCP window, which a stranger doesn't get.
     };
 
-    Peer* watch(Descriptor descriptor, Service& service);
+    Peer* watch(client::Socket socket, Service& service);
     void on_ready(Peer& peer);
     void accept(Instant now, Peer& listener);
+    void welcome(Instant now, client::Socket socket, Service& service);
     void serve(Instant now, Peer& peer);
     static void send(Instant now, Peer& peer);
     void tick(Instant now);
-    void note_end(Instant now, const Session& session);
+    void note_end(Instant now, const std::string& complaint);
 
     Router& router_;
     runtime::Poller poller_;
@@ -61,6 +64,7 @@ private:
     Instant tick_at_;
     runtime::Log log_{"clients"};
     Instant log_at_;
+    std::optional<Doorman> doorman_;
 };
 
 }  // namespace headroom::frontend

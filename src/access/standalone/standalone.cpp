@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "client/tls_key.h"
+#include "config/serving.h"
 #include "directory/locator.h"
 #include "fix/service.h"
 #include "frontend/binary_service.h"
@@ -101,6 +103,10 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     const Descriptor stop = runtime::catch_stop_signals();
     const auto clients = frontend::load_clients(file.clients_path());
     if (!clients) return tl::unexpected(clients.error());
+    std::vector<runtime::TlsKey> keys;
+    for (const auto& each : *clients) keys.push_back(client::tls_key(each.name, each.secret));
+    auto tls = config::serving_tls(file, file.binary_address(index), keys);
+    if (!tls) return tl::unexpected(tls.error());
     auto lookup = directory::tool_options(file).and_then(
         [&](auto options) { return lookup::Lookup::start(file.settings, std::move(options)); });
     if (!lookup) return tl::unexpected(lookup.error());
@@ -121,7 +127,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
     const auto binary = frontend::make_binary_service(router, permits);
     std::unique_ptr<frontend::Service> fix;
-    frontend::Server server(router);
+    frontend::Server server(router, std::move(*tls));
 
     if (auto port = server.listen(file.binary_address(index), *binary); !port) {
         return tl::unexpected(port.error());
