@@ -35,6 +35,13 @@ A node [sends once for each peer and turn](transport.md#one-send-for-each-peer-a
 A node that is bound by small sends needs about 30% more CPU for them. The figures of [separate machines](separate-machines.md) were
 taken without TLS, and have not been repeated.
 
+Through a whole gateway, `ways_in` with 300 samples ran twice each way on that host. It shows that floods get through, and little more:
+
+| | Median answer, plain | TLS | Approvals a second, plain | TLS |
+| --- | --- | --- | --- | --- |
+| Binary | 17 and 21 us | 28 and 30 us | 294,000 and 388,000 | 370,000 and 482,000 |
+| FIX | 27 and 38 us | 30 and 39 us | 32,000 and 44,000 | 30,000 and 46,000 |
+
 With TLS forced onto every loopback link, a small `bench chaos --sockets` (4 gateways, 130,000 orders) had a clean audit.
 
 ## Wrong guesses
