@@ -168,7 +168,8 @@ enum class Reason : std::uint8_t {
     message_rate = 11,
     not_permitted = 12,
     no_price = 13,
-    would_open = 14,  // A reduce-only order is beyond what is left of the position.
+    would_open = 14,      // A reduce-only order is beyond what is left of the position.
+    position_limit = 15,  // With the account's other open orders, it could pass that limit.
     budget_elsewhere = 64,
     lease_expired = 65,
     prices_stale = 66,

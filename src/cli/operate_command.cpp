@@ -245,6 +245,7 @@ void add_actions(Builder& builder) {
     builder.add_field(controls, "--symbol", "This instrument's");
     builder.add_field(controls, "--quantity-max", "The greatest quantity of an order");
     builder.add_field(controls, "--value-max", "The greatest value of an order");
+    builder.add_field(controls, "--position-max", "With --account: its lots of any one instrument");
     builder.add_field(controls, "--price-collar", "How far through the market, such as 0.05");
     builder.add_field(controls, "--duplicates-max", "Identical orders in a row");
     builder.add_field(controls, "--orders-per-s-max", "For one account on one gateway");

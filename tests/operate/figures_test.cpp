@@ -159,9 +159,21 @@ TEST_F(Floor, OwnControlsBindOnlyTheirOwnersAndNeverLoosenTheFirms) {
     for (const auto& [arguments, cause] : std::map<std::string, std::string>{
              {"--desk bonds", "no desk 'bonds'"},
              {"--desk futures --account A001", "'desk' does not belong"},
-             {"--symbol ACME --orders-per-s-max 5", "an instrument has neither"}}) {
+             {"--symbol ACME --position-max 5", "only an account"},
+             {"--position-max 5", "only an account"}}) {
         EXPECT_THAT(run("controls --why test " + arguments).output, HasSubstr(cause));
     }
+}
+
+TEST_F(Floor, APositionLimitHoldsOverGatewaysAndARestart) {
+    EXPECT_EQ(run("controls --account A001 --position-max 1100 --why test").exit_code, 0);
+    EXPECT_THAT(run("rules").output, HasSubstr("position_max 1100"));
+    wait_until_saved(send({.quantity = 70}));
+    ASSERT_TRUE(open_orders_become(1));
+    EXPECT_EQ(reason({.quantity = 31, .gateway = 1}), "position_limit");
+    restart();
+    EXPECT_EQ(reason({.quantity = 31, .gateway = 1}), "position_limit");
+    EXPECT_EQ(reason({.quantity = 30, .gateway = 1}), "none");
 }
 
 TEST_F(Floor, AnUndoSaysWhatStillStopsTheOrdersAndNeedsAReason) {

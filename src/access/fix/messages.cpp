@@ -188,6 +188,7 @@ int ord_rej_reason(Reason reason) {
         case Reason::no_headroom:
         case Reason::deficit:
         case Reason::order_too_large:
+        case Reason::position_limit:
             return 3;
         case Reason::duplicate_order:
             return 6;

@@ -32,6 +32,7 @@ std::string_view name_of(Reason reason) {
         case Reason::not_permitted: return "not_permitted";
         case Reason::no_price: return "no_price";
         case Reason::would_open: return "would_open";
+        case Reason::position_limit: return "position_limit";
         case Reason::budget_elsewhere: return "budget_elsewhere";
         case Reason::lease_expired: return "lease_expired";
         case Reason::prices_stale: return "prices_stale";

@@ -26,6 +26,7 @@ struct ControlLine {
     std::atomic<double> price_collar{0};
     std::atomic<std::uint32_t> duplicates_max{0};
     std::atomic<std::uint32_t> orders_per_s_max{0};
+    std::atomic<bool> has_position_limit{false};
 };
 
 // In a shard's own controls. The first of them is always off.
@@ -154,6 +155,10 @@ struct Board {
         return now < prices_until.load() && exchanges_tried.load() &&
                std::all_of(shards.begin(), shards.end(),
                            [&](const ShardLine& shard) { return now < shard.lease_until.load(); });
+    }
+    [[nodiscard]] bool has_position_limit(const AccountLine& line) const {
+        const ControlsPlace place = line.own_controls.load(std::memory_order_relaxed);
+        return place != 0 && shards[line.shard].own_controls[place].has_position_limit.load();
     }
 };
 

@@ -114,7 +114,7 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     }
     // The position may have grown since the ledger spoke, so an order that can wait asks again.
     const bool patient = patience > Duration{} && !waiting_.full() &&
-                         (may_pass_soon(reason) || reason == Reason::would_open);
+                         (may_pass_soon(reason) || is_by_position(reason));
     if (patient) {
         record(Entry::wish, order, answer);
     } else {
@@ -179,6 +179,19 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
     if (answer.reason != Reason::none) return;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
+    if (const Quantity lots = judge_.take_traded()) [[unlikely]]
+        record_right(order, lots);
+}
+
+// It comes out of the reserve too. Until the agent reads it, the order only counts twice.
+void Checker::record_right(const Order& order, Quantity lots) {
+    ring_.push({.incarnation = order.id.connection.incarnation,
+                .decided = clock_(),
+                .account = order.account,
+                .instrument = order.instrument,
+                .quantity = static_cast<std::int32_t>(lots),
+                .entry = Entry::right,
+                .side = order.side});
 }
 
 bool Checker::cancel(const Token& token, AccountId account) {
@@ -222,8 +235,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     Reason reason = judge_.price(waiting.order, answer, /*counts=*/false);
     if (reason == Reason::none) reason = try_to_spend(waiting.order, answer);
     const Order& order = waiting.order;
-    if (reason == Reason::would_open &&
-        board_.closings.told_at({order.account, order.instrument, order.side}) < waiting.came_at) {
+    if (is_by_position(reason) && board_.closings.told_at(right_of(order)) < waiting.came_at) {
         reason = Reason::budget_elsewhere;
     }
     if (may_pass_soon(reason) && now < waiting.deadline) {

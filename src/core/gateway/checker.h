@@ -48,6 +48,7 @@ private:
     Reason try_to_spend(const Order& order, Answer& answer);
     void conclude(const Order& order, Reason reason, Answer& answer);
     void record(Entry entry, const Order& order, Answer& answer);
+    void record_right(const Order& order, Quantity lots);
     bool advance(Waiting& waiting, Instant now);
     bool settle_held(Waiting& waiting, Instant now);
     void remember(const Waiting& waiting);

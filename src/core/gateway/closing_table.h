@@ -1,4 +1,4 @@
-// The rights to close that the check may spend, for a few thousand positions at a time.
+// The rights to close or trade that the check may spend, for a few thousand positions at a time.
 //
 // A position has one slot, which it may have to give up to another. The agent takes the quantity
 // out and starts a new generation before it changes anything else there, so a check whose swap
@@ -12,6 +12,12 @@
 
 namespace headroom::gateway {
 
+// The right that an order needs, if it is reduce-only or its account has a position limit.
+inline ClosingKey right_of(const auto& order) {
+    return {order.account, order.instrument, order.side,
+            order.closes ? Right::close : Right::trade};
+}
+
 class ClosingTable {
 public:
     static constexpr Quantity held_max = UINT32_MAX;
@@ -20,11 +26,15 @@ public:
         return (word_of(key) * 0x9e3779b97f4a7c15) >> (64 - place_bits);
     }
 
+    [[nodiscard]] static Reason block_of(const ClosingKey& key) {
+        return key.right == Right::close ? Reason::would_open : Reason::position_limit;
+    }
+
     // For the check.
     [[nodiscard]] Reason take(const ClosingKey& key, Quantity quantity) {
         Slot& slot = slots_[place_of(key)];
         State state = slot.state.load();
-        if (would_open(key, quantity)) return Reason::would_open;
+        if (is_beyond(key, quantity)) return block_of(key);
         if (slot.key.load() != word_of(key) || state.held < quantity) {
             return Reason::budget_elsewhere;
         }
@@ -32,7 +42,7 @@ public:
         return slot.state.compare_exchange_strong(state, rest) ? Reason::none
                                                                : Reason::budget_elsewhere;
     }
-    [[nodiscard]] bool would_open(const ClosingKey& key, Quantity quantity) const {
+    [[nodiscard]] bool is_beyond(const ClosingKey& key, Quantity quantity) const {
         const Slot& slot = slots_[place_of(key)];
         const std::uint32_t generation = slot.state.load().generation;
         return slot.key.load() == word_of(key) && quantity > slot.order_max.load() &&
@@ -79,7 +89,8 @@ private:
     };
 
     static std::uint64_t word_of(const ClosingKey& key) {
-        return std::uint64_t{raw(key.account)} << 32 | raw(key.instrument) << 1 | raw(key.side);
+        return std::uint64_t{raw(key.account)} << 32 | raw(key.instrument) << 2 |
+               raw(key.side) << 1 | raw(key.right);
     }
 
     std::vector<Slot> slots_ = std::vector<Slot>(std::size_t{1} << place_bits);

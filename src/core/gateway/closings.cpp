@@ -6,6 +6,9 @@ namespace {
 // A grant waits this long for the retry of its order, and what an order leaves over much less.
 constexpr Duration kept_for = 250ms;
 constexpr Duration rest_kept_for = 10ms;
+constexpr Duration stock_kept_for = 60s;
+// There may be thousands of stocks, and looking at them must take little of the agent's time.
+constexpr Duration rest_per_posted = 1us;
 // The position may grow at any time, so a bound stands only until the retry is due.
 constexpr Duration bound_kept_for = 20ms;
 
@@ -29,18 +32,27 @@ void Closings::want(Instant now, const ClosingKey& key, Quantity quantity) {
     wish.smallest = std::min(wish.smallest, quantity);
 }
 
-void Closings::on_spent(Instant now, const ClosingKey& key, Quantity quantity) {
+void Closings::on_taken(Instant now, const ClosingKey& key, Quantity quantity) {
     if (Posted* each = posted(key)) each->held_until = now + rest_kept_for;
-    totals_[key].resting += quantity;
+    give_back(key, quantity);
     Wish& wish = due_[key];
     wish.sum = std::max<Quantity>(0, wish.sum - quantity);
+    wish.spends = true;
 }
 
-void Closings::on_ended(const ClosingKey& key, Quantity quantity) {
+void Closings::hold(const ClosingKey& key, Quantity quantity) {
     if (quantity == 0) return;
-    totals_[key].resting -= quantity;
-    give_back(key, quantity);
-    if (Posted* each = posted(key)) lift_bound(*each);
+    totals_[key].resting += quantity;
+    give_back(key, -quantity);
+    if (Posted* each = posted(key); each != nullptr && quantity < 0) lift_bound(*each);
+}
+
+void Closings::give_up(AccountId account) {
+    std::erase_if(posted_, [&](const auto& each) {
+        const auto& [place, slot] = each;
+        if (slot.key.account == account) give_back(slot.key, board_.closings.empty(place));
+        return slot.key.account == account;
+    });
 }
 
 void Closings::give_back(const ClosingKey& key, Quantity quantity) {
@@ -58,25 +70,38 @@ void Closings::lift_bound(Posted& posted) {
 void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     const ClosingKey& key = grant.key;
     const Quantity added = grant.granted - std::exchange(totals_[key].granted, grant.granted);
+    if (Posted* each = posted(key); each != nullptr && grant.errand == Errand::recall) {
+        each->is_stock = false;
+    }
     const bool is_bounded = grant.order_max != any_quantity;
     if (added == 0 && !is_bounded && board_.closings.held(key) <= grant.keep) return;
     const std::size_t place = ClosingTable::place_of(key);
     Posted& slot = posted_.try_emplace(place, Posted{.key = key}).first->second;
     Quantity held = board_.closings.empty(place);
-    if (slot.key != key) give_back(std::exchange(slot.key, key), std::exchange(held, 0));
-    const Quantity kept = std::min({held + added, grant.keep, ClosingTable::held_max});
+    if (slot.key != key) give_back(std::exchange(slot, {.key = key}).key, std::exchange(held, 0));
+    // An order that keeps asking keeps the bound in place, but must not keep a rest that is due.
+    const bool is_due = added == 0 && !slot.is_stock && now >= slot.held_until;
+    const Quantity kept = is_due ? 0 : std::min({held + added, grant.keep, ClosingTable::held_max});
     give_back(key, held + added - kept);
     board_.closings.put(key, kept, grant.order_max, now);
-    if (added != 0) slot.held_until = now + kept_for;
+    if (grant.errand == Errand::stock) {
+        slot.is_stock = true;
+        slot.held_until = std::max(slot.held_until, now);
+    } else if (added != 0) {
+        slot.held_until = now + kept_for;
+    }
     const Duration retry_after = board_.retry_after_us.load() * 1us;
     slot.bound_until = is_bounded ? now + bound_kept_for + retry_after : Instant::max();
 }
 
 void Closings::expire(Instant now) {
+    if (now < expire_at_) return;
+    expire_at_ = now + static_cast<std::int64_t>(posted_.size()) * rest_per_posted;
     for (auto next = posted_.begin(); next != posted_.end();) {
         auto& [place, each] = *next;
         if (now >= each.bound_until) lift_bound(each);
-        if (now < each.held_until || each.bound_until != Instant::max()) {
+        const Instant until = each.held_until + (each.is_stock ? stock_kept_for : Duration{});
+        if (now < until || each.bound_until != Instant::max()) {
             ++next;
             continue;
         }
@@ -99,7 +124,8 @@ void Closings::take_usage(std::uint32_t shard, std::vector<ClosingUsage>& usage)
                          .returned = totals.returned,
                          .resting = totals.resting,
                          .wanted = std::max<Quantity>(0, wish.sum - held),
-                         .wanted_min = wish.smallest - held});
+                         .wanted_min = wish.smallest - held,
+                         .spends = wish.spends});
         return true;
     });
 }

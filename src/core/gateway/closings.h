@@ -1,5 +1,6 @@
-// The rights to close that one incarnation holds. They are fetched when a reduce-only order needs
-// them, and go back soon if it doesn't come again, since another gateway may need them next.
+// The rights to close and to trade that one incarnation holds. They are fetched when an order needs
+// them, and go back soon if it doesn't come again, since another gateway may need them next. Only a
+// stock of the right to trade stays, until it is recalled.
 #pragma once
 
 #include <map>
@@ -18,9 +19,12 @@ public:
 
     // An order was refused, or is waiting.
     void want(Instant now, const ClosingKey& key, Quantity quantity);
-    // An order has taken this much off the Board, and holds it until on_ended().
-    void on_spent(Instant now, const ClosingKey& key, Quantity quantity);
-    void on_ended(const ClosingKey& key, Quantity quantity);
+    // The check has taken this much off the Board.
+    void on_taken(Instant now, const ClosingKey& key, Quantity quantity);
+    // Open orders hold this much more, or less. What the check has not taken is an overdraft.
+    void hold(const ClosingKey& key, Quantity quantity);
+    // Gives back all that the account has unspent.
+    void give_up(AccountId account);
     void on_grant(Instant now, const ClosingGrant& grant);
     void expire(Instant now);
 
@@ -36,11 +40,13 @@ private:
     struct Wish {
         Quantity sum = 0;
         Quantity smallest = any_quantity;
+        bool spends = false;
     };
     struct Posted {
         ClosingKey key;
         Instant held_until;
         Instant bound_until = Instant::max();
+        bool is_stock = false;
     };
 
     Posted* posted(const ClosingKey& key);
@@ -51,6 +57,7 @@ private:
     std::map<ClosingKey, Totals> totals_;
     std::map<ClosingKey, Wish> due_;
     std::map<std::size_t, Posted> posted_;  // By place in the Board's table.
+    Instant expire_at_;
 };
 
 }  // namespace headroom::gateway

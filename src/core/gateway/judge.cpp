@@ -173,22 +173,29 @@ Reason Judge::apply_more_rules(AccountLine& line, const Order& order, double lot
     const ShardLine& shard = board_.shards[line.shard];
     std::uint32_t duplicates_max = shard.controls.duplicates_max.load(relaxed);
     std::uint32_t orders_per_s_max = shard.controls.orders_per_s_max.load(relaxed);
+    const ControlsPlace by_instrument =
+        board_.instruments[index_of(order.instrument)].own_controls.load(relaxed);
     for (const ControlsPlace place :
-         {line.own_controls.load(relaxed), line.desk_controls.load(relaxed),
-          board_.instruments[index_of(order.instrument)].own_controls.load(relaxed)}) {
+         {line.own_controls.load(relaxed), line.desk_controls.load(relaxed), by_instrument}) {
         if (place == 0) continue;
         const ControlLine& own = shard.own_controls[place];
         const Reason reason = apply_controls(own, order, lot_value);
         if (reason != Reason::none) return reason;
         duplicates_max = tighter(duplicates_max, own.duplicates_max.load(relaxed));
+        if (place == by_instrument) continue;
         orders_per_s_max = tighter(orders_per_s_max, own.orders_per_s_max.load(relaxed));
     }
-    return counts ? count_order(line, order, duplicates_max, orders_per_s_max) : Reason::none;
+    if (!counts) return Reason::none;
+    return count_order(line, order, duplicates_max,
+                       {{{line.rate_paid_until, orders_per_s_max},
+                         {instruments_paid_until_[by_instrument],
+                          shard.own_controls[by_instrument].orders_per_s_max.load(relaxed)}}});
 }
 
 Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
-                          std::uint32_t orders_per_s_max) {
-    if (duplicates_max == 0 && orders_per_s_max == 0) return Reason::none;
+                          const std::array<Rate, 2>& rates) {
+    if (duplicates_max == 0 && rates[0].per_s_max == 0 && rates[1].per_s_max == 0)
+        return Reason::none;
     const Instant now = clock_();
 
     std::size_t fingerprint = 0;
@@ -202,12 +209,14 @@ Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t d
     line.last_order_at = now;
     if (duplicates_max != 0 && line.repeats > duplicates_max) return Reason::duplicate_order;
 
-    if (orders_per_s_max == 0) return Reason::none;
-    // Each order books its share of time, and at most a second may be booked ahead.
-    const Instant paid_until =
-        std::max(line.rate_paid_until, now) + Duration{1s} / orders_per_s_max;
-    if (paid_until > now + 1s) return Reason::message_rate;
-    line.rate_paid_until = paid_until;
+    // Each order books its share of time, and at most a second may be booked ahead. One that breaks
+    // its account's rate must not use up the instrument's, which other accounts share.
+    const auto next = [&](const Rate& rate) {
+        if (rate.per_s_max == 0) return now;
+        return std::max(rate.paid_until, now) + Duration{1s} / rate.per_s_max;
+    };
+    if (std::max(next(rates[0]), next(rates[1])) > now + 1s) return Reason::message_rate;
+    for (const Rate& rate : rates) rate.paid_until = next(rate);
     return Reason::none;
 }
 
@@ -218,16 +227,26 @@ Reason Judge::spend(const Order& order, Answer& answer) {
     if (reason == Reason::no_headroom && board_.values.guess(order.instrument) != 0) {
         reason = Reason::price_move;
     }
-    if (!order.closes || order.replaces.token.serial != 0) return reason;
-    const ClosingKey key{order.account, order.instrument, order.side};
+    if (!order.closes && !board_.has_position_limit(line)) [[likely]]
+        return reason;
+    return spend_right(line, order, answer, reason);
+}
+
+// An amend needs only what it adds. `reason` is how the money went.
+Reason Judge::spend_right(AccountLine& line, const Order& order, const Answer& answer,
+                          Reason reason) {
+    const Quantity lots =
+        order.quantity - (order.replaces.token.serial != 0 ? order.replaces.quantity : 0);
+    if (lots <= 0) return reason;
+    const ClosingKey key = right_of(order);
     if (reason != Reason::none) {
-        const bool is_final =
-            !may_pass_soon(reason) || !board_.closings.would_open(key, order.quantity);
-        return is_final ? reason : Reason::would_open;
+        const bool is_beyond = may_pass_soon(reason) && board_.closings.is_beyond(key, lots);
+        return is_beyond ? ClosingTable::block_of(key) : reason;
     }
-    const Reason closable = board_.closings.take(key, order.quantity);
-    if (closable != Reason::none) line.free_micros.fetch_add(answer.charge.micros);
-    return closable;
+    reason = board_.closings.take(key, lots);
+    if (reason != Reason::none) line.free_micros.fetch_add(answer.charge.micros);
+    if (reason == Reason::none && !order.closes) traded_ = lots;
+    return reason;
 }
 
 // The debit comes first. However long the thread is paused afterwards, the money is either counted

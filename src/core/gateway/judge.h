@@ -15,6 +15,11 @@ constexpr bool may_pass_soon(Reason reason) {
            reason == Reason::price_move;
 }
 
+// It rests on the ledger's word about a position, which may have changed since.
+constexpr bool is_by_position(Reason reason) {
+    return reason == Reason::would_open || reason == Reason::position_limit;
+}
+
 class Judge {
 public:
     Judge(Board& board, const Settings& settings, const Clock& clock)
@@ -34,7 +39,15 @@ public:
     // answer's time.
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
 
+    // How much of the right to trade the order took that was approved last. It tells only once.
+    [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
+
 private:
+    struct Rate {
+        Instant& paid_until;
+        std::uint32_t per_s_max = 0;
+    };
+
     model::SideQuote quote_of(const Order& order);
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
@@ -43,7 +56,8 @@ private:
                                         double lot_value) const;
     Reason apply_more_rules(AccountLine& line, const Order& order, double lot_value, bool counts);
     Reason count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
-                       std::uint32_t orders_per_s_max);
+                       const std::array<Rate, 2>& rates);
+    Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
     [[nodiscard]] Reason denial(Terms terms) const;
@@ -53,12 +67,14 @@ private:
 
     Board& board_;
     const Clock& clock_;
+    Quantity traded_ = 0;
     double market_collar_;
     model::SideQuote priced_by_;
     Topology topology_;
     model::QuoteCache option_quotes_;
     Table<std::uint32_t> quote_versions_;
     ScenarioCheck by_scenario_;
+    std::array<Instant, own_controls_max + 1> instruments_paid_until_{};  // By ControlsPlace.
 };
 
 }  // namespace headroom::gateway

@@ -154,6 +154,8 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const ClosingGrant& grant : update.closings) {
         if (is_known(grant.key.account)) closings_.on_grant(now, grant);
     }
+    // These grants may rest on the old limits, and then go back with the rest.
+    for (const Rules& rules : update.rules) set_position_limits(update.shard, rules);
     if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     EarlyStops& early = links_[update.shard].early_stops();
     // A new leader may not have looked as far as the last one had.
@@ -172,6 +174,15 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
             market.agrees_with(update.shard) ? link.lease_until() : Instant{});
     if (update.lease_renewed == Instant{}) return;
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
+}
+
+void Life::set_position_limits(std::uint32_t shard, const Rules& rules) {
+    for (const OwnControls& each : rules.own_controls) {
+        const AccountId account{each.target};
+        if (each.scope == Scope::account && around_.settings.topology.shard_of(account) == shard) {
+            orders_.set_position_max(account, each.controls.position_max);
+        }
+    }
 }
 
 void Life::withdraw_killed(Instant now) {
@@ -280,6 +291,8 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
             return on_cancel(record.related);
         case Entry::mass_cancel:
             return on_mass_cancel(serial, record);
+        case Entry::right:
+            return closings_.on_taken(record.decided, right_of(record), record.quantity);
         case Entry::handling:
             return;
         case Entry::report:
@@ -326,12 +339,7 @@ void Life::on_shortage(const RingRecord& record) {
                       record.reason == Reason::price_move || record.reason == Reason::recalled;
     if (!asks && record.reason != Reason::no_headroom) return;
     purses_.on_order(record);
-    if (asks && record.closes && record.related == 0) {
-        closings_.want(record.decided, {record.account, record.instrument, record.side},
-                       record.quantity);
-        // The ledger must know of any fill here that has added to the position.
-        purses_.make_due(record.account);
-    }
+    if (asks && (record.closes || orders_.is_limited(record.account))) want_right(record);
     if (!asks || record.unit_charge <= Money{}) return;
     // An amend's extra charge is taken for so many more lots.
     model::CellLosses losses;
@@ -339,6 +347,15 @@ void Life::on_shortage(const RingRecord& record) {
                                to_double(record.charge) / to_double(record.unit_charge), losses);
     purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
                         record.entry == Entry::wish);
+}
+
+void Life::want_right(const RingRecord& record) {
+    const OpenOrder* old = record.related == 0 ? nullptr : orders_.find(record.related);
+    const Quantity lots = record.quantity - (old != nullptr ? old->quantity : 0);
+    if (lots <= 0 || (record.closes && record.related != 0)) return;
+    closings_.want(record.decided, right_of(record), lots);
+    // The ledger must know of any fill here that has added to the position.
+    purses_.make_due(record.account);
 }
 
 void Life::on_held_settled(const RingRecord& record) {

@@ -61,6 +61,7 @@ private:
     void on_cancel(std::uint64_t serial);
     void on_foreign_cancel(const RingRecord& record);
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
+    void want_right(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
     void on_reports(Instant now, std::span<const Report> reports);
     void on_report(const Report& report);
@@ -71,6 +72,7 @@ private:
     void on_word(const PriceWord& word);
     void take_sheets(const BudgetUpdate& update);
     void on_update(Instant now, const BudgetUpdate& update);
+    void set_position_limits(std::uint32_t shard, const Rules& rules);
     void withdraw_killed(Instant now);
     [[nodiscard]] bool is_killed(AccountId account) const;
     [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval) const;

@@ -13,6 +13,7 @@ void set(ControlLine& line, const Controls& controls) {
     publish(line.price_collar, controls.price_collar);
     publish(line.duplicates_max, controls.duplicates_max);
     publish(line.orders_per_s_max, controls.orders_per_s_max);
+    publish(line.has_position_limit, controls.position_max != 0);
 }
 
 void set_bit(std::atomic<std::uint32_t>& cell, std::uint32_t bit, bool on) {

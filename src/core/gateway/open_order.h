@@ -28,7 +28,7 @@ struct alignas(64) OpenOrder {
     SerialMap::Place newer = SerialMap::none;
 
     [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }
-    [[nodiscard]] ClosingKey key() const { return {account, instrument, side}; }
+    [[nodiscard]] ClosingKey key(Right right) const { return {account, instrument, side, right}; }
 };
 static_assert(sizeof(OpenOrder) == 64);
 

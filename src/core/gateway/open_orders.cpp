@@ -30,8 +30,29 @@ void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
     claims_.open(place, {approval.price, approval.unit_charge, approval.quantity});
     by_serial_.add(serial, place);
     if (places_[place].closes) {
-        closings_.on_spent(approval.decided, places_[place].key(), approval.quantity);
+        closings_.hold(places_[place].key(Right::close), approval.quantity);
+        closings_.on_taken(approval.decided, places_[place].key(Right::close), approval.quantity);
     }
+    hold_to_trade(place, 0, traded_by(place));
+}
+
+// Either the order or its pending amend may fill.
+Quantity OpenOrders::lots_beyond_closing(Place place) const {
+    const OpenOrder& order = places_[place];
+    const Quantity amended = order.amending ? amends_.at(place).quantity - order.filled : 0;
+    return std::max(order.open(), amended) - (order.closes ? order.open() : 0);
+}
+
+void OpenOrders::set_position_max(AccountId account, Quantity position_max) {
+    const bool was_limited = is_limited(account);
+    if ((was_limited ? position_limits_.at(account) : 0) == position_max) return;
+    position_limits_[account] = position_max;
+    if (position_max == 0) position_limits_.erase(account);
+    for (Place place = purses_[account].newest; place != SerialMap::none;
+         place = places_[place].older) {
+        hold_to_trade(place, was_limited ? lots_beyond_closing(place) : 0, traded_by(place));
+    }
+    closings_.give_up(account);
 }
 
 bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
@@ -45,6 +66,7 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
         (approval.closes && (!order.closes || approval.quantity > order.quantity))) {
         return false;
     }
+    const Quantity traded = traded_by(place);
     order.amending = true;
     by_serial_.add(serial, place);
     amends_.emplace(place, Amend{.replaces = approval.related,
@@ -55,6 +77,7 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
                                  .quantity = approval.quantity,
                                  .closes = approval.closes});
     reclaim(place);
+    hold_to_trade(place, traded, traded_by(place));
     return true;
 }
 
@@ -114,15 +137,18 @@ void OpenOrders::on_fill(Place place, Quantity quantity) {
     purses_.on_fill(order.account, order.instrument, cost_of(order.unit_charge, quantity),
                     cost_of(order.held, quantity));
     const Quantity within = std::min(quantity, order.open());
+    const Quantity traded = traded_by(place);
     order.filled += static_cast<std::int32_t>(within);
     if (order.open() != 0) reclaim(place);
-    if (!order.closes) return;
+    if (!order.closes && traded == 0) return;
     // The ledger must hear of the fill no later than it gets the quantity back.
-    closings_.on_ended(order.key(), within);
+    if (order.closes) closings_.hold(order.key(Right::close), -within);
+    hold_to_trade(place, traded, traded_by(place));
     purses_.make_due(order.account);
 }
 
 void OpenOrders::settle_amend(Place place, bool accepted) {
+    const Quantity traded = traded_by(place);
     const Amend amend = amends_.at(place);
     amends_.erase(place);
     by_serial_.erase(accepted ? amend.replaces : amend.serial);
@@ -136,7 +162,8 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
         order.quantity = amend.quantity;
         order.closes = amend.closes;
     }
-    closings_.on_ended(order.key(), closable - (order.closes ? order.open() : 0));
+    closings_.hold(order.key(Right::close), (order.closes ? order.open() : 0) - closable);
+    hold_to_trade(place, traded, traded_by(place));
     claims_.change(place,
                    {accepted ? amend.price : amend.old_price, order.unit_charge, order.open()});
 }
@@ -149,7 +176,9 @@ void OpenOrders::take_over(Place place, std::uint64_t replaced_serial) {
         !trade_alike(places_[replaced], order)) {
         return;
     }
+    const Quantity traded = traded_by(place);
     order.filled = std::min(places_[replaced].filled, order.quantity);
+    hold_to_trade(place, traded, traded_by(place));
     reclaim(place);
     end(replaced, replaced_serial);
 }
@@ -162,7 +191,8 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
         settle_amend(place, false);
     }
     claims_.close(place);
-    if (order.closes) closings_.on_ended(order.key(), order.open());
+    if (order.closes) closings_.hold(order.key(Right::close), -order.open());
+    hold_to_trade(place, traded_by(place), 0);
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
     ended_.add(serial, order.unit_charge, order.account, order.instrument);

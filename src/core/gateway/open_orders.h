@@ -42,6 +42,12 @@ public:
     // it doesn't remember: these books are then wrong for good.
     bool on_report(const Report& report);
 
+    // Zero is none. Orders that are open already count against it too.
+    void set_position_max(AccountId account, Quantity position_max);
+    [[nodiscard]] bool is_limited(AccountId account) const {
+        return !position_limits_.empty() && position_limits_.contains(account);
+    }
+
     // Starts loading all that these reports will touch, so that the cache misses overlap.
     void prefetch(std::span<const Report> reports) const;
 
@@ -64,6 +70,14 @@ private:
         bool closes = false;
     };
 
+    // What the order holds of the right to trade.
+    [[nodiscard]] Quantity traded_by(Place place) const {
+        return is_limited(places_[place].account) ? lots_beyond_closing(place) : 0;
+    }
+    [[nodiscard]] Quantity lots_beyond_closing(Place place) const;
+    void hold_to_trade(Place place, Quantity before, Quantity after) {
+        if (after != before) closings_.hold(places_[place].key(Right::trade), after - before);
+    }
     void on_open_report(Place place, const Report& report);
     void on_fill(Place place, Quantity quantity);
     void reclaim(Place place);
@@ -77,6 +91,7 @@ private:
     Claims claims_;
     SerialMap by_serial_;
     EndedOrders ended_;
+    boost::unordered_flat_map<AccountId, Quantity> position_limits_;
     boost::unordered_flat_map<Place, Amend> amends_;
     // The serial that each unfitting amend replaces, until the exchange has answered it.
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;

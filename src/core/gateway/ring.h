@@ -29,6 +29,7 @@ enum class Entry : std::uint8_t {
     foreign_cancel,  // The caller knew that the token is another incarnation's.
     mass_cancel,
     handling,  // The rest of the answer before it. The two are committed as one.
+    right,     // The approval before it took `quantity` of the right to trade.
 };
 
 struct RingRecord {

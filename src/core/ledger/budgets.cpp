@@ -31,6 +31,7 @@ void Budgets::on_standing_changed(Instant now) {
     marks_.extend(books.reference(), market_.prices());
     marks_.revise(books.reference());
     lookout_.resize(books.size());
+    closings_.on_rules_changed();
     while (states_.size() < books.size()) {
         const AccountId id = books.account_at(states_.size());
         Allocation& added = states_.emplace_back().allocation;
@@ -93,9 +94,7 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         leveller_.on_shortage(now, seat, shortage, edit(shortage.account));
         agenda_.add(now, books.place_of(shortage.account));
     }
-    for (const ClosingUsage& usage : report.closings) {
-        if (books.owns(usage.key.account)) closings_.on_usage(seat, usage);
-    }
+    closings_.on_report(now, seat, report.closings);
 }
 
 void Budgets::on_run(Instant now, records::RunCompleted run) {

@@ -14,8 +14,16 @@ constexpr Quantity imported_quantity_max = 1'000'000'000'000;
 constexpr Duration cancel_interval_at_first = 200ms;
 constexpr Duration cancel_interval = 2s;
 
-Result<> check_controls(const Controls& controls) {
-    if (controls.quantity_max < 0 || controls.value_max < Money{} ||
+Result<> check_controls(const Command& command) {
+    const Controls& controls = command.controls;
+    if (controls.position_max != 0 &&
+        (command.kind != CommandKind::set_own_controls || command.scope != Scope::account)) {
+        return failure("only an account can have a position limit");
+    }
+    if (controls.position_max > order_quantity_max) {
+        return failure("a position limit may be at most {}", order_quantity_max);
+    }
+    if (controls.quantity_max < 0 || controls.position_max < 0 || controls.value_max < Money{} ||
         !(controls.price_collar >= 0)) {
         return failure("a control can't be negative");
     }
@@ -38,15 +46,11 @@ Result<> check_own_controls(const Books& books, const Command& command) {
           books.reference().is_listed(InstrumentId{command.target}))) {
         return failure("controls are for the firm, or for a known account, desk or instrument");
     }
-    if (command.scope == Scope::instrument &&
-        (command.controls.duplicates_max != 0 || command.controls.orders_per_s_max != 0)) {
-        return failure("duplicates and rates are counted by account, so an instrument has neither");
-    }
     if (place_in(books.standing().own_controls, command) >= own_controls_max) {
         return failure("at most {} accounts, desks and instruments may have controls of their own",
                        own_controls_max);
     }
-    return check_controls(command.controls);
+    return check_controls(command);
 }
 
 Result<> check_transfer(const AccountBook& book, Money amount) {
@@ -209,7 +213,7 @@ Result<> Commands::check_one(const Command& command) const {
             }
             return {};
         case CommandKind::set_controls:
-            return check_controls(command.controls);
+            return check_controls(command);
         case CommandKind::revise:
             if (command.revision.empty()) return failure("the command changes nothing");
             [[fallthrough]];

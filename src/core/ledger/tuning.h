@@ -113,6 +113,8 @@ inline constexpr Duration doubtful_deficit_wait = 5s;
 
 // While reduce-only orders may hold more than the position, the exchange is told so this often.
 inline constexpr Duration trim_again_after = 50ms;
+// After an order has lacked the right to trade, no gateway is stocked with any for this long.
+inline constexpr Duration no_stocks_for = 100ms;
 
 // Gateways charge up to this part too much, so only the rest of their use proves an account full.
 inline constexpr double overcharge_part = 0.02;

@@ -87,19 +87,25 @@ struct Shortage {
     std::uint16_t waiting = 0;         // Some order is waiting for budget.
 };
 
-// The right to close a position is escrowed like money.
+enum class Errand : std::uint64_t {
+    answer,  // It is kept for the retry of the order that asked.
+    stock,   // It is kept while orders keep coming,
+    recall,  // or until this says otherwise.
+};
 struct ClosingGrant {
     ClosingKey key;
     Quantity granted = 0;               // A total.
-    Quantity order_max = any_quantity;  // A larger order would open a position.
+    Quantity order_max = any_quantity;  // A larger order is beyond the position or its limit.
     Quantity keep = any_quantity;       // What is unspent beyond this goes back at once.
+    Errand errand = Errand::answer;
 };
 struct ClosingUsage {
     ClosingKey key;
-    Quantity returned = 0;  // A total.
+    Quantity returned = 0;  // A total. It falls for orders that were approved without the right.
     Quantity resting = 0;   // What its open orders hold.
     Quantity wanted = 0;
-    Quantity wanted_min = 0;  // Less would serve no order.
+    Quantity wanted_min = 0;   // Less would serve no order.
+    std::uint64_t spends = 0;  // It has spent some since its last report.
 };
 
 // A gateway that hears nothing asks all of the shard's nodes who leads.

@@ -51,9 +51,12 @@ struct Controls {
     Quantity quantity_max = order_quantity_max;
     Money value_max;
     double price_collar = 0;  // How far through the market a limit price may be, as a fraction.
-    // The next two count for one account on one gateway.
+    // The next two count for one account on one gateway. An instrument's rate is for all accounts.
     std::uint32_t duplicates_max = 0;  // Identical orders in a row, each within a second.
     std::uint32_t orders_per_s_max = 0;
+    // Only for an account: the lots of any one instrument that it may hold, long or short, if all
+    // its open orders on that side fill.
+    Quantity position_max = 0;
 };
 
 enum class AnswerWhen : std::uint8_t {

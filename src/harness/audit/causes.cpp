@@ -17,6 +17,7 @@ std::optional<Cause> cause_stated_by(Reason reason) {
         case price_collar:
         case duplicate_order:
         case message_rate:
+        case position_limit:
         case not_permitted:
         case too_many_orders:
         case id_too_old:

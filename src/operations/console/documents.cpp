@@ -121,7 +121,8 @@ Json json_of(const Controls& controls) {
             {"value_max", to_double(controls.value_max)},
             {"price_collar", controls.price_collar},
             {"duplicates_max", controls.duplicates_max},
-            {"orders_per_s_max", controls.orders_per_s_max}};
+            {"orders_per_s_max", controls.orders_per_s_max},
+            {"position_max", controls.position_max}};
 }
 
 Json kills_of(const Snapshot& snapshot) {

@@ -75,7 +75,7 @@ bool loosens(const Controls& before, const Controls& after) {
     };
     return loosens_one(&Controls::quantity_max) || loosens_one(&Controls::value_max) ||
            loosens_one(&Controls::price_collar) || loosens_one(&Controls::duplicates_max) ||
-           loosens_one(&Controls::orders_per_s_max);
+           loosens_one(&Controls::orders_per_s_max) || loosens_one(&Controls::position_max);
 }
 
 Controls read_controls(Fields& fields, Controls controls) {
@@ -90,6 +90,7 @@ Controls read_controls(Fields& fields, Controls controls) {
         controls.duplicates_max = fields.count("duplicates_max", count_max);
     if (fields.has("orders_per_s_max"))
         controls.orders_per_s_max = fields.count("orders_per_s_max", count_max);
+    if (fields.has("position_max")) controls.position_max = fields.count("position_max", count_max);
     return controls;
 }
 

@@ -79,6 +79,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::message_rate: return "The account was sending orders too fast.";
         case Reason::not_permitted: return "The client may not trade this account.";
         case Reason::would_open: return "It may only close, and the position is smaller or is being closed already.";
+        case Reason::position_limit: return "With the account's other open orders, it could pass the position limit.";
         case Reason::no_price: return "There was no price to collar a market order with.";
         case Reason::budget_elsewhere: return "The account may have room, but this gateway held too little.";
         case Reason::lease_expired: return "The gateway had no lease from the account's shard.";
@@ -100,9 +101,10 @@ std::string_view meaning_of(Reason reason) {
 
 std::string describe(const Controls& controls) {
     return fmt::format(
-        "quantity_max {}, value_max {}, price_collar {}, duplicates_max {}, orders_per_s_max {}",
+        "quantity_max {}, value_max {}, price_collar {}, duplicates_max {}, orders_per_s_max {}{}",
         controls.quantity_max, client::decimal_of(controls.value_max.micros), controls.price_collar,
-        controls.duplicates_max, controls.orders_per_s_max);
+        controls.duplicates_max, controls.orders_per_s_max,
+        controls.position_max != 0 ? fmt::format(", position_max {}", controls.position_max) : "");
 }
 
 std::string target_of(const OwnControls& own, const Reference& reference) {

@@ -122,11 +122,11 @@ void Leveller::aim_weights(const Allocation& allocation) {
 void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
     const auto is_entitled = [&](Seat seat) {
         const Session& session = sessions_.all()[seat];
-        return std::ranges::any_of(office_.books.account(id).closings,
-                                   [&](const ClosingStake& each) {
-                                       return each.incarnation == session.incarnation &&
-                                              each.held() > session.resting_in(each.key);
-                                   });
+        return std::ranges::any_of(
+            office_.books.account(id).closings, [&](const ClosingStake& each) {
+                return each.incarnation == session.incarnation && each.key.right == Right::close &&
+                       each.held() > session.resting_in(each.key);
+            });
     };
     gaps_.clear();
     for (const Want& want : allocation.wants.all()) {

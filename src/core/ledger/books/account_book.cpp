@@ -16,7 +16,7 @@ auto place_in(auto& fills, Seat seat, std::uint32_t exchange) {
 }
 
 bool is_for(const ClosingKey& key, const Lot& lot) {
-    return key.instrument == lot.instrument && key.side == lot.side;
+    return key.right == Right::close && key.instrument == lot.instrument && key.side == lot.side;
 }
 
 }  // namespace
@@ -69,10 +69,24 @@ void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, M
 }
 
 ClosingStake& AccountBook::closing_stake(const ClosingKey& key, Incarnation incarnation) {
-    for (ClosingStake& each : closings) {
-        if (each.key == key && each.incarnation == incarnation) return each;
+    auto place = std::ranges::lower_bound(closings, key, {}, &ClosingStake::key);
+    for (; place != closings.end() && place->key == key; ++place) {
+        if (place->incarnation == incarnation) return *place;
     }
-    return closings.emplace_back(ClosingStake{.key = key, .incarnation = incarnation});
+    return *closings.insert(place, {.key = key, .incarnation = incarnation});
+}
+
+std::span<const ClosingStake> AccountBook::closings_beside(ClosingKey key) const {
+    key.right = Right::close;
+    const auto first = std::ranges::lower_bound(closings, key, {}, &ClosingStake::key);
+    key.right = Right::trade;
+    return {first, std::ranges::upper_bound(closings, key, {}, &ClosingStake::key)};
+}
+
+Quantity AccountBook::adopted_in(const ClosingKey& key) const {
+    const std::tuple wanted{adopted_seat, key.instrument, key.side};
+    const auto place = std::ranges::lower_bound(resting, wanted, {}, key_of);
+    return place != resting.end() && key_of(*place) == wanted ? place->quantity : 0;
 }
 
 std::vector<Position> AccountBook::positions() const {

@@ -30,7 +30,7 @@ struct FillTotals {
     Total booked;
 };
 
-// What one incarnation has of the right to close a position. That of no incarnation is the most
+// What one incarnation has of a right to close or to trade. That of no incarnation is the most
 // that adopted orders hold.
 struct ClosingStake {
     ClosingKey key;
@@ -77,8 +77,8 @@ struct AccountBook {
     WideMicros counted_twice = 0;
     std::vector<FillTotals> fills;  // By seat and exchange, ascending.
     Slack slack_lent;
-    std::vector<ClosingStake> closings;
-    std::vector<Lot> resting;  // By seat, instrument and side, ascending.
+    std::vector<ClosingStake> closings;  // By key, ascending.
+    std::vector<Lot> resting;            // By seat, instrument and side, ascending.
 
     std::uint8_t opened = 0;
     Halt halt = Halt::none;
@@ -108,6 +108,9 @@ struct AccountBook {
     [[nodiscard]] Total fills_reported(Seat seat, std::uint32_t exchange) const;
     void add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked);
     ClosingStake& closing_stake(const ClosingKey& key, Incarnation incarnation);
+    // These two are about the key's instrument and side, whatever the right.
+    [[nodiscard]] std::span<const ClosingStake> closings_beside(ClosingKey key) const;
+    [[nodiscard]] Quantity adopted_in(const ClosingKey& key) const;
 
     [[nodiscard]] std::vector<Position> positions() const;
     [[nodiscard]] Quantity position_in(InstrumentId instrument) const;

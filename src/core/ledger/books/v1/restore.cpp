@@ -19,8 +19,9 @@ void add_stakes(const v1::AccountBook& old, AccountBook& book) {
     }
     for (const v1::ClosingStake& each : old.closings) {
         if (each.incarnation == 0) continue;
-        book.closings.push_back({upgrade(each.key), Incarnation{each.incarnation}, each.granted,
-                                 each.returned + each.absorbed});
+        ClosingStake& stake = book.closing_stake(upgrade(each.key), Incarnation{each.incarnation});
+        stake.granted = each.granted;
+        stake.returned = each.returned + each.absorbed;
     }
 }
 
