@@ -82,7 +82,7 @@ protected:
     int browse(const std::string& story) {
         return std::system(fmt::format("'{}' '{}/tests/console/browser.py' {} '{}' '{}'", PYTHON,
                                        SOURCE_FOLDER, story, PROGRAM,
-                                       cluster_->file().path.string())
+                                       cluster_ ? cluster_->file().path.string() : "")
                                .c_str());
     }
 
@@ -266,6 +266,8 @@ TEST_F(Console, ThePageRepeatsAKillUntilItIsInForce) {
     ASSERT_EQ(browse("kill_through_an_outage"), 0);
     EXPECT_EQ(read("actions")["actions"].size(), 1U);
 }
+
+TEST_F(Console, FollowsALiveBenchInABrowser) { ASSERT_EQ(browse("watch_a_bench"), 0); }
 
 TEST_F(Console, ShowsRiskAndTakesCommandsInABrowserUntilItsLedgersDie) {
     start(25, {.etcd_members = 0, .second_operator = true});

@@ -1,6 +1,7 @@
 """Uses the console in headless Chromium. Takes a story's name, the program and a cluster file."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -57,6 +58,9 @@ class Page:
 
     def shows(self, selector, text):
         self.wait(lambda: text in self.text(selector), f"{selector} never showed {text}")
+
+    def matches(self, selector, pattern):
+        self.wait(lambda: re.search(pattern, self.text(selector)), f"{selector} lacked {pattern}")
 
     def click(self, selector):
         """The page's parts are fetched apart, and a refresh may replace one under the pointer."""
@@ -219,8 +223,31 @@ def see_no_ledger(page):
     page.browser.get_log("browser")
 
 
+def watch_a_bench(page):
+    size = "--gateways 3 --accounts 200 --rate 1000 --tick-rate 1000 --waiting sleep --seconds 200"
+    words = [page.program, "bench", "peak", "--live", *size.split()]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as bench:
+        try:
+            said = next(line for line in bench.stdout or [] if line.startswith("Console"))
+            page.browser.get(said.split()[-1])
+            page.shows("#range", "of 200")
+            page.matches("#gateways tbody", "(gateway:.ready[1-9].*){3}")
+            page.matches("main", r"Orders per second[1-9][\d.,k]*?[1-9][\d.,]* fills per second")
+            page.matches("#prices tbody tr", r"\d%")
+            page.click("#accounts th[data-key=exposure] button")
+            page.click("#accounts tbody tr")
+            page.matches("#positions tbody", r"\d")
+            page.shows("#holders", "gateway:")
+            assert not page.browser.get_log("browser")
+        finally:
+            bench.terminate()
+    page.shows("#state", "Unknown: no contact")
+    page.browser.get("about:blank")
+    page.browser.get_log("browser")
+
+
 def main(story, program, cluster):
-    told = [look_and_kill, watch_and_act, kill_through_an_outage, see_no_ledger]
+    told = [look_and_kill, watch_and_act, kill_through_an_outage, see_no_ledger, watch_a_bench]
     stories = {each.__name__: each for each in told}
     with open_browser() as browser:
         stories[story](Page(browser, program, cluster))
