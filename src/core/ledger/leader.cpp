@@ -88,17 +88,18 @@ void Leader::on_command(Instant now, NodeId from, const CommandRequest& request)
 }
 
 // Tools repeat a question until it is answered, so a leader that had fallen behind would find many
-// copies of it, and fall further behind. So it makes one pass a round, and one for all the copies.
+// copies of it, and fall further behind. So it makes one pass at a time, and one for all the
+// copies.
 void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
-    if (query.brief != 0) return answer(now, from, query);
-    const std::pair asked{from, query};
-    if (passes_.size() < tuning::passes_waiting_max && std::ranges::count(passes_, asked) == 0) {
-        passes_.push_back(asked);
-    }
+    if (query.brief != 0) return answer(now, from, query, {});
+    const bool is_copy = std::ranges::any_of(passes_, [&](const Views::Pass& each) {
+        return each.asker == from && each.query == query;
+    });
+    if (!is_copy && passes_.size() < tuning::passes_waiting_max) passes_.push_back({from, query});
 }
 
-void Leader::answer(Instant now, NodeId to, const ShardQuery& query) {
-    ShardView view = views_.of_shard(now, query);
+void Leader::answer(Instant now, NodeId to, const ShardQuery& query, ShardView sums) {
+    ShardView view = views_.of_shard(query, std::move(sums));
     view.opened = runs_.opened();
     view.reports = reports_;
     revisions_.add_to(now, view,
@@ -130,8 +131,9 @@ Instant Leader::on_tick(Instant now) {
         commands_.on_tick(now);
         roll_call_.on_tick(now, drop_copies_.exchanges_heard(now));
         recovery_.on_tick(now, roll_call_.can_judge(now));
-        if (!passes_.empty()) {
-            answer(now, passes_.front().first, passes_.front().second);
+        if (!passes_.empty() && views_.advance(now, passes_.front())) {
+            Views::Pass& pass = passes_.front();
+            answer(now, pass.asker, pass.query, std::move(pass.sums));
             passes_.pop_front();
         }
         work_due_ = now + office_.settings.tick / (opening || behind ? 4 : 1);

@@ -43,7 +43,7 @@ private:
     void on_probe(Instant now, NodeId from, const LeaderProbe& probe);
     void on_command(Instant now, NodeId from, const CommandRequest& request);
     void on_shard_query(Instant now, NodeId from, const ShardQuery& query);
-    void answer(Instant now, NodeId to, const ShardQuery& query);
+    void answer(Instant now, NodeId to, const ShardQuery& query, ShardView sums);
     void on_account_query(Instant now, NodeId from, const AccountQuery& query);
 
     Office office_;
@@ -57,7 +57,7 @@ private:
     Commands commands_;
     Revisions revisions_;
     Views views_;
-    std::deque<std::pair<NodeId, ShardQuery>> passes_;  // Questions about every account.
+    std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;
     std::uint64_t reports_ = 0;
     Instant work_due_;

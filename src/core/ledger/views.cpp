@@ -4,6 +4,8 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::uint32_t additions_per_view = 4096;
+constexpr Duration pass_time = 20ms;
+constexpr std::size_t slice_min = 128;
 // An allowance is shown as a move against all that the account has, in stocks with a scan range of
 // 12%.
 constexpr double usual_move_per_stretch = 0.12 / 1.12;
@@ -145,7 +147,7 @@ void Views::add_to_holders(AccountId id, std::vector<HolderRow>& rows) const {
     add(rows.back().held, own_use(id));
 }
 
-ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
+ShardView Views::of_shard(const ShardQuery& query, ShardView sums) const {
     const Books& books = office_.books;
     ShardView view{.shard = office_.shard,
                    .epoch = office_.epoch,
@@ -153,7 +155,11 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
                    .day = books.standing().day,
                    .fills = books.fills(),
                    .runs = books.runs(),
+                   .accounts_shocked = sums.accounts_shocked,
+                   .accounts_in_deficit = sums.accounts_in_deficit,
                    .controls = books.standing().controls,
+                   .holders = std::move(sums.holders),
+                   .accounts = std::move(sums.accounts),
                    .span = books.commands().span,
                    .extent = books.reference().extent(),
                    .halts = halts_of(books.standing()),
@@ -175,21 +181,37 @@ ShardView Views::of_shard(Instant now, const ShardQuery& query) const {
         }
     }
     if (query.brief != 0) return view;
-    view.holders = empty_holders(now);
     view.notes = notes_of(books);
-    const std::int64_t wall_ns = office_.host.wall_ns();
-    for (std::size_t place = 0; place < books.size(); ++place) {
-        const AccountRow row = row_of(books.account_at(place), wall_ns);
-        view.accounts_shocked += row.shocked;
-        view.accounts_in_deficit += row.deficit;
-        if (query.with_accounts != 0) view.accounts.push_back(row);
-        add_to_holders(row.account, view.holders);
-        if (const Halt halt = books.account(row.account).halt; halt != Halt::none) {
-            view.halts.push_back({Scope::account, halt == Halt::stop_and_cancel, raw(row.account)});
-        }
-    }
+    view.halts.insert(view.halts.end(), sums.halts.begin(), sums.halts.end());
     drop_vacant(view.holders);
     return view;
+}
+
+// It goes by the clock, so that a leader whose rounds are slow answers no later.
+bool Views::advance(Instant now, Pass& pass) const {
+    const Books& books = office_.books;
+    ShardView& sums = pass.sums;
+    if (pass.next == 0) pass.began = now;
+    std::vector<HolderRow> holders = empty_holders(now);
+    if (!std::ranges::equal(holders, sums.holders, {}, &HolderRow::incarnation,
+                            &HolderRow::incarnation)) {
+        sums = {.holders = std::move(holders)};
+        pass.next = 0;
+    }
+    const std::size_t due = books.size() * (now - pass.began).count() / pass_time.count();
+    const std::size_t end = std::min(books.size(), std::max(due, pass.next + slice_min));
+    const std::int64_t wall_ns = office_.host.wall_ns();
+    for (; pass.next < end; ++pass.next) {
+        const AccountRow row = row_of(books.account_at(pass.next), wall_ns);
+        sums.accounts_shocked += row.shocked;
+        sums.accounts_in_deficit += row.deficit;
+        if (pass.query.with_accounts != 0) sums.accounts.push_back(row);
+        add_to_holders(row.account, sums.holders);
+        if (const Halt halt = books.account(row.account).halt; halt != Halt::none) {
+            sums.halts.push_back({Scope::account, halt == Halt::stop_and_cancel, raw(row.account)});
+        }
+    }
+    return end == books.size();
 }
 
 AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {

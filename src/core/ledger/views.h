@@ -11,7 +11,18 @@ public:
     Views(const Office& office, const Budgets& budgets, const Recovery& recovery)
         : office_(office), budgets_(budgets), recovery_(recovery) {}
 
-    [[nodiscard]] ShardView of_shard(Instant now, const ShardQuery& query) const;
+    // A pass over every account. At the peak it takes milliseconds, so it is spread over rounds.
+    struct Pass {
+        NodeId asker;
+        ShardQuery query;
+        Instant began;
+        std::size_t next = 0;
+        ShardView sums;
+    };
+    // True once it is complete.
+    bool advance(Instant now, Pass& pass) const;
+    // A brief query has no sums.
+    [[nodiscard]] ShardView of_shard(const ShardQuery& query, ShardView sums) const;
     [[nodiscard]] AccountView of_accounts(Instant now, const AccountQuery& query) const;
 
 private:
