@@ -9,11 +9,10 @@ namespace headroom::gateway {
 struct alignas(64) OpenOrder {
     Money unit_charge;  // Its token's.
     AccountId account{};
-    InstrumentId instrument : 28 {};
+    InstrumentId instrument : 29 {};
     Side side : 1 = Side::buy;
     bool amending : 1 = false;
     bool closes : 1 = false;  // Its open quantity holds as much of the right to close.
-    bool is_option : 1 = false;
     std::int32_t quantity = 0;
     std::int32_t filled = 0;
 
@@ -21,9 +20,10 @@ struct alignas(64) OpenOrder {
     Price price;
     Money held;  // For one lot.
     std::int32_t lots = 0;
-    float scanned = 0;        // The part of `held` that a stock or future loses by its scan range.
-    std::uint32_t slot = 0;   // Its underlying's,
-    std::uint32_t alarm = 0;  // and its place among that one's alarms.
+    float scanned = 0;  // The part of `held` that a stock or future loses by its scan range.
+    bool is_option : 1 = false;
+    std::uint32_t slot : 31 = 0;               // Its underlying's,
+    std::uint32_t alarm = 0;                   // and its place among that one's alarms.
     SerialMap::Place older = SerialMap::none;  // The account's orders are a list.
     SerialMap::Place newer = SerialMap::none;
 
@@ -31,5 +31,8 @@ struct alignas(64) OpenOrder {
     [[nodiscard]] ClosingKey key(Right right) const { return {account, instrument, side, right}; }
 };
 static_assert(sizeof(OpenOrder) == 64);
+static_assert(
+    generation_of(OpenOrder{.instrument = instrument_id(0, generations_max - 1)}.instrument) ==
+    generations_max - 1);
 
 }  // namespace headroom::gateway
