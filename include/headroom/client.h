@@ -75,6 +75,8 @@ public:
     // comes, the gateway was lost: ask again. Empty if no gateway is connected.
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account,
                                                   InstrumentId instrument = any_instrument);
+    // Call it from on_answer. It is Gateway::room_left, but empty if the answer is a repeat.
+    [[nodiscard]] std::optional<Money> room_left(const OrderId& id) const;
     // Asks, until it is known, what became of an order, such as one whose reports were missed.
     void inquire(const OrderId& id, AccountId account);
 

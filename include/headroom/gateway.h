@@ -78,6 +78,11 @@ public:
     // If it returns nothing, the answer comes through Listener::on_answer.
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience = {});
 
+    // For an order that has just been blocked as no_headroom or deficit, and needed
+    // `answer.charge`: the most that its account has left, on all gateways, where that order loses.
+    // Otherwise empty. It takes about a microsecond, which is why it is not part of every answer.
+    [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
+
     // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
     // confirms. False only if the gateway's queue is full: call again.
     //

@@ -128,6 +128,9 @@ void headroom_check_with(headroom_gateway* gateway, const headroom_order* order,
 bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order,
                           const headroom_handling* handling, int64_t patience_ns,
                           headroom_answer* answer);
+// As Gateway::room_left. False unless the order was blocked for lack of room.
+bool headroom_room_left(headroom_gateway* gateway, const headroom_order* order,
+                        const headroom_answer* answer, int64_t* room);
 // These three are false if the gateway's queue is full: call again.
 bool headroom_cancel_all(headroom_gateway* gateway, uint32_t account, uint32_t instrument,
                          headroom_token* token);

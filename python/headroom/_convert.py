@@ -63,7 +63,7 @@ def reason_name(reason: int) -> str:
     return str(_native.library().headroom_reason_name(reason), "ascii")
 
 
-def answer_from_c(answer: _native.Answer) -> Answer:
+def answer_from_c(answer: _native.Answer, room: int | None) -> Answer:
     verdict = Verdict(answer.verdict)
     return Answer(
         verdict,
@@ -72,6 +72,7 @@ def answer_from_c(answer: _native.Answer) -> Answer:
         token_from_c(answer.token) if verdict is Verdict.APPROVE else None,
         decimal(answer.worst_price),
         answer.retry_after_us,
+        None if room is None else decimal(room),
     )
 
 

@@ -99,6 +99,7 @@ def library() -> c.CDLL:
     declare("close_connection", None, gateway, to(Connection))
     declare("check_with", None, gateway, to(Order), to(Handling), to(Answer))
     declare("submit_with", c.c_bool, gateway, to(Order), to(Handling), c.c_int64, to(Answer))
+    declare("room_left", c.c_bool, gateway, to(Order), to(Answer), to(c.c_int64))
     declare("cancel", c.c_bool, gateway, to(Token))
     declare("cancel_all", c.c_bool, gateway, c.c_uint32, c.c_uint32, to(Token))
     declare("pass_report", c.c_bool, gateway, to(Report))

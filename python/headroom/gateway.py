@@ -64,8 +64,9 @@ class Gateway:
         """Answers at once, from the budget that this gateway holds."""
         answer = _native.Answer()
         handling = _convert.handling_to_c(order)
-        self._library.headroom_check_with(self._handle, self._numbered(order), handling, answer)
-        return _convert.answer_from_c(answer)
+        numbered = self._numbered(order)
+        self._library.headroom_check_with(self._handle, numbered, handling, answer)
+        return self._answer(numbered, answer)
 
     def submit(self, order: Order, patience_s: float) -> Answer | None:
         """Like check, but may wait for budget. After None, `poll` brings the answer."""
@@ -75,7 +76,7 @@ class Gateway:
         if self._library.headroom_submit_with(
             self._handle, numbered, handling, patience_ns, answer
         ):
-            return _convert.answer_from_c(answer)
+            return self._answer(numbered, answer)
         self._waiting[numbered.sequence] = order
         return None
 
@@ -122,10 +123,16 @@ class Gateway:
             raise HeadroomError("the gateway is closed")
         return self._open
 
+    def _answer(self, order: _native.Order, answer: _native.Answer) -> Answer:
+        room = ctypes.c_int64()
+        ask = self._library.headroom_room_left
+        known = answer.reason != 0 and ask(self._handle, order, answer, room)
+        return _convert.answer_from_c(answer, room.value if known else None)
+
     def _on_event(self, event: _native.Event) -> Event:
         if event.kind == _native.ON_ANSWER:
             order = self._waiting.pop(event.order.sequence)
-            return Answered(order, _convert.answer_from_c(event.answer))
+            return Answered(order, self._answer(event.order, event.answer))
         if event.kind == _native.ON_ACKNOWLEDGED:
             return Acknowledged(event.value)
         if event.kind == _native.ON_REPORT:

@@ -78,6 +78,8 @@ class Answer:
     token: Token | None  # Only an approval has one.
     worst_price: Decimal
     retry_after_us: int
+    # For "no_headroom" and "deficit": the most that the account has left. It needed `charge`.
+    room_left: Decimal | None = None
 
     @property
     def approved(self) -> bool:

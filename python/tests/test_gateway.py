@@ -65,6 +65,12 @@ class GatewayTest(unittest.TestCase):
         opening = Order("A001", "ACME", Side.BUY, 1, closes=True)
         self.assertEqual(self.answer_to(opening).reason, "would_open")
 
+    def test_a_block_tells_what_was_needed_and_what_is_left(self) -> None:
+        self.assertIsNone(self.answer_to(Order("A007", "ACME", Side.BUY, 1)).room_left)
+        answer = self.answer_to(Order("A007", "ACME", Side.BUY, 10_000_000))
+        self.assertEqual(answer.reason, "no_headroom")
+        self.assertTrue(0 < (answer.room_left or 0) < answer.charge, answer)
+
     def test_a_handling_reaches_the_exchange(self) -> None:
         now = Order("A006", "ACME", Side.BUY, 1, time_in_force=TimeInForce.IMMEDIATE_OR_CANCEL)
         taking = Order("A006", "ACME", Side.BUY, 1, Decimal(105), post_only=True)

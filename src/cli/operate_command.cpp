@@ -248,7 +248,7 @@ void add_actions(Builder& builder) {
     builder.add_field(controls, "--position-max", "With --account: its lots of any one instrument");
     builder.add_field(controls, "--price-collar", "How far through the market, such as 0.05");
     builder.add_field(controls, "--duplicates-max", "Identical orders in a row");
-    builder.add_field(controls, "--orders-per-s-max", "For one account on one gateway");
+    builder.add_field(controls, "--orders-per-s-max", "On one gateway, by account or --symbol");
     builder.add_action("close-day", "Stop trading, and cancel all but good-till-cancelled orders",
                        {});
     builder.add_field(builder.add_action("open-day", "Start the next trading day", {}), "--date",

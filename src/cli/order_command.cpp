@@ -49,6 +49,8 @@ public:
     void on_answer(const Order& order, const Answer& answer) override {
         fmt::print("order         {}\n", text_of(order.id));
         print(answer);
+        if (const auto room = client->room_left(order.id))
+            fmt::print("room left     {}\n", decimal_of(room->micros));
         if (answer.verdict != Verdict::approve) status = exit_code_of(answer.verdict);
     }
     void on_acknowledged(const Order& /*order*/, const Answer& /*answer*/) override {
@@ -90,6 +92,7 @@ public:
         ended = true;
     }
 
+    const Client* client = nullptr;
     std::optional<int> status;
     Quantity filled = 0;
     bool ended = false;
@@ -249,6 +252,7 @@ Result<int> run(const Arguments& arguments, const Task& task) {
     for (const std::string& gateway : options->gateways) {
         Narrator narrator;
         Client client({{gateway}, options->name, options->secret}, narrator);
+        narrator.client = &client;
         const Errand errand{arguments, client, narrator};
         errand.wait_until([&] { return client.connected() || !client.last_error().empty(); });
         if (client.connected()) return task(errand);

@@ -74,6 +74,11 @@ TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
     send("D", "huge", {{tag::order_qty, "100000000"}});
     expect_story("huge", "8");
     EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("block: no_headroom"));
+    send("D", "told", {{tag::order_qty, "100000000"}, {tag::wants_room, "Y"}});
+    expect_story("told", "8");
+    EXPECT_THAT(
+        peer.received().back()[tag::text],
+        testing::MatchesRegex("block: no_headroom; needed [0-9.]+; room left [1-9][0-9.]+"));
 }
 
 TEST_F(FixLive, AnOrderIsExplainedByAnyOfItsClOrdIds) {

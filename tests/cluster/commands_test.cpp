@@ -83,6 +83,8 @@ TEST_F(Commands, AClosingOrderPassesAtTheFirstTryAndOnlyOnce) {
     ASSERT_THAT(run("order buy A001 EMBR 5 --fill 5"), succeeds());
     EXPECT_THAT(run("order sell A001 EMBR 5 --closes --patience-ms 0"), succeeds());
     EXPECT_THAT(run("order sell A001 EMBR 1 --closes --gateway 1"), HasSubstr("block: would_open"));
+    EXPECT_THAT(run("order buy A001 ACME 10000000 --patience-ms 1000"),
+                testing::ContainsRegex("no_headroom.needed +[0-9.]+.room left +[1-9]"));
 }
 
 TEST_F(Commands, MovedPricesReachTheGateways) {

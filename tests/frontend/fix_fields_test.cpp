@@ -49,7 +49,7 @@ TEST_F(FixFields, AFieldThatIsNotHonouredIsRefusedOnEveryKindOfRequest) {
                                     "231=10",         "423=9",
                                     "432=20270319",   "847=1",
                                     "854=0",          "1138=1",
-                                    "5700=x",         "20003=1"}) {
+                                    "5700=x",         "20004=1"}) {
         const std::string named = field.starts_with("78=")
                                       ? "unsupported tags 78, 79"
                                       : "unsupported tag " + field.substr(0, field.find('='));

@@ -108,10 +108,9 @@ TEST_F(Fuzz, TheBinaryProtocolNeverLetsAClientPastItsAccounts) {
         stream = mutated(stream);
         for (in = stream; session->on_input({}, in);) continue;
         for (in = session->output; !in.empty();) {
-            ASSERT_EQ(
-                (take_frame<Greeting, Welcome, Goodbye, Answered, CancelRefused, Finding, Found>(
-                    in, [](const auto&) {})),
-                Parsed::handled);
+            ASSERT_EQ((take_frame<Greeting, Welcome, Goodbye, Answered, CancelRefused, Finding,
+                                  Found, RoomLeft>(in, [](const auto&) {})),
+                      Parsed::handled);
         }
         backend.answer_waiting();
         backend.acknowledge();

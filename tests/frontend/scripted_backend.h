@@ -61,6 +61,10 @@ public:
         cancelled.push_back(token);
         return true;
     }
+    std::optional<Money> room_left(const Order& /*order*/, const Answer& answer) override {
+        return answer.reason == Reason::no_headroom ? std::optional(Money{2'500'000})
+                                                    : std::nullopt;
+    }
     std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) override {
         mass_cancels.emplace_back(account, instrument);
         return Token{life, ++serial_};

@@ -67,6 +67,13 @@ TEST_F(Floor, AnAccountListsItsOpenOrdersAndWhatEachDenialLacked) {
     ASSERT_EQ(reason({.quantity = 7, .gateway = 1}), "none");
     const Answer denied = send({.quantity = 200'000});
     ASSERT_EQ(denied.reason, Reason::no_headroom);
+    Gateway& gateway = *entrances_[0].gateway;
+    const Order order{.account = gateway.find_account("A001").value_or(AccountId{}),
+                      .instrument = gateway.find_instrument("ACME").value_or(InstrumentId{})};
+    const Money told = gateway.room_left(order, denied).value_or(money_max);
+    EXPECT_LT(told, denied.charge);
+    EXPECT_EQ(gateway.room_left({.account = any_account}, denied), std::nullopt);
+    EXPECT_EQ(gateway.room_left(order, {Verdict::block, Reason::price_collar}), std::nullopt);
     AccountReport report;
     ASSERT_TRUE(eventually([&] {
         report = must(report_on(*session_, "A001", 30s));
@@ -80,6 +87,7 @@ TEST_F(Floor, AnAccountListsItsOpenOrdersAndWhatEachDenialLacked) {
     const DenialRow& denial = report.activity.denials.front();
     EXPECT_EQ(denial.charge, denied.charge);
     EXPECT_GE(denial.room, report.detail.row.room) << "it is an upper bound";
+    EXPECT_GE(told, report.detail.row.room);
     EXPECT_LT(denial.room, denial.charge) << "and it explains the block";
     EXPECT_TRUE(eventually([&] {
         return run("explain " + client::text_of(last_id_)).output.find(describe(denial)) !=

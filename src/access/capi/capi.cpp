@@ -206,6 +206,17 @@ bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order
     return given.has_value();
 }
 
+bool headroom_room_left(headroom_gateway* gateway, const headroom_order* order,
+                        const headroom_answer* answer, int64_t* room) {
+    const Answer given{.verdict = Verdict{answer->verdict},
+                       .reason = Reason{answer->reason},
+                       .charge = {answer->charge},
+                       .token = from_c(answer->token)};
+    const auto left = gateway->gateway.room_left(from_c(*order), given);
+    if (left) *room = left->micros;
+    return left.has_value();
+}
+
 bool headroom_cancel_all(headroom_gateway* gateway, uint32_t account, uint32_t instrument,
                          headroom_token* token) {
     const auto given = gateway->gateway.cancel_all(AccountId{account}, InstrumentId{instrument});

@@ -114,6 +114,7 @@ public:
 
     OrderTracker orders;
     std::string last_error;
+    std::pair<OrderId, std::optional<Money>> last_room;
     std::uint64_t mass_cancels = 0;
 
 private:
@@ -131,6 +132,9 @@ private:
 
     void on(Connection connection, const Answered& message) override {
         orders.on_answer({connection, message.sequence}, from_wire(message));
+    }
+    void on(Connection connection, const RoomLeft& message) override {
+        last_room = {{connection, message.sequence}, message.room};
     }
     void on(Connection connection, const Acknowledged& message) override {
         orders.on_acknowledged(connection, message.serial);
@@ -209,6 +213,10 @@ std::optional<Token> Client::cancel_all(AccountId account, InstrumentId instrume
     const CancelAll request{++parts_->mass_cancels, account, instrument};
     link->send(request);
     return request.token();
+}
+
+std::optional<Money> Client::room_left(const OrderId& id) const {
+    return parts_->last_room.first == id ? parts_->last_room.second : std::nullopt;
 }
 
 void Client::inquire(const OrderId& id, AccountId account) { parts_->orders.inquire(id, account); }

@@ -41,7 +41,7 @@ std::size_t Link::receive(Instant now) {
     while (trouble_.empty()) {
         Bytes& in = socket_->input();
         const Parsed parsed = up_ ? take_frame<Answered, Acknowledged, Reported, Heartbeat, Finding,
-                                               CancelRefused, Found, Goodbye>(in, handler)
+                                               CancelRefused, Found, Goodbye, RoomLeft>(in, handler)
                                   : take_frame<Greeting, Welcome, Goodbye>(in, handler);
         if (parsed == Parsed::malformed) trouble_ = "it sent a malformed frame";
         if (parsed != Parsed::handled) break;

@@ -15,7 +15,8 @@ Submit to_wire(const Order& order, Duration patience) {
             .patience_us = static_cast<std::uint32_t>(wait / 1us),
             .side = order.side,
             .closes = order.closes,
-            .short_sale = order.short_sale};
+            .short_sale = order.short_sale,
+            .wants_room = 1};
 }
 
 Order from_wire(const Submit& message, Connection connection) {

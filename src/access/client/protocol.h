@@ -86,7 +86,7 @@ struct Submit {
     Side side = Side::buy;
     std::uint8_t closes = 0;
     ShortSale short_sale = ShortSale::none;
-    std::uint8_t padding = 0;
+    std::uint8_t wants_room = 0;  // The client knows RoomLeft.
 };
 struct Amend {
     static constexpr std::uint16_t type = 11;
@@ -167,6 +167,12 @@ struct Finding {
     std::uint8_t reclaimed = 0;
     std::uint8_t unsent = 0;  // Fate::unsent is sent as Fate::approved with this set.
     std::uint8_t padding[5]{};
+};
+// It comes just before the first answer to an order that lacked room.
+struct RoomLeft {
+    static constexpr std::uint16_t type = 25;
+    std::uint64_t sequence = 0;
+    Money room;
 };
 
 static_assert(sizeof(Greeting) == 40 && sizeof(Welcome) == 24 && sizeof(Submit) == 48);

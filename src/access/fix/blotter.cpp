@@ -1,6 +1,7 @@
 #include "fix/blotter.h"
 
 #include "base/parse.h"
+#include "client/names.h"
 #include "fix/instrument_names.h"
 #include "fix/order_fields.h"
 #include "protocol/exchange.h"
@@ -335,6 +336,7 @@ void Blotter::check(Ticket& ticket, Terms terms) {
     store_.save(ticket);
     if (!store_.commit()) return deny(Reason::journal_behind);
     unanswered_[sequence_] = ticket.number;
+    if (terms.wants_room) wanting_room_.insert(sequence_);
     router_.submit(permit_, order, terms.patience);
 }
 
@@ -342,7 +344,15 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     const auto waiting = unanswered_.extract(order.id.sequence);
     if (!waiting) return;
     Ticket& ticket = *store_.find(waiting.mapped());
-    lifecycle_.answer(ticket, answer);
+    std::string figures;
+    if (wanting_room_.erase(order.id.sequence) != 0) {
+        if (const auto room = router_.backend().room_left(order, answer)) {
+            figures =
+                fmt::format("; needed {}; room left {}", client::decimal_of(answer.charge.micros),
+                            client::decimal_of(room->micros));
+        }
+    }
+    lifecycle_.answer(ticket, answer, figures);
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
         if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
@@ -411,6 +421,7 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     if (connection_) router_.leave(*std::exchange(connection_, std::nullopt));
     serial_saved_ = 0;
     unanswered_.clear();
+    wanting_room_.clear();
     live_.clear();
     held_.clear();
     due_.clear();

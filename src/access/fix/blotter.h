@@ -64,7 +64,8 @@ private:
     std::uint64_t sequence_ = 0;
     std::uint64_t serial_saved_ = 0;
     std::map<std::uint64_t, std::uint64_t> unanswered_;  // Tickets by sequence.
-    std::map<std::uint64_t, std::uint64_t> live_;        // Tickets by serial.
+    std::set<std::uint64_t> wanting_room_;         // Those of the sequences that have tag 20003.
+    std::map<std::uint64_t, std::uint64_t> live_;  // Tickets by serial.
     // Nothing that presumes an approval is passed on before the approval is saved. By ticket, so
     // that one order never waits for another.
     std::map<std::uint64_t, std::vector<Event>> held_;

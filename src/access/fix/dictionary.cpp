@@ -169,7 +169,7 @@ std::optional<Flaw> find_flawed_field(const Incoming& message, bool with_body) {
         if (const auto defect = defect_of(*at)) return Flaw{*defect, at->tag};
         if (definition.single && seen[at->tag]) return Flaw{Defect::repeated_tag, at->tag};
         if (definition.single) seen.set(at->tag);
-        const bool own = at->tag == tag::venue_data || at->tag == tag::patience_us;
+        const bool own = at->tag >= tag::venue_data && at->tag <= tag::wants_room;
         if (own && &message.field(at->tag) != &at->value)
             return Flaw{Defect::repeated_tag, at->tag};
         if (is_miscounted(at, message.fields.end())) return Flaw{Defect::group_count, at->tag};

@@ -34,14 +34,14 @@ void Lifecycle::announce(Ticket& ticket, ExecType type, std::vector<Field> extra
     if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
 }
 
-void Lifecycle::answer(Ticket& ticket, const Answer& answer) {
+void Lifecycle::answer(Ticket& ticket, const Answer& answer, const std::string& figures) {
     if (answer.verdict == Verdict::approve) {
         ticket.legs.back().token = answer.token;
         if (!ticket.replacing) ticket.status = Status::pending_new;
         announce(ticket, ticket.replacing ? ExecType::pending_replace : ExecType::pending_new);
         return;
     }
-    std::string text = text_of(answer.reason);
+    std::string text = text_of(answer.reason) + figures;
     if (answer.retry_after_us != 0) text += fmt::format("; retry in {} us", answer.retry_after_us);
     if (ticket.replacing) return refuse_replace(ticket, Objection::other, std::move(text));
     reject(ticket, answer.reason, std::move(text));

@@ -20,8 +20,8 @@ public:
     // Gives an execution report its ExecID.
     void send(Outgoing message);
 
-    // The answer to the ticket's last leg.
-    void answer(Ticket& ticket, const Answer& answer);
+    // The answer to the ticket's last leg. A denial's text ends with `figures`.
+    void answer(Ticket& ticket, const Answer& answer, const std::string& figures = {});
     void reject(Ticket& ticket, Reason reason, std::string text);
     void accept(Ticket& ticket);  // Its approval is saved.
     void begin_cancel(Ticket& ticket, const std::string& name);

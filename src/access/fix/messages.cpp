@@ -166,6 +166,11 @@ Result<Terms> read_terms(const Incoming& message) {
     if (!venue_data || !patience_us) return failure("tags 20001 and 20002 must be whole numbers");
     order.venue_data = *venue_data;
     terms.patience = std::min<std::uint64_t>(*patience_us, client::patience_max / 1us) * 1us;
+    const std::string& wants_room = message.field(tag::wants_room);
+    if (!wants_room.empty() && wants_room != "Y" && wants_room != "N") {
+        return failure("tag 20003 must be Y or N");
+    }
+    terms.wants_room = wants_room == "Y";
     return terms;
 }
 

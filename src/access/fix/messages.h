@@ -11,6 +11,7 @@ namespace headroom::fix {
 struct Terms {
     Order order;
     Duration patience{};
+    bool wants_room = false;
 };
 // An error names the tag.
 Result<Terms> read_terms(const Incoming& message);

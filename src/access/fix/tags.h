@@ -84,6 +84,7 @@ inline constexpr int ord_status_req_id = 790;
 // Our own, both optional and only ever read.
 inline constexpr int venue_data = 20001;
 inline constexpr int patience_us = 20002;
+inline constexpr int wants_room = 20003;
 }  // namespace tag
 
 enum class Status : char {

@@ -23,6 +23,7 @@ public:
     virtual std::optional<Connection> open_connection() = 0;
     virtual void close_connection(Connection connection) = 0;
     virtual std::optional<Answer> submit(const Order& order, Duration patience) = 0;
+    virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;
     virtual std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) = 0;
     virtual std::size_t poll(Listener& listener) = 0;

@@ -157,6 +157,7 @@ private:
         Order order = from_wire(message.order, seat_->connection());
         order.replaces.token = message.replaces;
         order.handling = handling;
+        seat_->set_wants_room(message.order.wants_room != 0);
         seat_->submit(order, std::min<Duration>(message.order.patience_us * 1us, patience_max));
     }
 

@@ -103,6 +103,10 @@ Outcome Seat::inquire(const client::Inquiry& inquiry) {
 
 void Seat::on_answer(const Order& order, const Answer& answer) {
     --waiting_;
+    if (wants_room_ && answer.verdict == Verdict::block) {
+        if (const auto room = router_.backend().room_left(order, answer))
+            send(client::RoomLeft{order.id.sequence, *room});
+    }
     const client::Answered message = client::to_wire(order.id.sequence, answer);
     send(message);
     if (Memory* memory = recall(order.id.sequence)) {

@@ -134,6 +134,9 @@ std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
 bool Gateway::cancel(const Token& token, AccountId account) {
     return parts_->core.checker().cancel(token, account);
 }
+std::optional<Money> Gateway::room_left(const Order& order, const Answer& answer) const {
+    return parts_->core.checker().room_left(order, answer);
+}
 std::optional<Token> Gateway::cancel_all(AccountId account, InstrumentId instrument) {
     return parts_->core.checker().cancel_all(account, instrument);
 }

@@ -56,6 +56,9 @@ public:
     bool cancel(const Token& token, AccountId account) override {
         return gateway_.cancel(token, account);
     }
+    std::optional<Money> room_left(const Order& order, const Answer& answer) override {
+        return gateway_.room_left(order, answer);
+    }
     std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) override {
         return gateway_.cancel_all(account, instrument);
     }

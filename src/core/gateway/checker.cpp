@@ -1,6 +1,7 @@
 #include "gateway/checker.h"
 
 #include "base/invariant.h"
+#include "gateway/denials.h"
 
 namespace headroom::gateway {
 namespace {
@@ -192,6 +193,19 @@ void Checker::record_right(const Order& order, Quantity lots) {
                 .quantity = static_cast<std::int32_t>(lots),
                 .entry = Entry::right,
                 .side = order.side});
+}
+
+std::optional<Money> Checker::room_left(const Order& order, const Answer& answer) const {
+    if (answer.verdict != Verdict::block || raw(order.account) >= board_.account_count.load() ||
+        index_of(order.instrument) >= board_.instrument_count.load() || order.side > Side::sell) {
+        return std::nullopt;
+    }
+    const RingRecord denial{.unit_charge = answer.token.unit_charge,
+                            .charge = answer.charge,
+                            .instrument = order.instrument,
+                            .reason = answer.reason,
+                            .side = order.side};
+    return gateway::room_left(board_, denial, advice_on(board_, order.account));
 }
 
 bool Checker::cancel(const Token& token, AccountId account) {

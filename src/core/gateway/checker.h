@@ -26,6 +26,7 @@ public:
 
     [[nodiscard]] Answer check(const Order& order);
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience);
+    [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account, InstrumentId instrument);
     [[nodiscard]] bool report(const Report& report);

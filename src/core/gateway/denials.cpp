@@ -2,37 +2,40 @@
 
 namespace headroom::gateway {
 
-void Denials::add(const RingRecord& denial, Money free) {
-    List& list = lists_[raw(denial.account) % lists_.size()];
-    Kept& kept = list.kept[list.count++ % list.kept.size()];
-    kept = {denial, free};
+Probes advice_on(const Board& board, AccountId account) {
+    Probes advice{};
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        kept.advice[probe] =
-            board_.scenario_lines[raw(denial.account)].room[probe].load(std::memory_order_relaxed);
+        advice[probe] =
+            board.scenario_lines[raw(account)].room[probe].load(std::memory_order_relaxed);
     }
+    return advice;
 }
 
 // The shard's advice in the probe where the order goes furthest beyond it.
-Money Denials::room_of(const Kept& kept) const {
-    const RingRecord& order = kept.record;
-    if (order.reason == Reason::deficit) return {};
+std::optional<Money> room_left(const Board& board, const RingRecord& order, const Probes& advice) {
+    if (order.reason == Reason::deficit) return Money{};
     // The advice had no part in any other answer, and may be far above the room.
-    if (order.reason != Reason::no_headroom || order.unit_charge <= Money{}) return money_max;
-    const Values& values = board_.values;
+    if (order.reason != Reason::no_headroom || order.unit_charge <= Money{}) return std::nullopt;
+    const Values& values = board.values;
     model::CellLosses losses;
-    model::reliefs_for(values.contract(order.instrument), values.underlying_price(order.instrument),
+    model::reliefs_for(values.copy_of(order.instrument), values.underlying_price(order.instrument),
                        order.side)
         .losses(order.unit_charge, to_double(order.charge) / to_double(order.unit_charge), losses);
     double room = HUGE_VAL;
     double furthest = -HUGE_VAL;
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double loss = losses[values.cells(order.instrument)[board_.model.probes[probe]]];
-        if (loss <= 0 || loss - kept.advice[probe] <= furthest) continue;
-        room = kept.advice[probe];
+        const double loss = losses[values.cells(order.instrument)[board.model.probes[probe]]];
+        if (loss <= 0 || loss - advice[probe] <= furthest) continue;
+        room = advice[probe];
         furthest = loss - room;
     }
     // A block that the advice does not explain was the shard's word that the account is full.
     return furthest > 0 ? money_above(std::max(0.0, room)) : Money{};
+}
+
+void Denials::add(const RingRecord& denial, Money free) {
+    List& list = lists_[raw(denial.account) % lists_.size()];
+    list.kept[list.count++ % list.kept.size()] = {denial, free, advice_on(board_, denial.account)};
 }
 
 std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t wall_ns) const {
@@ -46,7 +49,7 @@ std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t 
                         .price = record.price,
                         .charge = record.charge,
                         .free = kept.free,
-                        .room = room_of(kept),
+                        .room = room_left(board_, record, kept.advice).value_or(money_max),
                         .connection = record.connection,
                         .instrument = record.instrument,
                         .quantity = record.quantity,

@@ -10,6 +10,12 @@
 
 namespace headroom::gateway {
 
+// These two are for either thread, and for a known account and instrument.
+[[nodiscard]] Probes advice_on(const Board& board, AccountId account);
+// The most that the account has left where a denied order loses. Empty unless it lacked room.
+[[nodiscard]] std::optional<Money> room_left(const Board& board, const RingRecord& order,
+                                             const Probes& advice);
+
 class Denials {
 public:
     explicit Denials(const Board& board)
@@ -32,8 +38,6 @@ private:
         std::uint64_t count = 0;
         std::array<Kept, 8> kept;
     };
-
-    [[nodiscard]] Money room_of(const Kept& kept) const;
 
     const Board& board_;
     std::vector<List> lists_;
