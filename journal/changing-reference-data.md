@@ -44,6 +44,12 @@ An option's place goes only to an option, so a stock's successor inherits its sl
 data, and simply keep the latest generation that they have seen. Nodes forget an instrument that has left: its symbol is in the
 revision that removed it, which the archive indexes. Taking a place needs no new edition, so an import still stops nobody.
 
+## Ids and the order of rows
+
+An id picks an underlying's scenarios, so the same files in another order gave other limits. New rows are now sorted by name. A hash of
+the name would also survive a founding with more names, but tables need small ids. Stored records rest on the old order, so `founding.toml`
+says which a cluster has, and nodes that disagree refuse each other. Generated firms are funded for their ids, and state them in a column.
+
 ## Mistakes on the way
 
 - The first version left fills on their way at their old charges. A stalled drop copy then let a full account trade.

@@ -52,7 +52,7 @@ Result<int> print_firm(const config::ClusterFile& file) {
                    "warning: the books rest on files that a new cluster would refuse. Leave the "
                    "files as they are, and check the accounts that this affects: {}\n",
                    loaded.error());
-        loaded = csv::load_reference(file.reference_folder);
+        loaded = config::founding_reference(file);
     }
     return loaded.map([&](const Reference& firm) {
         std::size_t positions = 0;

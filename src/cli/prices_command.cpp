@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cluster/probes.h"
-#include "csv/reference_files.h"
+#include "config/founding.h"
 #include "venue/control.h"
 
 namespace headroom::cli {
@@ -16,7 +16,7 @@ struct Arguments {
 
 Result<std::vector<InstrumentId>> find_underlyings(const config::ClusterFile& file,
                                                    const std::vector<std::string>& symbols) {
-    const auto reference = csv::load_reference(file.reference_folder);
+    const auto reference = config::founding_reference(file);
     if (!reference) return tl::unexpected(reference.error());
     std::vector<InstrumentId> underlyings;
     for (const std::string& symbol : symbols) {

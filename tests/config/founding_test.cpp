@@ -136,6 +136,22 @@ TEST_F(Founding, ARunningNodeKeepsTheTermsOfTheFilesThatItRead) {
     EXPECT_THAT(error_of(check_reference(file)), HasSubstr("are not those"));
 }
 
+TEST_F(Founding, AnEarlierReleasesClusterKeepsItsIdsByRowAndRefusesWhoeverWouldNot) {
+    ClusterFile file = loaded();
+    must(found(file));
+    const runtime::Terms by_name = tool_terms(file);
+    EXPECT_EQ(numbering_of(file), csv::Numbering::by_name);
+
+    const Path path = file.data_folder / "founding.toml";
+    std::string pins = must(read_file(path));
+    const std::size_t line = pins.find("ids =");
+    must(replace_file(path, pins.erase(line, pins.find('\n', line) - line), Readers::everyone));
+    must(found(file));
+    EXPECT_EQ(numbering_of(file), csv::Numbering::by_row);
+    EXPECT_THAT(runtime::differences(by_name, tool_terms(file)),
+                HasSubstr("is by row there and by name here"));
+}
+
 TEST_F(Founding, RefusesAnExposedOrShortSecret) {
     write("exposed", std::string(64, 'a'));
     EXPECT_THAT(error_of(read_secret(folder_ / "exposed")), HasSubstr("chmod 600"));

@@ -67,6 +67,28 @@ TEST_F(ReferenceFolder, WhatIsWrittenLoadsAsItWas) {
               wire::encode<std::vector<Account>>(before.accounts()));
 }
 
+TEST_F(ReferenceFolder, IdsAndSectorsAreTheSameInAnyOrderOfRows) {
+    const Reference first = load_new_reference(folder_).value();
+    put_instruments(
+        "OIL,,energy,future,1000,-3.5,0.2,,,\n"
+        "ACME,ACME,tech,stock,1,101.25,0.12,,,\n"
+        "ACME C100,ACME,,Call,100,,,100,30,0.25\n");
+    put("accounts.csv",
+        "account,desk,kind,equity,cancel_on_deficit\nB,\"x,y\",house,-2,No\n007,=A,client,1000.5,"
+        "\n");
+    for (const Reference& second :
+         {load_new_reference(folder_).value(), load_reference(folder_).value()}) {
+        EXPECT_EQ(wire::encode(second.since({})), wire::encode(first.since({})));
+    }
+
+    const Reference old = load_reference(folder_, Numbering::by_row).value();
+    EXPECT_EQ(old.find_instrument("OIL"), InstrumentId{0});
+    EXPECT_EQ(old.find_account("B"), AccountId{0});
+    ASSERT_TRUE(write_reference(old, folder_ / "copy"));
+    EXPECT_EQ(wire::encode(load_new_reference(folder_ / "copy").value().since({})),
+              wire::encode(old.since({})));
+}
+
 TEST_F(ReferenceFolder, BadInstrumentsAreNamed) {
     const std::pair<const char*, const char*> cases[] = {
         {"A,,t,stock,1,,0.1\n", "instruments.csv, line 2, column price: it is empty"},

@@ -12,7 +12,6 @@
 #include "broker/broker.h"
 #include "config/files.h"
 #include "config/founding.h"
-#include "csv/reference_files.h"
 #include "directory/member.h"
 #include "protocol/operator.h"
 #include "runtime/clock.h"
@@ -50,7 +49,7 @@ public:
           file_(std::move(file)),
           self_{Role::exchange, options.index},
           path_(file_.disk_folder(self_) / "books"),
-          founding_(or_throw(csv::load_reference(file_.reference_folder))),
+          founding_(or_throw(config::founding_reference(file_))),
           member_(or_throw(directory::Member::join(file_, self_))) {
         if (!watched_) throw std::runtime_error("no event loop: " + last_error());
         if (const auto cause = config::read_file(refusal_path())) throw std::runtime_error(*cause);

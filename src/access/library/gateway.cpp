@@ -53,8 +53,8 @@ struct Gateway::Parts {
                                                      file.settings.ring_records))),
           ring(or_throw(gateway::Ring::attach(ring_file.memory()))),
           member(or_throw(directory::Member::join(file, {Role::gateway, options.index}))),
-          core(member->loop(), member->settings(),
-               or_throw(csv::load_reference(file.reference_folder)), ring, runtime::now,
+          core(member->loop(), member->settings(), or_throw(config::founding_reference(file)), ring,
+               runtime::now,
                {options.index, options.own_exchange_connection, options.deliver_reports}),
           reference(core.reference()),
           agent([this] {

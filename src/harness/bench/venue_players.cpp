@@ -1,5 +1,5 @@
 #include "bench/players.h"
-#include "csv/reference_files.h"
+#include "config/founding.h"
 #include "directory/member.h"
 #include "history/venue_logs.h"
 #include "runtime/clock.h"
@@ -38,7 +38,7 @@ private:
 // Joins the cluster, and runs the node that `make` gives.
 template <class Make>
 Result<> serve(const config::ClusterFile& file, NodeId self, Instant leave_at, const Make& make) {
-    const auto reference = csv::load_reference(file.reference_folder);
+    const auto reference = config::founding_reference(file);
     if (!reference) return tl::unexpected(reference.error());
     const auto member = directory::Member::join(file, self);
     if (!member) return tl::unexpected(member.error());

@@ -20,10 +20,10 @@ Result<> admit_first_client(const config::ClusterFile& file) {
 
 Result<Descriptor> provision(config::ClusterFile& file) {
     // A file with a mistake must not be pinned, or mending it would be refused.
-    const auto load = config::is_founded(file) ? csv::load_reference : csv::load_new_reference;
-    if (auto reference = load(file.reference_folder); !reference) {
-        return tl::unexpected(reference.error());
-    }
+    const auto reference = config::is_founded(file)
+                               ? config::founding_reference(file)
+                               : csv::load_new_reference(file.reference_folder);
+    if (!reference) return tl::unexpected(reference.error());
     auto claim = config::found(file);
     if (!claim) return claim;
     if (auto tls = directory::prepare_tls(file); !tls) return tl::unexpected(tls.error());

@@ -82,7 +82,8 @@ Result<> write_sample_cluster(const config::Path& path) {
     if (cores <= 4) file.settings.tick = 2ms;
     const config::Path folder = path.parent_path() / file.reference_folder;
     if (std::error_code error; std::filesystem::create_directories(folder, error)) {
-        if (auto written = csv::write_reference(sample_reference(), folder); !written)
+        if (auto written = csv::write_reference(sample_reference(), folder, /*keeps_ids=*/false);
+            !written)
             return written;
     }
     return config::save(file, path);

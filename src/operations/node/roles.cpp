@@ -5,8 +5,8 @@
 
 #include "adapter/durable_exchange.h"
 #include "archive/archiver.h"
+#include "config/founding.h"
 #include "console/node.h"
-#include "csv/reference_files.h"
 #include "directory/member.h"
 #include "disk/file_disk.h"
 #include "journal/keeper.h"
@@ -29,9 +29,7 @@ struct Stage {
     const Settings& settings;
 
     [[nodiscard]] std::uint32_t index() const { return loop.self().index; }
-    [[nodiscard]] Result<Reference> reference() const {
-        return csv::load_reference(file.reference_folder);
-    }
+    [[nodiscard]] Result<Reference> reference() const { return config::founding_reference(file); }
 
     [[nodiscard]] Result<std::unique_ptr<disk::FileDisk>> open_disk(
         std::uint64_t reserve_bytes = 0) const {

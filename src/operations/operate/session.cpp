@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "archive/topics.h"
-#include "csv/reference_files.h"
+#include "config/founding.h"
 #include "operate/journals.h"
 #include "runtime/clock.h"
 
@@ -33,7 +33,7 @@ Session::Session(const config::ClusterFile& file, runtime::Client client,
 Result<Session> Session::open(const config::ClusterFile& file,
                               std::shared_ptr<const Reference> founding) {
     if (!founding) {
-        auto loaded = csv::load_reference(file.reference_folder);
+        auto loaded = config::founding_reference(file);
         if (!loaded) return tl::unexpected(loaded.error());
         founding = std::make_shared<Reference>(std::move(*loaded));
     }

@@ -38,6 +38,7 @@ Result<> pin_reference(ClusterFile& file, toml::table& pins) {
             "additions into the running cluster, or name a new data_folder",
             file.reference_folder.string(), file.data_folder.string());
     }
+    if (!pins.contains("reference")) pins.insert("ids", "by name");
     pins.insert("reference", digest->of_all);
     file.reference_digests = digest->of_each;
     return {};
@@ -120,6 +121,18 @@ Result<Descriptor> found(ClusterFile& file) {
 Result<> check_reference(ClusterFile& file) {
     return read_pins(file.data_folder).and_then([&](toml::table pins) {
         return pin_reference(file, pins);
+    });
+}
+
+csv::Numbering numbering_of(const ClusterFile& file) {
+    const auto pins = read_pins(file.data_folder);
+    const bool is_old = pins && pins->contains("reference") && !pins->contains("ids");
+    return is_old ? csv::Numbering::by_row : csv::Numbering::by_name;
+}
+
+Result<Reference> founding_reference(const ClusterFile& file) {
+    return read_pins(file.data_folder).and_then([&](const toml::table&) {
+        return csv::load_reference(file.reference_folder, numbering_of(file));
     });
 }
 

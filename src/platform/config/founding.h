@@ -1,12 +1,13 @@
 // A cluster's first start, and the values that are fixed from then on.
 //
-// Journals name accounts and instruments by their position in the reference files, and are placed
+// Journals name accounts and instruments by the ids that the reference files give, and are placed
 // by the counts of shards, keepers and exchanges. With other values they would be read wrongly
 // without any sign of it, so DATA/founding.toml pins them.
 #pragma once
 
 #include "base/descriptor.h"
 #include "config/cluster_file.h"
+#include "csv/reference_files.h"
 
 namespace headroom::config {
 
@@ -18,6 +19,10 @@ Result<Descriptor> found(ClusterFile& file);
 bool is_founded(const ClusterFile& file);
 // Checks the reference files against their pin, if this machine has one, and writes nothing.
 Result<> check_reference(ClusterFile& file);
+// By row, if this machine's pins are from a release that knew no other way.
+csv::Numbering numbering_of(const ClusterFile& file);
+// The reference files, with the ids that this cluster gave them.
+Result<Reference> founding_reference(const ClusterFile& file);
 
 struct ReferenceDigests {
     std::string of_all;

@@ -18,6 +18,10 @@ runtime::Terms tool_terms(const ClusterFile& file) {
         file.reference_digests
             ? *file.reference_digests
             : digest_reference(file.reference_folder).value_or(ReferenceDigests{}).of_each;
+    if (!terms.empty()) {
+        terms["the numbering that founding.toml gives the reference files"] =
+            numbering_of(file) == csv::Numbering::by_row ? "by row" : "by name";
+    }
     terms.insert({{"shards", std::to_string(topology.shards)},
                   {"ledger_keepers", std::to_string(topology.ledger_keepers)},
                   {"exchanges", std::to_string(topology.exchanges)}});

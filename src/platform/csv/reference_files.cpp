@@ -21,6 +21,8 @@ const std::initializer_list<std::string_view> account_kinds{"client", "house"};
 struct Reading {
     Scrutiny scrutiny = Scrutiny::full;
     Currency* currency = nullptr;
+    Numbering numbering = Numbering::by_name;
+    bool founds = false;
 
     [[nodiscard]] bool is_strict() const { return scrutiny == Scrutiny::full; }
 };
@@ -32,15 +34,37 @@ bool is_blank(std::string_view name) {
                                [&](const char* each) { return boost::iequals(name, each); });
 }
 
+// Ids go to the rows in the order of their ranks, and then of these keys.
+std::int64_t read_rank(Reader& reader, std::size_t column, Reading reading) {
+    if (reading.numbering == Numbering::by_row) return static_cast<std::int64_t>(reader.line());
+    return reading.founds && !reader.empty(column) ? reader.integer(column) : INT64_MAX;
+}
+std::pair<bool, std::string_view> key_of(const Instrument& instrument) {
+    return {instrument.contract.is_option(), instrument.symbol};
+}
+std::string_view key_of(const Account& account) { return account.name; }
+
+template <class Item>
+bool is_by_name(const NamedList<Item>& items) {
+    return std::ranges::is_sorted(items, {}, [](const Item& each) { return key_of(each); });
+}
+
+struct AccountRow {
+    std::uint64_t line = 0;
+    std::int64_t rank = 0;
+    Account account;
+};
+
 struct InstrumentRow {
     std::uint64_t line = 0;
     Instrument instrument;
     std::string underlying;
     bool has_scan_range = false;
+    std::int64_t rank = 0;
 };
 
 // The columns that say when an option expires.
-enum { days_column = 8, expiry_column = 10, today_column };
+enum { days_column = 8, expiry_column = 10, today_column, rank_column };
 
 // An earlier release skipped both dates, so in files that it accepted only the days count.
 double read_expiry_days(Reader& reader, Date today, Reading reading) {
@@ -139,19 +163,31 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"expiry_days", false},
                    {"volatility", false},
                    {"expiry", false},
-                   {"business_date", false}},
+                   {"business_date", false},
+                   {"founding_order", false}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
         const auto added = add_instrument(reference, std::move(row));
         if (!added) reader.fail_row(line, added.error());
     };
-    std::vector<InstrumentRow> waiting;
+    std::vector<InstrumentRow> rows;
     std::optional<std::string> first_date;
     while (reader.next()) {
         read_business_date(reader, reference, first_date, reading);
-        InstrumentRow row = read_instrument(reader, reference.date(), reading);
-        if (!reader.ok()) break;
+        rows.push_back(read_instrument(reader, reference.date(), reading));
+        rows.back().rank = read_rank(reader, rank_column, reading);
+        if (rows.size() > instruments_max) {
+            reader.fail_row(reader.line(),
+                            fmt::format("a cluster holds at most {} instruments", instruments_max));
+        }
+    }
+    if (!reader.ok()) return reader.status();
+    std::ranges::stable_sort(rows, {}, [](const InstrumentRow& row) {
+        return std::pair{row.rank, key_of(row.instrument)};
+    });
+    std::vector<InstrumentRow> waiting;
+    for (InstrumentRow& row : rows) {
         if (row.instrument.contract.is_option() && !reference.find_instrument(row.underlying)) {
             waiting.push_back(std::move(row));
         } else {
@@ -164,9 +200,16 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
 
 // Returns the accounts with no positions yet, each checked as if it were added to `reference`.
 Result<Reference> read_accounts(Reference reference, const fs::path& file, Reading reading) {
-    enum { name, desk, kind, equity, cancel };
-    Reader reader(file, {{"account"}, {"desk"}, {"kind"}, {"equity"}, {"cancel_on_deficit", false}},
+    enum { name, desk, kind, equity, cancel, rank };
+    Reader reader(file,
+                  {{"account"},
+                   {"desk"},
+                   {"kind"},
+                   {"equity"},
+                   {"cancel_on_deficit", false},
+                   {"founding_order", false}},
                   reading.scrutiny, reading.currency);
+    std::vector<AccountRow> rows;
     while (reader.next()) {
         Account account{std::string(reader.text(name)), std::string(reader.text(desk))};
         account.kind = static_cast<AccountKind>(reader.choice(kind, account_kinds));
@@ -174,9 +217,14 @@ Result<Reference> read_accounts(Reference reference, const fs::path& file, Readi
         account.cancel_on_deficit =
             reader.empty(cancel) ||
             reader.choice(cancel, {"yes", "no", "true", "false", "y", "n", "1", "0"}) % 2 == 0;
-        if (!reader.ok()) break;
-        const auto added = reference.add(std::move(account));
-        if (!added) reader.fail_row(reader.line(), added.error());
+        rows.push_back({reader.line(), read_rank(reader, rank, reading), std::move(account)});
+    }
+    std::ranges::stable_sort(rows, {}, [](const AccountRow& row) {
+        return std::pair{row.rank, key_of(row.account)};
+    });
+    for (auto row = rows.begin(); reader.ok() && row != rows.end(); ++row) {
+        const auto added = reference.add(std::move(row->account));
+        if (!added) reader.fail_row(row->line, added.error());
     }
     return reader.status().map([&] { return std::move(reference); });
 }
@@ -259,15 +307,15 @@ Result<> add_accounts(Reference& reference, const ReferenceFiles& files, Reading
     return {};
 }
 
-Result<> write_instruments(const Reference& reference, const fs::path& file) {
-    using Names = std::initializer_list<std::string_view>;
-    const Names undated{"symbol", "underlying", "sector", "kind",        "multiplier",
-                        "price",  "scan_range", "strike", "expiry_days", "volatility"};
-    const Names dated{"symbol",      "underlying", "sector",     "kind",
-                      "multiplier",  "price",      "scan_range", "strike",
-                      "expiry_days", "volatility", "expiry",     "business_date"};
+Result<> write_instruments(const Reference& reference, const fs::path& file, bool ranked) {
+    std::vector<std::string_view> names{"symbol",      "underlying", "sector",     "kind",
+                                        "multiplier",  "price",      "scan_range", "strike",
+                                        "expiry_days", "volatility"};
     const Date today = reference.date();
-    Writer writer(file, today == Date::unknown ? undated : dated);
+    if (today != Date::unknown) names.insert(names.end(), {"expiry", "business_date"});
+    if (ranked) names.emplace_back("founding_order");
+    Writer writer(file, names);
+    std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
         const Contract& contract = instrument.contract;
         writer.text(instrument.symbol)
@@ -287,16 +335,21 @@ Result<> write_instruments(const Reference& reference, const fs::path& file) {
             const bool is_dated = contract.is_option() && days == contract.expiry_days;
             writer.text(is_dated ? date_text(today + days) : "").text(date_text(today));
         }
+        if (ranked) writer.integer(rank++);
         writer.end_row();
     }
     return writer.finish();
 }
 
-Result<> write_accounts(const Reference& reference, const fs::path& file) {
-    Writer writer(file, {"account", "desk", "kind", "equity", "cancel_on_deficit"});
+Result<> write_accounts(const Reference& reference, const fs::path& file, bool ranked) {
+    std::vector<std::string_view> names{"account", "desk", "kind", "equity", "cancel_on_deficit"};
+    if (ranked) names.emplace_back("founding_order");
+    Writer writer(file, names);
+    std::int64_t rank = 0;
     for (const Account& account : reference.accounts()) {
         writer.text(account.name).text(account.desk).text(account_kinds.begin()[raw(account.kind)]);
         writer.micros(account.equity.micros).text(account.cancel_on_deficit ? "yes" : "no");
+        if (ranked) writer.integer(rank++);
         writer.end_row();
     }
     return writer.finish();
@@ -329,6 +382,7 @@ Result<Reference> load(const fs::path& folder, Reading reading) {
         find_table(folder, "instruments").value_or(folder / "instruments.csv"),
         find_table(folder, "accounts").value_or(folder / "accounts.csv"),
         find_table(folder, "positions").value_or(fs::path{})};
+    reading.founds = true;
     auto reference = extend({}, files, reading);
     if (reference && reference->instruments().empty()) {
         return failure("{}: it lists no instruments", files.instruments.string());
@@ -366,16 +420,20 @@ Result<Reference> load_new_reference(const fs::path& folder) {
         [&] { return load(folder, {.currency = &currency}); });
 }
 
-Result<Reference> load_reference(const fs::path& folder) {
-    return load(folder, {.scrutiny = Scrutiny::waived});
+Result<Reference> load_reference(const fs::path& folder, Numbering numbering) {
+    return load(folder, {.scrutiny = Scrutiny::waived, .numbering = numbering});
 }
 
-Result<> write_reference(const Reference& reference, const fs::path& folder) {
+Result<> write_reference(const Reference& reference, const fs::path& folder, bool keeps_ids) {
     std::error_code error;
     fs::create_directories(folder, error);
     if (error) return failure("{}: can't create it: {}", folder.string(), error.message());
-    return write_instruments(reference, folder / "instruments.csv")
-        .and_then([&] { return write_accounts(reference, folder / "accounts.csv"); })
+    return write_instruments(reference, folder / "instruments.csv",
+                             keeps_ids && !is_by_name(reference.instruments()))
+        .and_then([&] {
+            return write_accounts(reference, folder / "accounts.csv",
+                                  keeps_ids && !is_by_name(reference.accounts()));
+        })
         .and_then([&] { return write_positions(reference, folder / "positions.csv"); });
 }
 

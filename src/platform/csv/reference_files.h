@@ -8,13 +8,20 @@
 
 namespace headroom::csv {
 
-// Ids follow the order of the rows, except that an option waits for its underlying.
+// What ids follow. Either way, an option waits for its underlying.
+enum class Numbering : std::uint8_t {
+    // The `founding_order` column, if any. Then the name, with options after all others.
+    by_name,
+    by_row,  // As release 4b40c14 gave them.
+};
+
 // Only positions.csv may be missing. It refuses whatever it might misread.
 Result<Reference> load_new_reference(const std::filesystem::path& folder);
 
 // For the files that a cluster was founded on. Its journals rest on what they were taken to mean
 // then, so this also accepts what only an earlier release would have let through.
-Result<Reference> load_reference(const std::filesystem::path& folder);
+Result<Reference> load_reference(const std::filesystem::path& folder,
+                                 Numbering numbering = Numbering::by_name);
 
 // An empty path is a file that isn't given.
 struct ReferenceFiles {
@@ -23,13 +30,15 @@ struct ReferenceFiles {
     std::filesystem::path positions;  // Only of the accounts in `accounts`.
 };
 
-// Returns `base` with the files' rows after its own, so the additions are the ids past its sizes.
+// Returns `base` with the files' rows added, by name. See Reference::ids_beyond().
 // They may name a currency only if it is the one that the files in `founding_folder` name.
 Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
                                    const std::filesystem::path& founding_folder = {});
 
-// load_reference gives the same ids and values back.
-Result<> write_reference(const Reference& reference, const std::filesystem::path& folder);
+// load_reference gives the same values back. With `keeps_ids` it gives the same ids too, by a
+// `founding_order` column where the names alone would not.
+Result<> write_reference(const Reference& reference, const std::filesystem::path& folder,
+                         bool keeps_ids = true);
 
 // As the instruments file has it.
 std::string_view word_for(InstrumentKind kind);

@@ -31,7 +31,7 @@ struct Writer::State {
     bool inside_row = false;
 };
 
-Writer::Writer(const std::filesystem::path& file, std::initializer_list<std::string_view> header)
+Writer::Writer(const std::filesystem::path& file, const std::vector<std::string_view>& header)
     : state_(std::make_unique<State>(file)) {
     for (const std::string_view name : header) text(name);
     end_row();

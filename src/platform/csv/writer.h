@@ -3,9 +3,9 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <initializer_list>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -14,7 +14,7 @@ namespace headroom::csv {
 class Writer {
 public:
     // A name that ends in .zst is compressed. A failure to open shows in finish().
-    Writer(const std::filesystem::path& file, std::initializer_list<std::string_view> header);
+    Writer(const std::filesystem::path& file, const std::vector<std::string_view>& header);
     ~Writer();
 
     // Quoted if need be. Text that a spreadsheet would run as a formula gets a leading apostrophe.
