@@ -53,6 +53,12 @@ Putting the account, symbol, id and time in each report would cost the gateway's
 record. Instead an entry's header has the time, in seven bytes that were padding, and an export joins each
 token to its approval through the index.
 
+## Showing that it is bounded
+
+Forty light days write 4 MiB to a keeper, which never leaves its first 64 MiB segments. A test with those sizes sees only growth, or
+passes with no trimming at all. So `testing.small_files` shrinks segments to 256 KiB and saves a checkpoint every 2 s. A keeper's
+folder then went from 68,372 KiB to 66,837, of which 65,536 are its reserve; with the usual sizes, from 67,676 to 71,816.
+
 ## What we missed at first
 
 - Shards share a keeper's segments, and an idle shard never reached the size at which it takes a checkpoint.

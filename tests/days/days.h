@@ -2,11 +2,10 @@
 #pragma once
 
 #include "config/files.h"
+#include "days/clearer.h"
 #include "operate/floor.h"
 
 namespace headroom::operate {
-
-using Lots = std::map<std::string, Quantity>;
 
 class Days : public Floor {
 protected:

@@ -59,7 +59,7 @@ Answer Floor::send(const Ticket& ticket) {
                  .handling = ticket.handling});
             return answer.verdict != Verdict::refuse_unavailable;
         },
-        30s);
+        ticket.patience);
     return answer;
 }
 

@@ -29,6 +29,7 @@ struct Ticket {
     bool closes = false;
     Handling handling;
     std::optional<InstrumentId> instrument;  // In place of the symbol's.
+    Duration patience = 30s;
 };
 
 struct Ran {
@@ -61,9 +62,13 @@ protected:
 
     struct Entrance : Listener {
         void on_acknowledged(std::uint64_t serial) override { saved = serial; }
+        void on_report(const Report& report) override {
+            if (report.kind == ReportKind::rejected) ++rejections;
+        }
         std::unique_ptr<Gateway> gateway;
         Connection connection;
         std::uint64_t saved = 0;
+        Quantity rejections = 0;
     };
 
     support::TemporaryFolder folder_;

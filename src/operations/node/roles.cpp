@@ -58,9 +58,12 @@ Result<> run_keeper(const Stage& stage) {
                                             journal::log_count);
     }
     constexpr std::uint64_t reserve_bytes = 64 << 20;
+    journal::KeeperSizes sizes;
+    if (stage.file.small_files) sizes.segment_bytes = 256 << 10;
     return stage.open_disk(reserve_bytes).map([&](const auto& disk) {
-        stage.loop.run(*journal::make_keeper(stage.loop, *disk, stage.settings, stage.index()),
-                       stage.settings.centre_gather());
+        stage.loop.run(
+            *journal::make_keeper(stage.loop, *disk, stage.settings, stage.index(), sizes),
+            stage.settings.centre_gather());
     });
 }
 
@@ -72,10 +75,12 @@ Result<> run_ledger(const Stage& stage) {
     const std::size_t accounts =
         reference->accounts().size() * topology.shards_on(stage.index()).size() / topology.shards;
     runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
+    journal::ReplicaSizes sizes;
+    if (stage.file.small_files) sizes.checkpoint_age_max = 2s;
     return stage.open_disk().map([&](const auto& disk) {
-        stage.loop.run(
-            *ledger::make_node(stage.loop, *disk, stage.settings, *reference, stage.index()),
-            stage.settings.centre_gather());
+        stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, *reference,
+                                          stage.index(), ledger::best_policies, sizes),
+                       stage.settings.centre_gather());
     });
 }
 

@@ -63,6 +63,9 @@ struct ClusterFile {
     Path clients_file;          // Empty: clients.toml in secrets_folder().
 
     bool fault_hooks = false;
+    // Days of light trading then turn over the keepers' files as minutes of the peak do. It costs
+    // many more syncs and checkpoints, so it is only for tests. See journal/archive.md.
+    bool small_files = false;
     Duration link_delay{};  // One way, between any two nodes.
     // The bench sets it, so that one machine can't look better than several. Elsewhere it would
     // only slow a cluster down. See journal/shared-memory-pipes.md.

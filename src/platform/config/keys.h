@@ -51,6 +51,7 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("risk", "slots", file.risk_slots);
     visit("feed", "ticks_per_s", file.ticks_per_s);
     visit("testing", "fault_hooks", file.fault_hooks);
+    visit("testing", "small_files", file.small_files);
     visit("testing", "link_delay", file.link_delay);
     visit("testing", "round_trip_min", file.round_trip_min);
     visit("testing", "shared_memory", file.shared_memory);
