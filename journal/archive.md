@@ -59,6 +59,23 @@ Forty light days write 4 MiB to a keeper, which never leaves its first 64 MiB se
 passes with no trimming at all. So `testing.small_files` shrinks segments to 256 KiB and saves a checkpoint every 2 s. A keeper's
 folder then went from 68,372 KiB to 66,837, of which 65,536 are its reserve; with the usual sizes, from 67,676 to 71,816.
 
+In one run of 160 days it stayed between 66,300 and 69,100. A ledger's memory went from 6.5 MiB on day 20 to 8.7, and its checkpoints from 518 KiB
+to 728. They keep the last 1,024 commands, which that run had not reached; nothing else was traced.
+
+## What archiving costs
+
+`bench peak --rate 200000 --gateways 6 --tick-rate 50000 --waiting sleep --seed N`, with and without `--archive`, in turn for seeds 1 to 3.
+The 32-core machine had a load average of 130 to 220, so the misses are its own and prove nothing either way.
+
+| | Without | With |
+| --- | --- | --- |
+| Archiver's CPU seconds, with serving the audit | | 1.6, 1.4, 1.4 |
+| Keepers' | 17.6, 19.2, 23.3 | 16.8, 23.0, 14.5 |
+| Ledgers' | 39.5, 40.1, 45.2 | 40.2, 44.7, 34.0 |
+| Gateways' | 26.5, 33.7, 32.3 | 28.1, 37.8, 32.7 |
+| Denied with room, per million | 83,171, 51,489, 20,232 | 92,599, 13,064, 36,282 |
+| Late, per million | 808,297, 763,866, 727,579 | 809,353, 632,363, 728,902 |
+
 ## What we missed at first
 
 - Shards share a keeper's segments, and an idle shard never reached the size at which it takes a checkpoint.

@@ -34,7 +34,7 @@ Contract option(InstrumentKind kind, double strike) {
         .kind = kind, .multiplier = 10, .scan_range = 0.15, .strike = strike, .volatility = 0.3};
 }
 
-std::int64_t memory_kib(int pid) {
+[[maybe_unused]] std::int64_t memory_kib(int pid) {
     std::ifstream status(fmt::format("/proc/{}/status", pid));
     std::int64_t kib = 0;
     for (std::string word; status >> word && word != "RssAnon:";) continue;
