@@ -24,6 +24,10 @@ that was late found a copy of the question for each 100 ms, and answered every o
 With it, and one pass for all copies of a question, the same test passed with the whole cluster and the browser on three or four
 busy cores, after 13 to 27 terms. On two it still fails. In the simulator, leaders that need 700 ms settle within four terms.
 
+A term was at first judged by its length alone. Two seconds slowed real failovers that came in a row, and with one second the storm
+returned on a machine with five times more work than cores, where terms lasted 2 to 6 s. But those saved 1 to 16 entries, and a
+leader that serves saves hundreds. So a term also counts if it saved under 20, and its length is then the least that the next is given.
+
 ## Found on the way
 
 - A tool gave each step of copying a kill to the other shards 250 ms, and ignored later answers. With syncs of 400 ms the

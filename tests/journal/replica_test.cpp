@@ -128,13 +128,24 @@ TEST_F(Replicas, LeadersThatEachServeForASecondAreReplacedAtTheUsualSpeed) {
 TEST(Unrest, RivalBidsAreOneTerm) {
     Unrest unrest(200ms);
     Instant now{10s};
-    unrest.on_promise(now, 0);
+    unrest.on_promise(now, 0, 0);
     for (Epoch takeovers = 1; takeovers < 8; takeovers += 2) {
-        unrest.on_promise(now += 30ms, takeovers << 32);
+        unrest.on_promise(now += 30ms, takeovers << 32, 0);
     }
     EXPECT_EQ(unrest.grace(now), 0ms);
-    unrest.on_promise(now += 500ms, Epoch{9} << 32);
+    unrest.on_promise(now += 500ms, Epoch{9} << 32, 0);
     EXPECT_EQ(unrest.grace(now), 600ms);
+}
+
+TEST(Unrest, LongTermsCountOnlyIfTheySavedNextToNothing) {
+    for (const auto& [entries, grace] : {std::pair<Index, Duration>{5, 3s}, {500, 0s}}) {
+        Unrest unrest(200ms);
+        Instant now{10s};
+        for (Epoch term = 1; term <= 3; ++term) {
+            unrest.on_promise(now += 3s, term << 32, term * entries);
+        }
+        EXPECT_EQ(unrest.grace(now), grace);
+    }
 }
 
 TEST_F(Replicas, SlowDisksUnseatNobody) {

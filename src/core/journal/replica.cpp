@@ -119,7 +119,7 @@ private:
         bid_at_ = now;
         succession_ = succession;
         takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
-        unrest_.on_promise(now, takeover_->epoch());
+        unrest_.on_promise(now, takeover_->epoch(), applied_);
         ballot_.reset();
     }
 
@@ -165,7 +165,7 @@ private:
         ballot_->on_tick(now);
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
-        unrest_.on_promise(now, promised);
+        unrest_.on_promise(now, promised, saved);
         // A rival's bid may show in one keeper's vote a moment before it does in the others'.
         if (std::exchange(promised_, promised) < promised) {
             bids_from_ = now + 2 * settings_.leader_heartbeat;
