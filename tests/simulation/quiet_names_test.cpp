@@ -103,6 +103,27 @@ TEST_F(QuietNames, AnOrderThatFitsOnlyAtTheLastPriceIsRefusedAndNotBlocked) {
     EXPECT_EQ(reason(0, order(tight, 80, quiet_bank), 100ms), Reason::none);
 }
 
+// The holder has room for a fall of 3%, and the investor for any.
+TEST_F(QuietNames, AHeldUpAgentIsTakenToBeMissingAGapWhileMostHaveYetToOpen) {
+    const AccountId holder = add_account(blueprint.firm, 13'000, {{quiet_bank, 0, 1000}});
+    start();
+    cluster().gateway(0).set_agent_only_pause(true);
+    const auto reason_when_held_up = [&](AccountId account) {
+        EXPECT_EQ(reason(0, order(account, 1, delta)), Reason::none);
+        world().pause(gateway_node(0));
+        world().run_for(5ms);
+        const Reason found = reason(0, order(account, 1, delta));
+        world().resume(gateway_node(0));
+        world().run_for(1ms);
+        return found;
+    };
+    slide({delta}, 1.01);
+    EXPECT_EQ(reason_when_held_up(holder), Reason::price_move);
+    EXPECT_EQ(reason_when_held_up(investor), Reason::none);
+    slide(cluster().market().underlyings(), 1.01);
+    EXPECT_EQ(reason_when_held_up(holder), Reason::none);
+}
+
 TEST_F(QuietNames, AnAccountThatHoldsOneKeepsAllItsRoomForOthers) {
     const AccountId holder = add_account(blueprint.firm, 11'000, {{quiet_bank, 0, 1000}});
     start();

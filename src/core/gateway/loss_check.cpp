@@ -5,6 +5,8 @@ namespace {
 
 // While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
 constexpr double unseen_stretch_per_s = 4;
+// At the opening they are taken to jump first, by about a scan range.
+constexpr double unseen_gap = 1;
 
 // Most accounts have room for the worst mover in all that they hold, and their sheets aren't read.
 // The agent publishes a look before it vouches for more time, so these are read the other way.
@@ -14,7 +16,11 @@ bool bears(const Board& board, AccountId account, Terms terms, Instant now, doub
     const bool is_unheard = now > moves.heard_until.load(std::memory_order_acquire);
     const MoveTable::Look look =
         moves.looks[board.accounts[raw(account)].shard].load(std::memory_order_acquire);
-    const double unseen = unseen_stretch_per_s * std::max(0.0, seconds_in(unseen_for));
+    double unseen = 0;
+    if (unseen_for > Duration{}) [[unlikely]] {
+        unseen =
+            unseen_stretch_per_s * seconds_in(unseen_for) + (moves.may_gap.load() ? unseen_gap : 0);
+    }
     const double gross = terms.gross.value();
     double left = terms.allowance.value() + spare - gross * unseen;
     // Until its word is overdue, the shard answers for open orders, as it hears of their rise.

@@ -12,6 +12,8 @@ constexpr Duration copy_interval = 3ms;
 constexpr Duration turn_spare = 500us;
 constexpr double sliding_stretch_per_s = 0.25;
 constexpr Duration sliding_memory = 1s;
+// Names open one by one.
+constexpr Duration opening_memory = 100ms;
 
 }  // namespace
 
@@ -110,14 +112,18 @@ MoveTable::Look Moments::look_of(Instant now, Shard& shard) {
             .is_overdue = now - moments_[*before].left_at >= grace_};
 }
 
-void Moments::on_tick(Instant now) {
+void Moments::on_tick(Instant now, bool awaits_opening) {
+    if (awaits_opening && has_moved_) opening_until_ = now + opening_memory;
     Moment& newest = moments_[kept_.back()];
     if (std::exchange(has_moved_, false) && newest.left_at == Instant{}) newest.left_at = now;
     if (newest.left_at != Instant{} && now - copied_at_ >= copy_interval) make_copy(now);
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
         table_.looks[shard].store(look_of(now, shards_[shard]), std::memory_order_release);
     }
-    const Duration watched = now < sliding_until_ ? turn_max_ : std::max(turn_max_, grace_ / 2);
+    const bool may_gap = now < opening_until_;
+    const bool is_calm = !may_gap && now >= sliding_until_;
+    const Duration watched = is_calm ? std::max(turn_max_, grace_ / 2) : turn_max_;
+    table_.may_gap.store(may_gap, std::memory_order_release);
     table_.heard_until.store(now + grace_, std::memory_order_release);
     table_.watched_until.store(now + watched, std::memory_order_release);
 }

@@ -29,7 +29,7 @@ public:
     void on_later_guarded(std::uint32_t shard, FeedPlace place) {
         if (!shards_[shard].guarded.covers(place)) on_guarded(shard, place);
     }
-    void on_tick(Instant now);
+    void on_tick(Instant now, bool awaits_opening);
 
 private:
     using Copy = std::uint8_t;
@@ -64,6 +64,7 @@ private:
     bool has_moved_ = false;
     Instant copied_at_;
     Instant sliding_until_;
+    Instant opening_until_;
 };
 
 }  // namespace headroom::gateway

@@ -41,6 +41,7 @@ struct MoveTable {
     alignas(
         64) std::atomic<Instant> watched_until{};  // Past this, prices may move without the agent.
     std::atomic<Instant> heard_until{};  // And past this, a shard's word is overdue for lack of it.
+    std::atomic<bool> may_gap{false};
     std::atomic<std::uint64_t> copies_begun{0};  // It grows before a copy is written over.
     std::array<std::atomic<Look>, shards_max> looks{};
 };

@@ -75,7 +75,7 @@ void PriceGuard::on_prices(std::span<const Price> prices, std::span<const Instru
 }
 
 void PriceGuard::on_tick(Instant now) {
-    moments_.on_tick(now);
+    moments_.on_tick(now, quiet_.awaits_opening());
     for (const auto [underlying, move] : quiet_.on_tick(now, underlyings_.snapshot())) {
         set_guess(underlying, move);
     }

@@ -57,6 +57,11 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         sector.fresh += now - name.changed_at < age_max_ ? 1 : 0;
         market_.levels.push_back(sector.levels.back());
     }
+    const std::size_t opened = market_.levels.size();
+    const auto has_moved = [](float level) { return std::abs(level) > move_ignored; };
+    awaits_opening_ =
+        opened + std::max(market_names_min, names_.size() * 4 / 5) <= names_.size() &&
+        4 * std::ranges::count_if(market_.levels, has_moved) > std::ssize(market_.levels);
     market_.take_median();
     for (Group& sector : sectors_) {
         const bool is_small = sector.levels.size() < market_names_min;

@@ -31,6 +31,8 @@ public:
     };
     // The guesses that have changed.
     std::span<const Guess> on_tick(Instant now, std::span<const float> prices);
+    // A few names, such as futures, have moved, and the rest have yet to tick. They may gap.
+    [[nodiscard]] bool awaits_opening() const { return awaits_opening_; }
 
 private:
     enum class State : std::uint8_t { still, ticked, guessed };  // Since the last sweep.
@@ -71,6 +73,7 @@ private:
     std::vector<Group> sectors_;
     Group market_;
     Instant due_;
+    bool awaits_opening_ = false;
     std::vector<Guess> changed_;
 };
 

@@ -67,6 +67,7 @@ inline constexpr double ample_part_min = 0.6;
 // The amounts in an account's terms are set with this factor to spare, so that they seldom change.
 // An allowance has its square, and is cut when it has less than the factor itself.
 inline constexpr double terms_spare = 1.4;
+inline constexpr double gross_spare = 1.1;  // It changes least.
 inline constexpr Duration terms_rest = 250ms;
 // Open orders come and go, so at least this part of what is left is said to be in them.
 inline constexpr double unlisted_part_min = 1.0 / 16;
@@ -84,8 +85,8 @@ inline constexpr Duration sheet_age_max = 1s;
 // agents.
 inline constexpr Duration sheet_row_time = 50us;
 inline constexpr Duration sheet_burst = 200ms;
-// New sessions are sent every sheet, so many rows between them in one call.
-inline constexpr std::ptrdiff_t first_rows_per_call = 16384;
+// New sessions are sent every sheet, so many rows between them in one call: about 100 MB/s.
+inline constexpr std::ptrdiff_t first_rows_per_call = 4096;
 
 // Slack is lent if it is at least this part of the spare, and the spare is less than so many large
 // orders. A shard with no more than so many accounts times gateways lends before it sees any order.

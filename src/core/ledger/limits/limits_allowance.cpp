@@ -43,7 +43,7 @@ void Limits::set_amounts(const Case& each, double left, double gross, double unl
     const double least = std::max(allowance_stretch_min * (gross + unlisted),
                                   allowance_orders_min * each.allocation.flow.large);
     const Terms fresh{Coarse::below(allowance >= least ? allowance : 0),
-                      Coarse::above(gross * terms_spare), Coarse::above(unlisted * terms_spare)};
+                      Coarse::above(gross * gross_spare), Coarse::above(unlisted * terms_spare)};
     const bool is_far_off = fresh.allowance.value() > terms_spare * told.allowance.value() ||
                             2 * fresh.gross.value() < told.gross.value() ||
                             2 * fresh.unlisted.value() < told.unlisted.value();
