@@ -11,13 +11,12 @@ prices had moved. What matters is how much that has cost each account. That guar
 | Design | Cost | Outcome |
 | --- | --- | --- |
 | Groups, covers and steps | Little CPU | Denies most of a real day. Replaced. |
-| Each gateway values every account that it serves | Every gateway needs the holdings, and repeats the work 60 times | **Not built.** Agents are already short of CPU without it. It would keep a cut-off gateway exact. |
-| The ledger values each account once, and gateways wait for its word | A gateway must know what to do without that word | Chosen. The fallback is the account's reach. |
+| The ledger values each account once, and gateways wait for its word | A gateway must know what to do without that word. It had a *reach*: how far the worst mover could go against everything | Built first. The next three sections are about it. |
+| Each gateway prices a move by the account's holdings | Every gateway needs the holdings | Alone, it denies about 14 times as many for prices as both do, while all is well. |
+| Both | 7% of the agents' time | Chosen. See [the gateway's own guard](#the-gateways-own-guard). |
 | The ledger's guard with no fallback | None | Rejected on paper: a cut-off gateway would trade through a crash until its lease ended. |
 
-So the two forms were not measured against each other. That comparison is still owed.
-
-## The design, without a limit on CPU
+## The ledger's guard, without a limit on CPU
 
 The shipped nodes on simulated time, at a tenth of full size, one seed each. Valid orders denied, per million:
 
@@ -81,7 +80,62 @@ On one machine, with three seeds run alternately, it cut the median of orders he
 
 It did less for denials than the longer grace, so the wait was only part of the delay. Leaders are still 80 to 90% busy on
 `day`, and a leader stops vouching when a save takes over 20 ms, which more than 1% do there. We have not told these apart. On
-`day`, up to 439 approvals in a run were over the true limit, some seconds after the tick (4 s, 8 s, and 17 s with the longer grace). Those are not traced.
+`day`, up to 439 approvals in a run were over the true limit, some by seconds.
+
+## Late approvals, traced
+
+One `day` (seed 3) on an overloaded machine had 246 approvals over the true limit later than 5 ms, and one `shock` had 38.
+
+| Kind | How we knew | What we did |
+| --- | --- | --- |
+| Seconds late (2 of the 246) | Each was a sale by an account in deficit, just after another sale had filled and made the deficit shallower. The audit had counted from when the deficit began. | The audit counts from the fill. 8.5 s became 0.7 ms, and 4.5 s became 18 ms. |
+| A starved agent at the opening gap (about 210) | They came in runs on a few gateways, 0.22 to 0.26 s into the day. | The check assumes a gap while the agent is held up. A turn takes 512 records, not 16,384. |
+| A late leader | One account, on many gateways at once, 6 to 35 ms into the fall. | The gateway's own guard. |
+
+We first guessed that a tick had changed the deficit's shape. Valued at every price of the 256 ms before, both orders still deepened it.
+
+## The gateway's own guard
+
+[The three forms](../experiments/price_guards/README.md) on simulated time, with 12 gateways, one seed each and builds that differ in small tunings. The figures are valid orders
+denied as `price_move`, of about 0.85M in a shock and 1.2M on `day`. In brackets are approvals over the true limit after 5 ms, if any.
+
+| Case | Ledger alone | Gateways alone | Both |
+| --- | --- | --- | --- |
+| `shock` | 577 | 8,362 | 562 |
+| `day` | 494 | 30,955 | 2,378 |
+| `shock`, ledgers stalled half of the time | 41,013 | 9,153 | 5,715 |
+| The same with a sector's gap | 33,558 (6) | 3,291 | 3,121 |
+| The same with a second leg | 50,511 (1) | 24,906 | 12,307 |
+| `day`, ledgers stalled | 219,157 | 36,776 (4) | 59,022 |
+| `shock`, a gateway cut off and a leader killed | 33,842 | 19,039 | 26,957 |
+| `shock`, agents stalled a fifth of the time | 606 (1) | | 7,330 |
+| `day`, agents stalled | 879 (1) | | 34,510 |
+
+With stalled ledgers `shock_yield_1s` rose from 0.927 to 0.976, and a cut-off gateway stops within 5 ms, not 30. The last two rows
+are the price of safety: a starved agent's gateway refuses leveraged accounts sooner. In the row with faults, the ledger makes most of the
+denials, as it allows for the cut-off gateway's orders. None of this has been timed on a quiet machine at full size.
+
+The check does the sum, not the agent: it needs it for 2% of `day`'s orders, or 12% with stalled ledgers, and an agent would do it for
+every account at every tick. At that rate a cache of results had nothing to save. The sum starts from the shard's last look, and not from
+the sheet's own prices, so a sheet goes stale only by fills.
+
+What each choice gains by itself, in the same counts:
+
+| Choice | Case | Denied |
+| --- | --- | --- |
+| What rises elsewhere once the word is overdue: all budgets; **open orders**; nothing | `day`, ledgers stalled | 126,165; **46,274**; 12,789 |
+| That rise counts **after the grace**, or at once | `day` | **976**; 12,158 |
+| In a calm market a slide is assumed after a missed turn, or **after 10 ms** | `peak` on 60 gateways, 5 ms stalls | 795; **153** |
+| No allowance under a tenth of a large order: without; **with** | `day` | 1,530; **2,101**, for half of the terms and a quarter fewer reviews |
+
+Taking in terms was 24% of the agents' samples on a wild day at 60 gateways, and 36% once the allowance was in them. Sending fewer, a flat table of early stops and
+prefetches made it 13%. Measured against the work on open orders, which did not change, an agent costs about what it did with the ledger's guard alone.
+
+## Quiet names
+
+Refusing orders in a quiet name would stop most of an illiquid book, and a charge that grows with the price's age would cost in a market
+that stands still. So the charge covers what the name's market has done since. The median keeps a takeover out of it. Its cost in denials on
+`day` and `shock` was within the difference between two builds, and its sweep is 0.5% of the agents' time.
 
 ## The roofline
 
@@ -91,6 +145,8 @@ It did less for denials than the longer grace, so the wait was only part of the 
 | Of that, taking in prices and marking orders again | about 2 cores | 60 x 900,000 ticks/s at 5 ns each is 0.3 cores |
 | Of that, tallies | about 0.9 cores | Two adds an order of 256 floats, at 32 AVX2 steps of 4 cycles, are 0.2 cores |
 | Six leaders | 4.4 cores, of which drift 0.7 and valuations 0.6 | |
+
+A sheet has 25 rows on average, so a sum reads about 5 lines of rows and up to 75 of prices. It is scalar, as it waits for those.
 
 The floors are estimates for data in the cache. We are five to seven times above them, and the profile is flat: no function
 takes more than 7% of the agents' time, and many of the top ones are prefetches. Sixty agents that take turns on a few cores
@@ -109,12 +165,13 @@ still held for prices.
 - We tried assuming that prices move one scan range a second while an agent is held up, not four. That trades safety for
   denials, and a test caught it. It is four.
 - Starting to count by scenario at 16 times the free budget, not 6, refused the second side of a quote once. It is 10.
+- We took "most names have not changed their price" for the opening. At `peak` most never change by enough for a relay to pass it on.
 
 ## What is left
 
-- A gateway that has no word from its shard judges by the worst of all 8,000 names. Its own valuation of the few tight accounts
-  that it serves would remove most of what is held for prices.
-- While an agent is held up, the check sees no prices. Between 5 ms and `price_grace` it can approve over the true limit.
-- A gateway counts as silent only after 250 ms, because a quiet one speaks only every 100 ms. If its reports named the place in
-  the feed that they cover, the ledger could allow for its rise at once.
-- A name that has stopped ticking is charged at its last price.
+- While an agent is held up, the check sees no prices. It assumes a slide, and a gap only at the opening. A thread that did nothing but
+  take in prices would close that hole, and end the denials that the assumption costs.
+- A gateway counts as silent only after 250 ms. Sooner would be easy, but one silent gateway in 12 cost about a tenth of the others' orders
+  after a 5% fall, and every stalled agent would then do that.
+- A smaller allowance takes no two steps, so a cut-off gateway may lean on room that has since been granted elsewhere.
+- Holdings in a quiet name are valued at its last price.
