@@ -64,11 +64,16 @@ void Loader::on_listed(const DiskJob& job) {
 void Loader::read_next() {
     const Segment& segment = segments_.front();
     const Log& log = store_.log(segment.log);
+    // This thread's heap is on huge pages. On the disk's own, touching the memory took longer than
+    // reading into it.
+    Buffer room;
+    if (!segment.summarized) room.reserve(segment.size);
     job_ = disk_.start({.lane = Lane::reads,
                         .action = DiskAction::read,
                         .file = segment.summarized ? log.summary_file(segment.number)
                                                    : log.segment_file(segment.number),
-                        .size = std::numeric_limits<std::uint32_t>::max()});
+                        .size = std::numeric_limits<std::uint32_t>::max(),
+                        .data = std::move(room)});
 }
 
 bool Loader::load_summary(const Segment& segment, Bytes file) {
