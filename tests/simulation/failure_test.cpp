@@ -69,6 +69,19 @@ TEST_P(LostGateway, UnspentBudgetIsFreeWithinTheTermAndASecond) {
     EXPECT_TRUE(insist(0, order(roomy, 1), 2s));
 }
 
+TEST_P(LostGateway, SoItIsIfTheLeaderHangsJustBeforeTheLeaseEnds) {
+    start();
+    const Duration lost_at = world().now();
+    cluster().apply(GetParam().fault, gateway_node(0));
+    world().run_for(blueprint.settings.lease_term - 120ms);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::pause, leader);
+    world().run_for(1s);
+    EXPECT_EQ(leases_in(traced(TraceKind::reclaimed, lost_at)), blueprint.settings.topology.shards);
+    cluster().apply(Fault::resume, leader);
+    cluster().apply(GetParam().repair, gateway_node(0));
+}
+
 TEST_P(LostGateway, SoIsThatOfMostGatewaysLostTogether) {
     blueprint.settings.topology.gateways = 5;
     start();

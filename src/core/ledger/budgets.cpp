@@ -7,29 +7,23 @@ namespace headroom::ledger {
 using namespace tuning;
 
 Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
-                 const model::Model& model, prices::Client& market, Instant now)
+                 Understudy&& understudy, prices::Client& market, Instant now)
     : office_(office),
       sessions_(sessions),
       market_(market),
-      marks_(model),
+      marks_(std::move(understudy.marks)),
       blind_spots_(office, sessions, marks_),
       limits_(office, sessions, marks_, blind_spots_),
-      leveller_(office, sessions, policies, model),
+      leveller_(office, sessions, policies, marks_.model),
       closings_(office, sessions),
+      states_(std::move(understudy.states)),
       turn_due_(now) {
     on_standing_changed(now);
 }
 
 void Budgets::on_standing_changed(Instant now) {
     const Books& books = office_.books;
-    const bool is_revised = marks_.edition() != books.reference().edition();
-    for (const InstrumentId id :
-         books.reference().ids_beyond(is_revised ? Extent{} : marks_.underlyings().extent())) {
-        const Contract& contract = books.reference().contract(id);
-        if (!contract.is_option()) market_.set_opening(id, contract.opening_price);
-    }
-    marks_.extend(books.reference(), market_.prices());
-    marks_.revise(books.reference());
+    marks_.take_in(books.reference(), market_);
     lookout_.resize(books.size());
     closings_.on_rules_changed();
     while (states_.size() < books.size()) {
@@ -68,19 +62,16 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
     Session& session = sessions_.all()[seat];
     const bool is_first = report.sequence == 0;
     if (is_first) {
-        for (std::size_t place = 0; place < books.size(); ++place) {
-            leveller_.on_session(seat, books.account_at(place), states_[place].allocation);
-        }
+        ahead().all(seat,
+                    [&](AccountId id) { leveller_.on_session(seat, id, edit(id).allocation); });
         if (std::exchange(session.joined_now, false)) {
             session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
         }
     }
-    for (const FillUsage& fills : report.fills) {
-        if (books.owns(fills.account))
-            leveller_.on_fills(seat, fills, edit(fills.account).allocation);
-    }
-    for (const Usage& usage : report.usage) {
-        if (!books.owns(usage.account)) continue;
+    ahead().each(report.fills, seat, &FillUsage::account, [&](const FillUsage& fills) {
+        leveller_.on_fills(seat, fills, edit(fills.account).allocation);
+    });
+    ahead().each(report.usage, seat, &Usage::account, [&](const Usage& usage) {
         AccountState& state = edit(usage.account);
         const WideMicros claimed = books.account(usage.account).claimed;
         leveller_.on_usage(now, seat, usage, is_first, state.allocation);
@@ -88,7 +79,7 @@ void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
         if (books.account(usage.account).claimed > claimed)
             lookout_.make_due(books.place_of(usage.account));
         if (!is_first) touch(now, usage.account);
-    }
+    });
     for (const Shortage& shortage : report.shortages) {
         if (!books.owns(shortage.account)) continue;
         leveller_.on_shortage(now, seat, shortage, edit(shortage.account));
@@ -159,8 +150,10 @@ void Budgets::follow_prices(Instant now) {
     if (now < look_due_) return;
     look_due_ = now + look_interval;
     std::size_t stopped = 0;
-    for (const std::uint32_t place : lookout_.look(marks_, blind_spots_.stretch_max())) {
-        const AccountId id = office_.books.account_at(place);
+    const auto id_at = [&](std::uint32_t place) { return office_.books.account_at(place); };
+    const auto due = lookout_.look(marks_, blind_spots_.stretch_max());
+    ahead().each(due, Lookahead::every_seat, id_at, [&](std::uint32_t place) {
+        const AccountId id = id_at(place);
         const auto& [safety, allocation] = states_[place];
         const Fit before = safety.fit;
         review(now, id);
@@ -174,7 +167,7 @@ void Budgets::follow_prices(Instant now) {
         if ((holds_too_much && allocation.free > 0) || may_grant || (has_gained && is_wanted)) {
             touch(now, id);
         }
-    }
+    });
     if (stopped * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
     guarded_ = marks_.place();
 }
@@ -186,15 +179,19 @@ bool Budgets::work(Instant now, bool exchanges_heard) {
     follow_prices(now);
     closings_.trim(now);
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
+    batch_.clear();
     for (std::size_t left = levels_per_call; left > 0; --left) {
         const auto place = agenda_.take();
         if (!place) break;
-        level(now, office_.books.account_at(*place));
+        batch_.push_back(office_.books.account_at(*place));
     }
-    return review_in_turn(now) || !agenda_.empty();
+    const bool hurries = add_turns(now);
+    ahead().each(batch_, Lookahead::every_seat, std::identity{},
+                 [&](AccountId id) { level(now, id); });
+    return hurries || !agenda_.empty();
 }
 
-bool Budgets::review_in_turn(Instant now) {
+bool Budgets::add_turns(Instant now) {
     if (states_.empty()) return false;
     turn_due_ = std::max(turn_due_, now - turn_interval);
     for (std::size_t left = turns_per_call; left > 0; --left) {
@@ -203,7 +200,7 @@ bool Budgets::review_in_turn(Instant now) {
             turn_due_ += Duration{turn_interval} / states_.size();
         }
         const std::size_t place = reviews_++ % states_.size();
-        level(now, office_.books.account_at(place));
+        batch_.push_back(office_.books.account_at(place));
     }
     return reviews_ < hurry_until_review_;
 }
@@ -227,16 +224,15 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     Session& session = sessions_.all()[seat];
     session.sheets_sent = 0;
     BudgetUpdate update{.guarded = guarded_, .confirm = 1, .rules = {take_rules(session)}};
-    for (std::size_t place = 0; place < states_.size(); ++place) {
-        const AccountId id = office_.books.account_at(place);
-        update.terms.push_back({.account = id, .terms = states_[place].safety.terms});
-        leveller_.add_budget(seat, id, states_[place], update);
+    ahead().all(seat, [&](AccountId id) {
+        update.terms.push_back({.account = id, .terms = state(id).safety.terms});
+        leveller_.add_budget(seat, id, edit(id), update);
         for (const ClosingStake& stake : office_.books.account(id).closings) {
             if (stake.incarnation == session.incarnation) {
                 update.closings.push_back({stake.key, stake.granted});
             }
         }
-    }
+    });
     sessions_.send(now, session, update);
 }
 
@@ -288,9 +284,8 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
     update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
     update_.budgets.clear();
     update_.slacks.clear();
-    for (const AccountId id : session.changed_budgets) {
-        leveller_.add_budget(seat, id, edit(id), update_);
-    }
+    ahead().each(session.changed_budgets, seat, std::identity{},
+                 [&](AccountId id) { leveller_.add_budget(seat, id, edit(id), update_); });
     update_.closings = session.closings;
     // A renewal's confirmation keeps the round trip measured.
     update_.confirm = rules_changed_ || has_stops || !update_.slacks.empty() || session.owes_answer;

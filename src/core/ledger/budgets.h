@@ -5,14 +5,16 @@
 
 #include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
+#include "ledger/failover/understudy.h"
 #include "ledger/limits/lookout.h"
+#include "ledger/lookahead.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
 
 class Budgets {
 public:
-    Budgets(Office& office, Sessions& sessions, const Policies& policies, const model::Model& model,
+    Budgets(Office& office, Sessions& sessions, const Policies& policies, Understudy&& understudy,
             prices::Client& market, Instant now);
 
     void on_report(Instant now, Seat seat, const BudgetReport& report);
@@ -41,6 +43,7 @@ public:
     [[nodiscard]] const AccountState& state(AccountId id) const {
         return states_[office_.books.place_of(id)];
     }
+    [[nodiscard]] Lookahead ahead() const { return {office_.books, states_}; }
     [[nodiscard]] const Marks& marks() const { return marks_; }
     // Many accounts are being stopped for prices, so this is no time for a change of leader.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
@@ -50,7 +53,7 @@ private:
     void review(Instant now, AccountId id, bool must_look = true);
     void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
-    bool review_in_turn(Instant now);
+    bool add_turns(Instant now);
     void follow_prices(Instant now);
     Rules take_rules(Session& session) const;
     void send_first_update(Instant now, Seat seat);
@@ -76,6 +79,7 @@ private:
     // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
     // first, and none waits for ever.
     Agenda agenda_;
+    std::vector<AccountId> batch_;
     std::uint64_t reviews_ = 0;  // Every account also has its turn.
     std::uint64_t hurry_until_review_ = 0;
     Instant turn_due_;

@@ -77,9 +77,10 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
         if (!books.seat_of(incarnation)) budgets_.on_reclaimed(seat);
     }
     // A review must find every new fill in the room, or none.
-    for (const DropEvent& event : news) {
-        if (books.can_book(event)) budgets_.on_booked(now, event);
-    }
+    budgets_.ahead().each(news, Lookahead::every_seat, &DropEvent::account,
+                          [&](const DropEvent& event) {
+                              if (books.can_book(event)) budgets_.on_booked(now, event);
+                          });
     for (const DropEvent& event : news) {
         if (!books.can_book(event) && books.can_hold(event) && books.owns(event.account)) {
             budgets_.on_account_changed(now, event.account);

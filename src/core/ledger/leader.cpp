@@ -4,14 +4,14 @@
 
 namespace headroom::ledger {
 
-Leader::Leader(Office office, const Policies& policies, prices::Client& prices, std::uint32_t node,
-               Instant now)
+Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
+               const Policies& policies, prices::Client& prices, std::uint32_t node, Instant now)
     : office_(std::move(office)),
       prices_(prices),
-      sessions_(office_, now),
+      sessions_(office_, silences, now),
       roll_call_(office_, sessions_),
       recovery_(office_, sessions_),
-      budgets_(office_, sessions_, policies, *policies.model, prices, now),
+      budgets_(office_, sessions_, policies, std::move(understudy), prices, now),
       runs_(office_, budgets_, policies),
       drop_copies_(office_, budgets_, node, now),
       commands_(office_, sessions_, budgets_),

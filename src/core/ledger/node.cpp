@@ -31,9 +31,13 @@ public:
           disk_(disk),
           replica_(make_replica()) {}
 
-    void apply(Instant /*now*/, journal::Index index, Bytes entry) override {
-        require(
-            records::for_each_record(entry, [&](const auto& record) { books_->apply(record); }));
+    void apply(Instant now, journal::Index index, Bytes entry) override {
+        require(records::for_each_record(entry, [&]<class Record>(const Record& record) {
+            books_->apply(record);
+            if constexpr (std::is_same_v<Record, records::MarksNoted>)
+                silences_.follow(now, *books_);
+            if (understudy_ && !understudy_->survives(record)) understudy_.reset();
+        }));
         const std::vector<Trace> traces = books_->take_traces();
         if (traces.empty()) return;
         premises_.host.trace(make_trace(TraceKind::entry_applied, shard_, index));
@@ -46,17 +50,35 @@ public:
 
     [[nodiscard]] bool is_busy() const override { return premises_.shards_led > 0; }
 
-    void restore(Instant /*now*/, Bytes checkpoint) override {
+    void restore(Instant now, Bytes checkpoint) override {
+        understudy_.reset();
         books_ = std::make_unique<Books>(premises_.settings, shard_, premises_.founding);
         require(books_->restore(checkpoint));
+        silences_ = {};
+        silences_.follow(now, *books_);
+    }
+
+    // Books that this node can't lead with are refused only if it is elected.
+    bool prepare(Instant now) override {
+        if (!check_room_for_additions()) return true;
+        if (!understudy_) {
+            understudy_ =
+                std::make_unique<Understudy>(*premises_.policies.model, *books_, premises_.prices);
+        }
+        understudy_->rehearse(now, premises_.settings.price_threshold);
+        prepared_at_ = now;
+        return understudy_->is_ready();
     }
 
     void on_elected(Instant now, std::uint64_t epoch) override {
         require(check_room_for_additions());
+        INVARIANT(understudy_ != nullptr);
         connected_at_ = now;
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
-            premises_.policies, premises_.prices, premises_.node, now);
+            std::move(*understudy_), silences_, premises_.policies, premises_.prices,
+            premises_.node, now);
+        understudy_.reset();
         // One that was invited, or has just failed to hand over, expects nothing. So the lead
         // doesn't go round while the gateways are down.
         const Settings& settings = premises_.settings;
@@ -104,8 +126,13 @@ public:
             step_down_if_cut_off(now);
         }
         if (!replica_ && now >= away_until_) replica_ = make_replica();
+        if (now - prepared_at_ > premises_.settings.leader_timeout) understudy_.reset();
+        if (understudy_) {
+            const prices::Client& market = premises_.prices;
+            understudy_->marks.move(market.prices(), changed_prices, market.place());
+        }
         if (replica_) replica_->on_tick(now);
-        return next;
+        return understudy_ && prepared_at_ == now && !understudy_->is_ready() ? now : next;
     }
 
 private:
@@ -160,6 +187,9 @@ private:
     std::unique_ptr<Books> books_;
     journal::Disk& disk_;
     std::unique_ptr<journal::Replica> replica_;
+    Silences silences_;
+    std::unique_ptr<Understudy> understudy_;
+    Instant prepared_at_;
     std::unique_ptr<Leader> leader_;
     std::optional<Instant> resigned_at_;
     Instant connected_at_;

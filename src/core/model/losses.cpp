@@ -77,7 +77,8 @@ void add(RoughLosses& sum, const CellLosses& losses, const CellMap& map) {
 }
 
 void CellLosses::set_worst() {
-    std::fill(begin() + worst_cell, end(), *std::max_element(begin(), begin() + cell_count));
+    std::fill(begin() + worst_cell, end(), front());
+    std::fill(begin() + worst_cell, end(), range_of(*this).second);
 }
 
 void add(Losses& sum, const CellLosses& losses, const CellMap& map) {

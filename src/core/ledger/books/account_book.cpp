@@ -9,10 +9,13 @@ namespace {
 auto key_of(const Lot& lot) { return std::tuple(lot.seat, lot.instrument, lot.side); }
 auto pair_of(const FillTotals& totals) { return std::pair{totals.seat, totals.exchange}; }
 
-auto place_in(auto& fills, Seat seat, std::uint32_t exchange) {
-    return std::partition_point(fills.begin(), fills.end(), [&](const FillTotals& each) {
-        return pair_of(each) < std::pair{seat, exchange};
-    });
+// A search by halves would miss the cache at each step.
+auto place_in(auto& book, Seat seat, std::uint32_t exchange) {
+    const std::pair sought{seat, exchange};
+    auto place = book.fills.begin() + static_cast<std::ptrdiff_t>(book.fills_near(seat));
+    while (place != book.fills.begin() && pair_of(place[-1]) >= sought) --place;
+    while (place != book.fills.end() && pair_of(*place) < sought) ++place;
+    return place;
 }
 
 bool is_for(const ClosingKey& key, const Lot& lot) {
@@ -44,13 +47,13 @@ void AccountBook::set_stake(Seat seat, const Stake& stake) {
 }
 
 Total AccountBook::fills_reported(Seat seat, std::uint32_t exchange) const {
-    const auto place = place_in(fills, seat, exchange);
+    const auto place = place_in(*this, seat, exchange);
     return place != fills.end() && pair_of(*place) == std::pair{seat, exchange} ? place->reported
                                                                                 : Total{};
 }
 
 void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked) {
-    auto place = place_in(fills, seat, exchange);
+    auto place = place_in(*this, seat, exchange);
     if (place == fills.end() || pair_of(*place) != std::pair{seat, exchange}) {
         place = fills.insert(place, {seat, exchange});
     }
@@ -59,7 +62,7 @@ void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, M
 
     Stake stake = stake_of(seat);
     stake.in_transit = stake.counted_twice = {};
-    for (place = place_in(fills, seat, 0); place != fills.end() && place->seat == seat; ++place) {
+    for (place = place_in(*this, seat, 0); place != fills.end() && place->seat == seat; ++place) {
         const Money ahead =
             std::clamp(place->reported - place->booked, Money{} - cash_max, cash_max);
         Money& sum = ahead > Money{} ? stake.in_transit : stake.counted_twice;

@@ -105,6 +105,10 @@ struct AccountBook {
         return seat < stakes.size() ? stakes[seat] : Stake{};
     }
     void set_stake(Seat seat, const Stake& stake);
+    // About where the seat's `fills` are. It is at most their number.
+    [[nodiscard]] std::size_t fills_near(Seat seat) const {
+        return seat < stakes.size() ? fills.size() * seat / stakes.size() : fills.size();
+    }
     [[nodiscard]] Total fills_reported(Seat seat, std::uint32_t exchange) const;
     void add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked);
     ClosingStake& closing_stake(const ClosingKey& key, Incarnation incarnation);

@@ -131,6 +131,9 @@ public:
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
     [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
     [[nodiscard]] const NotedMarks& noted_marks() const { return noted_marks_; }
+    [[nodiscard]] bool is_silent(Incarnation incarnation) const {
+        return std::ranges::count(noted_marks_.silent, incarnation) != 0;
+    }
     [[nodiscard]] const DropCursor& cursor(std::uint32_t exchange) const {
         return state_.cursors[exchange];
     }
@@ -180,6 +183,7 @@ private:
     void forget_departed();
     [[nodiscard]] bool holds_any_on(AccountId id, InstrumentId underlying) const;
     void book(std::uint32_t exchange, const DropEvent& event);
+    void prefetch_for(std::span<const DropEvent> events) const;
     void book_trade(std::uint32_t exchange, const DropEvent& event);
     void close_login(std::uint32_t exchange, Incarnation incarnation);
     void trace_limit(AccountId id, Duration cpu);

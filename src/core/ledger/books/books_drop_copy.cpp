@@ -1,8 +1,11 @@
 // How the books take in what exchanges report: fills, and the orders of closed logins.
 #include "ledger/books/books.h"
+#include "ledger/books/prefetch.h"
 
 namespace headroom::ledger {
 namespace {
+
+constexpr std::size_t events_prefetched_max = 16;
 
 // A long double holds all of Money's range exactly, so only a fractional multiplier is rounded.
 WideMicros cost_of(Quantity quantity, Price price, double multiplier) {
@@ -33,10 +36,32 @@ bool Books::can_hold(const DropEvent& event) const {
            event.quantity > 0 && !reference_.has_departed(event.instrument);
 }
 
+// Each fill is in another account, so their cache misses can overlap.
+void Books::prefetch_for(std::span<const DropEvent> events) const {
+    events = events.first(std::min(events.size(), events_prefetched_max));
+    for (const DropEvent& event : events) {
+        if (owns(event.account))
+            prefetch_between(&account(event.account), &account(event.account).outcome);
+    }
+    for (const DropEvent& event : events) {
+        if (!owns(event.account)) continue;
+        const AccountBook& book = account(event.account);
+        prefetch_spread(book.holdings);
+        if (can_book(event)) prefetch_to_read(&reference_.contract(event.instrument));
+        if (const std::optional<Seat> seat = seat_of(event.token.incarnation)) {
+            prefetch_item(book.stakes, *seat);
+            prefetch_item(book.fills, book.fills_near(*seat));
+        }
+    }
+}
+
 void Books::apply(const records::Dropped& record) {
     DropCursor& cursor = state_.cursors.at(record.exchange);
     cursor.position += record.events.size();
     for (const DropEvent& event : record.events) {
+        const std::size_t index = &event - record.events.data();
+        if (index % events_prefetched_max == 0)
+            prefetch_for(std::span(record.events).subspan(index));
         if (closes_login(event.kind)) {
             close_login(record.exchange, event.token.incarnation);
             continue;

@@ -2,7 +2,7 @@
 
 namespace headroom::ledger {
 
-Sessions::Sessions(Office& office, Instant now)
+Sessions::Sessions(Office& office, const Silences& silences, Instant now)
     : office_(office),
       silence_max_(office.settings.lease_renewal * 5 / 2),
       round_trip_(3 * office.settings.tick) {
@@ -11,7 +11,8 @@ Sessions::Sessions(Office& office, Instant now)
         session.incarnation = holder.incarnation;
         if (holder.stage != Stage::live) continue;
         session.heard_at = now;
-        session.lease_until = now + office.settings.lease_term + office.settings.lease_margin;
+        session.lease_until = silences.renewed_by(now, holder.incarnation) +
+                              office.settings.lease_term + office.settings.lease_margin;
         invite({Role::gateway, gateway_of(holder.incarnation)}, holder.incarnation, 0);
     }
 }
@@ -112,7 +113,10 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
     update.session = session.number;
     update.sequence = session.updates++;
     update.journal_index = office_.appended();
-    update.lease_renewed = std::exchange(session.renewed_request, Instant{});
+    // A successor counts on this. See silences.h.
+    update.lease_renewed = office_.books.is_silent(session.incarnation)
+                               ? Instant{}
+                               : std::exchange(session.renewed_request, Instant{});
     if (update.lease_renewed != Instant{}) {
         office_.trace(make_trace(TraceKind::lease_renewed, office_.shard, session.incarnation,
                                  nanos(update.lease_renewed)));

@@ -4,6 +4,7 @@
 // version is confirmed once every gateway has applied it or outlived its lease.
 #pragma once
 
+#include "ledger/leases/silences.h"
 #include "ledger/office.h"
 
 namespace headroom::ledger {
@@ -55,8 +56,8 @@ struct Session {
 
 class Sessions {
 public:
-    // Every gateway is taken to have just renewed its lease with the last leader.
-    Sessions(Office& office, Instant now);
+    // Every gateway but the silent is taken to have just renewed its lease with the last leader.
+    Sessions(Office& office, const Silences& silences, Instant now);
 
     void on_probe(NodeId from, const LeaderProbe& probe);
     // The seat, if the report is the next of a session. One with sequence zero starts a session,

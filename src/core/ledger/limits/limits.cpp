@@ -92,14 +92,11 @@ void Limits::look(Case& each) const {
 void Limits::value(Case& each) {
     Safety& safety = each.safety;
     const auto& pending = safety.pending_run;
-    safety.room.value({office_.books.reference(), each.book, pending ? &*pending : nullptr,
-                       office_.settings.price_threshold},
-                      marks_);
+    safety.value(each.now,
+                 {office_.books.reference(), each.book, pending ? &*pending : nullptr,
+                  office_.settings.price_threshold},
+                 marks_);
     holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
-    safety.valued_at = each.now;
-    safety.valued_least = model::least(safety.room.by_scenario());
-    safety.needs_valuing = false;
-    safety.needs_summing = true;
 }
 
 bool Limits::is_worth_valuing(const Case& each) const {

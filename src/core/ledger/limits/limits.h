@@ -108,7 +108,7 @@ private:
     Marks& marks_;
     const BlindSpots& blind_spots_;
     Sheets sheets_{marks_};
-    std::ptrdiff_t holdings_left_ = 0;
+    std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.
 };
 
 }  // namespace headroom::ledger

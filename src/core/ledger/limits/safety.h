@@ -70,6 +70,14 @@ struct Safety {
     Room room;
     Listing listing;
 
+    void value(Instant now, const Basis& basis, Marks& marks) {
+        room.value(basis, marks);
+        valued_at = now;
+        valued_least = model::least(room.by_scenario());
+        needs_valuing = false;
+        needs_summing = true;
+    }
+
     [[nodiscard]] bool is_shocked(double threshold) const {
         return room.largest_move() > threshold;
     }

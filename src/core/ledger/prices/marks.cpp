@@ -4,6 +4,17 @@
 
 namespace headroom::ledger {
 
+void Marks::take_in(const Reference& reference, prices::Client& market) {
+    const bool is_revised = edition_ != reference.edition();
+    for (const InstrumentId id :
+         reference.ids_beyond(is_revised ? Extent{} : underlyings_.extent())) {
+        const Contract& contract = reference.contract(id);
+        if (!contract.is_option()) market.set_opening(id, contract.opening_price);
+    }
+    extend(reference, market.prices());
+    revise(reference);
+}
+
 void Marks::extend(const Reference& reference, std::span<const Price> market) {
     const std::vector<InstrumentId> added = underlyings_.extend(reference, market);
     prices_.resize(underlyings_.snapshot().size());

@@ -7,7 +7,7 @@
 
 #include "model/cell_values.h"
 #include "model/underlyings.h"
-#include "protocol/feed_place.h"
+#include "prices/client.h"
 
 namespace headroom::ledger {
 
@@ -17,6 +17,8 @@ public:
 
     explicit Marks(const model::Model& model) : model(model), underlyings_(model) {}
 
+    // Takes in new and revised contracts, and tells the market their opening prices.
+    void take_in(const Reference& reference, prices::Client& market);
     void extend(const Reference& reference, std::span<const Price> market);
     // Drops what rests on older contracts.
     void revise(const Reference& reference);

@@ -1,0 +1,38 @@
+#include "ledger/failover/understudy.h"
+
+namespace headroom::ledger {
+namespace {
+// A millisecond or two, so that heartbeats go on.
+constexpr std::size_t holdings_per_call = 4096;
+}  // namespace
+
+Understudy::Understudy(const model::Model& model, const Books& books, prices::Client& market)
+    : marks(model), states(books.size()), books_(books) {
+    marks.take_in(books.reference(), market);
+}
+
+bool Understudy::survives(const records::Dropped& record) {
+    for (const DropEvent& event : record.events) {
+        if (closes_login(event.kind)) return false;
+        forget(event.account);
+    }
+    return true;
+}
+
+void Understudy::forget(AccountId id) {
+    if (!books_.owns(id)) return;
+    states[books_.place_of(id)].safety.needs_valuing = true;
+    next_ = std::min(next_, books_.place_of(id));
+}
+
+void Understudy::rehearse(Instant now, double price_threshold) {
+    for (std::size_t work = 0; !is_ready() && work < holdings_per_call; ++next_) {
+        const AccountBook& book = books_.account(books_.account_at(next_));
+        auto& [safety, allocation] = states[next_];
+        if (!safety.needs_valuing || book.run_completed == 0) continue;
+        safety.value(now, {books_.reference(), book, nullptr, price_threshold}, marks);
+        work += safety.room.holdings() + 8;
+    }
+}
+
+}  // namespace headroom::ledger

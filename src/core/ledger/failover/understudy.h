@@ -1,0 +1,52 @@
+// Values a shard's accounts on a standby, while it waits to be sure that the leader is gone.
+//
+// That takes tens of milliseconds. Done on taking office it would add to every failover, and in one
+// turn, with no heartbeat, it could get the new leader deposed in its turn on a busy machine.
+#pragma once
+
+#include <deque>
+
+#include "ledger/account_state.h"
+#include "ledger/books/books.h"
+
+namespace headroom::ledger {
+
+class Understudy {
+public:
+    Understudy(const model::Model& model, const Books& books, prices::Client& market);
+
+    // Call it for each record that the books take. It is false if this object is of no more use.
+    template <class Record>
+    [[nodiscard]] bool survives(const Record& record) {
+        using namespace records;
+        if constexpr (is_one_of<Record, Joined, Granted, Reported, FillsReported, SlackLent,
+                                ClosingMoved, GivenUp, Sealed, MarksNoted>) {
+            return true;
+        } else if constexpr (is_one_of<Record, RunStarted, RunCompleted, LimitChanged>) {
+            forget(record.account);
+            return true;
+        } else {
+            return false;
+        }
+    }
+    [[nodiscard]] bool survives(const records::Dropped& record);
+
+    // Values a few more accounts.
+    void rehearse(Instant now, double price_threshold);
+    [[nodiscard]] bool is_ready() const { return next_ == states.size(); }
+
+    // A leader starts from these. Until then the caller keeps the marks at the market.
+    Marks marks;
+    std::deque<AccountState> states;
+
+private:
+    template <class Record, class... Kinds>
+    static constexpr bool is_one_of = (std::is_same_v<Record, Kinds> || ...);
+
+    void forget(AccountId id);
+
+    const Books& books_;
+    std::size_t next_ = 0;  // All before this place are valued.
+};
+
+}  // namespace headroom::ledger
