@@ -7,9 +7,9 @@ namespace {
 // limits a run.
 constexpr double exchange_orders_per_s = 500'000;
 
-// Three leaders fall behind the prices at a firm's peak. See journal/prices-in-money.md.
+// Three leaders are wholly busy on a wild day at a firm's peak. See journal/leader-cost.md.
 constexpr double peak_orders_per_s = 1'500'000;
-constexpr std::uint32_t peak_shards = 5;
+constexpr std::uint32_t peak_shards = 4;
 
 }  // namespace
 
