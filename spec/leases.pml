@@ -134,10 +134,9 @@ inline serve(g) {
 inline take_over(g) {
     holder[g].granted = holder[g].granted_saved;
     holder[g].unfrozen = false;
+    /* It counts a lease from some moment after the last renewal: at worst, from that very one. */
 #ifdef NEW_LEADER_FORGETS_LEASES
     holder[g].lease = 0
-#else
-    holder[g].lease = LEDGER_LEASE
 #endif
 }
 
