@@ -128,6 +128,68 @@ TEST_F(FixSession, ARefusedLogonSaysWhyAndLeavesTheSessionFree) {  // 1d
     EXPECT_THAT(replies({58}), ElementsAre("5 MsgSeqNum too low, expecting 3 but received 2"));
 }
 
+TEST_F(FixSession, ALogonBeyondAGapIsTakenAndTheGapAskedFor) {  // 1a
+    sequence = 6;
+    log_on();
+    EXPECT_THAT(replies({7, 16}), ElementsAre("A", "2 2 0"));
+    send_as(2, '4', repeat + "123=Y|36=7|");
+    expect_in_step();
+}
+
+TEST_F(FixSession, AStrangersFirstMessageGetsNoReply) {  // 1c, 1d, 1e
+    const std::string logon = "98=0|108=30|554=" + client.secret + "|";
+    const std::string header = "35=A|34=2|49=firm|52=20270115-12:00:00|56=";
+    std::string cut_short = fix_text('A', 2, "firm", logon);
+    cut_short.replace(cut_short.find("9=") + 2, 7, "0000030");
+    const std::vector<std::string> texts{fix_text('A', 2, "nobody", logon),
+                                         fix_frame(header + "ELSEWHERE|" + logon),
+                                         fix_frame(header + "HEADROOM0|" + logon, "FIX.3.9"),
+                                         cut_short, fix_text('0', 2, "firm", "")};
+    for (const std::string& text : texts) {
+        session.reset();
+        input.clear();
+        session = service->accept(now);
+        feed(text);
+        EXPECT_THAT(replies(), IsEmpty()) << text;
+        EXPECT_TRUE(session->ended) << text;
+    }
+}
+
+TEST_F(FixSession, ALogonWithAResetStartsBothNumbersAgainInMidSession) {
+    expect_in_step();
+    sequence = 0;
+    send('A', "98=0|108=30|141=Y|");
+    EXPECT_THAT(replies({34, 141}), ElementsAre("A 1 Y"));
+    expect_in_step();
+}
+
+TEST_F(FixSession, ARejectIsCountedAndFieldsMayComeInAnyOrder) {  // 7, 15, 21
+    send('3', "45=1|");
+    feed(
+        fix_frame(fmt::format("35=D|56=HEADROOM0|52=20270115-12:00:00|49=firm|34={}|"
+                              "38=1|453=0|40=1|55=XYZ|54=1|1=A0|11=a|",
+                              ++sequence)));
+    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
+}
+
+TEST_F(FixSession, AResendRepeatsReportsAndSkipsEachRunOfSessionMessages) {  // 8
+    expect_in_step();
+    send('D', "11=a|" + terms);
+    replies();
+    expect_in_step();
+    expect_in_step();
+    send('2', "7=1|16=0|");
+    EXPECT_THAT(replies({34, 43, 36}), ElementsAre("4 1 Y 3", "8 3 Y", "4 4 Y 6"));
+    send('2', "7=2|16=4|");
+    EXPECT_THAT(replies({34, 43, 36}), ElementsAre("4 2 Y 3", "8 3 Y", "4 4 Y 5"));
+}
+
+TEST_F(FixSession, AMalformedResendStillFillsItsGap) {
+    send_as(3, '1', "112=behind|");
+    send_as(2, 'D', repeat + "115=fund|116=|11=a|" + terms);
+    EXPECT_THAT(replies({371, 128, 129, 112}), ElementsAre("2", "3 116 fund", "0 behind"));
+}
+
 TEST_F(FixSession, EarlyMessagesWaitForTheGapAndItIsAskedForAgain) {  // 2b
     send_as(3, 'D', "11=second|" + terms);
     send_as(4, '0', "");

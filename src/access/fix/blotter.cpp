@@ -301,7 +301,9 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     }
     std::size_t count = 0;
     for (const std::uint64_t number : numbers) {
-        Ticket& ticket = *store_.find(number);
+        Ticket* found = store_.find(number);
+        if (found == nullptr) continue;
+        Ticket& ticket = *found;
         if (ticket.ended() || !ticket.cancel_name.empty() ||
             (!account.empty() && ticket.account != account) ||
             (has_symbol && ticket.listed_symbol() != *listed) ||
