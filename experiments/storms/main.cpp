@@ -28,7 +28,9 @@ void print_yields(const audit::Findings& found) {
         if (found.denied_valid[reason] == 0) continue;
         fmt::print("  {} {}", name_of(static_cast<Reason>(reason)), found.denied_valid[reason]);
     }
-    fmt::print("\n");
+    fmt::print("\nby cause: {}  asked_ppm {:.0f}  busiest account's yield {:.4f}\n",
+               fmt::join(found.causes, " "), 1e6 * part(found.count(Count::asked), found.orders),
+               found.busiest.yield().value_or(NAN));
 }
 
 void print_safety(const audit::Findings& found) {
@@ -76,6 +78,7 @@ int run(int count, char** words) {
     std::string shape = "market";
     std::string schedule = "need";
     int round_trip_us = 400;
+    int loan_round_trip_us = 15;
     int tick_us = 500;
     int ledger_stall_ms = 0;
     int agent_stall_ms = 0;
@@ -96,6 +99,8 @@ int run(int count, char** words) {
     app.add_option("--accounts", trial.recipe.accounts);
     app.add_option("--risk-cores", trial.risk_cores)->check(CLI::Range(1, 1024));
     app.add_option("--round-trip-us", round_trip_us)->check(CLI::PositiveNumber);
+    app.add_option("--loan-round-trip-us", loan_round_trip_us, "0 for no lenders");
+    app.add_option("--hot-limit", trial.recipe.hot_limit_orders);
     app.add_option("--tick-us", tick_us)->check(CLI::PositiveNumber);
     app.add_option("--ledger-stall-ms", ledger_stall_ms)->check(CLI::Range(0, 90));
     app.add_option("--agent-stall-ms", agent_stall_ms)->check(CLI::Range(0, 90));
@@ -108,6 +113,7 @@ int run(int count, char** words) {
     trial.recipe.shock_shape = workload::shock_shapes_by_name().at(shape);
     trial.policies.run_priority = schedules.at(schedule);
     trial.round_trip = round_trip_us * 1us;
+    trial.loan_round_trip = loan_round_trip_us * 1us;
     trial.tick = tick_us * 1us;
     trial.ledger_stall = ledger_stall_ms * 1ms;
     trial.agent_stall = agent_stall_ms * 1ms;

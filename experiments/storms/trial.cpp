@@ -54,6 +54,9 @@ sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatc
     blueprint.settings.topology.risk_workers = trial.risk_cores;
     blueprint.settings.tick = trial.tick;
     blueprint.settings.price_grace = trial.price_grace;
+    if (trial.loan_round_trip > Duration{}) {
+        blueprint.post = {trial.loan_round_trip * 4 / 10, trial.loan_round_trip * 6 / 10};
+    }
     blueprint.settings.ring_records = 1U << 17;
     blueprint.settings.connections_max = 4;
     blueprint.wrap_ledger = [&stopwatch](std::unique_ptr<Node> node) {
@@ -138,7 +141,7 @@ Result<Observed> play(const Trial& trial) {
 
     std::span<const workload::ScheduledTick> ticks_left(ticks);
     std::vector<std::span<const workload::ScheduledOrder>> left(orders.begin(), orders.end());
-    const std::int64_t step_us = std::max<std::int64_t>(1, trial.tick / 10us);
+    const std::int64_t step_us = trial.step / 1us;
     for (std::int64_t time_us = step_us; time_us <= recipe.length_us(); time_us += step_us) {
         stopwatch.running = time_us >= recipe.shock_us() && time_us < recipe.shock_us() + 100'000;
         cluster.world().run_for(step_us * 1us);

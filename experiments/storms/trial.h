@@ -15,6 +15,8 @@ struct Trial {
     Duration tick = Settings{}.tick;
     double jitter = 0;  // Each tick also moves its name by up to this fraction, for good.
     // Cuts a gateway off 50 ms before the shock, and kills a leader 50 ms into it, each for 2 s.
+    Duration loan_round_trip{};  // With zero there are no lenders.
+    Duration step = 10us;        // Orders and ticks come in batches this far apart.
     bool faults = false;
     // Each ledger node, or each gateway's agent, is held up for this long about every 100 ms.
     Duration ledger_stall{};

@@ -198,6 +198,7 @@ struct Answer {
     Verdict verdict = Verdict::refuse_unavailable;
     Reason reason = Reason::gateway_down;
     bool repeated = false;             // The id was seen before, and this is its first answer.
+    bool asked = false;                // The gateway asked a lender for this order.
     std::uint32_t retry_after_us = 0;  // If not zero, a retry under a new id may pass after this.
     Money charge;                      // What it took, or would have. For an amend, the extra.
     Token token;                       // A denial has only the unit charge.

@@ -15,6 +15,7 @@
 #include "library/option_chains.h"
 #include "library/ring_file.h"
 #include "runtime/clock.h"
+#include "runtime/datagrams.h"
 
 namespace headroom {
 namespace {
@@ -53,9 +54,13 @@ struct Gateway::Parts {
                                                      file.settings.ring_records))),
           ring(or_throw(gateway::Ring::attach(ring_file.memory()))),
           member(or_throw(directory::Member::join(file, {Role::gateway, options.index}))),
+          datagrams(or_throw(member->loop().open_datagrams())),
           core(member->loop(), member->settings(), or_throw(config::founding_reference(file)), ring,
                runtime::now,
-               {options.index, options.own_exchange_connection, options.deliver_reports}),
+               {.index = options.index,
+                .own_exchange_connection = options.own_exchange_connection,
+                .deliver_reports = options.deliver_reports,
+                .courier = datagrams.get()}),
           reference(core.reference()),
           agent([this] {
               pthread_setname_np(pthread_self(), "headroom-agent");
@@ -80,6 +85,7 @@ struct Gateway::Parts {
     library::RingFile ring_file;
     gateway::Ring ring;
     std::unique_ptr<directory::Member> member;
+    std::unique_ptr<runtime::Datagrams> datagrams;
     gateway::Core core;
     std::shared_ptr<const Reference> reference;
     library::OptionChains options_by_terms;

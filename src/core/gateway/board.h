@@ -73,6 +73,28 @@ struct alignas(32) ScenarioLine {
 
     std::array<std::atomic<float>, probe_count> room{any, any, any, any};  // As in Budget.
     std::atomic<GapLine*> gaps{nullptr};
+    std::atomic<Total> repaid{};  // Of its loans. It grows before the free budget does.
+};
+
+// Whom the check may ask for a loan. A loan is good only in the term in which it was asked for.
+struct alignas(64) LenderLine {
+    static constexpr bool is_open(std::uint64_t term) { return term % 2 != 0; }
+
+    std::atomic<std::uint64_t> term{0};
+    std::atomic<std::uint64_t> epoch{0};
+    std::atomic<std::uint32_t> ledger{0};
+    std::atomic<bool> is_late{false};  // The check thread finds this out.
+
+    void open(std::uint32_t leader, std::uint64_t its_epoch) {
+        close();
+        ledger.store(leader);
+        epoch.store(its_epoch);
+        is_late.store(false);
+        ++term;
+    }
+    void close() {
+        if (is_open(term.load())) ++term;
+    }
 };
 
 struct alignas(32) InstrumentLine {
@@ -108,6 +130,7 @@ struct Board {
           instruments(instruments_max),
           closable(instruments_max),
           shards(topology.shards),
+          lenders(topology.shards),
           values(instruments_max),
           moves(topology.shards, instruments_max),
           sheets(accounts_max, instruments_max) {
@@ -124,6 +147,7 @@ struct Board {
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
     std::vector<ShardLine> shards;
+    std::vector<LenderLine> lenders;  // By shard.
     std::atomic<std::uint32_t> account_count{0};
     std::atomic<std::uint32_t> instrument_count{0};
     std::atomic<Incarnation> incarnation{};

@@ -17,15 +17,17 @@ Answer refusal(Reason reason, Instant now) {
 }  // namespace
 
 Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& settings,
-                 Clock clock)
+                 Clock clock, Courier* courier)
     : board_(board),
       ring_(ring),
       reports_(reports),
       clock_(std::move(clock)),
-      judge_(board, settings, clock_),
+      borrower_(board, settings, clock_, courier),
+      judge_(board, settings, clock_, borrower_),
       warmer_(board),
       answer_when_(settings.answer_when),
       answer_deadline_(settings.answer_deadline),
+      loan_wait_(settings.loan_wait),
       answers_remembered_(settings.answers_remembered),
       reserve_(ring.capacity() / 8),
       connections_(std::bit_ceil(settings.connections_max)),
@@ -78,7 +80,9 @@ Answer Checker::spin_for_answer(std::size_t others) {
     if (waiting_.size() == others) return refusal(Reason::id_too_old, clock_());
     Waiting waiting = waiting_.back();
     waiting_.pop_back();
-    while (!advance(waiting, clock_())) continue;
+    do {
+        borrower_.collect();
+    } while (!advance(waiting, clock_()));
     remember(waiting);
     return waiting.answer;
 }
@@ -116,25 +120,45 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     // The position may have grown since the ledger spoke, so an order that can wait asks again.
     const bool patient = patience > Duration{} && !waiting_.full() &&
                          (may_pass_soon(reason) || is_by_position(reason));
+    const bool borrows = borrow(order, reason, answer) && !waiting_.full();
     if (patient) {
         record(Entry::wish, order, answer);
-    } else {
+    } else if (!borrows) {
         conclude(order, reason, answer);
     }
-    const bool waits = patient || (reason == Reason::none && answer_when_ != AnswerWhen::recorded);
+    const bool waits =
+        patient || borrows || (reason == Reason::none && answer_when_ != AnswerWhen::recorded);
     memory->add(order.id.sequence, answer, waits);
     if (!waits) return true;
     const Instant now{Duration{answer.decided_ns}};
-    waiting_.push_back(
-        {order, answer, after(now, patient ? patience : answer_deadline_), now, now});
+    const Duration wait = reason == Reason::none
+                              ? answer_deadline_
+                              : std::max(patience, borrows ? loan_wait_ : Duration{});
+    waiting_.push_back({order, answer, after(now, wait), now, now, patient, borrower_.loans()});
     return false;
 }
 
 Reason Checker::try_to_spend(const Order& order, Answer& answer) {
     const bool can_hold = answer_when_ == AnswerWhen::recorded || !waiting_.full();
-    if (ring_.has_room(reserve_ + 1) && can_hold) return judge_.spend(order, answer);
-    answer.decided_ns = nanos(clock_());
-    return Reason::journal_behind;
+    if (!ring_.has_room(reserve_ + 1) || !can_hold) [[unlikely]] {
+        answer.decided_ns = nanos(clock_());
+        return Reason::journal_behind;
+    }
+    const Reason reason = judge_.spend(order, answer);
+    // A loan may have come that nobody has looked for yet.
+    const bool may_have_come =
+        reason == Reason::budget_elsewhere && borrower_.awaits(order.account);
+    return may_have_come && borrower_.collect() ? judge_.spend(order, answer) : reason;
+}
+
+// True if a reply can be expected in time.
+bool Checker::borrow(const Order& order, Reason reason, Answer& answer) {
+    if (reason != Reason::budget_elsewhere || judge_.lacking() == Money{}) [[likely]]
+        return false;
+    const Borrower::Outlook outlook = borrower_.ask(Instant{Duration{answer.decided_ns}},
+                                                    order.account, judge_.lacking(), answer.charge);
+    answer.asked = answer.asked || outlook != Borrower::Outlook::not_asked;
+    return outlook == Borrower::Outlook::worth_waiting;
 }
 
 void Checker::conclude(const Order& order, Reason reason, Answer& answer) {
@@ -246,15 +270,25 @@ bool Checker::report(const Report& report) {
 bool Checker::advance(Waiting& waiting, Instant now) {
     Answer& answer = waiting.answer;
     if (answer.token.serial != 0) return settle_held(waiting, now);
-    Reason reason = judge_.price(waiting.order, answer, /*counts=*/false);
-    if (reason == Reason::none) reason = try_to_spend(waiting.order, answer);
     const Order& order = waiting.order;
-    if (is_by_position(reason) && board_.closings.told_at(right_of(order)) < waiting.came_at) {
+    const bool has_news = std::exchange(waiting.loans_seen, borrower_.loans()) != borrower_.loans();
+    const bool has_time = now < waiting.deadline;
+    if (!waiting.is_patient && has_time && !has_news && borrower_.awaits(order.account))
+        return false;
+    Reason reason = judge_.price(order, answer, /*counts=*/false);
+    if (reason == Reason::none) reason = try_to_spend(order, answer);
+    if (has_time && reason == Reason::budget_elsewhere &&
+        (borrower_.awaits(order.account) || borrow(order, reason, answer)) && !waiting.is_patient) {
+        return false;
+    }
+    if (waiting.is_patient && is_by_position(reason) &&
+        board_.closings.told_at(right_of(order)) < waiting.came_at) {
         reason = Reason::budget_elsewhere;
     }
-    if (may_pass_soon(reason) && now < waiting.deadline) {
+    if (waiting.is_patient && may_pass_soon(reason) && has_time) {
         if (now - waiting.wished_at < wish_again_after) return false;
         waiting.wished_at = now;
+        std::ignore = borrow(order, reason, answer);  // The last ask may have been lost.
         record(Entry::wish, waiting.order, answer);
         return false;
     }
@@ -309,6 +343,7 @@ std::size_t Checker::poll_waiting(Listener& listener) {
 std::size_t Checker::poll(Listener& listener) {
     // An approval's answer must come before its acknowledgement, so this is read first.
     std::uint64_t saved = ring_.tail();
+    borrower_.collect();
     std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
     if (saved > acknowledged_ && answer_when_ != AnswerWhen::recorded) {
         for (const Waiting& waiting : waiting_) {

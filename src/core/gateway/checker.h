@@ -1,7 +1,7 @@
 // The check thread's half of a gateway. Its calls are those of headroom::Gateway.
 //
-// Only open_connection() allocates. Nothing here locks or calls the system, and only check(), under
-// the stricter answer settings, waits for the agent.
+// Only open_connection() allocates, and nothing here locks. The system is called only for a loan.
+// Only check() waits: for that loan or, under the stricter answer settings, for the agent.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -19,7 +19,8 @@ using ReportQueue = boost::lockfree::spsc_queue<Report>;
 
 class Checker {
 public:
-    Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& settings, Clock clock);
+    Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& settings, Clock clock,
+            Courier* courier);
 
     [[nodiscard]] std::optional<Connection> open_connection();
     void close_connection(Connection connection);
@@ -40,6 +41,8 @@ private:
         Instant deadline;
         Instant wished_at;
         Instant came_at;
+        bool is_patient = false;  // Otherwise it waits only for the lender.
+        std::uint64_t loans_seen = 0;
     };
 
     AnswerMemory* memory_of(Connection connection);
@@ -47,6 +50,7 @@ private:
     bool answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer& answer);
     Answer spin_for_answer(std::size_t others);
     Reason try_to_spend(const Order& order, Answer& answer);
+    bool borrow(const Order& order, Reason reason, Answer& answer);
     void conclude(const Order& order, Reason reason, Answer& answer);
     void record(Entry entry, const Order& order, Answer& answer);
     void record_right(const Order& order, Quantity lots);
@@ -59,10 +63,12 @@ private:
     Ring ring_;
     ReportQueue& reports_;
     const Clock clock_;
+    Borrower borrower_;
     Judge judge_;
     Warmer warmer_;
     const AnswerWhen answer_when_;
     const Duration answer_deadline_;
+    const Duration loan_wait_;
     const std::uint32_t answers_remembered_;
     // Answers stop short of a full ring by this much, which leaves room to cancel and withdraw.
     const std::uint64_t reserve_;

@@ -19,7 +19,7 @@ Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring,
               .first_unseen = ring.head()},
       life_(begin_life()),
       reports_(std::min<std::size_t>(ring.capacity(), 16384)),
-      checker_(board_, ring, reports_, settings, std::move(clock)) {
+      checker_(board_, ring, reports_, settings, std::move(clock), options.courier) {
     if (options.own_exchange_connection) board_.when_unreachable = Reason::no_adapter;
 }
 

@@ -14,6 +14,7 @@ struct CoreOptions {
     bool own_exchange_connection = false;
     bool deliver_reports = true;
     const model::Model* model = &model::stand_in;
+    Courier* courier = nullptr;  // For the check thread to reach lenders by.
 };
 
 class Core final : public Node {

@@ -253,13 +253,23 @@ Reason Judge::spend_right(AccountLine& line, const Order& order, const Answer& a
 // as spent or put back, and the guards are read at a time when it was ours.
 Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer) {
     const std::int64_t charge = answer.charge.micros;
-    const bool tried = line.free_micros.load(relaxed) >= charge;
+    const auto covers = [&](std::int64_t free) {
+        return free >= charge || free + borrower_.advance(order.account).micros >= charge;
+    };
+    const bool tried = covers(line.free_micros.load(relaxed));
     const std::int64_t free = tried ? line.free_micros.fetch_sub(charge) : 0;
-    const bool paid = tried && free >= charge;
+    const bool paid = tried && covers(free);
+    lacking_ = {};
     Reason reason = check_guards(line, order, answer);
     const Terms terms = line.terms.load();
     if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
-        if (stands(order, answer, terms, to_double(Money{free - charge}))) return reason;
+        if (stands(order, answer, terms, to_double(Money{free - charge}))) {
+            if (free >= charge) [[likely]] return reason;
+            borrower_.ask_ahead(Instant{Duration{answer.decided_ns}}, order.account,
+                                Money{free - charge} + borrower_.advance(order.account),
+                                answer.charge);
+            return reason;
+        }
         reason = Reason::price_move;
     }
     if (tried) line.free_micros.fetch_add(charge);
@@ -289,7 +299,12 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);
         const auto covers = [&](std::int64_t free) {
-            return cost && to_double(Money{free}) >= *cost;
+            const Money usable = Money{free} + borrower_.advance(order.account);
+            if (cost && to_double(usable) >= *cost) return true;
+            const Money needed =
+                money_above(std::min(cost.value_or(HUGE_VAL), to_double(answer.charge)));
+            lacking_ = is_stopped ? Money{} : std::max(needed - usable + Money{1}, Money{1});
+            return false;
         };
         if (!covers(line.free_micros.load())) {
             if (by_scenario_.gaps_stand()) break;
@@ -299,6 +314,7 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         const bool paid = covers(free) && by_scenario_.gaps_stand();
         Reason reason = check_guards(line, order, answer);
         if (reason == Reason::none && paid) {
+            lacking_ = {};
             if (stands(order, answer, terms, to_double(Money{free}) - cost.value_or(0)))
                 return reason;
             reason = Reason::price_move;

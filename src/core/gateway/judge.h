@@ -1,14 +1,11 @@
 // Decides one order: the rules, the charge, the debit and the guards.
 #pragma once
 
-#include <functional>
-
+#include "gateway/borrower.h"
 #include "gateway/scenario_check.h"
 #include "model/quote_cache.h"
 
 namespace headroom::gateway {
-
-using Clock = std::function<Instant()>;
 
 constexpr bool may_pass_soon(Reason reason) {
     return reason == Reason::budget_elsewhere || reason == Reason::recalled ||
@@ -22,9 +19,10 @@ constexpr bool is_by_position(Reason reason) {
 
 class Judge {
 public:
-    Judge(Board& board, const Settings& settings, const Clock& clock)
+    Judge(Board& board, const Settings& settings, const Clock& clock, Borrower& borrower)
         : board_(board),
           clock_(clock),
+          borrower_(borrower),
           market_collar_(settings.market_collar),
           topology_(settings.topology),
           option_quotes_(board.instruments.size()),
@@ -38,6 +36,8 @@ public:
     // Takes the charge of the order that was priced last, unless a guard says no, and sets the
     // answer's time.
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
+    // If spend() gave budget_elsewhere: the loan that would have let the order pass, or zero.
+    [[nodiscard]] Money lacking() const { return lacking_; }
 
     // How much of the right to trade the order took that was approved last. It tells only once.
     [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
@@ -67,6 +67,8 @@ private:
 
     Board& board_;
     const Clock& clock_;
+    Borrower& borrower_;
+    Money lacking_;
     Quantity traded_ = 0;
     double market_collar_;
     model::SideQuote priced_by_;

@@ -31,7 +31,7 @@ Life::Life(Surroundings& around, Incarnation incarnation)
     const Incarnation predecessor = around.ring.hand_to(incarnation);
     for (std::uint32_t shard = 0; shard < around.settings.topology.shards; ++shard) {
         links_.emplace_back(around.host, around.settings, shard, incarnation, predecessor, purses_,
-                            closings_);
+                            closings_, around.board.lenders[shard]);
     }
     around.board.unreachable.store(UINT32_MAX);
     around.board.exchanges_tried.store(false);
@@ -40,6 +40,7 @@ Life::Life(Surroundings& around, Incarnation incarnation)
 
 Life::~Life() {
     for (ShardLine& shard : around_.board.shards) shard.lease_until.store({});
+    for (LenderLine& lender : around_.board.lenders) lender.close();
 }
 
 void Life::on_message(Instant now, NodeId from, Frame frame) {
@@ -147,6 +148,9 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     if (kills) withdraw_killed(now);
     for (const auto& [account, slack] : update.slacks) {
         if (is_known(account)) purses_.on_slack(account, slack);
+    }
+    for (const Repayment& repayment : update.repayments) {
+        if (is_known(repayment.account)) purses_.on_repayment(repayment);
     }
     for (const Budget& budget : update.budgets) {
         if (is_known(budget.account)) purses_.on_budget(budget);

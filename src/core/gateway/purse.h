@@ -31,6 +31,7 @@ struct alignas(64) Purse {
     Total granted;
     Total returned;
     std::uint32_t exchanges_due = 0;  // One bit for each whose fills the next report has.
+    float free_max = -1;              // As in a Budget.
     Money free_reported;              // Plus what has been granted since.
     float unreported_fills = 0;
     float risen = 0;

@@ -21,6 +21,9 @@ constexpr double loose_part = 0.25;
 // of what is free waits.
 constexpr std::int64_t posted_one_in = 32;
 
+// What is beyond free_max goes back once it is this part of that.
+constexpr double excess_part_min = 0.25;
+
 }  // namespace
 
 Purses::Purses(Board& board)
@@ -100,6 +103,11 @@ void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, M
     purse.used -= forfeit;
 }
 
+void Purses::on_repayment(const Repayment& repayment) {
+    std::atomic<Total>& repaid = board_.scenario_lines[raw(repayment.account)].repaid;
+    repaid.store(repaid.load() += repayment.amount);
+}
+
 void Purses::on_budget(const Budget& budget) {
     const AccountId account = budget.account;
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
@@ -112,6 +120,7 @@ void Purses::on_budget(const Budget& budget) {
     purse.free_reported += granted;
     purse.watched = budget.watched != 0;
     purse.is_pressed = purse.is_pressed || purse.watched;
+    purse.free_max = budget.free_max;
     if (budget.keep >= 0) purse.keep = budget.keep;
     if (budget.weight_granted != purse.weight_granted) {
         tally_of(account).add_weight(budget.weight_granted - purse.weight_granted);
@@ -187,6 +196,18 @@ bool Purses::is_worth_working_out(const Purse& purse) {
     return loose > (is_asked ? 0 : std::max(0.0, loose_part * to_double(purse.free())));
 }
 
+void Purses::give_back(AccountId account, Purse& purse) {
+    if (purse.keep >= 0) {
+        purse.returned += take_from_board(account, money_above(std::exchange(purse.keep, -1.0F)));
+        purse.recalled = true;
+    } else if (purse.free_max >= 0 &&
+               to_double(purse.free()) > (1 + excess_part_min) * purse.free_max) {
+        post(account, purse);
+        purse.returned += take_from_board(account, money_above(purse.free_max));
+        make_due(account);
+    }
+}
+
 void Purses::settle(AccountId account, Purse& purse) {
     Tally* tally = purse.tally.get();
     if (tally != nullptr && purse.charges == 0) tally->clear();
@@ -212,10 +233,7 @@ void Purses::settle(AccountId account, Purse& purse) {
                purse.unposted.micros > purse.free().micros / posted_one_in) {
         post(account, purse);
     }
-    if (purse.keep >= 0) {
-        purse.returned += take_from_board(account, money_above(std::exchange(purse.keep, -1.0F)));
-        purse.recalled = true;
-    }
+    give_back(account, purse);
     const bool is_new = purse.orders != 0 && !std::exchange(purse.known, true);
     const bool by_scenario =
         purse.counts() && ((purse.watched && purse.has_new_use) || purse.narrowed);
@@ -279,12 +297,16 @@ void Purses::report_all(std::uint32_t shard) {
     for (std::uint32_t account = shard; account < purses_.size(); account += due_.size()) {
         Purse& purse = purses_[account];
         if (purse.returned != Total{}) purse.exchanges_due = UINT32_MAX;
-        if (purse.known || purse.tally || purse.returned != Total{}) make_due(AccountId{account});
+        // A check may have just spent a loan. See usage_of().
+        if (board_.accounts[account].free_micros.load() < 0) purse.narrowed = true;
+        if (purse.known || purse.tally || purse.returned != Total{} || purse.narrowed) {
+            make_due(AccountId{account});
+        }
     }
 }
 
-// The ledger lends again whatever slack is confirmed to be given up. A check that read the old gaps
-// has not reached the ring yet, perhaps, but it made its debit first. So the Board tells.
+// The ledger lends again whatever slack or loan is confirmed to be given up. A check that relied on
+// it has not reached the ring yet, perhaps, but it made its debit first. So the Board tells.
 Usage Purses::usage_of(AccountId account, Purse& purse) {
     Money free = purse.free();
     if (std::exchange(purse.narrowed, false)) {

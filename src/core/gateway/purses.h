@@ -35,6 +35,8 @@ public:
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
     void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
 
+    // Call it before on_budget() for the same update.
+    void on_repayment(const Repayment& repayment);
     void on_budget(const Budget& budget);
     void on_slack(AccountId account, const Slack& slack);
     void on_stop(AccountId account);
@@ -62,6 +64,7 @@ private:
     Tally& tally_of(AccountId account);
     void set_counting(AccountId account, bool counting);
     void settle(AccountId account, Purse& purse);
+    void give_back(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
     void post(AccountId account, Purse& purse);
     [[nodiscard]] static bool is_worth_working_out(const Purse& purse);

@@ -4,11 +4,12 @@ namespace headroom::gateway {
 
 ShardLink::ShardLink(Host& host, const Settings& settings, std::uint32_t shard,
                      Incarnation incarnation, Incarnation predecessor, Purses& purses,
-                     Closings& closings)
+                     Closings& closings, LenderLine& lender)
     : host_(host),
       settings_(settings),
       purses_(purses),
       closings_(closings),
+      lender_(lender),
       report_{.shard = shard, .incarnation = incarnation, .predecessor = predecessor},
       early_stops_(settings.topology.shards) {}
 
@@ -20,7 +21,9 @@ void ShardLink::on_invitation(NodeId from, const Invitation& invitation) {
     start_session();
 }
 
+// Loans are voided first, so that the session's first report has all that was spent of them.
 void ShardLink::start_session() {
+    lender_.close();
     ++report_.session;
     report_.sequence = 0;
     report_.applied = 0;
@@ -37,6 +40,7 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
         start_session();
         return false;
     }
+    if (update.lends != 0) lender_.open(leader_.index, epoch_);
     ++report_.applied;
     report_.seated = 1;
     heard_at_ = now;
@@ -90,6 +94,7 @@ bool ShardLink::flush(Instant now) {
     if (!refill && !renew && !owes_confirmation_) return false;
     if (renew) renewal_due_ = now + settings_.lease_renewal;
     report_.lease_request = renew ? now : Instant{};
+    report_.asks_late = lender_.is_late.load(std::memory_order_relaxed);
     host_.send(leader_, report_);
     ++report_.sequence;
     sent_at_ = now;

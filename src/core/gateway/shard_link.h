@@ -10,7 +10,7 @@ namespace headroom::gateway {
 class ShardLink {
 public:
     ShardLink(Host& host, const Settings& settings, std::uint32_t shard, Incarnation incarnation,
-              Incarnation predecessor, Purses& purses, Closings& closings);
+              Incarnation predecessor, Purses& purses, Closings& closings, LenderLine& lender);
 
     void set_edition(std::uint32_t edition) { report_.edition = edition; }
     void on_invitation(NodeId from, const Invitation& invitation);
@@ -39,6 +39,7 @@ private:
     const Settings& settings_;
     Purses& purses_;
     Closings& closings_;
+    LenderLine& lender_;
     BudgetReport report_;  // The next one.
     NodeId leader_;
     std::uint64_t epoch_ = 0;

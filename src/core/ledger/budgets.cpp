@@ -7,14 +7,15 @@ namespace headroom::ledger {
 using namespace tuning;
 
 Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
-                 Understudy&& understudy, prices::Client& market, Instant now)
+                 Understudy&& understudy, prices::Client& market, Lender* lender, Instant now)
     : office_(office),
       sessions_(sessions),
       market_(market),
       marks_(std::move(understudy.marks)),
       blind_spots_(office, sessions, marks_),
-      limits_(office, sessions, marks_, blind_spots_),
-      leveller_(office, sessions, policies, marks_.model),
+      allotments_(office, sessions, lender),
+      limits_(office, sessions, marks_, blind_spots_, allotments_),
+      leveller_(office, sessions, allotments_, policies, marks_.model),
       closings_(office, sessions),
       states_(std::move(understudy.states)),
       turn_due_(now) {
@@ -57,10 +58,18 @@ void Budgets::on_account_changed(Instant now, AccountId id) {
     rules_changed_ = true;  // The command waits for a new version, even if no terms have changed.
 }
 
+void Budgets::book_loans(Instant now) {
+    while (const std::optional<Loan> loan = allotments_.next_loan()) {
+        leveller_.on_loan(*loan, edit(loan->account).allocation);
+        office_.append_if_large(now);
+    }
+}
+
 void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
     const Books& books = office_.books;
     Session& session = sessions_.all()[seat];
     const bool is_first = report.sequence == 0;
+    book_loans(now);
     if (is_first) {
         ahead().all(seat,
                     [&](AccountId id) { leveller_.on_session(seat, id, edit(id).allocation); });
@@ -160,7 +169,8 @@ void Budgets::follow_prices(Instant now) {
         finish_review(now, id);
         const Fit& fit = safety.fit;
         stopped += before.is_open && !fit.is_open ? 1 : 0;
-        const bool holds_too_much = fit.claimed > fit.ceiling + fit.cushion / 2;
+        const bool holds_too_much =
+            fit.claimed - to_double(allocation.allotted) > fit.ceiling + fit.cushion / 2;
         const bool may_grant = fit.is_sure && (!before.is_sure || fit.is_open != before.is_open);
         const bool has_gained = fit.capacity > before.capacity + fit.cushion;
         const bool is_wanted = allocation.advice.watching || !allocation.wants.all().empty();
@@ -173,6 +183,8 @@ void Budgets::follow_prices(Instant now) {
 }
 
 bool Budgets::work(Instant now, bool exchanges_heard) {
+    book_loans(now);
+    if (allotments_.settle_inheritance(now)) hurry_until_review_ = reviews_ + states_.size();
     leveller_.begin_round(now);
     limits_.begin_round();
     if (blind_spots_.on_tick(now, exchanges_heard)) lookout_.make_all_due();
@@ -223,7 +235,10 @@ Rules Budgets::take_rules(Session& session) const {
 void Budgets::send_first_update(Instant now, Seat seat) {
     Session& session = sessions_.all()[seat];
     session.sheets_sent = 0;
-    BudgetUpdate update{.guarded = guarded_, .confirm = 1, .rules = {take_rules(session)}};
+    BudgetUpdate update{.guarded = guarded_,
+                        .confirm = 1,
+                        .lends = allotments_.has_lender(),
+                        .rules = {take_rules(session)}};
     ahead().all(seat, [&](AccountId id) {
         update.terms.push_back({.account = id, .terms = state(id).safety.terms});
         leveller_.add_budget(seat, id, edit(id), update);
@@ -286,6 +301,7 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
     update_.slacks.clear();
     ahead().each(session.changed_budgets, seat, std::identity{},
                  [&](AccountId id) { leveller_.add_budget(seat, id, edit(id), update_); });
+    update_.repayments = session.repayments;
     update_.closings = session.closings;
     // A renewal's confirmation keeps the round trip measured.
     update_.confirm = rules_changed_ || has_stops || !update_.slacks.empty() || session.owes_answer;
@@ -300,6 +316,7 @@ void Budgets::send_updates(Instant now) {
     update_.guarded = guarded_;
     const bool has_stops = std::exchange(limits_.has_new_stops, false);
     sessions_.publish_version();
+    allotments_.on_appended();
 
     std::size_t first_updates = 0;
     std::ptrdiff_t rows_left = first_rows_per_call;
@@ -317,6 +334,7 @@ void Budgets::send_updates(Instant now) {
             continue;
         }
         session.changed_budgets.clear();
+        session.repayments.clear();
         session.closings.clear();
     }
     update_.terms.clear();

@@ -15,7 +15,7 @@ namespace headroom::ledger {
 class Budgets {
 public:
     Budgets(Office& office, Sessions& sessions, const Policies& policies, Understudy&& understudy,
-            prices::Client& market, Instant now);
+            prices::Client& market, Lender* lender, Instant now);
 
     void on_report(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
@@ -39,6 +39,7 @@ public:
     bool work(Instant now, bool exchanges_heard);
     // Call it when all that was committed has been appended.
     void send_updates(Instant now);
+    void on_saved() { allotments_.on_saved(); }
 
     [[nodiscard]] const AccountState& state(AccountId id) const {
         return states_[office_.books.place_of(id)];
@@ -50,6 +51,7 @@ public:
 
 private:
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
+    void book_loans(Instant now);
     void review(Instant now, AccountId id, bool must_look = true);
     void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
@@ -67,6 +69,7 @@ private:
     prices::Client& market_;
     Marks marks_;
     BlindSpots blind_spots_;
+    Allotments allotments_;
     Limits limits_;
     Leveller leveller_;
     Closings closings_;

@@ -5,13 +5,14 @@
 namespace headroom::ledger {
 
 Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
-               const Policies& policies, prices::Client& prices, std::uint32_t node, Instant now)
+               const Policies& policies, prices::Client& prices, Lender* lender, std::uint32_t node,
+               Instant now)
     : office_(std::move(office)),
       prices_(prices),
       sessions_(office_, silences, now),
       roll_call_(office_, sessions_),
       recovery_(office_, sessions_),
-      budgets_(office_, sessions_, policies, std::move(understudy), prices, now),
+      budgets_(office_, sessions_, policies, std::move(understudy), prices, lender, now),
       runs_(office_, budgets_, policies),
       drop_copies_(office_, budgets_, node, now),
       commands_(office_, sessions_, budgets_),
@@ -138,6 +139,7 @@ Instant Leader::on_tick(Instant now) {
         }
         work_due_ = now + office_.settings.tick / (opening || behind ? 4 : 1);
     }
+    budgets_.on_saved();
     office_.release();
     return work_due_;
 }

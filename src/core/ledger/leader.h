@@ -15,7 +15,8 @@ namespace headroom::ledger {
 class Leader {
 public:
     Leader(Office office, Understudy&& understudy, const Silences& silences,
-           const Policies& policies, prices::Client& prices, std::uint32_t node, Instant now);
+           const Policies& policies, prices::Client& prices, Lender* lender, std::uint32_t node,
+           Instant now);
 
     // False if the frame is not for this shard alone.
     bool on_message(Instant now, NodeId from, Frame frame);

@@ -18,6 +18,7 @@ struct Premises {
     const Policies policies;
     const journal::ReplicaSizes sizes;
     const std::uint32_t node;
+    Lender* const lender;
     prices::Client prices;
     std::ptrdiff_t shards_led = 0;
 };
@@ -74,10 +75,11 @@ public:
         require(check_room_for_additions());
         INVARIANT(understudy_ != nullptr);
         connected_at_ = now;
+        leader_.reset();  // The till is one term's at a time.
         leader_ = std::make_unique<Leader>(
             Office(premises_.host, premises_.settings, shard_, epoch, *books_, *replica_),
             std::move(*understudy_), silences_, premises_.policies, premises_.prices,
-            premises_.node, now);
+            premises_.lender, premises_.node, now);
         understudy_.reset();
         // One that was invited, or has just failed to hand over, expects nothing. So the lead
         // doesn't go round while the gateways are down.
@@ -203,15 +205,15 @@ class LedgerNode final : public Node {
 public:
     LedgerNode(Host& host, journal::Disk& disk, const Settings& settings,
                const Reference& reference, std::uint32_t index, Policies policies,
-               journal::ReplicaSizes sizes)
+               journal::ReplicaSizes sizes, Lender* lender)
         : premises_{host,
                     settings,
                     reference,
                     policies,
                     sizes,
                     index,
-                    prices::Client(host, settings,
-                                   reference.opening_prices(settings.additions_max))},
+                    lender,
+                    prices::Client(host, settings, reference.opening_prices(settings.additions_max))},
           detour_(host, settings.topology) {
         for (const std::uint32_t shard : settings.topology.shards_on(index)) {
             shards_.emplace_back(premises_, disk, shard);
@@ -251,8 +253,9 @@ private:
 
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
                                 const Reference& reference, std::uint32_t index, Policies policies,
-                                journal::ReplicaSizes sizes) {
-    return std::make_unique<LedgerNode>(host, disk, settings, reference, index, policies, sizes);
+                                journal::ReplicaSizes sizes, Lender* lender) {
+    return std::make_unique<LedgerNode>(host, disk, settings, reference, index, policies, sizes,
+                                        lender);
 }
 
 }  // namespace headroom::ledger

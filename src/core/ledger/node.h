@@ -2,15 +2,16 @@
 #pragma once
 
 #include "journal/replica.h"
+#include "ledger/lending/lender.h"
 #include "ledger/policies.h"
 #include "protocol/reference.h"
 
 namespace headroom::ledger {
 
-// `settings` must outlive the node.
+// `settings` must outlive the node, and so must the `lender`, if it has one.
 std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
                                 const Reference& reference, std::uint32_t index,
-                                Policies policies = best_policies,
-                                journal::ReplicaSizes sizes = {});
+                                Policies policies = best_policies, journal::ReplicaSizes sizes = {},
+                                Lender* lender = nullptr);
 
 }  // namespace headroom::ledger

@@ -64,6 +64,22 @@ inline constexpr Duration cushion_memory = 300ms;
 inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
 
+// While loans are quick, the lender keeps this part of what is leased and free, and all of it up to
+// so many large orders. Before an account's first order it keeps more.
+inline constexpr double lender_part = 0.6;
+inline constexpr double lender_orders = 3;
+inline constexpr double lender_blind_part = 0.9;
+// Gateways are recalled once it has less than this part of that.
+inline constexpr double lender_low_part = 0.7;
+// It also gets this part of what is not worth leasing.
+inline constexpr double lender_extra_part = 0.5;
+// A gateway returns unasked what is beyond so many times its target.
+inline constexpr double free_max_targets = 3;
+// An allotment is changed once it is off by this part.
+inline constexpr double allotment_band = 0.1;
+// A loan is at most its need and one part in so many of what the lender has beyond that.
+inline constexpr std::int64_t extra_one_in = 4;
+
 // The amounts in an account's terms are set with this factor to spare, so that they seldom change.
 // An allowance has its square, and is cut when it has less than the factor itself.
 inline constexpr double terms_spare = 1.4;

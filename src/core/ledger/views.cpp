@@ -91,7 +91,8 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
     const bool is_reviewed = safety.stop_version != 0;
     const bool is_frozen = safety.step == Step::frozen;
     const Money own = own_use(id);
-    const Money open = bounded(book.claimed - allocation.free);
+    const WideMicros leased = book.claimed - allocation.allotted.micros;
+    const Money open = bounded(leased - allocation.free);
     const double drift = safety.room.drift();
     const Money price_cost =
         money_near(std::max(0.0, safety.room.by_run().least - safety.valued_least + drift));
@@ -104,7 +105,7 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
             .limit_pending = is_frozen || office_.books.is_outdated(id),
             .limit = book.limit,
             .capacity = book.limit - price_cost,
-            .held = bounded(book.claimed) + own,
+            .held = bounded(leased) + own,
             .exposure = open + own,
             .unabsorbed = own,
             .cash = book.cash,

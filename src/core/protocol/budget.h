@@ -10,6 +10,7 @@
 
 #include "protocol/closing.h"
 #include "protocol/feed_place.h"
+#include "protocol/loan.h"
 #include "protocol/node.h"
 #include "protocol/reference.h"
 #include "protocol/rules.h"
@@ -54,6 +55,9 @@ struct Budget {
     Weight weight_granted = 0;
     Weight weight_keep = whole_weight;  // Less is a recall of what no open order rests on.
     std::uint32_t watched = 0;          // If set, report every change.
+    // Unless it is negative: whenever much more than this is free, return the excess unasked.
+    float free_max = -1;
+    std::uint32_t padding = 0;
 };
 
 struct Usage {
@@ -132,10 +136,11 @@ struct BudgetReport {
     Incarnation predecessor{};  // Known for certain to approve nothing more.
     std::uint64_t session = 0;  // Ascending.
     std::uint64_t sequence = 0;
-    std::uint64_t applied = 0;  // How many of the session's updates.
-    std::uint8_t seated = 0;    // It has had an update from this shard, in any session.
-    std::uint32_t edition = 0;  // Of the contracts that it has.
-    Instant lease_request;      // If set, the gateway's time of asking for a renewal.
+    std::uint64_t applied = 0;   // How many of the session's updates.
+    std::uint8_t seated = 0;     // It has had an update from this shard, in any session.
+    std::uint8_t asks_late = 0;  // The lender's replies don't come within an order's deadline.
+    std::uint32_t edition = 0;   // Of the contracts that it has.
+    Instant lease_request;       // If set, the gateway's time of asking for a renewal.
     std::vector<FillUsage> fills;
     std::vector<Usage> usage;
     std::vector<Shortage> shortages;
@@ -153,10 +158,12 @@ struct BudgetUpdate {
     Instant lease_renewed;     // If set, the request that this answers.
     FeedPlace guarded;         // The terms allow for every price up to here.
     std::uint8_t confirm = 0;  // The leader waits to hear that this was applied.
+    std::uint8_t lends = 0;    // In a session's first: the leader's node has a lender.
     std::vector<Rules> rules;  // One, if they have changed.
     std::vector<AccountTerms> terms;
     std::vector<Sheet> sheets;
     std::vector<AccountSlack> slacks;
+    std::vector<Repayment> repayments;
     std::vector<Budget> budgets;
     std::vector<ClosingGrant> closings;
 };

@@ -86,6 +86,9 @@ struct Settings {
     Duration price_age_max = 250ms;
     Duration price_grace = 20ms;  // How long a gateway waits for a shard to look at a move.
 
+    // An order whose budget is elsewhere waits this long for a loan. With zero, nobody asks.
+    Duration loan_wait = 40us;
+
     AnswerWhen answer_when = AnswerWhen::recorded;
     Duration answer_deadline = 20ms;  // For the two stricter settings.
     Duration unsaved_age_max = 1s;
@@ -123,6 +126,7 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
     visit("market_collar", settings.market_collar);
     visit("price_age_max", settings.price_age_max);
     visit("price_grace", settings.price_grace);
+    visit("loan_wait", settings.loan_wait);
     visit("answer_when", settings.answer_when);
     visit("answer_deadline", settings.answer_deadline);
     visit("unsaved_age_max", settings.unsaved_age_max);

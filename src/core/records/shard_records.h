@@ -32,6 +32,12 @@ struct Granted {
     Seat seat = 0;
     Money amount;
 };
+// More room is set aside for the lender or, if it is negative, less.
+struct Allotted {
+    AccountId account{};
+    std::uint32_t padding = 0;
+    Money amount;
+};
 // What a gateway's report has changed.
 struct Reported {
     AccountId account{};
@@ -135,7 +141,7 @@ struct MarksNoted {
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
-                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted>;
+                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

@@ -16,13 +16,14 @@ public:
                   const config::ClusterFile& file)
         : Player(board, index, orders, recorder),
           gateway_({.cluster_file = file.path, .index = index, .deliver_reports = false}),
-          called_ns_(file.settings.answer_when == AnswerWhen::recorded ? 0 : waiting_max) {
+          called_ns_(file.settings.answer_when == AnswerWhen::recorded ? borrowing_max : held_max) {
         connect();
     }
 
     [[nodiscard]] bool wait_until_ready() { return gateway_.wait_until_ready(100ms); }
 
     void poll() override { gateway_.poll(*this); }
+    [[nodiscard]] bool has_waiting() const override { return waiting_ != 0; }
 
     // Polls until the last answer that submit() put off has come.
     void drain(Instant deadline) {
@@ -35,7 +36,9 @@ public:
     }
 
 private:
-    static constexpr std::size_t waiting_max = 1 << 20;
+    // So many orders may come while one waits for a loan, or for its record to be safe.
+    static constexpr std::size_t borrowing_max = 1 << 12;
+    static constexpr std::size_t held_max = 1 << 20;
 
     void connect() {
         const auto connection = gateway_.open_connection();
@@ -43,18 +46,18 @@ private:
         use(*connection);
     }
 
-    // Under the stricter settings check() would spin, and hold up the orders behind this one.
+    // check() would spin for a loan or a safe record, and hold up the orders behind this one.
     std::optional<Answer> check(const Order& order, std::int64_t called_ns) override {
-        if (called_ns_.empty()) return gateway_.check(order);
-        called_ns_[order.id.sequence % waiting_max] = called_ns;
         const auto answer = gateway_.submit(order);
-        if (!answer) ++waiting_;
+        if (answer) return answer;
+        called_ns_[order.id.sequence & (called_ns_.size() - 1)] = called_ns;
+        ++waiting_;
         return answer;
     }
 
     void on_answer(const Order& order, const Answer& answer) override {
         --waiting_;
-        answered(order, answer, called_ns_[order.id.sequence % waiting_max]);
+        answered(order, answer, called_ns_[order.id.sequence & (called_ns_.size() - 1)]);
     }
     void on_acknowledged(std::uint64_t serial) override {
         log_.acknowledged(nanos(runtime::now()), serial);

@@ -80,6 +80,9 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     for (std::uint32_t index = 0; index < topology.exchanges && !own.empty(); ++index) {
         file.placements[node_name({Role::exchange, index})].cpus = {own[index % own.size()]};
     }
+    if (file.settings.loan_wait > Duration{}) {
+        if (const auto cpus = set_aside_cores(plan, 1); !cpus.empty()) file.cpus["lender"] = cpus;
+    }
     // Everything waits for these, so they never queue behind the many agent threads. They share
     // their cores, since a standby takes over the core of a leader that has stopped.
     const std::uint32_t centre = std::min(topology.shards, topology.ledgers) + topology.keepers + 1;

@@ -128,7 +128,7 @@ void Player::play() {
             if (const auto answer = check(order, called_ns)) answered(order, *answer, called_ns);
             if (retries == 0) break;
         }
-        if (++position % backlog_poll_every == 0) poll();
+        if (++position % backlog_poll_every == 0 || has_waiting()) poll();
     }
     after_playing();
 }

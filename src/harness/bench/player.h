@@ -28,6 +28,7 @@ protected:
     // If it returns nothing, it calls answered() later.
     virtual std::optional<Answer> check(const Order& order, std::int64_t called_ns) = 0;
     virtual void poll() = 0;
+    [[nodiscard]] virtual bool has_waiting() const { return false; }
     // For a player that gives up its core at times.
     virtual void before_playing() {}
     virtual void before_waiting(std::int64_t /*due_ns*/) {}

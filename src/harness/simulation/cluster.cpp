@@ -5,6 +5,7 @@
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "simulation/disk_node.h"
+#include "simulation/lending_node.h"
 #include "simulation/narration.h"
 #include "simulation/true_time.h"
 #include "venue/exchange.h"
@@ -103,11 +104,24 @@ Cluster::Cluster(std::uint64_t seed, Blueprint blueprint)
             return true;
         };
     }
+    if (blueprint_.post) post_.emplace(*world_, seed, *blueprint_.post);
     add_nodes();
 }
 
 Cluster::~Cluster() {
     for (const NodeId node : world_->nodes()) world_->kill(node);
+}
+
+std::unique_ptr<Node> Cluster::make_ledger(Host& host, journal::Disk& disk, std::uint32_t index) {
+    auto lender = post_ ? std::make_unique<ledger::Lender>(settings(), founding().accounts().size(),
+                                                           index, blueprint_.lenders_spin)
+                        : nullptr;
+    auto node = ledger::make_node(host, disk, settings(), founding(), index, blueprint_.policies,
+                                  blueprint_.replica_sizes, lender.get());
+    if (blueprint_.wrap_ledger) node = blueprint_.wrap_ledger(std::move(node));
+    if (!post_) return node;
+    return std::make_unique<LendingNode>(*post_, NodeId{Role::ledger, index}, std::move(lender),
+                                         std::move(node));
 }
 
 void Cluster::add_nodes() {
@@ -136,16 +150,14 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
         add_with_disk({Role::ledger, index}, [this, index](Host& host, journal::Disk& disk) {
-            auto node = ledger::make_node(host, disk, settings(), founding(), index,
-                                          blueprint_.policies, blueprint_.replica_sizes);
-            if (blueprint_.wrap_ledger) node = blueprint_.wrap_ledger(std::move(node));
-            return node;
+            return make_ledger(host, disk, index);
         });
     }
     for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);
     for (std::uint32_t index = 0; index < topology.gateways; ++index) {
-        Terminal& terminal = terminals_.emplace_back(*world_, recorder_, settings(), founding(),
-                                                     *blueprint_.policies.model, index);
+        Terminal& terminal =
+            terminals_.emplace_back(*world_, recorder_, settings(), founding(),
+                                    *blueprint_.policies.model, index, post_ ? &*post_ : nullptr);
         world_->add({Role::gateway, index},
                     [&terminal](Host& host) { return terminal.boot(host); });
     }

@@ -31,6 +31,8 @@ struct Blueprint {
     Duration run_time_per_holding = 20ms;
     archive::ArchiverSizes archiver_sizes{1 << 10, 4 << 10, 200ms};
     ledger::Policies policies = ledger::best_policies;
+    std::optional<PostalService> post;  // Without it, ledgers have no lenders.
+    bool lenders_spin = true;
     // If set, each ledger node runs inside what this returns, such as a stopwatch.
     std::function<std::unique_ptr<Node>(std::unique_ptr<Node>)> wrap_ledger;
     std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
@@ -94,6 +96,7 @@ private:
         return blueprint_.founding ? *blueprint_.founding : blueprint_.firm;
     }
     void add_nodes();
+    std::unique_ptr<Node> make_ledger(Host& host, journal::Disk& disk, std::uint32_t index);
     void add_with_disk(NodeId node, const DiskFactory& make);
     void stop(Fault fault, NodeId node);
     void on_trace(NodeId node, Trace trace);
@@ -113,6 +116,7 @@ private:
     std::map<NodeId, journal::MemoryDisk> disks_;
     std::map<NodeId, journal::MemoryDisk::Snapshot> disk_copies_;
     std::unique_ptr<World> world_;
+    std::optional<Post> post_;
     Market market_;
     std::unique_ptr<Venues> venues_;
     std::deque<Terminal> terminals_;

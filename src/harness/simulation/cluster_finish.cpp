@@ -56,7 +56,7 @@ Result<> Cluster::settled() {
 Result<> Cluster::record_books() {
     const auto same_held = [](const AccountDetail& a, const AccountDetail& b) {
         const auto same = [](const HolderRow& x, const HolderRow& y) { return x.held == y.held; };
-        return std::ranges::equal(a.holders, b.holders, same);
+        return a.row.held == b.row.held && std::ranges::equal(a.holders, b.holders, same);
     };
     for (const Duration deadline = world_->now() + settle_time_max; world_->now() < deadline;) {
         history::Books books{.asked_ns = history_ns(world_->now())};

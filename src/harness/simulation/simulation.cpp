@@ -20,6 +20,7 @@ constexpr Duration shock_margin = 1s;  // No move starts nearer than this to the
 bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
 // A third of them trim their journals as soon as they may, behind one archiver or two.
 std::uint32_t archivers_of(std::uint64_t seed) { return seed % 3 != 0 ? 0 : seed % 9 == 0 ? 2 : 1; }
+bool has_lenders(std::uint64_t seed) { return seed % 7 < 4; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 
 Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
@@ -46,6 +47,15 @@ Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
     settings.trim_after = {};
     blueprint.run_time_per_holding = random.spread(1ms, 300ms);
     return blueprint;
+}
+
+// The network is too slow for the wait in some, and in some the order may wait far longer.
+void add_lenders(Blueprint& blueprint, std::uint64_t seed) {
+    Random random(seed);
+    blueprint.post = {.delay_max = random.chance(0.6) ? 15us : random.spread(20us, 3ms),
+                      .mishap_chance = random.chance(0.5) ? random.between(0.0, 0.2) : 0};
+    blueprint.lenders_spin = random.chance(0.85);
+    if (random.chance(0.2)) blueprint.settings.loan_wait = 10ms;
 }
 
 void schedule_shocks(Cluster& cluster, Random& random, Duration stormy_time) {
@@ -176,6 +186,7 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
     Random random(seed);
     Blueprint blueprint = draw_blueprint(random, is_varied(seed), archivers_of(seed));
     if (imports_late(seed)) add_late_entries(blueprint);
+    if (has_lenders(seed)) add_lenders(blueprint, seed);
     blueprint.log = log;
     Cluster cluster(random.next(), std::move(blueprint));
     const Settings& settings = cluster.settings();

@@ -29,9 +29,13 @@ public:
     Process(Terminal& terminal, Host& host)
         : terminal_(terminal),
           world_(terminal.world_),
+          box_(terminal.post_ == nullptr
+                   ? nullptr
+                   : std::make_unique<Post::Box>(*terminal.post_, terminal.id_,
+                                                 [&terminal] { terminal.poll(); })),
           core_(host, terminal.settings_, terminal.firm_, terminal.memory_->ring(),
                 [this] { return world_.clock(terminal_.id_); },
-                {.index = terminal.id_.index, .model = &terminal.model_}),
+                {.index = terminal.id_.index, .model = &terminal.model_, .courier = box_.get()}),
           log_(terminal.recorder_, terminal.id_.index) {
         terminal_.process_ = this;
         connect();
@@ -49,8 +53,12 @@ public:
 
     Instant on_tick(Instant now) override {
         const Instant wanted = core_.on_tick(now);
-        while (core_.checker().poll(*this) != 0) continue;
+        poll();
         return wanted;
+    }
+
+    void poll() {
+        while (core_.checker().poll(*this) != 0) continue;
     }
 
     void submit(Ticket& ticket, Duration patience) {
@@ -58,6 +66,9 @@ public:
             return answered(ticket, *answer);
         }
         INVARIANT(waiting_.emplace(ticket.order.id, &ticket).second);
+        if (box_)
+            world_.after(terminal_.settings_.loan_wait + 1us,
+                         [&terminal = terminal_] { terminal.poll(); });
     }
 
     OrderId next_id() { return {connection_, ++sequence_}; }
@@ -96,6 +107,7 @@ private:
 
     Terminal& terminal_;
     World& world_;
+    std::unique_ptr<Post::Box> box_;
     gateway::Core core_;
     history::ClientLog log_;
     Connection connection_;
@@ -105,13 +117,15 @@ private:
 };
 
 Terminal::Terminal(World& world, history::Recorder& recorder, const Settings& settings,
-                   const Reference& firm, const model::Model& model, std::uint32_t index)
+                   const Reference& firm, const model::Model& model, std::uint32_t index,
+                   Post* post)
     : world_(world),
       recorder_(recorder),
       settings_(settings),
       firm_(firm),
       model_(model),
       id_{Role::gateway, index},
+      post_(post),
       stand_in_(recorder, index) {}
 
 Terminal::~Terminal() = default;
@@ -141,6 +155,10 @@ Incarnation Terminal::incarnation() const {
 bool Terminal::checking() const {
     if (world_.now() < clients_away_until_) return false;
     return process_ != nullptr && (agent_only_pause_ || world_.running(id_));
+}
+
+void Terminal::poll() {
+    if (process_ != nullptr && (agent_only_pause_ || world_.running(id_))) process_->poll();
 }
 
 const Ticket& Terminal::send(Order order, Duration patience) {

@@ -6,7 +6,7 @@
 
 #include "history/client_log.h"
 #include "model/model.h"
-#include "world/world.h"
+#include "simulation/post.h"
 
 namespace headroom::sim {
 
@@ -24,7 +24,7 @@ struct Ticket {
 class Terminal {
 public:
     Terminal(World& world, history::Recorder& recorder, const Settings& settings,
-             const Reference& firm, const model::Model& model, std::uint32_t index);
+             const Reference& firm, const model::Model& model, std::uint32_t index, Post* post);
     ~Terminal();
 
     // A new process. It finds the last one's ring, unless the machine was lost in between.
@@ -54,6 +54,7 @@ private:
     class Process;
 
     [[nodiscard]] bool checking() const;
+    void poll();
     Ticket& submit(const Order& order, Duration patience);
     void record(history::ClientLog& log, Ticket& ticket, Answer answer);
 
@@ -63,6 +64,7 @@ private:
     const Reference& firm_;
     const model::Model& model_;
     NodeId id_;
+    Post* post_;
     history::ClientLog stand_in_;
     std::deque<Ticket> tickets_;
     struct Memory;

@@ -73,6 +73,7 @@ public:
     void set_network(Network network) { network_ = network; }
     // Loses what goes this one way, including what is in flight.
     void cut(NodeId from, NodeId to);
+    [[nodiscard]] bool is_cut(NodeId from, NodeId to) { return link(from, to).cut; }
     void isolate(NodeId id);  // From all others, both ways.
     // Holds what goes this one way, and then delivers it all, as TCP does after an outage.
     void stall(NodeId from, NodeId to, Duration time);

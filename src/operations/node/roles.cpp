@@ -12,6 +12,7 @@
 #include "journal/keeper.h"
 #include "journal/log.h"
 #include "ledger/node.h"
+#include "node/lender_thread.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "runtime/clock.h"
@@ -77,9 +78,15 @@ Result<> run_ledger(const Stage& stage) {
     runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
     journal::ReplicaSizes sizes;
     if (stage.file.small_files) sizes.checkpoint_age_max = 2s;
+    const auto datagrams = stage.loop.open_datagrams();
+    if (!datagrams) return tl::unexpected(datagrams.error());
+    const std::vector<int> cpus = stage.file.cpus_of("lender");
+    ledger::Lender lender(stage.settings, reference->accounts().size(), stage.index(),
+                          !cpus.empty());
+    const std::jthread lending = start_lender(lender, **datagrams, cpus);
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, *reference,
-                                          stage.index(), ledger::best_policies, sizes),
+                                          stage.index(), ledger::best_policies, sizes, &lender),
                        stage.settings.centre_gather());
     });
 }

@@ -131,6 +131,7 @@ private:
     void read_cpus(const toml::node& node) {
         read_table("cpus", node, [&](auto visit) {
             visit("etcd", file_.cpus["etcd"]);
+            visit("lender", file_.cpus["lender"]);
             for (std::uint32_t role = 0; role < role_count; ++role) {
                 if (Role{role} == Role::tool) continue;
                 const std::string name(role_name(Role{role}));

@@ -60,6 +60,7 @@ void check_times(Rules& rules, const Settings& settings) {
     rules.within("settings.leader_timeout", settings.leader_timeout, 2ms, 60s);
     rules.within("settings.tick", settings.tick, 10us, 100ms);
     rules.within("settings.price_age_max", settings.price_age_max, 50ms, 60s);
+    rules.within<Duration>("settings.loan_wait", settings.loan_wait, 0us, 10ms);
     rules.within("settings.price_grace", settings.price_grace, 2ms, 1s);
     rules.within("settings.answer_deadline", settings.answer_deadline, 10us, 60s);
     rules.within("settings.unsaved_age_max", settings.unsaved_age_max, 1ms, 1h);

@@ -23,9 +23,8 @@ ClientLog::ClientLog(Recorder& recorder, std::uint32_t gateway, std::size_t orde
       orders_(recorder.open<OrderRecord>({Role::gateway, gateway}, orders_max, writer_)),
       marks_(recorder.open<Mark>({Role::gateway, gateway}, orders_max / 8 + 64, writer_)) {}
 
-void ClientLog::answered(const Order& order, const Answer& answer, Timing timing, Script script,
-                         bool asked) {
-    const std::uint8_t flags = flags_of(order, answer) | (asked ? OrderRecord::asked : 0);
+void ClientLog::answered(const Order& order, const Answer& answer, Timing timing, Script script) {
+    const std::uint8_t flags = flags_of(order, answer) | (answer.asked ? OrderRecord::asked : 0);
     // Marks go first, so that a kill in between leaves no order without its marks.
     if (answer.reason == Reason::none && answer.token.incarnation != incarnation_) {
         incarnation_ = answer.token.incarnation;

@@ -24,9 +24,7 @@ public:
 
     // Call it once for each scheduled order, retry and amend, in the order of the answers. For a
     // dead or paused gateway pass Answer{}, and the intended time three times.
-    // `asked` says that the gateway asked another node before it answered.
-    void answered(const Order& order, const Answer& answer, Timing timing, Script script,
-                  bool asked = false);
+    void answered(const Order& order, const Answer& answer, Timing timing, Script script);
 
     // As Listener::on_acknowledged.
     void acknowledged(std::int64_t time_ns, std::uint64_t serial);

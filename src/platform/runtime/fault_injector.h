@@ -39,6 +39,7 @@ public:
         return disk_delay_.load(std::memory_order_relaxed);
     }
 
+    [[nodiscard]] Duration delay() const { return link_delay_ + faults_.link_delay; }
     // Also true when a delay has just ended, so that new frames don't overtake held ones.
     [[nodiscard]] bool delays_to(NodeId peer) const {
         return (delay() > Duration{} || !held_.empty()) && peer.role != Role::tool &&
@@ -64,7 +65,6 @@ private:
         Buffer body;
     };
 
-    [[nodiscard]] Duration delay() const { return link_delay_ + faults_.link_delay; }
     [[nodiscard]] Duration drift_since(Instant real, std::int32_t ppm) const {
         return Duration{static_cast<std::int64_t>(seconds_in(real - drift_from_) * 1e3 * ppm)};
     }

@@ -12,6 +12,7 @@
 #include "base/invariant.h"
 #include "history/history.h"
 #include "runtime/clock.h"
+#include "runtime/datagrams.h"
 #include "runtime/fault_injector.h"
 #include "runtime/log.h"
 #include "runtime/network.h"
@@ -35,7 +36,8 @@ struct Watch final : Pollable {
 class SocketLoop final : public Loop, private Network::Receiver {
 public:
     SocketLoop(const LoopOptions& options, std::unique_ptr<FaultFile> faults)
-        : self_(options.self),
+        : options_(options),
+          self_(options.self),
           log_(node_name(self_)),
           faults_(self_, std::move(faults), options.link_delay),
           history_folder_(options.history_folder),
@@ -52,6 +54,7 @@ public:
             if (node == self_) continue;
             if (const auto resolved = resolve(address)) {
                 network_.set_address(node, *resolved);
+                ledgers_->set(node, *resolved);
             } else {
                 warn(fmt::format("{}: {}", node_name(node), resolved.error()));
             }
@@ -119,6 +122,7 @@ public:
 
     void set_address(NodeId node, const Address& address) override {
         if (const auto resolved = resolve(address)) {
+            ledgers_->set(node, *resolved);
             post([this, node, target = *resolved] { network_.set_address(node, target); });
         }
     }
@@ -150,6 +154,10 @@ public:
             log(Severity::alert, fmt::format("no more history is recorded: {}", error.what()));
             history_folder_.clear();
         }
+    }
+
+    Result<std::unique_ptr<Datagrams>> open_datagrams() override {
+        return Datagrams::open(options_, ledgers_);
     }
 
     void reject_frame() override { rejected_ = true; }
@@ -210,6 +218,8 @@ private:
         for (const auto& task : tasks) task();
     }
 
+    const LoopOptions options_;
+    const std::shared_ptr<LedgerAddresses> ledgers_ = std::make_shared<LedgerAddresses>();
     NodeId self_;
     Log log_;
     FaultInjector faults_;

@@ -46,6 +46,8 @@ struct LoopOptions {
     std::shared_ptr<Locator> locator;  // If set, what it knows overrides `addresses`.
 };
 
+class Datagrams;
+
 class Loop : public Host {
 public:
     static Result<std::unique_ptr<Loop>> open(LoopOptions options);
@@ -62,6 +64,8 @@ public:
     // the node's on_tick. The caller keeps the descriptor open.
     virtual void watch(int descriptor, std::function<void()> on_ready) = 0;
     [[nodiscard]] virtual NodeId self() const = 0;
+    // For another thread of this node. It follows the addresses that the loop is given.
+    virtual Result<std::unique_ptr<Datagrams>> open_datagrams() = 0;
     // Why the latest call to this node ended in its handshake. Empty if it didn't.
     [[nodiscard]] virtual std::string refusal(NodeId node) const = 0;
 

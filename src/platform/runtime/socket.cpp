@@ -101,6 +101,16 @@ Result<Descriptor> listen_on(const Address& address) {
         [&](const sockaddr_in& name) { return listen_as(AF_INET, name, address); });
 }
 
+Result<Descriptor> bind_datagrams(const Address& address) {
+    return resolve(address).and_then([&](const sockaddr_in& name) -> Result<Descriptor> {
+        Descriptor bound(socket(AF_INET, SOCK_DGRAM | socket_flags, 0));
+        if (!bound || bind(bound.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name)) {
+            return failure("can't receive datagrams on {}: {}", address.text(), last_error());
+        }
+        return bound;
+    });
+}
+
 Result<Descriptor> listen_nearby(const Address& address) {
     return resolve(address).and_then(
         [&](const sockaddr_in& name) { return listen_as(AF_UNIX, nearby_name(name), address); });

@@ -20,6 +20,7 @@ std::string numeric_host(const Address& address);
 Result<Descriptor> listen_on(const Address& address);
 // Listens on the Unix socket that stands for the address on this machine.
 Result<Descriptor> listen_nearby(const Address& address);
+Result<Descriptor> bind_datagrams(const Address& address);
 // These give an empty descriptor on failure, with the cause in errno.
 Descriptor accept_from(int listener);
 Descriptor begin_dial(const sockaddr_in& address);

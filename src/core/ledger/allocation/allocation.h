@@ -15,6 +15,7 @@ struct SeatState {
     float keep = -1;              // It goes out as a Budget, and is negative until set.
     float low = 0;                // With more free than this, a report needs no answer.
     float orders = 0;             // The account's recent ones here.
+    float free_max = -1;          // As in a Budget.
     bool reported : 1 = false;    // `free` is known.
     bool changed : 1 = false;     // Its budget goes out with the next update.
     bool knows_room : 1 = false;  // It has the sharp advice.
@@ -54,6 +55,7 @@ struct Advice {
 
 struct Allocation {
     WideMicros free = 0;  // The sum over the seats that have reported.
+    Money allotted;       // To this term's lender, and not known to be lent.
     std::array<double, probe_count> open{};
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
@@ -73,7 +75,9 @@ struct Allocation {
         return seat < scenario_seats.size() ? part_of(scenario_seats[seat].weight) : 0;
     }
     // The part of `claimed` that is not known to be free.
-    [[nodiscard]] double used_of(double claimed) const { return claimed - to_double(free); }
+    [[nodiscard]] double used_of(double claimed) const {
+        return claimed - to_double(free + allotted.micros);
+    }
 };
 
 }  // namespace headroom::ledger

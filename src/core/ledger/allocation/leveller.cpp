@@ -1,6 +1,7 @@
 #include "ledger/allocation/leveller.h"
 
 #include "base/invariant.h"
+#include "ledger/tuning.h"
 
 namespace headroom::ledger {
 namespace {
@@ -48,7 +49,9 @@ void Leveller::begin_round(Instant now) {
     }
     const std::size_t expected =
         std::max<std::size_t>(office_.settings.topology.gateways, seated) - seated;
-    if (seats != seats_ || expected != expected_) ++roster_;
+    const bool are_quick = allotments_.are_quick(now);
+    if (seats != seats_ || expected != expected_ || are_quick != loans_are_quick_) ++roster_;
+    loans_are_quick_ = are_quick;
     seats_.swap(seats);
     expected_ = expected;
 
@@ -206,15 +209,19 @@ void Leveller::level(Instant now, AccountId id, const Safety& safety, Allocation
 
     // A refused order may have the cushion too, and half of it is left to absorb small slides.
     allocation.wants.expire(now);
-    double pool = fit.ceiling - fit.claimed;
+    const WideMicros claimed = office_.books.account(id).claimed;
+    const double leased = fit.claimed - to_double(allocation.allotted);
+    double pool = fit.ceiling - leased;
     for (Want& want : allocation.wants.all()) {
         weigh_want(want, safety, allocation);
         const double needed = want.charge * (1 + float_error) - to_double(allocation.free);
-        if (want.served && needed <= fit.capacity - fit.claimed) pool = std::max(pool, needed);
+        if (want.served && needed <= fit.capacity - leased) pool = std::max(pool, needed);
     }
     if (pool < 0) pool = std::min(pool + fit.cushion / 2, 0.0) < 0 ? pool : 0;
 
     if (!split_stands(now, allocation, pool)) split(now, id, fit, allocation, pool);
+    restock(id, fit, allocation,
+            fit.claimed + to_double(office_.books.account(id).claimed - claimed));
     level_weights(now, id, safety, allocation);
     advise_plainly(id, safety, allocation);
     advise_sharply(now, id, safety, allocation);
@@ -230,38 +237,45 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
 
     // The last leader's split knew more than a blind one would.
     const bool inherited = allocation.flow.mean <= 0 && allocation.used_of(fit.claimed) > 1e-3;
-    if (inherited && pool >= 0 && pool <= to_double(allocation.free) &&
+    if (inherited && pool >= 0 && (loans_are_quick_ || pool <= to_double(allocation.free)) &&
         allocation.wants.all().empty()) {
         return;
     }
     double spare = std::max(pool + fill_shares(allocation), 0.0);
     // An account that holds a hair too much must not be left so by rounding.
     if (pool < 0) spare *= 1 - 100 * float_error;
-    const Pot pot{spare, seconds_in(sessions_.round_trip()), allocation.flow};
-    policies_.split(pot, shares_);
+    const double kept = lenders_share(allocation, spare);
+    policies_.split({spare - kept, seconds_in(sessions_.round_trip()), allocation.flow}, shares_);
 
-    double reserve = pot.spare;
+    double reserve = spare;
     for (const Share& share : shares_) reserve -= share.target;
     double urgent = 0;
     double needed = 0;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const Share& share = shares_[place];
-        allocation.seats[seats_[place]].low = static_cast<float>(share.low_mark());
+        SeatState& seated = allocation.seats[seats_[place]];
+        seated.low = static_cast<float>(share.low_mark());
+        seated.free_max =
+            loans_are_quick_ ? static_cast<float>(tuning::free_max_targets * share.target) : -1;
         if (!is_low(share)) continue;
         urgent += share.low_mark() - share.free;
         needed += share.target - share.free;
     }
     // Once the pool can't do, the whole reserve is recalled too, which keeps recalls rare.
-    const bool short_of_budget = urgent > pool;
+    const bool short_of_budget =
+        urgent + (allocation.flow.mean > 0 ? tuning::lender_low_part * kept : 0) > pool;
     if (short_of_budget) recall(id, allocation, needed + reserve - pool, pool < 0);
     // An old loan that is not confirmed away yet may keep a part of the pool back.
-    const bool is_held_back = pool > (fit.capacity - fit.claimed) + move_part_min * spare;
+    const double unleased = fit.capacity - fit.claimed + to_double(allocation.allotted);
+    const bool is_held_back = pool > unleased + move_part_min * spare;
     if (is_held_back && fit.is_open) level_again(now + sessions_.round_trip(), id);
-    const Money grantable = money_below(std::min(pool, fit.capacity - fit.claimed));
+    const Money grantable = money_below(std::min(pool, unleased));
     if (grantable > Money{} && fit.is_open) {
-        const Money granted = grantable - grant(id, allocation, grantable, reserve);
-        INVARIANT(fit.claimed + to_double(granted) <= fit.capacity + 1e-15 * fit.capacity);
-        pool -= to_double(granted);
+        const WideMicros claimed = office_.books.account(id).claimed;
+        const Money unclaimed = money_below(fit.capacity - fit.claimed);
+        pool -= to_double(grantable - grant(id, allocation, grantable, unclaimed, reserve));
+        INVARIANT(fit.claimed + to_double(office_.books.account(id).claimed - claimed) <=
+                  fit.capacity + 1e-15 * fit.capacity);
     }
     allocation.split = {.settled = !short_of_budget && !is_held_back && fit.is_open &&
                                    allocation.wants.all().empty(),
@@ -317,8 +331,9 @@ void Leveller::recall(AccountId id, Allocation& allocation, double amount, bool 
 }
 
 // Serves wanted orders, then the low shares, then the others while the pool is well over its
-// reserve. Returns what is left of the pool.
-Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, double reserve) {
+// reserve. The lender has all of the pool that is not `unclaimed`. Returns what is left of it.
+Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, Money unclaimed,
+                      double reserve) {
     gaps_.clear();
     double needed = 0;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
@@ -339,11 +354,13 @@ Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, double r
         const double part = needed > to_double(pool) ? to_double(pool) / needed : 1;
         needed -= gap;
         const Money due = money_above(std::max(share.low_mark() - share.free, gap * part));
-        const Money amount = std::min(due, pool);
+        unclaimed += allotments_.take_back(id, allocation, std::min(due, pool) - unclaimed);
+        const Money amount = std::min({due, pool, unclaimed});
         const bool crumb = amount < due && to_double(amount) < move_part_min * share.target;
         if (amount <= Money{} || (crumb && urgency < 2)) break;
         office_.commit(records::Granted{id, seats_[place], amount});
         pool -= amount;
+        unclaimed -= amount;
         allocation.free += amount.micros;
         allocation.seats[seats_[place]].free += amount;
         share.free += to_double(amount);
@@ -371,7 +388,8 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
                .granted = office_.books.account(id).stake_of(seat).granted,
                .room = seated.knows_room ? advice.sharp
                                          : advice.plain.value_or(Probes{any, any, any, any}),
-               .watched = seated.watched});
+               .watched = seated.watched,
+               .free_max = seated.free_max});
     if (seat >= allocation.scenario_seats.size()) return;
     ScenarioSeat& counted = allocation.scenario_seats[seat];
     budget.weight_granted = counted.granted;

@@ -6,15 +6,20 @@
 #include "ledger/account_state.h"
 #include "ledger/allocation/agenda.h"
 #include "ledger/leases/sessions.h"
+#include "ledger/lending/allotments.h"
 #include "ledger/policies.h"
 
 namespace headroom::ledger {
 
 class Leveller {
 public:
-    Leveller(Office& office, Sessions& sessions, const Policies& policies,
+    Leveller(Office& office, Sessions& sessions, Allotments& allotments, const Policies& policies,
              const model::Model& model)
-        : office_(office), sessions_(sessions), policies_(policies), model_(model) {}
+        : office_(office),
+          sessions_(sessions),
+          allotments_(allotments),
+          policies_(policies),
+          model_(model) {}
 
     // Notes which seats can take part. Call it before each batch of level().
     void begin_round(Instant now);
@@ -26,6 +31,7 @@ public:
     void on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
                   Allocation& allocation);
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);
+    void on_loan(const Loan& loan, Allocation& allocation);
     void on_new_slack(AccountId id, Allocation& allocation);
     static void on_reclaimed(Seat seat, Allocation& allocation);
 
@@ -52,9 +58,13 @@ private:
     double fill_shares(const Allocation& allocation);
     void cover_debts(AccountId id, Allocation& allocation);
     void recall(AccountId id, Allocation& allocation, double amount, bool overdrawn);
-    Money grant(AccountId id, Allocation& allocation, Money pool, double reserve);
+    Money grant(AccountId id, Allocation& allocation, Money pool, Money unclaimed, double reserve);
     void level_again(Instant at, AccountId id);
     void mark_changed(Seat seat, AccountId id, Allocation& allocation);
+
+    // In leveller_lending.cpp.
+    [[nodiscard]] double lenders_share(const Allocation& allocation, double spare) const;
+    void restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed);
 
     // In leveller_weights.cpp.
     ScenarioSeat& scenario_seat(Seat seat, Allocation& allocation) const;
@@ -72,11 +82,13 @@ private:
 
     Office& office_;
     Sessions& sessions_;
+    Allotments& allotments_;
     const Policies& policies_;
     const model::Model& model_;
-    std::vector<Seat> seats_;     // The responsive ones.
-    std::size_t expected_ = 0;    // Gateways that have no seat yet, for which room is kept.
-    std::uint64_t roster_ = 0;    // It grows when those two change.
+    std::vector<Seat> seats_;   // The responsive ones.
+    std::size_t expected_ = 0;  // Gateways that have no seat yet, for which room is kept.
+    bool loans_are_quick_ = false;
+    std::uint64_t roster_ = 0;    // It grows when those three change.
     std::vector<double> visits_;  // By seat: how often an account has turned up there afresh.
     std::vector<Share> blank_shares_;
     std::vector<Share> shares_;  // As seats_, and then the expected.

@@ -72,8 +72,9 @@ struct AccountBook {
     Money limit;  // Of the latest completed run, after transfers and the cap.
 
     std::vector<Stake> stakes;  // By seat. A missing one is empty.
-    WideMicros claimed = 0;     // These three are sums over the stakes.
-    WideMicros in_transit = 0;
+    Money allotted;             // The most that lenders have, or have lent unrecorded.
+    WideMicros claimed = 0;     // That, and the stakes' claims.
+    WideMicros in_transit = 0;  // These two are sums over the stakes.
     WideMicros counted_twice = 0;
     std::vector<FillTotals> fills;  // By seat and exchange, ascending.
     Slack slack_lent;

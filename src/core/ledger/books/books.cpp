@@ -91,6 +91,13 @@ void Books::apply(const records::Granted& record) {
     book.set_stake(record.seat, stake);
 }
 
+void Books::apply(const records::Allotted& record) {
+    AccountBook& book = edit(record.account);
+    book.allotted += record.amount;
+    book.claimed += record.amount.micros;
+    INVARIANT(book.allotted >= Money{});
+}
+
 void Books::apply(const records::Reported& record) {
     INVARIANT(record.debt >= Money{});
     AccountBook& book = edit(record.account);

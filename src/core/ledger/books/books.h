@@ -83,6 +83,7 @@ public:
     void apply(const records::AccountOpened& record);
     void apply(const records::Joined& record);
     void apply(const records::Granted& record);
+    void apply(const records::Allotted& record);
     void apply(const records::Reported& record);
     void apply(const records::FillsReported& record);
     void apply(const records::SlackLent& record);

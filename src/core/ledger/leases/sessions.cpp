@@ -81,6 +81,7 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
         return std::nullopt;
     }
     ++session.reports;
+    session.asks_late = report.asks_late != 0;
     session.heard_at = now;
     confirm(now, session, report.applied);
     if (report.lease_request != Instant{}) renew(now, session, report.lease_request);

@@ -26,6 +26,7 @@ struct Session {
     bool open = false;
     bool owes_everything = false;  // Its first update has not been sent.
     bool owes_answer = false;
+    bool asks_late = false;
     std::uint64_t reports = 0;
     std::uint64_t updates = 0;
     std::deque<Sent> unconfirmed;
@@ -45,6 +46,7 @@ struct Session {
     std::uint32_t edition = 0;           // Of the contracts that the gateway has, or is being sent.
     std::size_t sheets_sent = 0;         // The accounts, by place, whose sheets it has been sent.
     std::vector<AccountId> changed_budgets;
+    std::vector<Repayment> repayments;
     std::vector<ClosingGrant> closings;
     std::map<ClosingKey, Quantity> closings_resting;  // As it last reported them.
 

@@ -143,15 +143,25 @@ void Limits::review(Instant now, AccountId id, AccountState& state, bool must_lo
     if (safety.needs_valuing) value(each);
     follow_loan(each);
     sum_up(each);
+    make_way(each, state.allocation);
     if ((safety.least < 0 && safety.room.has_new_fills()) || is_worth_valuing(each)) {
         value(each);
         sum_up(each);
+        make_way(each, state.allocation);
     }
     settle_limit(each);
     if (safety.step == Step::in_force) lend(each);
     watch_deficit(each);
     set_stop(each);
     set_fit(each);
+}
+
+// What the lender has not lent is the first to go, and needs neither a stop nor a recall.
+void Limits::make_way(Case& each, Allocation& allocation) {
+    const double left = each.left(each.safety.capacities.sure);
+    if (left >= 0) return;
+    const Money most = money_above(allotment_band * to_double(allocation.allotted) - left);
+    each.claimed -= to_double(allotments_.take_back(each.id, allocation, most));
 }
 
 // The room already rests on the new limit, and nothing is granted from it until the books do.

@@ -10,14 +10,20 @@
 #pragma once
 
 #include "ledger/account_state.h"
+#include "ledger/lending/allotments.h"
 #include "ledger/prices/blind_spots.h"
 
 namespace headroom::ledger {
 
 class Limits {
 public:
-    Limits(Office& office, const Sessions& sessions, Marks& marks, const BlindSpots& blind_spots)
-        : office_(office), sessions_(sessions), marks_(marks), blind_spots_(blind_spots) {}
+    Limits(Office& office, const Sessions& sessions, Marks& marks, const BlindSpots& blind_spots,
+           Allotments& allotments)
+        : office_(office),
+          sessions_(sessions),
+          marks_(marks),
+          blind_spots_(blind_spots),
+          allotments_(allotments) {}
 
     // Valuations that nothing depends on stop once a round has done its share.
     void begin_round();
@@ -81,6 +87,7 @@ private:
     void value(Case& each);
     [[nodiscard]] bool is_worth_valuing(const Case& each) const;
     void sum_up(Case& each) const;
+    void make_way(Case& each, Allocation& allocation);
     void settle_limit(Case& each);
     void set_stop(Case& each);
     [[nodiscard]] Terms stop_of(const Case& each) const;
@@ -107,6 +114,7 @@ private:
     const Sessions& sessions_;
     Marks& marks_;
     const BlindSpots& blind_spots_;
+    Allotments& allotments_;
     Sheets sheets_{marks_};
     std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.
 };

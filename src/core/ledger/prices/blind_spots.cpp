@@ -155,6 +155,9 @@ BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& all
     }
     // Those that this leader has never heard from may hold all the weight that the others don't.
     if (unheard != nullptr) add(*unheard, unknown_weight(allocation) * lent);
+    // Any may have borrowed all that the last leader's lender had.
+    const auto furthest = std::ranges::max_element(gateways_, {}, &Spot::stretch);
+    if (furthest != gateways_.end()) add(*furthest, to_double(book.allotted - allocation.allotted));
     if (exchanges_.since) add(exchanges_, to_double(book.in_transit));
     return unseen;
 }

@@ -1,0 +1,76 @@
+// The check thread's side of lending: it asks a shard's lender, and remembers what it was lent.
+//
+// A loan never reaches the Board. It is leave to overdraw the budget there, until the grant that
+// repays it comes by the usual way. So the agent's books know only budgets and debts.
+#pragma once
+
+#include <functional>
+
+#include "gateway/board.h"
+#include "protocol/courier.h"
+
+namespace headroom::gateway {
+
+using Clock = std::function<Instant()>;
+
+class Borrower {
+public:
+    // With no `courier` it never asks.
+    Borrower(Board& board, const Settings& settings, const Clock& clock, Courier* courier);
+
+    // How far the account's budget may be overdrawn. Call it after the debit that relies on it.
+    [[nodiscard]] Money advance(AccountId account) const;
+
+    enum class Outlook : std::uint8_t { not_asked, asked, worth_waiting };
+    // For an order of this charge that lacks so much. One ask may serve several orders.
+    Outlook ask(Instant now, AccountId account, Money lacking, Money charge);
+    // An order has passed on the advance, and left so much. In a burst, it asks before that is
+    // gone.
+    void ask_ahead(Instant now, AccountId account, Money left, Money charge);
+
+    // Takes in the replies that have come. True if there were any.
+    bool collect() { return unanswered_ != 0 && collect_replies(); }
+    // Whether the account's latest ask is still unanswered.
+    [[nodiscard]] bool awaits(AccountId account) const { return lines_[raw(account)].awaited != 0; }
+    [[nodiscard]] std::uint64_t loans() const { return loans_; }
+
+private:
+    struct Line {
+        Total borrowed;
+        std::uint64_t term = 0;        // As the Board had it at the last ask.
+        std::uint64_t first_good = 0;  // Replies to earlier asks may have been repaid already.
+        std::uint64_t awaited = 0;
+        Instant asked_at;
+        Money want;         // Of the last ask,
+        Money unpromised;   // and how much of that no waiting order counts on.
+        Money lender_left;  // As of the last reply.
+    };
+    struct Link {
+        std::uint64_t term = 0;
+        std::uint64_t replied = 0;
+        std::uint64_t timed = 0;  // One ask at a time is timed.
+        Instant timed_from;
+        int promptness = 0;
+        Instant waited_at;
+    };
+
+    bool collect_replies();
+    void on_reply(const LoanReply& reply);
+    bool send(Instant now, AccountId account, Money need, Money want);
+    void note_timing(std::uint32_t shard, bool was_prompt);
+    [[nodiscard]] bool is_worth_waiting(Instant now, std::uint32_t shard);
+
+    Board& board_;
+    const Clock& clock_;
+    Courier* courier_;
+    const Duration wait_;
+    Table<Line> lines_;
+    std::vector<Link> links_;  // By shard.
+    std::uint64_t asks_ = 0;
+    std::uint64_t loans_ = 0;
+    std::uint64_t unanswered_ = 0;
+    Instant asked_at_;
+    Instant paid_until_;
+};
+
+}  // namespace headroom::gateway

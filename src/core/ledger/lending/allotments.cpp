@@ -1,0 +1,102 @@
+#include "ledger/lending/allotments.h"
+
+namespace headroom::ledger {
+
+Allotments::Allotments(Office& office, const Sessions& sessions, Lender* lender)
+    : office_(office),
+      sessions_(sessions),
+      till_(lender != nullptr && office.settings.loan_wait > Duration{}
+                ? &lender->till_of(office.shard)
+                : nullptr),
+      spins_(till_ != nullptr && lender->spins) {
+    for (std::size_t place = 0; place < office.books.size(); ++place) {
+        const AccountId id = office.books.account_at(place);
+        const Money amount = office.books.account(id).allotted;
+        if (amount != Money{}) inherited_.push_back({.account = id, .amount = Money{} - amount});
+    }
+    if (till_ != nullptr) till_->open(office.epoch);
+}
+
+Allotments::~Allotments() {
+    if (till_ != nullptr) till_->close();
+}
+
+bool Allotments::are_quick(Instant now) const {
+    std::ptrdiff_t quick_less_slow = 0;
+    for (const Session& session : sessions_.all()) {
+        if (sessions_.is_responsive(now, session)) quick_less_slow += session.asks_late ? -1 : 1;
+    }
+    return spins_ && quick_less_slow >= 0;
+}
+
+Allotments::Unsaved& Allotments::unsaved_of(AccountId id) {
+    unsaved_.resize(office_.books.size());
+    return unsaved_[office_.books.place_of(id)];
+}
+
+void Allotments::change(AccountId id, Allocation& allocation, Money amount) {
+    office_.commit(records::Allotted{.account = id, .amount = amount});
+    allocation.allotted += amount;
+}
+
+void Allotments::allot(AccountId id, Allocation& allocation, Money amount) {
+    change(id, allocation, amount);
+    unsaved_of(id).due += amount;
+    deposits_.push_back({.account = id, .amount = amount});
+}
+
+Money Allotments::take_back(AccountId id, Allocation& allocation, Money most) {
+    if (allocation.allotted == Money{} || most <= Money{}) return {};
+    Unsaved& unsaved = unsaved_of(id);
+    Money taken = std::min(most, unsaved.due);
+    unsaved.due -= taken;
+    unsaved.withdrawn += taken;
+    if (taken < most) taken += till_->take(id, most - taken);
+    if (taken != Money{}) change(id, allocation, Money{} - taken);
+    return taken;
+}
+
+std::optional<Loan> Allotments::next_loan() {
+    Loan loan;
+    return till_ != nullptr && till_->next_loan(loan) ? std::optional(loan) : std::nullopt;
+}
+
+std::optional<Seat> Allotments::book(const Loan& loan, Allocation& allocation) {
+    change(loan.account, allocation, Money{} - loan.amount);
+    const std::optional<Seat> seat = office_.books.seat_of(loan.incarnation);
+    if (seat) office_.commit(records::Granted{loan.account, *seat, loan.amount});
+    return seat;
+}
+
+// A gateway voids its loans before it starts a session, and its first report has its debts.
+bool Allotments::settle_inheritance(Instant now) {
+    const auto has_spoken = [](const Session& session) {
+        return session.incarnation == Incarnation{} || session.number != 0;
+    };
+    if (inherited_.empty() || !std::ranges::all_of(sessions_.all(), has_spoken)) return false;
+    for (const records::Allotted& record : std::exchange(inherited_, {})) {
+        office_.commit(record);
+        office_.append_if_large(now);
+    }
+    return true;
+}
+
+void Allotments::on_appended() {
+    for (; appended_ < deposits_.size(); ++appended_) {
+        deposits_[appended_].index = office_.appended();
+    }
+}
+
+void Allotments::on_saved() {
+    for (; appended_ > 0 && office_.is_saved(deposits_.front().index); --appended_) {
+        const auto [index, account, amount] = deposits_.front();
+        deposits_.pop_front();
+        Unsaved& unsaved = unsaved_of(account);
+        const Money withdrawn = std::min(unsaved.withdrawn, amount);
+        unsaved.withdrawn -= withdrawn;
+        unsaved.due -= amount - withdrawn;
+        till_->put(account, amount - withdrawn);
+    }
+}
+
+}  // namespace headroom::ledger

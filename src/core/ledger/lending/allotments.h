@@ -1,0 +1,68 @@
+// The leader's side of lending: what of each account's room is set aside for the lender.
+//
+// An allotment counts among the claims like any budget, and reaches the till only once it is saved.
+// Loans are journalled after the event, so a leader that dies leaves some out. Its successor
+// therefore holds what it inherits, and lends none of it, until every gateway has said what it owes
+// or has been reclaimed.
+#pragma once
+
+#include <deque>
+
+#include "ledger/allocation/allocation.h"
+#include "ledger/leases/sessions.h"
+#include "ledger/lending/lender.h"
+
+namespace headroom::ledger {
+
+class Allotments {
+public:
+    // With no `lender` nothing is allotted.
+    Allotments(Office& office, const Sessions& sessions, Lender* lender);
+    ~Allotments();
+    Allotments(const Allotments&) = delete;
+    Allotments& operator=(const Allotments&) = delete;
+
+    [[nodiscard]] bool has_lender() const { return till_ != nullptr; }
+    // Most gateways can expect a loan within an order's deadline.
+    [[nodiscard]] bool are_quick(Instant now) const;
+
+    void allot(AccountId id, Allocation& allocation, Money amount);
+    // It needs no round trip. The result is less than `most` if the rest has been lent.
+    Money take_back(AccountId id, Allocation& allocation, Money most);
+    // The next loan that has been made. The caller passes it to book().
+    [[nodiscard]] std::optional<Loan> next_loan();
+    // Turns the loan into a grant, and returns the seat. That of a reclaimed gateway just ends.
+    std::optional<Seat> book(const Loan& loan, Allocation& allocation);
+
+    // Frees what was inherited once that is safe, and then returns true.
+    bool settle_inheritance(Instant now);
+    // Call it when all that was committed has been appended.
+    void on_appended();
+    // Fills the till with what has been saved since.
+    void on_saved();
+
+private:
+    struct Deposit {
+        journal::Index index = 0;
+        AccountId account{};
+        Money amount;
+    };
+    struct Unsaved {
+        Money due;        // To the till.
+        Money withdrawn;  // Of the deposits that wait, the oldest first.
+    };
+
+    Unsaved& unsaved_of(AccountId id);
+    void change(AccountId id, Allocation& allocation, Money amount);
+
+    Office& office_;
+    const Sessions& sessions_;
+    Till* till_;
+    const bool spins_;
+    std::vector<records::Allotted> inherited_;
+    std::deque<Deposit> deposits_;
+    std::size_t appended_ = 0;      // So many of them know their index.
+    std::vector<Unsaved> unsaved_;  // By place.
+};
+
+}  // namespace headroom::ledger
