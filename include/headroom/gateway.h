@@ -70,12 +70,14 @@ public:
     [[nodiscard]] std::optional<Connection> open_connection();
     void close_connection(Connection connection);
 
-    // Checks a new order or an amend, with no lock, system call or allocation. Under the stricter
+    // Checks a new order or an amend, with no lock or allocation. If its budget is elsewhere, it
+    // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the stricter
     // answer settings it spins until the record is safe or the configured deadline passes.
     [[nodiscard]] Answer check(const Order& order);
 
     // Like check(), but never spins, and waits up to `patience` for budget that is elsewhere.
-    // If it returns nothing, the answer comes through Listener::on_answer.
+    // If it returns nothing, as any order that asks for a loan does, the answer comes through
+    // Listener::on_answer.
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience = {});
 
     // For an order that has just been blocked as no_headroom or deficit, and needed

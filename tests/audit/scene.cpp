@@ -104,8 +104,8 @@ Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
     }
     const Timing timing{ns(ms - twist.call_ms - twist.late_ms, machine),
                         ns(ms - twist.call_ms, machine), ns(ms, machine) + 100};
-    clients_[twist.gateway].answered(placed.order, placed.answer, timing, twist.script,
-                                     twist.asked);
+    placed.answer.asked = twist.asked;
+    clients_[twist.gateway].answered(placed.order, placed.answer, timing, twist.script);
     ++setup_.orders_scheduled;
     if (!is_approved) return placed;
 

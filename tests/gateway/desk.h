@@ -8,6 +8,27 @@ namespace headroom::gateway {
 
 inline Money dollars(double amount) { return money_above(amount); }
 
+// A lender that answers only when the test says so, one reply at a time.
+struct PlayedLender : Courier {
+    void send_frame(NodeId /*to*/, Frame frame) override {
+        std::memcpy(&asked, frame.body.data(), sizeof asked);
+    }
+    void answer_frame(Frame /*frame*/) override {}
+    std::optional<Frame> receive_frame() override {
+        if (!std::exchange(has_reply, false)) return std::nullopt;
+        return Frame{LoanReply::type,
+                     {reinterpret_cast<const std::uint8_t*>(&replied), sizeof replied}};
+    }
+    void reply(Money amount) {
+        replied = {asked.shard, asked.account, asked.incarnation, asked.number, amount, money_max};
+        has_reply = true;
+    }
+
+    LoanAsk asked;
+    LoanReply replied;
+    bool has_reply = false;
+};
+
 struct Desk : Listener {
     static constexpr AccountId account{0};
     static constexpr InstrumentId stock{0};
@@ -31,7 +52,7 @@ struct Desk : Listener {
         checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
             if (during_check) std::exchange(during_check, {})();
             return now;
-        });
+        }, &lender);
         connection = checker->open_connection().value_or(Connection{});
     }
 
@@ -100,6 +121,7 @@ struct Desk : Listener {
     PriceGuard guard{board, settings};
     FeedPlace place{.life = 1};
     ReportQueue reports{16};
+    PlayedLender lender;
     std::unique_ptr<Checker> checker;
     Connection connection;
     std::uint64_t sequence = 0;

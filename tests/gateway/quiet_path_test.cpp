@@ -1,4 +1,5 @@
-// The check path makes no allocation and no system call, and takes no page fault.
+// The check path makes no allocation and no system call, and takes no page fault. A loan adds
+// only its Courier's calls.
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -77,6 +78,21 @@ bool trade_by_scenario(Desk& desk) {
     return as_expected;
 }
 
+bool trade_on_a_loan(Desk& desk) {
+    const std::int64_t free = desk.line().free_micros.exchange(0);
+    desk.board.lenders[0].open(0, 1);
+    desk.now += 20us;
+    desk.board.prices_until = desk.board.watched_until = desk.board.shards[0].lease_until =
+        desk.now + 1s;
+    Listener listener;
+    const bool waits = !desk.checker->submit(desk.order(1000 + desk.place.sequence % 2), {});
+    desk.lender.reply(desk.lender.asked.want);
+    const bool passes = desk.checker->poll(listener) != 0 && desk.free() < Money{};
+    desk.board.lenders[0].close();
+    desk.line().free_micros = free;
+    return waits && passes;
+}
+
 [[noreturn]] void trade_in_silence() {
     Desk desk(AnswerWhen::recorded, 1 << 16);
     Listener listener;
@@ -86,7 +102,9 @@ bool trade_by_scenario(Desk& desk) {
     Gaps gaps;
     gaps.fill(1000);
     desk.board.gap_line(Desk::account).publish(gaps, [] {});
-    const auto round = [&] { return trade(desk, listener) && trade_by_scenario(desk); };
+    const auto round = [&] {
+        return trade(desk, listener) && trade_by_scenario(desk) && trade_on_a_loan(desk);
+    };
     for (int count = 0; count < 256; ++count) round();  // Brings the code itself in.
     forbid_system_calls();
     const long faults_before = page_faults();

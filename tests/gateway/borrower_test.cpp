@@ -1,0 +1,102 @@
+// What the check does with loans, against a lender that the test plays.
+#include <gtest/gtest.h>
+
+#include "desk.h"
+
+namespace headroom::gateway {
+namespace {
+
+class Borrowing : public testing::Test {
+protected:
+    Borrowing() { desk.board.lenders[0].open(0, 1); }
+
+    // Leaves an order of ten lots waiting, and returns what it lacks.
+    Money ask() {
+        EXPECT_FALSE(desk.checker->submit(desk.order(10), {}));
+        return desk.lender.asked.need;
+    }
+    Reason outcome() {
+        desk.checker->poll(desk);
+        return desk.answers.empty() ? Reason::gateway_down : desk.answers.back().reason;
+    }
+    Reason without_asking(Quantity quantity) {
+        if (const auto answer = desk.checker->submit(desk.order(quantity), {})) {
+            return answer->reason;
+        }
+        desk.now += 1ms;
+        return outcome();
+    }
+
+    Desk desk;
+};
+
+TEST_F(Borrowing, ALoanLetsTheOrderOverdrawTheBudget) {
+    desk.fund(30);
+    const Money need = ask();
+    desk.lender.reply(need);
+    ASSERT_EQ(outcome(), Reason::none);
+    EXPECT_TRUE(desk.answers.back().asked);
+    EXPECT_EQ(desk.free(), dollars(30) - desk.answers.back().charge);
+    EXPECT_NEAR(to_double(need), -to_double(desk.free()), 1e-5);
+}
+
+TEST_F(Borrowing, OrdersBehindItDoNotWait) {
+    desk.fund(30);
+    ask();
+    EXPECT_EQ(desk.checker->submit(desk.order(1), {}).value_or(Answer{}).reason, Reason::none);
+}
+
+TEST_F(Borrowing, WithNoReplyItIsRefusedInTimeAndALateOneServesTheRetry) {
+    const Money need = ask();
+    desk.now += 39us;
+    desk.checker->poll(desk);
+    ASSERT_TRUE(desk.answers.empty());
+    desk.now += 1us;
+    ASSERT_EQ(outcome(), Reason::budget_elsewhere);
+    desk.now += 1ms;
+    desk.lender.reply(need);
+    EXPECT_EQ(desk.reason_for(desk.order(10)), Reason::none);
+}
+
+TEST_F(Borrowing, ARepeatedReplyCountsOnce) {
+    const Money need = ask();
+    desk.lender.reply(need);
+    ASSERT_EQ(outcome(), Reason::none);
+    const LoanAsk first = desk.lender.asked;
+    ask();
+    desk.lender.asked = first;
+    desk.lender.reply(need);
+    desk.now += 1ms;
+    EXPECT_EQ(outcome(), Reason::budget_elsewhere);
+}
+
+TEST_F(Borrowing, AReplyThatItsRepaymentOvertookAddsNothing) {
+    const Money need = ask();
+    desk.board.scenario_lines[0].repaid = Total{} += need;
+    desk.line().free_micros += need.micros;
+    desk.lender.reply(need);
+    ASSERT_EQ(outcome(), Reason::none);
+    EXPECT_EQ(without_asking(10), Reason::budget_elsewhere);
+}
+
+TEST_F(Borrowing, ANewSessionVoidsLoansAndRepliesOnTheirWay) {
+    desk.lender.reply(ask() + dollars(500));
+    ASSERT_EQ(outcome(), Reason::none);
+    ASSERT_EQ(without_asking(1), Reason::none);
+    desk.board.lenders[0].open(1, 2);
+    EXPECT_EQ(without_asking(1), Reason::budget_elsewhere);
+
+    desk.board.lenders[0].open(2, 3);
+    desk.lender.reply(dollars(5000));
+    EXPECT_EQ(without_asking(1), Reason::budget_elsewhere);
+}
+
+TEST_F(Borrowing, ALoanDoesNotLiftAStop) {
+    desk.lender.reply(ask());
+    desk.line().terms.publish({.reach = 0.25, .stop = Reason::recalled});
+    EXPECT_EQ(outcome(), Reason::recalled);
+    EXPECT_EQ(desk.free(), Money{});
+}
+
+}  // namespace
+}  // namespace headroom::gateway

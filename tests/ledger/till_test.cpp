@@ -1,0 +1,80 @@
+#include "ledger/lending/till.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace headroom::ledger {
+namespace {
+
+constexpr AccountId account{3};
+
+LoanAsk ask_for(std::uint64_t number, std::int64_t need, std::int64_t want) {
+    return {.shard = 1,
+            .account = account,
+            .incarnation = Incarnation{9},
+            .epoch = 5,
+            .number = number,
+            .need = {need},
+            .want = {want}};
+}
+
+std::int64_t lent(Till& till, const LoanAsk& ask) {
+    return till.lend(ask).value_or(LoanReply{.amount = {-1}}).amount.micros;
+}
+
+TEST(Till, LendsAllOfANeedOrNothingAndLittleMoreWhenItRunsLow) {
+    Till till(2, 8);
+    till.open(5);
+    till.put(account, {1000});
+    EXPECT_EQ(lent(till, ask_for(1, 1001, 2000)), 0);
+    EXPECT_EQ(lent(till, ask_for(2, 10, 40)), 40);
+    EXPECT_EQ(lent(till, ask_for(3, 160, 2000)), 360);
+    EXPECT_EQ(lent(till, ask_for(4, 200, 2000)), 200);
+    EXPECT_EQ(till.take(account, {1000}), Money{400});
+}
+
+TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {
+    Till till(2, 8);
+    till.open(5);
+    till.put(account, {1000});
+    ASSERT_EQ(lent(till, ask_for(2, 1, 1)), 1);
+    std::vector<LoanAsk> bad(5, ask_for(3, 1, 1));
+    bad[0].number = 2;
+    bad[1].epoch = 4;
+    bad[2].account = AccountId{2};
+    bad[3].account = AccountId{101};
+    bad[4].need = {-5};
+    for (const LoanAsk& ask : bad) EXPECT_FALSE(till.lend(ask));
+    till.close();
+    EXPECT_FALSE(till.lend(ask_for(3, 1, 1)));
+}
+
+TEST(Till, EveryUnitIsLentOrTakenBackOnce) {
+    Till till(2, 8);
+    till.open(5);
+    std::atomic<std::int64_t> replied = 0;
+    std::jthread lender([&](const std::stop_token& stop) {
+        for (std::uint64_t number = 1; !stop.stop_requested(); ++number) {
+            replied += lent(till, ask_for(number, 3, 5));
+        }
+    });
+    std::int64_t put = 0;
+    std::int64_t taken = 0;
+    std::int64_t booked = 0;
+    const auto book = [&] {
+        for (Loan loan; till.next_loan(loan);) booked += loan.amount.micros;
+    };
+    for (; put < 200'000 || booked == 0; put += 10) {
+        till.put(account, {10});
+        taken += till.take(account, {4}).micros;
+        book();
+    }
+    lender = {};
+    book();
+    EXPECT_EQ(booked, replied);
+    EXPECT_EQ(put, taken + booked + till.take(account, money_max).micros);
+}
+
+}  // namespace
+}  // namespace headroom::ledger

@@ -1,0 +1,79 @@
+#include "runtime/datagrams.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/loan.h"
+#include "rig.h"
+#include "runtime/clock.h"
+
+namespace headroom::runtime {
+namespace {
+
+constexpr NodeId asker_id{Role::gateway, 0};
+
+class Datagram : public testing::Test {
+protected:
+    Datagram() {
+        // The kernel picks a free UDP port, which the lender then takes.
+        options.addresses[left_id].port = local_port(support::must(bind_datagrams({})).get());
+        ledgers->set(left_id, support::must(resolve(options.addresses[left_id])));
+        lender = open(left_id);
+    }
+
+    std::unique_ptr<Datagrams> open(NodeId self) {
+        options.self = self;
+        return support::must(Datagrams::open(options, ledgers));
+    }
+    template <class Message>
+    static std::uint64_t next_number(Datagrams& datagrams) {
+        for (const Instant end = now() + 30s; now() < end; datagrams.wait(100ms)) {
+            if (const auto message = datagrams.receive<Message>()) return message->number;
+        }
+        return 0;
+    }
+
+    LoopOptions options;
+    std::shared_ptr<LedgerAddresses> ledgers = std::make_shared<LedgerAddresses>();
+    std::unique_ptr<Datagrams> lender;
+};
+
+TEST_F(Datagram, AnAnswerGoesToWhoeverAsked) {
+    const auto asker = open(asker_id);
+    asker->send(left_id, LoanAsk{.number = 7});
+    ASSERT_EQ(next_number<LoanAsk>(*lender), 7U);
+    lender->answer(LoanReply{.number = 8});
+    EXPECT_EQ(next_number<LoanReply>(*asker), 8U);
+}
+
+TEST_F(Datagram, OneWithoutTheSecretIsDropped) {
+    const auto asker = open(asker_id);
+    options.secret[0] = 1;
+    open(asker_id)->send(left_id, LoanAsk{.number = 1});
+    const Descriptor stranger = support::must(bind_datagrams({}));
+    const sockaddr_in target = support::must(resolve(options.addresses[left_id]));
+    for (const std::size_t size : {0, 3, 112, 2000}) {
+        const Buffer noise(size, 105);
+        ASSERT_EQ(sendto(stranger.get(), noise.data(), size, 0,
+                         reinterpret_cast<const sockaddr*>(&target), sizeof target),
+                  std::ssize(noise));
+    }
+    asker->send(left_id, LoanAsk{.number = 2});
+    EXPECT_EQ(next_number<LoanAsk>(*lender), 2U);
+}
+
+TEST_F(Datagram, ALinksDelayHoldsItBack) {
+    options.link_delay = 30ms;
+    const Instant sent = now();
+    open(asker_id)->send(left_id, LoanAsk{.number = 1});
+    ASSERT_EQ(next_number<LoanAsk>(*lender), 1U);
+    EXPECT_GE(now() - sent, 30ms);
+}
+
+TEST_F(Datagram, ATakenPortIsNamed) {
+    const auto second = Datagrams::open(options, ledgers);
+    ASSERT_FALSE(second);
+    EXPECT_NE(second.error().find(options.addresses[left_id].text()), std::string::npos);
+}
+
+}  // namespace
+}  // namespace headroom::runtime

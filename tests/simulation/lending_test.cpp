@@ -1,0 +1,139 @@
+// Orders whose budget is elsewhere ask the lender, and no fault makes that unsafe.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class Lending : public Scenario {
+protected:
+    Lending() { blueprint.post.emplace(); }
+
+    // The tight account has room for about 107 lots.
+    static constexpr Quantity most = 100;
+
+    void expect_in_time(const Ticket& ticket) {
+        EXPECT_TRUE(ticket.approved()) << name_of(ticket.answer.value_or(Answer{}).reason);
+        EXPECT_LT(ticket.decided_at - ticket.sent_at, 50us);
+    }
+    // Sends one lot every so often, and returns the tickets once all are answered.
+    std::vector<const Ticket*> burst(std::uint32_t gateway, std::size_t orders, Duration gap) {
+        std::vector<const Ticket*> tickets;
+        for (; tickets.size() < orders; world().run_for(gap)) {
+            tickets.push_back(&cluster().gateway(gateway).send(order(tight, 1)));
+        }
+        world().run_for(50us);
+        return tickets;
+    }
+    static bool asked(const Ticket* ticket) { return ticket->answer.value_or(Answer{}).asked; }
+};
+
+TEST_F(Lending, ALargeFirstOrderPassesAtAnyGateway) {
+    start();
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+        const Ticket& ticket = ask(gateway, order(tight, 80));
+        expect_in_time(ticket);
+        EXPECT_TRUE(asked(&ticket));
+        cluster().gateway(gateway).cancel(ticket.answer.value_or(Answer{}).token);
+        world().run_for(100ms);
+    }
+}
+
+TEST_F(Lending, GatewaysTakeTurnsWithTheLastOfTheRoom) {
+    start();
+    for (std::uint32_t turn = 0; turn < 4; ++turn) {
+        expect_in_time(ask(turn / 3, order(tight, 23)));
+        world().run_for(500ms);
+    }
+    EXPECT_NE(reason(2, order(tight, 23)), Reason::none);
+}
+
+TEST_F(Lending, ABurstPassesAndFewOfItsOrdersWait) {
+    start();
+    const auto tickets = burst(1, 60, 10us);
+    for (const Ticket* ticket : tickets) expect_in_time(*ticket);
+    EXPECT_LT(std::ranges::count_if(tickets, asked), 20);
+}
+
+TEST_F(Lending, RivalsShareOneLimit) {
+    start();
+    EXPECT_EQ(approved_of_rivals(order(tight, 60), {}), 60);
+}
+
+TEST_F(Lending, RepeatedAndLateDatagramsLendNothingTwiceAndLeakNothing) {
+    blueprint.post->mishap_chance = 0.4;
+    blueprint.post->late_max = 50ms;
+    start();
+    std::vector<const Ticket*> passed;
+    for (std::uint32_t round = 0; round < 60; ++round) {
+        std::ranges::copy_if(burst(round % 3, 10, 100us), std::back_inserter(passed),
+                             &Ticket::approved);
+        world().run_for(5ms);
+    }
+    EXPECT_GE(std::ssize(passed), most);
+    EXPECT_LE(std::ssize(passed), most + 8);
+}
+
+// The loan is in no journal. If the successor freed the allotment, the second order would pass too.
+TEST_F(Lending, ALoanOutlivesItsLeaderWhileTheBorrowerIsSilent) {
+    start();
+    expect_in_time(ask(0, order(tight, 80)));
+    cluster().apply(Fault::kill, cluster().leader(0));
+    cluster().apply(Fault::cut, gateway_node(0));
+    EXPECT_FALSE(insist(1, order(tight, 80), 600ms));
+    cluster().apply(Fault::heal, gateway_node(0));
+    cluster().apply(Fault::start, {Role::ledger, 0});
+    EXPECT_TRUE(insist(1, order(tight, 15), 3s));
+}
+
+TEST_F(Lending, WhatALostLeaderHadNotLentComesBack) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_TRUE(insist(1, order(tight, most), 900ms));
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(Lending, AnOrderThatCanNeverFitAsksNobody) {
+    start();
+    const Ticket& ticket = ask(0, order(tight, 10 * most));
+    EXPECT_EQ(ticket.answer.value_or(Answer{}).reason, Reason::no_headroom);
+    EXPECT_FALSE(asked(&ticket));
+}
+
+TEST_F(Lending, ARunawayAccountDoesNotFloodTheLender) {
+    start();
+    ASSERT_TRUE(insist(0, order(tight, most), 200ms));
+    const auto tickets = burst(1, 900, 5us);
+    EXPECT_LT(std::ranges::count_if(tickets, asked), 60);
+    EXPECT_EQ(denials_during(50ms), 0U);
+}
+
+TEST_F(Lending, OnASlowNetworkOrdersStopWaitingAndBudgetGoesOut) {
+    blueprint.post = {1500us, 1500us};
+    start();
+    for (std::uint32_t turn = 0; turn < 30; ++turn) {
+        const Ticket& ticket = ask(turn % 3, order(tight, 60));
+        EXPECT_LT(ticket.decided_at - ticket.sent_at, 50us);
+        if (ticket.approved()) cluster().gateway(turn % 3).cancel(ticket.answer->token);
+        world().run_for(100ms);
+    }
+    world().run_for(3s);
+    const auto tickets = burst(2, 200, 100us);
+    const auto waited = [](const Ticket* ticket) {
+        return ticket->decided_at > ticket->sent_at + 1us;
+    };
+    EXPECT_LE(std::ranges::count_if(tickets, waited), 1);
+    EXPECT_TRUE(tickets.front()->approved());
+    EXPECT_FALSE(asked(tickets.front()));
+}
+
+TEST_F(Lending, OnASlowNetworkAPatientOrderTakesOneRoundTrip) {
+    blueprint.post = {200us, 200us};
+    start();
+    const Ticket& ticket = ask(0, order(tight, 80), 100ms);
+    EXPECT_TRUE(ticket.approved());
+    EXPECT_LT(ticket.decided_at - ticket.sent_at, 450us);
+}
+
+}  // namespace
+}  // namespace headroom::sim
