@@ -155,9 +155,8 @@ void Cluster::add_nodes() {
     }
     for (std::uint32_t index = 0; index < topology.risk_workers; ++index) add_risk_worker(index);
     for (std::uint32_t index = 0; index < topology.gateways; ++index) {
-        Terminal& terminal =
-            terminals_.emplace_back(*world_, recorder_, settings(), founding(),
-                                    *blueprint_.policies.model, index, post_ ? &*post_ : nullptr);
+        Terminal& terminal = terminals_.emplace_back(*world_, recorder_, settings(), founding(),
+                                                     *blueprint_.policies.model, index, post());
         world_->add({Role::gateway, index},
                     [&terminal](Host& host) { return terminal.boot(host); });
     }

@@ -61,6 +61,7 @@ public:
     [[nodiscard]] World& world() { return *world_; }
     [[nodiscard]] const Settings& settings() const { return blueprint_.settings; }
     [[nodiscard]] const Reference& firm() const { return blueprint_.firm; }
+    [[nodiscard]] Post* post() { return post_ ? &*post_ : nullptr; }
     [[nodiscard]] Market& market() { return market_; }
     [[nodiscard]] Operator& tool() { return *tool_; }
     [[nodiscard]] Terminal& gateway(std::uint32_t index) { return terminals_.at(index); }

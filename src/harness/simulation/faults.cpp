@@ -1,5 +1,7 @@
 #include "simulation/faults.h"
 
+#include "protocol/loan.h"
+
 namespace headroom::sim {
 namespace {
 
@@ -33,6 +35,7 @@ Faults::Faults(Cluster& cluster)
     for (std::uint32_t left = 2 + random_.below(8); left > 0; --left) {
         kinds_.push_back(random_.pick(all));
     }
+    if (cluster.post() != nullptr) kinds_.insert(kinds_.end(), 2, &Faults::ambush_loan);
     if (random_.chance(0.6)) change_drift({});
 }
 
@@ -101,6 +104,24 @@ void Faults::crash(Duration length) {
     const auto node = claim({Role::gateway, Role::gateway, Role::ledger, Role::ledger, Role::keeper,
                              Role::risk, Role::prices});
     if (node) take_down(random_.chance(0.6) ? Fault::kill : Fault::power_loss, *node, length);
+}
+
+// The next large loan is in no journal when its leader dies, and its borrower can't tell of it.
+void Faults::ambush_loan(Duration length) {
+    Post& post = *cluster_.post();
+    post.on_send = [this, length, is_set = true](NodeId from, NodeId to, Frame frame) mutable {
+        if (!is_set || frame.type != LoanReply::type) return;
+        const LoanReply reply = wire::decode<LoanReply>(frame.body).value_or(LoanReply{});
+        if (reply.amount.micros <= reply.left.micros / 4) return;
+        is_set = false;
+        world_.after(1us, [this, length, from, to] {
+            const Duration lasting = std::min(length, end_ - world_.now());
+            if (lasting <= 0s || faulty_.contains(from) || faulty_.contains(to)) return;
+            take_down(Fault::kill, from, lasting);
+            cut_off(to, lasting);
+        });
+    };
+    world_.after(end_ - world_.now(), [&post] { post.on_send = nullptr; });
 }
 
 void Faults::lose_disk(Duration length) {

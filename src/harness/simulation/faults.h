@@ -42,6 +42,7 @@ private:
     void degrade_disk(Duration length);
     void cap_disks(Duration length);
     void disturb_fills(Duration length);
+    void ambush_loan(Duration length);
     void change_drift(Duration length);
 
     Cluster& cluster_;

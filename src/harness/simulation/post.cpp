@@ -17,6 +17,7 @@ std::optional<Frame> Post::Box::receive_frame() {
 void Post::carry(NodeId from, NodeId to, Frame frame) {
     const auto has_mishap = [&] { return random_.chance(service_.mishap_chance); };
     if (world_.is_cut(from, to) || has_mishap()) return;
+    if (on_send) on_send(from, to, frame);
     const Box::Letter letter{from, frame.type, {frame.body.begin(), frame.body.end()}};
     do {
         const Duration delay = has_mishap()

@@ -46,6 +46,9 @@ public:
     Post(World& world, std::uint64_t seed, PostalService service)
         : world_(world), random_(seed), service_(service) {}
 
+    // Sees each datagram that is sent and not lost.
+    std::function<void(NodeId from, NodeId to, Frame)> on_send;
+
 private:
     void carry(NodeId from, NodeId to, Frame frame);
 
