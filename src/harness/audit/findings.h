@@ -103,6 +103,7 @@ struct Findings {
     double linear_charge = 0;   // For approved stocks and futures, with the product that it is
     double linear_product = 0;  // compared with.
     Histogram check_ns, answer_ns, saved_ns, fill_lag_ns, run_age_ns, run_cpu_ns;
+    Histogram asked_answer_ns;
     Histogram reaction_ns;  // Of each unsound approval on a connected gateway.
     std::string slowest_reaction;
     Histogram recomputed_ns;  // From the shock to each shocked account's next calm run.

@@ -25,7 +25,10 @@ constexpr std::int64_t scarcity_age_ns = 10'000'000;
 Flow count_answer(const OrderRecord& order, Findings& findings) {
     const std::int64_t answer_ns = std::int64_t{order.intended_before_ns} + order.answered_after_ns;
     ++findings.answers[raw(order.reason)];
-    if (order.has(OrderRecord::asked)) findings.add(Count::asked);
+    if (order.has(OrderRecord::asked)) {
+        findings.add(Count::asked);
+        findings.asked_answer_ns.add(answer_ns);
+    }
     // An answer given in a dead gateway's place took no check, and would flatter the timings.
     if (order.reason != Reason::gateway_down &&
         (order.reason != Reason::stale_connection || answer_ns > 0)) {

@@ -98,6 +98,7 @@ void add_service(Json& report, const history::Setup& setup, const Findings& find
         if (!yield.is_null() && (worst_yield.is_null() || yield < worst_yield)) worst_yield = yield;
     }
     report["check_ns"] = spread(findings.check_ns, 1, {"p50", "p99", "p999", "max"});
+    report["asked_answer_ns"] = spread(findings.asked_answer_ns, 1, {"p50", "p99"});
     report["answer_ns"] = spread(findings.answer_ns, 1, {"p50", "p99", "p999", "max"});
     report["late_ppm"] = ratio(total.late, total.orders, 1e6);
     report["floor_late_ppm"] = nullptr;
