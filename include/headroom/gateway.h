@@ -71,8 +71,8 @@ public:
     void close_connection(Connection connection);
 
     // Checks a new order or an amend, with no lock or allocation. If its budget is elsewhere, it
-    // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the stricter
-    // answer settings it spins until the record is safe or the configured deadline passes.
+    // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the
+    // stricter answer settings it spins until the record is safe or the configured deadline passes.
     [[nodiscard]] Answer check(const Order& order);
 
     // Like check(), but never spins, and waits up to `patience` for budget that is elsewhere.

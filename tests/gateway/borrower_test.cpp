@@ -93,7 +93,7 @@ TEST_F(Borrowing, ANewSessionVoidsLoansAndRepliesOnTheirWay) {
 
 TEST_F(Borrowing, ALoanDoesNotLiftAStop) {
     desk.lender.reply(ask());
-    desk.line().terms.publish({.reach = 0.25, .stop = Reason::recalled});
+    desk.line().terms.publish({.stop = Reason::recalled});
     EXPECT_EQ(outcome(), Reason::recalled);
     EXPECT_EQ(desk.free(), Money{});
 }

@@ -49,10 +49,13 @@ struct Desk : Listener {
         board.moves.watched_until = board.moves.heard_until = now + 1s;
         board.prices_until = board.shards[0].lease_until = now + 1s;
         line().terms.publish(Terms{.stop = Reason::none});
-        checker = std::make_unique<Checker>(board, ring, reports, settings, [this] {
-            if (during_check) std::exchange(during_check, {})();
-            return now;
-        }, &lender);
+        checker = std::make_unique<Checker>(
+            board, ring, reports, settings,
+            [this] {
+                if (during_check) std::exchange(during_check, {})();
+                return now;
+            },
+            &lender);
         connection = checker->open_connection().value_or(Connection{});
     }
 

@@ -82,8 +82,7 @@ bool trade_on_a_loan(Desk& desk) {
     const std::int64_t free = desk.line().free_micros.exchange(0);
     desk.board.lenders[0].open(0, 1);
     desk.now += 20us;
-    desk.board.prices_until = desk.board.watched_until = desk.board.shards[0].lease_until =
-        desk.now + 1s;
+    desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 1s;
     Listener listener;
     const bool waits = !desk.checker->submit(desk.order(1000 + desk.place.sequence % 2), {});
     desk.lender.reply(desk.lender.asked.want);

@@ -44,10 +44,12 @@ TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {
     bad[1].epoch = 4;
     bad[2].account = AccountId{2};
     bad[3].account = AccountId{101};
-    bad[4].need = {-5};
-    for (const LoanAsk& ask : bad) EXPECT_FALSE(till.lend(ask));
+    bad[3].number = 4;
+    bad[4] = ask_for(5, -5, 1);
+    for (const LoanAsk& ask : bad) EXPECT_LE(lent(till, ask), 0);
+    EXPECT_EQ(till.take(account, money_max), Money{999});
     till.close();
-    EXPECT_FALSE(till.lend(ask_for(3, 1, 1)));
+    EXPECT_FALSE(till.lend(ask_for(6, 1, 1)));
 }
 
 TEST(Till, EveryUnitIsLentOrTakenBackOnce) {

@@ -16,6 +16,7 @@ constexpr Duration ask_interval = 10us;
 constexpr int asks_saved_max = 256;
 // Replies are looked for this long after the last ask.
 constexpr Duration reply_wait_max = 20ms;
+constexpr Duration ping_after = 300us;
 
 // Each prompt reply counts one up, and each late one down. At the bottom nothing waits, but for one
 // order now and then, and an account asks only so often. At zero all is well again.
@@ -89,8 +90,7 @@ void Borrower::ask_ahead(Instant now, AccountId account, Money left, Money charg
 // The term is read first. If the rest is newer than that, the loan is void anyway.
 bool Borrower::send(Instant now, AccountId account, Money need, Money want) {
     const std::uint32_t shard = board_.accounts[raw(account)].shard;
-    LenderLine& lender = board_.lenders[shard];
-    const std::uint64_t term = lender.term.load();
+    const std::uint64_t term = board_.lenders[shard].term.load();
     if (!LenderLine::is_open(term) || paid_until_ > now) return false;
     paid_until_ = std::max(paid_until_, now - asks_saved_max * ask_interval) + ask_interval;
 
@@ -101,27 +101,39 @@ bool Borrower::send(Instant now, AccountId account, Money need, Money want) {
         line.borrowed = repaid;
         line.first_good = asks_;
     }
-    line.asked_at = asked_at_ = now;
+    line.asked_at = now;
     line.want = std::min(want, money_max);
     line.unpromised = line.want - need;
     line.lender_left = money_max;
 
-    Link& link = links_[shard];
+    transmit(now, term, {.shard = shard, .account = account, .need = need, .want = line.want});
+    return true;
+}
+
+void Borrower::ping() {
+    const std::uint32_t shard = ++pings_ % links_.size();
+    const std::uint64_t term = board_.lenders[shard].term.load();
+    if (courier_ == nullptr || !LenderLine::is_open(term)) return;
+    const Instant now = clock_();
+    if (now - asked_at_ < ping_after) return;
+    ++asks_;
+    transmit(now, term, {.shard = shard, .account = any_account});
+}
+
+void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask) {
+    Link& link = links_[ask.shard];
     if (link.term != term) link = {.term = term, .replied = link.replied};
     if (link.timed == 0) {
         link.timed = asks_;
         link.timed_from = now;
     }
     ++unanswered_;
-    courier_->send({Role::ledger, lender.ledger.load()},
-                   LoanAsk{.shard = shard,
-                           .account = account,
-                           .incarnation = board_.incarnation.load(),
-                           .epoch = lender.epoch.load(),
-                           .number = asks_,
-                           .need = need,
-                           .want = line.want});
-    return true;
+    asked_at_ = now;
+    const LenderLine& lender = board_.lenders[ask.shard];
+    ask.incarnation = board_.incarnation.load();
+    ask.epoch = lender.epoch.load();
+    ask.number = asks_;
+    courier_->send({Role::ledger, lender.ledger.load()}, ask);
 }
 
 void Borrower::note_timing(std::uint32_t shard, bool was_prompt) {
@@ -133,10 +145,8 @@ void Borrower::note_timing(std::uint32_t shard, bool was_prompt) {
 }
 
 void Borrower::on_reply(const LoanReply& reply) {
-    if (reply.incarnation != board_.incarnation.load() || raw(reply.account) >= lines_.size()) {
-        return;
-    }
-    const std::uint32_t shard = board_.accounts[raw(reply.account)].shard;
+    if (reply.incarnation != board_.incarnation.load() || reply.shard >= links_.size()) return;
+    const std::uint32_t shard = reply.shard;
     Link& link = links_[shard];
     if (reply.number <= link.replied) return;
     link.replied = reply.number;
@@ -146,6 +156,7 @@ void Borrower::on_reply(const LoanReply& reply) {
         link.timed = 0;
         if (clock_() - link.timed_from <= wait_) note_timing(shard, true);
     }
+    if (raw(reply.account) >= lines_.size()) return;
     Line& line = lines_[raw(reply.account)];
     if (reply.number == line.awaited) line.awaited = 0;
     line.lender_left = reply.left;

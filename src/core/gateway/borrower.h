@@ -28,6 +28,10 @@ public:
     // gone.
     void ask_ahead(Instant now, AccountId account, Money left, Money charge);
 
+    // Asks the next lender for nothing, unless orders have asked lately. A first ask after a quiet
+    // time would otherwise take two or three times as long, on cold caches at both ends.
+    void ping();
+
     // Takes in the replies that have come. True if there were any.
     bool collect() { return unanswered_ != 0 && collect_replies(); }
     // Whether the account's latest ask is still unanswered.
@@ -57,6 +61,7 @@ private:
     bool collect_replies();
     void on_reply(const LoanReply& reply);
     bool send(Instant now, AccountId account, Money need, Money want);
+    void transmit(Instant now, std::uint64_t term, LoanAsk ask);
     void note_timing(std::uint32_t shard, bool was_prompt);
     [[nodiscard]] bool is_worth_waiting(Instant now, std::uint32_t shard);
 
@@ -67,6 +72,7 @@ private:
     Table<Line> lines_;
     std::vector<Link> links_;  // By shard.
     std::uint64_t asks_ = 0;
+    std::uint32_t pings_ = 0;
     std::uint64_t loans_ = 0;
     std::uint64_t unanswered_ = 0;
     Instant asked_at_;

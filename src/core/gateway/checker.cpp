@@ -9,6 +9,12 @@ namespace {
 constexpr std::size_t poll_batch = 64;
 constexpr Duration wish_again_after = 5ms;
 constexpr std::uint32_t timed_one_in = 256;
+// About a millisecond on a thread that spins, and hardly ever on one that sleeps.
+constexpr std::uint32_t polls_per_ping = 1 << 14;
+
+constexpr bool loan_may_help(Reason reason) {
+    return reason == Reason::budget_elsewhere || reason == Reason::price_move;
+}
 
 Answer refusal(Reason reason, Instant now) {
     return {.verdict = verdict_of(reason), .reason = reason, .decided_ns = nanos(now)};
@@ -146,14 +152,13 @@ Reason Checker::try_to_spend(const Order& order, Answer& answer) {
     }
     const Reason reason = judge_.spend(order, answer);
     // A loan may have come that nobody has looked for yet.
-    const bool may_have_come =
-        reason == Reason::budget_elsewhere && borrower_.awaits(order.account);
+    const bool may_have_come = loan_may_help(reason) && borrower_.awaits(order.account);
     return may_have_come && borrower_.collect() ? judge_.spend(order, answer) : reason;
 }
 
 // True if a reply can be expected in time.
 bool Checker::borrow(const Order& order, Reason reason, Answer& answer) {
-    if (reason != Reason::budget_elsewhere || judge_.lacking() == Money{}) [[likely]]
+    if (!loan_may_help(reason) || judge_.lacking() == Money{}) [[likely]]
         return false;
     const Borrower::Outlook outlook = borrower_.ask(Instant{Duration{answer.decided_ns}},
                                                     order.account, judge_.lacking(), answer.charge);
@@ -277,7 +282,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
         return false;
     Reason reason = judge_.price(order, answer, /*counts=*/false);
     if (reason == Reason::none) reason = try_to_spend(order, answer);
-    if (has_time && reason == Reason::budget_elsewhere &&
+    if (has_time && loan_may_help(reason) &&
         (borrower_.awaits(order.account) || borrow(order, reason, answer)) && !waiting.is_patient) {
         return false;
     }
@@ -367,6 +372,7 @@ std::size_t Checker::poll(Listener& listener) {
     }
     ring_.prefetch_head();
     warmer_.step();
+    if (++polls_ % polls_per_ping == 0) borrower_.ping();
     return events;
 }
 

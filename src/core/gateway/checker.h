@@ -77,6 +77,7 @@ private:
     std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;
     std::uint32_t checks_ = 0;
+    std::uint32_t polls_ = 0;
     Instant timed_from_;
     std::uint64_t acknowledged_;
     Incarnation announced_;

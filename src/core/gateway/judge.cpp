@@ -264,7 +264,8 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
     const Terms terms = line.terms.load();
     if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
         if (stands(order, answer, terms, to_double(Money{free - charge}))) {
-            if (free >= charge) [[likely]] return reason;
+            if (free >= charge) [[likely]]
+                return reason;
             borrower_.ask_ahead(Instant{Duration{answer.decided_ns}}, order.account,
                                 Money{free - charge} + borrower_.advance(order.account),
                                 answer.charge);
@@ -336,8 +337,16 @@ Reason Judge::denial(Terms terms) const {
 // `spare` is what stays free wherever the order loses.
 bool Judge::stands(const Order& order, const Answer& answer, Terms terms, double spare) {
     const Instant now{Duration{answer.decided_ns}};
-    return bears_moves(board_, order.account, terms, now, std::max(spare, 0.0)) &&
-           !is_undercharged(order, answer);
+    double loss = unborne_loss(board_, order.account, terms, now, std::max(spare, 0.0));
+    if (loss > 0) [[unlikely]] {
+        // A loan that stays unspent bears a loss as well as budget does.
+        const double borrowed = to_double(borrower_.advance(order.account));
+        if (borrowed > 0 && spare + borrowed > 0) {
+            loss = unborne_loss(board_, order.account, terms, now, spare + borrowed);
+        }
+        if (loss < HUGE_VAL && terms.stop == Reason::none) lacking_ = money_above(loss);
+    }
+    return loss == 0 && !is_undercharged(order, answer);
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.

@@ -36,7 +36,8 @@ public:
     // Takes the charge of the order that was priced last, unless a guard says no, and sets the
     // answer's time.
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
-    // If spend() gave budget_elsewhere: the loan that would have let the order pass, or zero.
+    // If spend() gave budget_elsewhere or price_move: the loan that would have let the order pass,
+    // or zero.
     [[nodiscard]] Money lacking() const { return lacking_; }
 
     // How much of the right to trade the order took that was approved last. It tells only once.

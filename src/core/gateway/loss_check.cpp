@@ -10,7 +10,7 @@ constexpr double unseen_gap = 1;
 
 // Most accounts have room for the worst mover in all that they hold, and their sheets aren't read.
 // The agent publishes a look before it vouches for more time, so these are read the other way.
-bool bears(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
+double unborne(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
     const MoveTable& moves = board.moves;
     const Duration unseen_for = now - moves.watched_until.load(std::memory_order_acquire);
     const bool is_unheard = now > moves.heard_until.load(std::memory_order_acquire);
@@ -28,12 +28,11 @@ bool bears(const Board& board, AccountId account, Terms terms, Instant now, doub
         left -= std::max(0.0, terms.unlisted.value() - spare) * (look.stretch + unseen);
     }
     if (gross * look.stretch <= left) [[likely]]
-        return true;
-    if (left < 0) return false;
+        return 0;
     const std::optional<double> cost =
         board.sheets.cost(account, moves.copy(0), {moves.copy(look.before), moves.copy(look.after)},
                           terms.stop != Reason::none);
-    return cost && *cost <= left;
+    return std::max(0.0, std::max(0.0, cost.value_or(gross * look.stretch)) - left);
 }
 
 }  // namespace
@@ -41,20 +40,20 @@ bool bears(const Board& board, AccountId account, Terms terms, Instant now, doub
 // The agent changes the terms before it takes a shard's word for the prices. If they changed
 // meanwhile, even back to what they were, the word may not be about the terms that we have. A
 // second try is for that, and for a sheet or a copy of prices that was being replaced.
-bool bears_moves(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
+double unborne_loss(const Board& board, AccountId account, Terms terms, Instant now, double spare) {
     const PublishedTerms& published = board.accounts[raw(account)].terms;
     for (int tries = 0; tries < 2; ++tries) {
         const std::uint64_t changes = published.changes();
         const std::uint64_t copies_begun = board.moves.copies_begun.load(std::memory_order_acquire);
         const Terms latest = published.load();
-        if (latest.stop != terms.stop || latest.reduces != terms.reduces) return false;
-        const bool passes = bears(board, account, latest, now, spare);
+        if (latest.stop != terms.stop || latest.reduces != terms.reduces) return HUGE_VAL;
+        const double loss = unborne(board, account, latest, now, spare);
         if (published.changes() == changes &&
             board.moves.copies_begun.load(std::memory_order_acquire) == copies_begun) {
-            return passes;
+            return loss;
         }
     }
-    return false;
+    return HUGE_VAL;
 }
 
 }  // namespace headroom::gateway

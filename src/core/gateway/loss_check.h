@@ -8,9 +8,9 @@
 
 namespace headroom::gateway {
 
-// True if `spare`, which an order leaves free here, is enough for that. If the terms are no longer
-// `terms` in what they stop, or change meanwhile, it is not.
-[[nodiscard]] bool bears_moves(const Board& board, AccountId account, Terms terms, Instant now,
-                               double spare);
+// How much `spare`, which an order leaves free here, falls short of that, or zero. It is infinite
+// if that can't be told, as when the terms are no longer `terms` in what they stop.
+[[nodiscard]] double unborne_loss(const Board& board, AccountId account, Terms terms, Instant now,
+                                  double spare);
 
 }  // namespace headroom::gateway

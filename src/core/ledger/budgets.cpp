@@ -60,7 +60,7 @@ void Budgets::on_account_changed(Instant now, AccountId id) {
 
 void Budgets::book_loans(Instant now) {
     while (const std::optional<Loan> loan = allotments_.next_loan()) {
-        leveller_.on_loan(*loan, edit(loan->account).allocation);
+        leveller_.on_loan(now, *loan, edit(loan->account).allocation);
         office_.append_if_large(now);
     }
 }

@@ -65,13 +65,16 @@ inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
 
 // While loans are quick, the lender keeps this part of what is leased and free, and all of it up to
-// so many large orders. Before an account's first order it keeps more.
+// so many large orders. Before an account's first order, many gateways' shares would be
+// slivers, so it keeps more.
 inline constexpr double lender_part = 0.6;
 inline constexpr double lender_orders = 3;
 inline constexpr double lender_blind_part = 0.9;
+inline constexpr std::size_t lender_blind_gateways_min = 8;
 // Gateways are recalled once it has less than this part of that.
 inline constexpr double lender_low_part = 0.7;
-// It also gets this part of what is not worth leasing.
+// For so long after a loan, it also gets this part of what is not worth leasing.
+inline constexpr Duration lender_extra_time = 2s;
 inline constexpr double lender_extra_part = 0.5;
 // A gateway returns unasked what is beyond so many times its target.
 inline constexpr double free_max_targets = 3;

@@ -16,7 +16,7 @@ struct LoanAsk {
     Incarnation incarnation{};
     std::uint64_t epoch = 0;   // Of the leader that the gateway has its session with.
     std::uint64_t number = 0;  // Ascending. One that has been overtaken is dropped.
-    Money need;                // Less would serve no order.
+    Money need;                // Less would serve no order. Zero is a ping.
     Money want;
 };
 

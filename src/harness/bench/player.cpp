@@ -127,6 +127,7 @@ void Player::play() {
         for (int retries = orders_[position].retries;; --retries, called_ns = now_ns()) {
             if (const auto answer = check(order, called_ns)) answered(order, *answer, called_ns);
             if (retries == 0) break;
+            while (has_waiting()) poll();  // A repeat of an id that waits would share its answer.
         }
         if (++position % backlog_poll_every == 0 || has_waiting()) poll();
     }

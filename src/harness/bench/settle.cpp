@@ -130,7 +130,8 @@ history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepare
             .accounts = prepared.reference.accounts(),
             .start_ns = nanos(start),
             .end_ns = nanos(start) + prepared.length_us * 1000,
-            .orders_scheduled = prepared.orders()};
+            .orders_scheduled = prepared.orders(),
+            .gateways_ask = file.settings.loan_wait > Duration{}};
 }
 
 Result<> settle(const config::ClusterFile& file, runtime::Client& client, Duration patience) {

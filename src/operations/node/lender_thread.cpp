@@ -22,9 +22,11 @@ std::jthread start_lender(ledger::Lender& lender, runtime::Datagrams& datagrams,
         pthread_setname_np(pthread_self(), "hr-lender");
         cluster::run_on(cpus);
         for (Instant asked_at; !stop.stop_requested();) {
+            const bool spins = lender.spins && lender.leads();
+            if (spins) datagrams.attend();
             if (lender.serve(datagrams)) {
                 asked_at = runtime::now();
-            } else if ((lender.spins && lender.leads()) || runtime::now() - asked_at < awake_time) {
+            } else if (spins || runtime::now() - asked_at < awake_time) {
                 sched_yield();  // The lenders of several nodes may share a core.
             } else {
                 datagrams.wait(sleep_max);

@@ -4,10 +4,11 @@
 #include <sodium.h>
 
 #include <boost/circular_buffer.hpp>
+#include <ranges>
 
 #include "runtime/clock.h"
 #include "runtime/fault_injector.h"
-#include "runtime/socket.h"
+#include "runtime/mailboxes.h"
 
 namespace headroom::runtime {
 namespace {
@@ -16,20 +17,12 @@ constexpr std::size_t held_max = 1024;
 // A flood of forgeries must not keep the caller.
 constexpr int reads_per_call_max = 16;
 
-using Signature = std::array<std::uint8_t, crypto_shorthash_siphashx24_BYTES>;
+// After sending by socket, a gateway looks there for this long.
+constexpr Duration answer_wait_max = 100ms;
+constexpr Duration attend_interval = 500us;
 
-struct Datagram {
-    Signature signature{};
-    // A test's or a benchmark's delay is served at the receiver, as no thread wakes to send late.
-    Instant sent;
-    Duration delay{};
-    NodeId from;
-    MessageType type = 0;
-    std::uint16_t size = 0;
-    std::uint32_t padding = 0;
-    std::array<std::uint8_t, Courier::body_bytes_max> body{};
-};
-static_assert(std::has_unique_object_representations_v<Datagram>);
+using Signature = decltype(Datagram::signature);
+static_assert(sizeof(Signature) == crypto_shorthash_siphashx24_BYTES);
 
 class UdpCourier final : public Datagrams {
 public:
@@ -37,18 +30,41 @@ public:
                std::shared_ptr<const LedgerAddresses> ledgers)
         : self_(options.self),
           hop_min_(options.hop_min),
+          shares_memory_(options.dial_nearby),
           socket_(std::move(socket)),
           faults_(self_, std::move(faults), options.link_delay),
           ledgers_(std::move(ledgers)),
           held_(held_max, Arrival{}) {
         held_.clear();  // It was filled so that its pages are mapped.
         crypto_kdf_derive_from_key(key_.data(), key_.size(), 0, "hr-dgram", options.secret.data());
+        if (!shares_memory_ || self_.role == Role::ledger) return;
+        own_boxes_.emplace(
+            std::ranges::count(options.addresses | std::views::keys, Role::ledger, &NodeId::role));
     }
 
     void send_frame(NodeId to, Frame frame) override {
-        if (const auto address = ledgers_->of(to)) transmit(to, *address, frame);
+        const std::optional<sockaddr_in> address = ledgers_->of(to);
+        const std::optional<Datagram> datagram = seal(to, frame);
+        if (!address || !datagram || (own_boxes_ && own_boxes_->send(to.index, *datagram))) return;
+        transmit(*address, *datagram);
+        socket_heard_until_ = datagram->sent + answer_wait_max;
+        if (own_boxes_) own_boxes_->offer(to.index, *address, *datagram);
     }
-    void answer_frame(Frame frame) override { transmit(last_.datagram.from, last_.source, frame); }
+
+    void answer_frame(Frame frame) override {
+        const NodeId to = last_.datagram.from;
+        const std::optional<Datagram> datagram = seal(to, frame);
+        if (datagram && last_.source) transmit(*last_.source, *datagram);
+        if (datagram && !last_.source && attended_) attended_->answer(to.index, *datagram);
+    }
+
+    void attend() override {
+        const Instant time = now();
+        if (!shares_memory_ || time - attended_at_ < attend_interval) return;
+        attended_at_ = time;
+        if (!attended_) attended_.emplace(self_.index, bound_address(socket_.get()));
+        attended_->attend(time, [this](const Datagram& datagram) { return is_genuine(datagram); });
+    }
 
     std::optional<Frame> receive_frame() override {
         for (int reads = 0; reads < reads_per_call_max; ++reads) {
@@ -73,7 +89,7 @@ public:
 private:
     struct Arrival {
         Instant due;
-        sockaddr_in source{};
+        std::optional<sockaddr_in> source;  // Empty for a mailbox.
         Datagram datagram;
     };
 
@@ -85,10 +101,16 @@ private:
         return signature;
     }
 
-    void transmit(NodeId to, const sockaddr_in& address, Frame frame) {
+    [[nodiscard]] bool is_genuine(const Datagram& datagram) const {
+        return datagram.size <= body_bytes_max &&
+               crypto_verify_16(signature_of(datagram).data(), datagram.signature.data()) == 0;
+    }
+
+    // Empty if an injected fault loses it.
+    std::optional<Datagram> seal(NodeId to, Frame frame) {
         const Instant sent = now();
         faults_.refresh(sent);
-        if (faults_.loses_to(to)) return;
+        if (faults_.loses_to(to)) return std::nullopt;
         Datagram datagram{.sent = sent,
                           .delay = std::max(faults_.delay(), hop_min_),
                           .from = self_,
@@ -96,39 +118,50 @@ private:
                           .size = static_cast<std::uint16_t>(frame.body.size())};
         std::ranges::copy(frame.body, datagram.body.begin());
         datagram.signature = signature_of(datagram);
+        return datagram;
+    }
+
+    void transmit(const sockaddr_in& address, const Datagram& datagram) {
         sendto(socket_.get(), &datagram, sizeof datagram, 0,
                reinterpret_cast<const sockaddr*>(&address), sizeof address);
     }
 
-    // False if the socket is empty.
+    // False if nothing has come.
     bool read() {
         Arrival arrival;
         Datagram& datagram = arrival.datagram;
-        socklen_t source_size = sizeof arrival.source;
-        const ssize_t size = recvfrom(socket_.get(), &datagram, sizeof datagram, MSG_TRUNC,
-                                      reinterpret_cast<sockaddr*>(&arrival.source), &source_size);
-        if (size < 0) return false;
-        if (size != sizeof datagram || datagram.size > body_bytes_max ||
-            crypto_verify_16(signature_of(datagram).data(), datagram.signature.data()) != 0) {
-            return true;
-        }
         const Instant seen = now();
+        if (!(own_boxes_ && own_boxes_->receive(datagram)) &&
+            !(attended_ && attended_->receive(datagram))) {
+            if (self_.role != Role::ledger && seen > socket_heard_until_) return false;
+            socklen_t source_size = sizeof(sockaddr_in);
+            const ssize_t size =
+                recvfrom(socket_.get(), &datagram, sizeof datagram, MSG_TRUNC,
+                         reinterpret_cast<sockaddr*>(&arrival.source.emplace()), &source_size);
+            if (size != sizeof datagram) return size >= 0;
+        }
+        if (!is_genuine(datagram)) return true;
         faults_.refresh(seen);
         if (faults_.loses_from(datagram.from) || held_.full()) return true;
         // Another machine's clock can lengthen the wait, but never beyond the delay.
-        arrival.due = std::min(datagram.sent, seen) + datagram.delay;
+        arrival.due = std::min(datagram.sent, now()) + datagram.delay;
         held_.push_back(arrival);
         return true;
     }
 
     const NodeId self_;
     const Duration hop_min_;
+    const bool shares_memory_;
     const Descriptor socket_;
     FaultInjector faults_;
     const std::shared_ptr<const LedgerAddresses> ledgers_;
     std::array<std::uint8_t, crypto_shorthash_siphashx24_KEYBYTES> key_{};
     boost::circular_buffer<Arrival> held_;
     Arrival last_;
+    Instant socket_heard_until_;
+    std::optional<OwnMailboxes> own_boxes_;
+    std::optional<AttendedMailboxes> attended_;
+    Instant attended_at_;
 };
 
 }  // namespace

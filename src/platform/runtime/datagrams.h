@@ -1,4 +1,4 @@
-// The real Courier: signed UDP datagrams, for one thread.
+// The real Courier: signed datagrams, for one thread. They go by UDP, or through mailboxes.h.
 //
 // They are not encrypted. A reader on the network learns account numbers and the sizes of loans.
 #pragma once
@@ -25,6 +25,9 @@ public:
     // A ledger receives on the UDP port with the number of its TCP port. Others get any free one.
     static Result<std::unique_ptr<Datagrams>> open(const LoopOptions& options,
                                                    std::shared_ptr<const LedgerAddresses> ledgers);
+    // A ledger that never waits calls this as it polls, and gateways on its machine then reach it
+    // through shared memory.
+    virtual void attend() = 0;
     // Sleeps until there may be something to receive.
     virtual void wait(Duration timeout) = 0;
 };

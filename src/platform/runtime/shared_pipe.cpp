@@ -1,6 +1,5 @@
 #include "runtime/shared_pipe.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -8,6 +7,7 @@
 #include <atomic>
 
 #include "base/prefetch.h"
+#include "runtime/socket.h"
 
 namespace headroom::runtime {
 
@@ -57,12 +57,7 @@ void set_wish(std::atomic<bool>& wish, bool wished) {
 
 }  // namespace
 
-Descriptor SharedPipe::make_memory() {
-    Descriptor memory(memfd_create("headroom-pipe", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-    const bool is_made = memory && ftruncate(memory.get(), sizeof(Memory)) == 0 &&
-                         fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0;
-    return is_made ? std::move(memory) : Descriptor{};
-}
+Descriptor SharedPipe::make_memory() { return make_shared_memory("headroom-pipe", sizeof(Memory)); }
 
 std::unique_ptr<SharedPipe> SharedPipe::open(const Descriptor& memory, End end) {
     struct stat status {};

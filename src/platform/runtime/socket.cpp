@@ -1,9 +1,11 @@
 #include "runtime/socket.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -34,10 +36,10 @@ void tune(int socket) {
 
 // An abstract name, like a port, belongs to the network namespace and goes with its process.
 // Change it with the layout of a SharedPipe: nodes that don't find each other here use TCP.
-sockaddr_un nearby_name(const sockaddr_in& address) {
+sockaddr_un nearby_name(const sockaddr_in& address, std::string_view purpose = "pipe") {
     sockaddr_un name{.sun_family = AF_UNIX};
-    fmt::format_to(&name.sun_path[1], "headroom-pipe-{:08x}-{}", ntohl(address.sin_addr.s_addr),
-                   ntohs(address.sin_port));
+    fmt::format_to(&name.sun_path[1], "headroom-{}-{:08x}-{}", purpose,
+                   ntohl(address.sin_addr.s_addr), ntohs(address.sin_port));
     return name;
 }
 
@@ -65,6 +67,16 @@ Descriptor dial_as(int family, const Name& name) {
 // A message with room for one descriptor.
 struct Parcel {
     explicit Parcel(Bytes bytes) : content{const_cast<std::uint8_t*>(bytes.data()), bytes.size()} {}
+
+    std::size_t send(int socket, const Descriptor& attached) {
+        const int number = attached.get();
+        cmsghdr& header = *CMSG_FIRSTHDR(&message);
+        header.cmsg_len = CMSG_LEN(sizeof number);
+        header.cmsg_level = SOL_SOCKET;
+        header.cmsg_type = SCM_RIGHTS;
+        std::memcpy(CMSG_DATA(&header), &number, sizeof number);
+        return std::max<ssize_t>(sendmsg(socket, &message, MSG_NOSIGNAL), 0);
+    }
 
     iovec content;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
@@ -111,6 +123,13 @@ Result<Descriptor> bind_datagrams(const Address& address) {
     });
 }
 
+sockaddr_in bound_address(int socket) {
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
+    return address;
+}
+
 Result<Descriptor> listen_nearby(const Address& address) {
     return resolve(address).and_then(
         [&](const sockaddr_in& name) { return listen_as(AF_UNIX, nearby_name(name), address); });
@@ -142,14 +161,30 @@ bool is_nearby(int socket) {
 }
 
 std::size_t send_with_descriptor(int socket, Bytes bytes, const Descriptor& attached) {
-    const int number = attached.get();
+    return Parcel(bytes).send(socket, attached);
+}
+
+Descriptor open_offers(const std::optional<sockaddr_in>& address) {
+    Descriptor opened(socket(AF_UNIX, SOCK_DGRAM | socket_flags, 0));
+    if (!opened || !address) return opened;
+    const sockaddr_un name = nearby_name(*address, "mail");
+    if (bind(opened.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
+    return opened;
+}
+
+void send_offer(int socket, const sockaddr_in& address, Bytes bytes, const Descriptor& attached) {
+    sockaddr_un name = nearby_name(address, "mail");
     Parcel parcel(bytes);
-    cmsghdr& header = *CMSG_FIRSTHDR(&parcel.message);
-    header.cmsg_len = CMSG_LEN(sizeof number);
-    header.cmsg_level = SOL_SOCKET;
-    header.cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(&header), &number, sizeof number);
-    return std::max<ssize_t>(sendmsg(socket, &parcel.message, MSG_NOSIGNAL), 0);
+    parcel.message.msg_name = &name;
+    parcel.message.msg_namelen = sizeof name;
+    parcel.send(socket, attached);
+}
+
+Descriptor make_shared_memory(const char* label, std::size_t size) {
+    Descriptor memory(memfd_create(label, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+    const bool is_made = memory && ftruncate(memory.get(), static_cast<off_t>(size)) == 0 &&
+                         fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0;
+    return is_made ? std::move(memory) : Descriptor{};
 }
 
 ssize_t receive_with_descriptor(int socket, std::span<std::uint8_t> space, Descriptor& attached) {

@@ -21,6 +21,7 @@ Result<Descriptor> listen_on(const Address& address);
 // Listens on the Unix socket that stands for the address on this machine.
 Result<Descriptor> listen_nearby(const Address& address);
 Result<Descriptor> bind_datagrams(const Address& address);
+sockaddr_in bound_address(int socket);
 // These give an empty descriptor on failure, with the cause in errno.
 Descriptor accept_from(int listener);
 Descriptor begin_dial(const sockaddr_in& address);
@@ -32,6 +33,12 @@ bool is_listening(const Address& address);
 bool is_nearby(int socket);
 // Returns how many bytes were sent. If none were, neither was the descriptor.
 std::size_t send_with_descriptor(int socket, Bytes bytes, const Descriptor& attached);
+// A Unix socket for datagrams with descriptors: one that gets those for the address on this
+// machine, or one that only sends. Empty on failure.
+Descriptor open_offers(const std::optional<sockaddr_in>& address = {});
+void send_offer(int socket, const sockaddr_in& address, Bytes bytes, const Descriptor& attached);
+// Memory to attach. It has no name, can't shrink, and is freed with its last user.
+Descriptor make_shared_memory(const char* label, std::size_t size);
 // Like recv(). `attached` is left alone if none came, or if this process can open no more.
 ssize_t receive_with_descriptor(int socket, std::span<std::uint8_t> space, Descriptor& attached);
 

@@ -61,6 +61,7 @@ struct Allocation {
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
     Instant refused_at;  // When a gateway was last short.
+    Instant lent_at;
     Instant weighed_at;
     Flow flow;
     Instant flow_at;

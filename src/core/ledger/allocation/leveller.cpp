@@ -220,7 +220,7 @@ void Leveller::level(Instant now, AccountId id, const Safety& safety, Allocation
     if (pool < 0) pool = std::min(pool + fit.cushion / 2, 0.0) < 0 ? pool : 0;
 
     if (!split_stands(now, allocation, pool)) split(now, id, fit, allocation, pool);
-    restock(id, fit, allocation,
+    restock(now, id, fit, allocation,
             fit.claimed + to_double(office_.books.account(id).claimed - claimed));
     level_weights(now, id, safety, allocation);
     advise_plainly(id, safety, allocation);

@@ -31,7 +31,7 @@ public:
     void on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
                   Allocation& allocation);
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);
-    void on_loan(const Loan& loan, Allocation& allocation);
+    void on_loan(Instant now, const Loan& loan, Allocation& allocation);
     void on_new_slack(AccountId id, Allocation& allocation);
     static void on_reclaimed(Seat seat, Allocation& allocation);
 
@@ -64,7 +64,7 @@ private:
 
     // In leveller_lending.cpp.
     [[nodiscard]] double lenders_share(const Allocation& allocation, double spare) const;
-    void restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed);
+    void restock(Instant now, AccountId id, const Fit& fit, Allocation& allocation, double claimed);
 
     // In leveller_weights.cpp.
     ScenarioSeat& scenario_seat(Seat seat, Allocation& allocation) const;

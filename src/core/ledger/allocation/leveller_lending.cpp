@@ -10,9 +10,10 @@ namespace headroom::ledger {
 using namespace tuning;
 
 // The gateway reports what it has used of the loan, as it does of any grant.
-void Leveller::on_loan(const Loan& loan, Allocation& allocation) {
+void Leveller::on_loan(Instant now, const Loan& loan, Allocation& allocation) {
     const std::optional<Seat> seat = allotments_.book(loan, allocation);
     if (!seat || *seat >= allocation.seats.size() || !allocation.seats[*seat].reported) return;
+    allocation.lent_at = now;
     allocation.free += loan.amount.micros;
     allocation.seats[*seat].free += loan.amount;
     sessions_.all()[*seat].repayments.push_back({.account = loan.account, .amount = loan.amount});
@@ -25,16 +26,19 @@ double Leveller::lenders_share(const Allocation& allocation, double spare) const
     double wanted = 0;
     for (const Share& share : shares_) wanted += share.wanted <= spare ? share.wanted : 0;
     const double rest = std::max(0.0, spare - 1.01 * wanted);
-    if (allocation.flow.mean <= 0) return lender_blind_part * rest;
+    if (allocation.flow.mean <= 0 && shares_.size() >= lender_blind_gateways_min)
+        return lender_blind_part * rest;
     return std::min(rest, std::max(lender_part * rest, lender_orders * allocation.flow.large));
 }
 
 // `claimed` is as in the Fit, with what has been granted and taken back since.
-void Leveller::restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed) {
+void Leveller::restock(Instant now, AccountId id, const Fit& fit, Allocation& allocation,
+                       double claimed) {
     if (!allotments_.has_lender()) return;
     const double allotted = to_double(allocation.allotted);
     const double unleased = std::max(0.0, fit.capacity - fit.ceiling);
-    const double ceiling = fit.ceiling + (loans_are_quick_ ? lender_extra_part * unleased : 0);
+    const bool is_borrowing = loans_are_quick_ && now - allocation.lent_at < lender_extra_time;
+    const double ceiling = fit.ceiling + (is_borrowing ? lender_extra_part * unleased : 0);
     const double target =
         fit.is_open ? std::max(0.0, std::min(ceiling, fit.capacity) - claimed + allotted) : 0;
     if (allotted > (1 + allotment_band) * target) {

@@ -44,12 +44,16 @@ Money Till::take(AccountId account, Money most) {
 std::optional<LoanReply> Till::lend(const LoanAsk& ask) {
     const std::lock_guard lock(term_mutex_);
     Asker& asker = askers_[gateway_of(ask.incarnation)];
-    if (!is_open() || ask.epoch != epoch_.load() || ask.need <= Money{} ||
-        raw(ask.account) % shards_ != ask.shard || raw(ask.account) / shards_ >= cash_.size() ||
+    if (!is_open() || ask.epoch != epoch_.load() ||
         (asker.incarnation == ask.incarnation && ask.number <= asker.number)) {
         return std::nullopt;
     }
     asker = {ask.incarnation, ask.number};
+    LoanReply reply{ask.shard, ask.account, ask.incarnation, ask.number};
+    if (ask.need <= Money{} || raw(ask.account) % shards_ != ask.shard ||
+        raw(ask.account) / shards_ >= cash_.size()) {
+        return reply;
+    }
 
     auto& cash = cash_of(ask.account);
     std::int64_t seen = cash.load();
@@ -58,12 +62,9 @@ std::optional<LoanReply> Till::lend(const LoanAsk& ask) {
         amount = loans_.write_available() == 0 ? Money{} : amount_for(ask, Money{seen});
     } while (amount != Money{} && !cash.compare_exchange_weak(seen, seen - amount.micros));
     if (amount != Money{}) loans_.push({ask.incarnation, ask.account, amount});
-    return LoanReply{.shard = ask.shard,
-                     .account = ask.account,
-                     .incarnation = ask.incarnation,
-                     .number = ask.number,
-                     .amount = amount,
-                     .left = Money{seen} - amount};
+    reply.amount = amount;
+    reply.left = Money{seen} - amount;
+    return reply;
 }
 
 }  // namespace headroom::ledger
