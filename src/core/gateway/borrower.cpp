@@ -150,6 +150,7 @@ void Borrower::on_reply(const LoanReply& reply) {
     Link& link = links_[shard];
     if (reply.number <= link.replied) return;
     link.replied = reply.number;
+    ++replies_;
     unanswered_ -= std::min<std::uint64_t>(unanswered_, 1);
     // One that is found after its time may have lain here for most of that.
     if (reply.number == link.timed) {
@@ -162,7 +163,7 @@ void Borrower::on_reply(const LoanReply& reply) {
     line.lender_left = reply.left;
     if (reply.number < line.first_good || reply.amount == Money{}) return;
     line.borrowed += reply.amount;
-    ++loans_;
+    ++line.loans;
 }
 
 bool Borrower::collect_replies() {

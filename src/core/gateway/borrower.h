@@ -36,7 +36,11 @@ public:
     bool collect() { return unanswered_ != 0 && collect_replies(); }
     // Whether the account's latest ask is still unanswered.
     [[nodiscard]] bool awaits(AccountId account) const { return lines_[raw(account)].awaited != 0; }
-    [[nodiscard]] std::uint64_t loans() const { return loans_; }
+    // So many replies have come, in all and with a loan for the account.
+    [[nodiscard]] std::uint64_t replies() const { return replies_; }
+    [[nodiscard]] std::uint64_t loans(AccountId account) const {
+        return lines_[raw(account)].loans;
+    }
 
 private:
     struct Line {
@@ -44,6 +48,7 @@ private:
         std::uint64_t term = 0;        // As the Board had it at the last ask.
         std::uint64_t first_good = 0;  // Replies to earlier asks may have been repaid already.
         std::uint64_t awaited = 0;
+        std::uint64_t loans = 0;
         Instant asked_at;
         Money want;         // Of the last ask,
         Money unpromised;   // and how much of that no waiting order counts on.
@@ -73,7 +78,7 @@ private:
     std::vector<Link> links_;  // By shard.
     std::uint64_t asks_ = 0;
     std::uint32_t pings_ = 0;
-    std::uint64_t loans_ = 0;
+    std::uint64_t replies_ = 0;
     std::uint64_t unanswered_ = 0;
     Instant asked_at_;
     Instant paid_until_;

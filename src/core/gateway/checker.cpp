@@ -140,7 +140,9 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     const Duration wait = reason == Reason::none
                               ? answer_deadline_
                               : std::max(patience, borrows ? loan_wait_ : Duration{});
-    waiting_.push_back({order, answer, after(now, wait), now, now, patient, borrower_.loans()});
+    waiting_.push_back({order, answer, after(now, wait), now, now, patient,
+                        borrows ? borrower_.loans(order.account) : 0});
+    look_at_ = std::min(look_at_, waiting_.back().only_borrows() ? waiting_.back().deadline : now);
     return false;
 }
 
@@ -276,7 +278,8 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     Answer& answer = waiting.answer;
     if (answer.token.serial != 0) return settle_held(waiting, now);
     const Order& order = waiting.order;
-    const bool has_news = std::exchange(waiting.loans_seen, borrower_.loans()) != borrower_.loans();
+    const std::uint64_t loans = borrower_.loans(order.account);
+    const bool has_news = std::exchange(waiting.loans_seen, loans) != loans;
     const bool has_time = now < waiting.deadline;
     if (!waiting.is_patient && has_time && !has_news && borrower_.awaits(order.account))
         return false;
@@ -329,18 +332,24 @@ void Checker::remember(const Waiting& waiting) {
 }
 
 std::size_t Checker::poll_waiting(Listener& listener) {
+    Instant now = clock_();
+    const bool has_replies =
+        std::exchange(replies_seen_, borrower_.replies()) != borrower_.replies();
+    if (now < look_at_ && !has_replies) return 0;
+    look_at_ = waiting_.size() > poll_batch ? now : Instant::max();
     std::size_t answered = 0;
     for (std::size_t turns = std::min(waiting_.size(), poll_batch); turns > 0; --turns) {
         Waiting waiting = waiting_.front();
         waiting_.pop_front();
-        // The listener may have taken any time over the last answer.
-        if (!advance(waiting, clock_())) {
+        if (!advance(waiting, now)) {
             waiting_.push_back(waiting);
+            look_at_ = std::min(look_at_, waiting.only_borrows() ? waiting.deadline : now);
             continue;
         }
         remember(waiting);
         listener.on_answer(waiting.order, waiting.answer);
         ++answered;
+        now = clock_();  // The listener may have taken any time.
     }
     return answered;
 }

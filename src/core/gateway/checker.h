@@ -43,6 +43,8 @@ private:
         Instant came_at;
         bool is_patient = false;  // Otherwise it waits only for the lender.
         std::uint64_t loans_seen = 0;
+
+        [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };
 
     AnswerMemory* memory_of(Connection connection);
@@ -76,6 +78,9 @@ private:
     std::vector<AnswerMemory> connections_;
     std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;
+    // While all that wait do so for the lender, they need no look before a reply or this time.
+    Instant look_at_;
+    std::uint64_t replies_seen_ = 0;
     std::uint32_t checks_ = 0;
     std::uint32_t polls_ = 0;
     Instant timed_from_;

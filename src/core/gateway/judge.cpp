@@ -2,7 +2,6 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "gateway/loss_check.h"
 #include "protocol/exchange.h"
 
 namespace headroom::gateway {
@@ -283,6 +282,12 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
                                 Terms terms) {
     if (terms.stop == Reason::kill_switch) return terms.stop;
     const bool is_stopped = terms.stop != Reason::none;
+    if (!is_stopped && order.replaces.token.serial == 0 &&
+        by_scenario_.is_vain(order.account, answer.charge)) {
+        const Money usable = Money{line.free_micros.load()} + borrower_.advance(order.account);
+        lacking_ = std::max(answer.charge - usable, Money{1});
+        return Reason::budget_elsewhere;
+    }
     // Prices may have taken the order that an amend replaces below its token's charge. While the
     // account is stopped, that must not pay for a worse price.
     Money replaced = order.replaces.token.unit_charge;
@@ -337,12 +342,12 @@ Reason Judge::denial(Terms terms) const {
 // `spare` is what stays free wherever the order loses.
 bool Judge::stands(const Order& order, const Answer& answer, Terms terms, double spare) {
     const Instant now{Duration{answer.decided_ns}};
-    double loss = unborne_loss(board_, order.account, terms, now, std::max(spare, 0.0));
+    double loss = loss_check_.unborne(order.account, terms, now, std::max(spare, 0.0));
     if (loss > 0) [[unlikely]] {
         // A loan that stays unspent bears a loss as well as budget does.
         const double borrowed = to_double(borrower_.advance(order.account));
         if (borrowed > 0 && spare + borrowed > 0) {
-            loss = unborne_loss(board_, order.account, terms, now, spare + borrowed);
+            loss = loss_check_.unborne(order.account, terms, now, spare + borrowed);
         }
         if (loss < HUGE_VAL && terms.stop == Reason::none) lacking_ = money_above(loss);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/borrower.h"
+#include "gateway/loss_check.h"
 #include "gateway/scenario_check.h"
 #include "model/quote_cache.h"
 
@@ -27,7 +28,8 @@ public:
           topology_(settings.topology),
           option_quotes_(board.instruments.size()),
           quote_versions_(board.instruments.size()),
-          by_scenario_(board) {}
+          by_scenario_(board),
+          loss_check_(board) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
     // Only the first look at an order `counts` for the duplicate and rate rules.
@@ -77,6 +79,7 @@ private:
     model::QuoteCache option_quotes_;
     Table<std::uint32_t> quote_versions_;
     ScenarioCheck by_scenario_;
+    LossCheck loss_check_;
     std::array<Instant, own_controls_max + 1> instruments_paid_until_{};  // By ControlsPlace.
 };
 

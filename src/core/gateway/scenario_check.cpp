@@ -51,6 +51,15 @@ std::optional<double> ScenarioCheck::cost(bool only_where_lent) {
     return cost < HUGE_VAL ? std::optional(cost) : std::nullopt;
 }
 
+bool ScenarioCheck::is_vain(AccountId account, Money charge) const {
+    const ScenarioLine& line = board_.scenario_lines[raw(account)];
+    const auto has_room = [&](const std::atomic<float>& room) {
+        return to_double(charge) <= room.load(std::memory_order_relaxed);
+    };
+    return line.gaps.load(std::memory_order_relaxed) == nullptr &&
+           std::ranges::all_of(line.room, has_room);
+}
+
 bool ScenarioCheck::is_beyond_advice() const {
     const ScenarioLine& line = board_.scenario_lines[raw(account_)];
     for (std::size_t probe = 0; probe < probe_count; ++probe) {

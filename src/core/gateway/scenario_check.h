@@ -20,6 +20,9 @@ public:
     // The gaps are as cost() saw them, and so was whatever has been read of the free budget since.
     [[nodiscard]] bool gaps_stand() const { return line_ == nullptr || line_->is_still(version_); }
 
+    // An order of this charge can neither pass here nor be blocked, so it needs no begin().
+    [[nodiscard]] bool is_vain(AccountId account, Money charge) const;
+
     [[nodiscard]] bool loses_in(std::size_t scenario) const {
         return losses_[(*cells_)[scenario]] > 0;
     }
@@ -42,8 +45,8 @@ private:
     std::uint64_t version_ = 0;
     model::CellLosses losses_{};
     Gaps gaps_;
-    // An option's take about a microsecond to work out.
-    std::array<Known, 128> known_{};
+    // An option's take microseconds to work out, and a market maker quotes hundreds at once.
+    std::vector<Known> known_ = std::vector<Known>(2048);
 };
 
 }  // namespace headroom::gateway

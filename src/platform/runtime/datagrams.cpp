@@ -74,7 +74,11 @@ public:
                 const Datagram& datagram = last_.datagram;
                 return Frame{datagram.type, std::span(datagram.body).first(datagram.size)};
             }
-            if (!read()) break;
+            if (read()) continue;
+            // A lender that gave up its core now would add its neighbours' turns to a mere hop.
+            if (held_.empty() || self_.role != Role::ledger || held_.front().due - now() > hop_min_)
+                break;
+            while (now() < held_.front().due) continue;
         }
         return std::nullopt;
     }
