@@ -65,17 +65,17 @@ inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
 
 // While loans are quick, the lender keeps this part of what is leased and free, and all of it up to
-// so many large orders. Before an account's first order, many gateways' shares would be
-// slivers, so it keeps more.
-inline constexpr double lender_part = 0.6;
+// so many mean orders.
+inline constexpr double lender_part = 0.3;
 inline constexpr double lender_orders = 3;
-inline constexpr double lender_blind_part = 0.9;
-inline constexpr std::size_t lender_blind_gateways_min = 8;
-// Gateways are recalled once it has less than this part of that.
-inline constexpr double lender_low_part = 0.7;
-// For so long after a loan, it also gets this part of what is not worth leasing.
-inline constexpr Duration lender_extra_time = 2s;
+// It keeps more before an account's first order, and for a while after a loan of so many orders.
+inline constexpr double lender_burst_part = 0.65;
+inline constexpr double burst_orders = 12;
+inline constexpr Duration burst_memory = 2s;
+// It then also gets this part of what is not worth leasing.
 inline constexpr double lender_extra_part = 0.5;
+// Gateways are recalled once it has less than this part of its share.
+inline constexpr double lender_low_part = 0.7;
 // A gateway returns unasked what is beyond so many times its target.
 inline constexpr double free_max_targets = 3;
 // An allotment is changed once it is off by this part.

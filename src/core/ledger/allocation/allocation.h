@@ -60,8 +60,8 @@ struct Allocation {
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
-    Instant refused_at;  // When a gateway was last short.
-    Instant lent_at;
+    Instant refused_at;    // When a gateway was last short.
+    Instant bursts_until;  // It has borrowed for a burst, and another is expected.
     Instant weighed_at;
     Flow flow;
     Instant flow_at;

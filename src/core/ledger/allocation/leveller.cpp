@@ -244,7 +244,7 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     double spare = std::max(pool + fill_shares(allocation), 0.0);
     // An account that holds a hair too much must not be left so by rounding.
     if (pool < 0) spare *= 1 - 100 * float_error;
-    const double kept = lenders_share(allocation, spare);
+    const double kept = lenders_share(now, allocation, spare);
     policies_.split({spare - kept, seconds_in(sessions_.round_trip()), allocation.flow}, shares_);
 
     double reserve = spare;

@@ -63,7 +63,8 @@ private:
     void mark_changed(Seat seat, AccountId id, Allocation& allocation);
 
     // In leveller_lending.cpp.
-    [[nodiscard]] double lenders_share(const Allocation& allocation, double spare) const;
+    [[nodiscard]] double lenders_share(Instant now, const Allocation& allocation,
+                                       double spare) const;
     void restock(Instant now, AccountId id, const Fit& fit, Allocation& allocation, double claimed);
 
     // In leveller_weights.cpp.

@@ -13,7 +13,9 @@ using namespace tuning;
 void Leveller::on_loan(Instant now, const Loan& loan, Allocation& allocation) {
     const std::optional<Seat> seat = allotments_.book(loan, allocation);
     if (!seat || *seat >= allocation.seats.size() || !allocation.seats[*seat].reported) return;
-    allocation.lent_at = now;
+    if (to_double(loan.amount) >= burst_orders * allocation.flow.mean) {
+        allocation.bursts_until = now + burst_memory;
+    }
     allocation.free += loan.amount.micros;
     allocation.seats[*seat].free += loan.amount;
     sessions_.all()[*seat].repayments.push_back({.account = loan.account, .amount = loan.amount});
@@ -21,14 +23,15 @@ void Leveller::on_loan(Instant now, const Loan& loan, Allocation& allocation) {
 }
 
 // Call it after fill_shares().
-double Leveller::lenders_share(const Allocation& allocation, double spare) const {
+double Leveller::lenders_share(Instant now, const Allocation& allocation, double spare) const {
     if (!loans_are_quick_) return 0;
     double wanted = 0;
     for (const Share& share : shares_) wanted += share.wanted <= spare ? share.wanted : 0;
     const double rest = std::max(0.0, spare - 1.01 * wanted);
-    if (allocation.flow.mean <= 0 && shares_.size() >= lender_blind_gateways_min)
-        return lender_blind_part * rest;
-    return std::min(rest, std::max(lender_part * rest, lender_orders * allocation.flow.large));
+    const double mean = allocation.flow.mean;
+    const double part =
+        mean <= 0 || now < allocation.bursts_until ? lender_burst_part : lender_part;
+    return std::min(rest, std::max(part * rest, lender_orders * mean));
 }
 
 // `claimed` is as in the Fit, with what has been granted and taken back since.
@@ -37,8 +40,8 @@ void Leveller::restock(Instant now, AccountId id, const Fit& fit, Allocation& al
     if (!allotments_.has_lender()) return;
     const double allotted = to_double(allocation.allotted);
     const double unleased = std::max(0.0, fit.capacity - fit.ceiling);
-    const bool is_borrowing = loans_are_quick_ && now - allocation.lent_at < lender_extra_time;
-    const double ceiling = fit.ceiling + (is_borrowing ? lender_extra_part * unleased : 0);
+    const bool is_bursting = loans_are_quick_ && now < allocation.bursts_until;
+    const double ceiling = fit.ceiling + (is_bursting ? lender_extra_part * unleased : 0);
     const double target =
         fit.is_open ? std::max(0.0, std::min(ceiling, fit.capacity) - claimed + allotted) : 0;
     if (allotted > (1 + allotment_band) * target) {
