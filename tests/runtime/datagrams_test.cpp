@@ -11,9 +11,9 @@ namespace {
 
 constexpr NodeId asker_id{Role::gateway, 0};
 
-class Datagram : public testing::Test {
+class Couriers : public testing::Test {
 protected:
-    Datagram() {
+    Couriers() {
         // The kernel picks a free UDP port, which the lender then takes.
         options.addresses[left_id].port = local_port(support::must(bind_datagrams({})).get());
         ledgers->set(left_id, support::must(resolve(options.addresses[left_id])));
@@ -37,7 +37,7 @@ protected:
     std::unique_ptr<Datagrams> lender;
 };
 
-TEST_F(Datagram, AnAnswerGoesToWhoeverAsked) {
+TEST_F(Couriers, AnAnswerGoesToWhoeverAsked) {
     const auto asker = open(asker_id);
     asker->send(left_id, LoanAsk{.number = 7});
     ASSERT_EQ(next_number<LoanAsk>(*lender), 7U);
@@ -45,7 +45,7 @@ TEST_F(Datagram, AnAnswerGoesToWhoeverAsked) {
     EXPECT_EQ(next_number<LoanReply>(*asker), 8U);
 }
 
-TEST_F(Datagram, OneWithoutTheSecretIsDropped) {
+TEST_F(Couriers, OneWithoutTheSecretIsDropped) {
     const auto asker = open(asker_id);
     options.secret[0] = 1;
     open(asker_id)->send(left_id, LoanAsk{.number = 1});
@@ -61,7 +61,27 @@ TEST_F(Datagram, OneWithoutTheSecretIsDropped) {
     EXPECT_EQ(next_number<LoanAsk>(*lender), 2U);
 }
 
-TEST_F(Datagram, ALinksDelayHoldsItBack) {
+// Once the lender attends, a datagram to a port where nobody listens can arrive only through
+// memory.
+TEST_F(Couriers, AnAttendingLenderIsReachedThroughMemory) {
+    lender->attend();
+    const auto asker = open(asker_id);
+    asker->send(left_id, LoanAsk{.number = 1});
+    ASSERT_EQ(next_number<LoanAsk>(*lender), 1U);
+    const Descriptor deaf = support::must(bind_datagrams({}));
+    ledgers->set(left_id, bound_address(deaf.get()));
+    std::optional<LoanAsk> ask;
+    for (const Instant end = now() + 30s; !ask && now() < end; lender->wait(1ms)) {
+        lender->attend();
+        asker->send(left_id, LoanAsk{.number = 2});
+        ask = lender->receive<LoanAsk>();
+    }
+    ASSERT_TRUE(ask);
+    lender->answer(LoanReply{.number = 3});
+    EXPECT_EQ(next_number<LoanReply>(*asker), 3U);
+}
+
+TEST_F(Couriers, ALinksDelayHoldsItBack) {
     options.link_delay = 30ms;
     const Instant sent = now();
     open(asker_id)->send(left_id, LoanAsk{.number = 1});
@@ -69,7 +89,7 @@ TEST_F(Datagram, ALinksDelayHoldsItBack) {
     EXPECT_GE(now() - sent, 30ms);
 }
 
-TEST_F(Datagram, ATakenPortIsNamed) {
+TEST_F(Couriers, ATakenPortIsNamed) {
     const auto second = Datagrams::open(options, ledgers);
     ASSERT_FALSE(second);
     EXPECT_NE(second.error().find(options.addresses[left_id].text()), std::string::npos);

@@ -46,6 +46,7 @@ double LossCheck::unborne(Basis basis, Terms terms, Instant now, double spare) {
     }
     if (gross * look.stretch <= left) [[likely]]
         return 0;
+    basis.sheet = board_.sheets.version(basis.account);
     const std::optional<double> cost = cost_of(basis, terms, now);
     return std::max(0.0, std::max(0.0, cost.value_or(gross * look.stretch)) - left);
 }

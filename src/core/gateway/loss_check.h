@@ -23,6 +23,7 @@ private:
         std::uint64_t changes = 0;
         std::uint64_t copies_begun = 0;
         MoveTable::Look look;
+        std::uint64_t sheet = 0;
 
         friend bool operator==(const Basis&, const Basis&) = default;
     };

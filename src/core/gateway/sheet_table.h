@@ -29,6 +29,11 @@ public:
                                              std::array<SharedPrices, 2> earlier,
                                              bool unshared) const;
 
+    // It changes with each new sheet.
+    [[nodiscard]] std::uint64_t version(AccountId account) const {
+        return lines_[raw(account)].version.load(std::memory_order_acquire);
+    }
+
 private:
     static constexpr std::uint32_t none = UINT32_MAX;
 
