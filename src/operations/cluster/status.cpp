@@ -3,6 +3,7 @@
 #include <future>
 
 #include "cluster/probes.h"
+#include "config/serving.h"
 #include "directory/directory.h"
 #include "runtime/ping.h"
 
@@ -131,8 +132,7 @@ std::string entrances(const config::ClusterFile& file) {
                             file.binary_address(gateway).text(), file.fix_address(gateway).text());
     }
     if (gateways > listed_max) text += fmt::format("and {} more gateways\n", gateways - listed_max);
-    if (file.consoles != 0)
-        text += fmt::format("console    http://{}/\n", file.console_address().text());
+    if (file.consoles != 0) text += fmt::format("console    {}\n", config::console_url(file));
     return text;
 }
 
