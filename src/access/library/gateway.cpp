@@ -14,6 +14,7 @@
 #include "gateway/core.h"
 #include "library/option_chains.h"
 #include "library/ring_file.h"
+#include "model/own.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
 
@@ -60,6 +61,7 @@ struct Gateway::Parts {
                {.index = options.index,
                 .own_exchange_connection = options.own_exchange_connection,
                 .deliver_reports = options.deliver_reports,
+                .model = &model::model_of(file.risk_model),
                 .courier = datagrams.get()}),
           reference(core.reference()),
           agent([this] {

@@ -19,9 +19,15 @@ struct Model {
     // The scenarios in which open orders most often lose most. Use adds up exactly in each, so they
     // can prove that an account is full, which gateways' separate maxima can't.
     std::array<std::uint8_t, probe_count> probes;
-    // Stands for the overnight batch.
+    // Stands for the overnight batch. A firm's own model has none.
     Outcome (*opening_run)(const Portfolio& portfolio);
+    Source source = Source::built_in;
 };
+
+// The probes of a model whose first scenarios put every underlying in the cell of their own number.
+inline constexpr std::array<std::uint8_t, probe_count> corner_cells{
+    cell_of({-price_level_max, -1}), cell_of({-price_level_max, 1}), cell_of({price_level_max, -1}),
+    cell_of({price_level_max, 1})};
 
 extern const Model stand_in;
 

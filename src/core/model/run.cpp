@@ -90,14 +90,19 @@ CellMap tabulated_cells(InstrumentId underlying, std::uint32_t sector) {
 
 }  // namespace
 
-// The first scenarios put every underlying in the cell of their own number.
-const Model stand_in{tabulated_cells,
-                     {cell_of({-price_level_max, -1}), cell_of({-price_level_max, 1}),
-                      cell_of({price_level_max, -1}), cell_of({price_level_max, 1})},
-                     run_from_tables};
+const Model stand_in{tabulated_cells, corner_cells, run_from_tables};
 
 double value_of(const Contract& contract, Price underlying_price) {
     return Pricer(contract, underlying_price).at().value;
+}
+
+std::optional<Money> equity_of(const Portfolio& portfolio) {
+    double value = 0;
+    for (const Holding& holding : portfolio.holdings) {
+        value += units_of(holding) * value_of(holding.contract, holding.underlying_price);
+    }
+    if (!(std::abs(value) < to_double(money_max))) return std::nullopt;
+    return saturated(portfolio.cash + money_below(value));
 }
 
 Money opening_cash(const Reference& reference, const Account& account) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "model/source.h"
 #include "protocol/reference.h"
 
 namespace headroom::model {
@@ -35,10 +36,14 @@ struct Outcome {
     // scenarios_max entries, or none if there is no slack to tell of.
     std::vector<float> slack;
     std::uint8_t slack_unknown = 0;  // A version 1 record, which kept none, is all there is.
+    Source source = Source::built_in;
 };
 
 // The value of one unit, before the multiplier.
 double value_of(const Contract& contract, Price underlying_price);
+
+// None if the portfolio is too large to count.
+std::optional<Money> equity_of(const Portfolio& portfolio);
 
 // The cash that gives an account its stated equity at opening prices.
 Money opening_cash(const Reference& reference, const Account& account);

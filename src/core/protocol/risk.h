@@ -14,11 +14,24 @@ struct WorkerStatus {
     std::vector<std::uint64_t> jobs;  // Those that it is running or has queued.
 };
 
+struct HoldingNames {
+    std::string symbol;
+    std::string underlying;
+    std::string sector;
+};
+
+// Only for a firm's own model, which knows nothing of our ids.
+struct RunNames {
+    std::string account;
+    std::vector<HoldingNames> holdings;
+};
+
 struct RunRequest {
     static constexpr MessageType type = 501;
     std::uint64_t job = 0;
     std::uint32_t shard = 0;
     Buffer portfolio;  // A model::Portfolio.
+    RunNames names;
 };
 
 struct RunReply {
@@ -26,7 +39,8 @@ struct RunReply {
     std::uint64_t job = 0;
     std::uint32_t shard = 0;
     Duration cpu{};
-    Buffer outcome;  // A model::Outcome.
+    Buffer outcome;     // A model::Outcome.
+    std::string error;  // Why there is none.
 };
 
 }  // namespace headroom

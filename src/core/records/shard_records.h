@@ -84,6 +84,10 @@ struct HeldFillsBooked {
 struct RunStarted {
     AccountId account{};
 };
+// The account's outcome is from another model than the cluster now has.
+struct RunVoided {
+    AccountId account{};
+};
 struct RunPrice {
     InstrumentId underlying{};
     std::uint32_t padding = 0;
@@ -141,7 +145,7 @@ struct MarksNoted {
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
-                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted>;
+                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

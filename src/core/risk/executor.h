@@ -5,13 +5,19 @@
 #include <vector>
 
 #include "model/model.h"
+#include "protocol/risk.h"
 
 namespace headroom::risk {
+
+struct Task {
+    model::Portfolio portfolio;
+    RunNames names;
+};
 
 struct FinishedRun {
     std::uint64_t ticket = 0;
     Duration cpu{};
-    model::Outcome outcome;
+    Result<model::Outcome> outcome;
 };
 
 // Called from one thread. No call waits for a run.
@@ -20,7 +26,7 @@ public:
     virtual ~Executor() = default;
     // How many runs it does at once. The caller never has more started and not yet taken.
     [[nodiscard]] virtual std::uint32_t slots() const = 0;
-    virtual void start(Instant now, std::uint64_t ticket, model::Portfolio portfolio) = 0;
+    virtual void start(Instant now, std::uint64_t ticket, Task task) = 0;
     virtual std::vector<FinishedRun> take_finished(Instant now) = 0;
     // When take_finished() is next worth calling. Only asked while a run is under way.
     [[nodiscard]] virtual Instant next_poll(Instant now) const = 0;

@@ -16,7 +16,8 @@ public:
 
     [[nodiscard]] std::uint32_t slots() const override { return slots_; }
 
-    void start(Instant now, std::uint64_t ticket, model::Portfolio portfolio) override {
+    void start(Instant now, std::uint64_t ticket, Task task) override {
+        const model::Portfolio& portfolio = task.portfolio;
         const Duration cpu =
             base_ + per_holding_ * std::min(std::ssize(portfolio.holdings), costly_holdings_max);
         by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, model_.opening_run(portfolio)});

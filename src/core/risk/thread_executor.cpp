@@ -40,10 +40,10 @@ public:
 
     [[nodiscard]] std::uint32_t slots() const override { return threads_.size(); }
 
-    void start(Instant /*now*/, std::uint64_t ticket, model::Portfolio portfolio) override {
+    void start(Instant /*now*/, std::uint64_t ticket, Task task) override {
         {
             const std::lock_guard lock(mutex_);
-            started_.emplace_back(ticket, std::move(portfolio));
+            started_.emplace_back(ticket, std::move(task.portfolio));
         }
         has_work_.notify_one();
     }

@@ -42,7 +42,7 @@ private:
     };
     struct Waiting {
         std::uint64_t ticket = 0;
-        model::Portfolio portfolio;
+        Task task;
     };
 
     void on_request(NodeId from, const RunRequest& request) {
@@ -56,7 +56,7 @@ private:
         auto& queue = queues_[request.shard];
         if (queue.size() >= queued_per_shard_max) return;
         jobs_.emplace(++last_ticket_, Job{request.job, request.shard, from});
-        queue.push_back({last_ticket_, std::move(*portfolio)});
+        queue.push_back({last_ticket_, {std::move(*portfolio), request.names}});
     }
 
     bool send_finished(Instant now) {
@@ -65,8 +65,13 @@ private:
             const auto entry = jobs_.extract(run.ticket);
             INVARIANT(!entry.empty());
             const Job& job = entry.mapped();
-            host_.send(job.reply_to,
-                       RunReply{job.id, job.shard, run.cpu, wire::encode(run.outcome)});
+            RunReply reply{job.id, job.shard, run.cpu};
+            if (run.outcome) {
+                reply.outcome = wire::encode(*run.outcome);
+            } else {
+                reply.error = run.outcome.error();
+            }
+            host_.send(job.reply_to, reply);
             --running_;
         }
         return !finished.empty();
@@ -77,7 +82,7 @@ private:
             auto& queue = queues_[next_shard_];
             next_shard_ = (next_shard_ + 1) % queues_.size();
             if (queue.empty()) continue;
-            executor_->start(now, queue.front().ticket, std::move(queue.front().portfolio));
+            executor_->start(now, queue.front().ticket, std::move(queue.front().task));
             queue.pop_front();
             ++running_;
         }

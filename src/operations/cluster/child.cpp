@@ -37,13 +37,16 @@ int become_child(void* argument) {
     for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
     sigset_t none;
     sigemptyset(&none);
-    const bool ready = (!launch.own_group || setpgid(0, 0) == 0) &&
-                       (!launch.dies_with_thread ||
-                        (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == plan.parent)) &&
-                       run_on(launch.cpus) && dup2(plan.input, STDIN_FILENO) >= 0 &&
-                       (plan.output < 0 || (dup2(plan.output, STDOUT_FILENO) >= 0 &&
-                                            dup2(plan.output, STDERR_FILENO) >= 0)) &&
-                       sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
+    const bool ready =
+        (!launch.own_group || setpgid(0, 0) == 0) &&
+        (!launch.dies_with_thread ||
+         (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == plan.parent)) &&
+        run_on(launch.cpus) && dup2(plan.input, STDIN_FILENO) >= 0 &&
+        (plan.output < 0 ||
+         (dup2(plan.output, STDOUT_FILENO) >= 0 && dup2(plan.output, STDERR_FILENO) >= 0)) &&
+        (launch.socket < 0 ||
+         (dup2(launch.socket, STDIN_FILENO) >= 0 && dup2(launch.socket, STDOUT_FILENO) >= 0)) &&
+        sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
     if (ready) {
         close_range(STDERR_FILENO + 1, ~0U, 0);
         execvp(plan.words.front(), plan.words.data());

@@ -17,6 +17,7 @@ struct Launch {
     bool own_group = true;
     // The kernel kills the child when the *thread* that started it ends.
     bool dies_with_thread = true;
+    int socket = -1;  // If set, its standard input and output.
 };
 
 // An unreaped child's number can't be reused, so its signals never reach a stranger.

@@ -91,6 +91,22 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
     });
 }
 
+// Each worker has its own copy of a firm's program, so each is tried, on an empty portfolio.
+Result<> check_model(const config::ClusterFile& file, const Children& started, Duration timeout) {
+    if (file.risk_model == model::Source::built_in) return {};
+    auto client = connect(file);
+    if (!client) return tl::unexpected(client.error());
+    for (const NodeId worker : file.nodes(Role::risk)) {
+        const std::string name = node_name(worker);
+        if (!started.contains(name)) continue;
+        if (const auto outcome = ask_worker(*client, worker, {}, {}, timeout); !outcome) {
+            const config::Path log = file.log_file(name);
+            return failure("{}; {} ends:{}", outcome.error(), log.string(), log_tail(log));
+        }
+    }
+    return {};
+}
+
 // By the lock files and not the topology, which may have been edited since the nodes started.
 Names started_here(const config::ClusterFile& file) {
     Names names = file.process_names();
@@ -140,9 +156,9 @@ Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Du
     const auto port_claim = provision(file);
     if (!port_claim) return tl::unexpected(port_claim.error());
     Children started;
-    const Result<> ready = start_missing(file, *names, started).and_then([&] {
-        return wait_ready(file, *names, started, timeout);
-    });
+    const Result<> ready = start_missing(file, *names, started)
+                               .and_then([&] { return wait_ready(file, *names, started, timeout); })
+                               .and_then([&] { return check_model(file, started, timeout); });
     for (auto& [name, child] : started) ready ? child.release() : child.stop(stop_patience);
     return ready.map([&] { return started.size(); });
 }

@@ -26,6 +26,19 @@ Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
     return std::move(*reply);
 }
 
+Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
+                                  const model::Portfolio& portfolio, RunNames names,
+                                  Duration timeout) {
+    const RunRequest request{client.loop().random(), 0, wire::encode(portfolio), std::move(names)};
+    const auto reply = client.ask<RunReply>(
+        {worker}, request, timeout, [&](const RunReply& each) { return each.job == request.job; });
+    if (!reply) return failure("{} did not finish a run in time", node_name(worker));
+    auto outcome = wire::decode<model::Outcome>(reply->message.outcome);
+    if (!outcome)
+        return failure("the model failed on {}: {}", node_name(worker), reply->message.error);
+    return std::move(*outcome);
+}
+
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes) {
     const auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, look_timeout);
     for (const NodeId node : nodes) {

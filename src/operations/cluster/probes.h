@@ -2,7 +2,9 @@
 #pragma once
 
 #include "config/cluster_file.h"
+#include "model/run.h"
 #include "protocol/operator.h"
+#include "protocol/risk.h"
 #include "runtime/client.h"
 
 namespace headroom::cluster {
@@ -14,6 +16,11 @@ Result<runtime::Client> connect(const config::ClusterFile& file);
 Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
                                             const config::ClusterFile& file,
                                             const ShardQuery& query, Duration timeout);
+
+// Has a risk worker do a run that no ledger hears of.
+Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
+                                  const model::Portfolio& portfolio, RunNames names,
+                                  Duration timeout);
 
 // Each takes one short look, and says what is still missing.
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);

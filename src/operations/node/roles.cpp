@@ -12,7 +12,9 @@
 #include "journal/keeper.h"
 #include "journal/log.h"
 #include "ledger/node.h"
+#include "model/own.h"
 #include "node/lender_thread.h"
+#include "node/model_program.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "runtime/clock.h"
@@ -76,6 +78,8 @@ Result<> run_ledger(const Stage& stage) {
     const std::size_t accounts =
         reference->accounts().size() * topology.shards_on(stage.index()).size() / topology.shards;
     runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
+    ledger::Policies policies = ledger::best_policies;
+    policies.model = &model::model_of(stage.file.risk_model);
     journal::ReplicaSizes sizes;
     if (stage.file.small_files) sizes.checkpoint_age_max = 2s;
     const auto datagrams = stage.loop.open_datagrams();
@@ -86,7 +90,7 @@ Result<> run_ledger(const Stage& stage) {
     const std::jthread lending = start_lender(lender, **datagrams, cpus);
     return stage.open_disk().map([&](const auto& disk) {
         stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, *reference,
-                                          stage.index(), ledger::best_policies, sizes, &lender),
+                                          stage.index(), policies, sizes, &lender),
                        stage.settings.centre_gather());
     });
 }
@@ -104,7 +108,9 @@ Result<> run_archiver(const Stage& stage) {
 }
 
 Result<> run_risk_worker(const Stage& stage) {
-    auto executor = risk::make_thread_executor(stage.file.risk_slots);
+    auto executor = stage.file.risk_model == model::Source::built_in
+                        ? risk::make_thread_executor(stage.file.risk_slots)
+                        : make_program_executor(stage.file);
     stage.loop.run(*risk::make_worker(stage.loop, stage.settings, std::move(executor)));
     return {};
 }

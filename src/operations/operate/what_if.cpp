@@ -1,8 +1,9 @@
 #include "operate/what_if.h"
 
 #include "ledger/books/account_book.h"
-#include "model/model.h"
+#include "model/own.h"
 #include "operate/fields.h"
+#include "runtime/ping.h"
 
 namespace headroom::operate {
 namespace {
@@ -46,8 +47,18 @@ void move_prices(Fields& fields, const Reference& reference, model::Portfolio& p
     }
 }
 
-Figures figures_of(const model::Portfolio& portfolio, AccountRow row) {
-    const model::Outcome outcome = model::stand_in.opening_run(portfolio);
+Result<model::Outcome> outcome_of(Session& session, AccountId account,
+                                  const model::Portfolio& portfolio, Duration timeout) {
+    const config::ClusterFile& file = session.file();
+    if (file.risk_model == model::Source::built_in) return model::stand_in.opening_run(portfolio);
+    const auto worker =
+        session.client().ask<runtime::Pong>(file.nodes(Role::risk), runtime::Ping{}, timeout);
+    if (!worker) return failure("no risk worker answers");
+    return cluster::ask_worker(session.client(), worker->from, portfolio,
+                               model::names_of(*session.reference(), account, portfolio), timeout);
+}
+
+Figures figures_of(const model::Outcome& outcome, AccountRow row) {
     row.equity = outcome.equity;
     row.room = ledger::limit_of(outcome, {}, row.cap) - (row.exposure - row.unabsorbed);
     return {row.equity, ledger::margin_of(outcome), row.room, usage_of(row)};
@@ -75,8 +86,11 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
     if (!trades && !fields.has("move")) fields.fail("give an order, a move, or both");
     if (trades) add_fill(fields, reference, report->prices, then);
     if (fields.has("move")) move_prices(fields, reference, then);
-    return fields.finish().map([&] {
-        return WhatIf{figures_of(now, row), figures_of(then, row), report->prices.are_fresh()};
+    const auto before =
+        fields.finish().and_then([&] { return outcome_of(session, row.account, now, timeout); });
+    if (!before) return tl::unexpected(before.error());
+    return outcome_of(session, row.account, then, timeout).map([&](const model::Outcome& after) {
+        return WhatIf{figures_of(*before, row), figures_of(after, row), report->prices.are_fresh()};
     });
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/source.h"
 #include "protocol/settings.h"
 #include "runtime/loop.h"
 
@@ -38,6 +39,15 @@ struct ClusterFile {
     std::uint32_t consoles = 1;        // Zero or one.
     std::uint32_t risk_slots = 1;      // Runs at once on each risk worker.
     std::uint32_t ticks_per_s = 1000;  // Of the simulated feed.
+
+    model::Source risk_model = model::Source::built_in;
+    std::string risk_command;  // Of a firm's own model, for the shell.
+    Duration risk_timeout = 60s;
+
+    // A firm's own feed revises the volatilities that have moved by this part of themselves, and
+    // no more often than this. Each revision stops the options' holders until their next run.
+    double volatility_step = 0.05;
+    Duration volatility_interval = 10s;
 
     // The console warns of an account that uses these parts of its equity.
     double warn_at = 0.8;

@@ -49,7 +49,12 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("desk", "second_operator", file.second_operator);
     visit("archive", "trim_after", file.settings.trim_after);
     visit("risk", "slots", file.risk_slots);
+    visit("risk", "model", file.risk_model);
+    visit("risk", "command", file.risk_command);
+    visit("risk", "timeout", file.risk_timeout);
     visit("feed", "ticks_per_s", file.ticks_per_s);
+    visit("feed", "volatility_step", file.volatility_step);
+    visit("feed", "volatility_interval", file.volatility_interval);
     visit("testing", "fault_hooks", file.fault_hooks);
     visit("testing", "small_files", file.small_files);
     visit("testing", "link_delay", file.link_delay);
@@ -73,5 +78,8 @@ void visit_placement(std::string_view role, PlacementType& placement, Visitor&& 
 
 // The words for an enumerated setting, in the order of its values.
 constexpr auto words_of(AnswerWhen /*type*/) { return answer_when_names; }
+constexpr std::array<std::string_view, 3> words_of(model::Source /*type*/) {
+    return {"built-in", "limit", "slack"};
+}
 
 }  // namespace headroom::config

@@ -51,6 +51,18 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     rules.within("desk.warn_at", file.warn_at, 0, file.alarm_at);
     rules.within("risk.slots", file.risk_slots, 1, 1024);
     rules.within("feed.ticks_per_s", file.ticks_per_s, 1, 10'000'000);
+    rules.within("feed.volatility_step", file.volatility_step, 0, 0.25);
+    rules.within("feed.volatility_interval", file.volatility_interval, 1s, 1h);
+}
+
+void check_model(Rules& rules, const ClusterFile& file) {
+    const bool is_own = file.risk_model != model::Source::built_in;
+    rules.require(is_own != file.risk_command.empty(), {"risk.command", "risk.model"},
+                  "your own model needs both risk.command, and a risk.model of \"limit\" or "
+                  "\"slack\"");
+    rules.within("risk.timeout", file.risk_timeout, 100ms, 1h);
+    rules.require(!is_own || file.history_folder.empty(), {"cluster.history_folder"},
+                  "history_folder is for the audit, which knows only the built-in model");
 }
 
 void check_times(Rules& rules, const Settings& settings) {
@@ -158,6 +170,7 @@ std::optional<Problem> find_problem(const ClusterFile& file) {
     if (rules.problem) return rules.problem;
     check_times(rules, file.settings);
     check_sizes(rules, file.settings);
+    check_model(rules, file);
     rules.within("testing.link_delay", file.link_delay, 0s, 1s);
     rules.within("testing.round_trip_min", file.round_trip_min, 0s, 100us);
     check_places(rules, file);

@@ -1,6 +1,7 @@
 #include "config/terms.h"
 
 #include "config/founding.h"
+#include "config/keys.h"
 #include "config/text_values.h"
 #include "runtime/ping.h"
 
@@ -35,6 +36,7 @@ runtime::Terms node_terms(const ClusterFile& file) {
     const Settings& settings = file.settings;
     runtime::Terms terms = tool_terms(file);
     terms.insert({{"ledgers", std::to_string(settings.topology.ledgers)},
+                  {"risk.model", std::string(words_of(file.risk_model)[raw(file.risk_model)])},
                   {"lease_term", duration_text(settings.lease_term)},
                   {"lease_renewal", duration_text(settings.lease_renewal)},
                   {"lease_margin", duration_text(settings.lease_margin)},

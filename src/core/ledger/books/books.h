@@ -90,6 +90,7 @@ public:
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
     void apply(const records::RunStarted& record);
+    void apply(const records::RunVoided& record) { outdate(record.account, false); }
     void apply(const records::RunCompleted& record);
     void apply(const records::LimitChanged& record);
     void apply(const records::GivenUp& record);

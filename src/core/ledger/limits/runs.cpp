@@ -1,6 +1,7 @@
 #include "ledger/limits/runs.h"
 
 #include "ledger/limits/outcomes.h"
+#include "model/own.h"
 
 namespace headroom::ledger {
 namespace {
@@ -12,6 +13,8 @@ constexpr std::size_t opened_holdings_max = 2000;
 constexpr Duration worker_silence_max = 500ms;
 // Several times the longest run and its wait in the worker's queue.
 constexpr Duration run_time_max = 15s;
+// A quick model would otherwise fill the journal with the runs of a small firm.
+constexpr Duration own_run_age_min = 200ms;
 constexpr double first_run_cost_s = 0.3;
 // While any run is overdue, one job in so many goes to the oldest, so that no account starves.
 constexpr std::uint64_t overdue_one_in = 4;
@@ -68,7 +71,8 @@ void Runs::reopen_revised(Instant now, std::span<const Price> market) {
 
 void Runs::run_overnight(Instant now, AccountId id, std::span<const Price> prices) {
     const AccountBook& book = office_.books.account(id);
-    if (book.holdings.size() > opened_holdings_max) return;  // A worker does its first run.
+    // Then a worker does its first run.
+    if (source() != model::Source::built_in || book.holdings.size() > opened_holdings_max) return;
     const model::Portfolio portfolio = take_snapshot(id, prices);
     complete(now, portfolio,
              {.account = id,
@@ -83,6 +87,7 @@ void Runs::complete(Instant now, const model::Portfolio& portfolio, records::Run
                          fmt::format("account {} holds too many underlyings, and is stopped",
                                      office_.books.reference().account(run.account).name));
     }
+    run.outcome.source = source();
     budgets_.on_run(now, std::move(run));
 }
 
@@ -100,7 +105,10 @@ bool Runs::on_tick(Instant now) {
     for (std::size_t left = openings_per_call;
          left > 0 && holdings < opened_holdings_per_call && !opened(); ++next_to_open_) {
         const AccountId id = office_.books.account_at(next_to_open_);
-        if (office_.books.account(id).run_completed != 0) continue;
+        if (const AccountBook& book = office_.books.account(id); book.run_completed != 0) {
+            if (book.outcome.source != source()) office_.commit(records::RunVoided{id});
+            continue;
+        }
         open(now, id);
         holdings += office_.books.account(id).holdings.size();
         --left;
@@ -129,7 +137,7 @@ RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
             .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)};
 }
 
-std::vector<AccountId> Runs::choose(std::size_t count) {
+std::vector<AccountId> Runs::choose(Instant now, std::size_t count) {
     struct Ranked {
         double priority = 0;
         double age_s = 0;
@@ -155,6 +163,13 @@ std::vector<AccountId> Runs::choose(std::size_t count) {
         const bool is_short = !safety.fit.is_open || allocation.refused_at != Instant{};
         const bool is_first = book.run_completed == 0 || is_outdated ||
                               (books.account(id).outcome.slack_unknown != 0 && is_short);
+        if (const auto priority = failed_.priority_of(now, id)) {
+            if (*priority >= 0) ranked.push_back({*priority, 0, id});
+            continue;
+        }
+        const bool is_recent =
+            source() != model::Source::built_in && each.age_s < seconds_in(own_run_age_min);
+        if (is_recent && !is_first) continue;
         ranked.push_back({is_first ? HUGE_VAL : policies_.run_priority(each), each.age_s, id});
     }
     std::vector<AccountId> chosen;
@@ -175,9 +190,12 @@ std::vector<AccountId> Runs::choose(std::size_t count) {
 void Runs::start(Instant now, AccountId id, NodeId worker, std::span<const Price> market) {
     Job& job = jobs_[id];
     if (job.progress != Progress::slow || job.run < office_.books.account(id).first_valid_run) {
-        job.request = {.job = office_.host.random(),
-                       .shard = office_.shard,
-                       .portfolio = wire::encode(take_snapshot(id, market))};
+        job.request = {.job = office_.host.random(), .shard = office_.shard};
+        const model::Portfolio portfolio = take_snapshot(id, market);
+        job.request.portfolio = wire::encode(portfolio);
+        if (source() != model::Source::built_in) {
+            job.request.names = model::names_of(office_.books.reference(), id, portfolio);
+        }
         job.run = office_.books.account(id).run_started;
         job.wall_ns = office_.host.wall_ns();
     }
@@ -212,7 +230,7 @@ void Runs::on_status(Instant now, NodeId worker, const WorkerStatus& status,
     heard_at_[worker] = now;
     const std::size_t offered = slots_offered(now, worker, status);
     if (offered == 0 || !opened() || market.empty()) return;
-    for (const AccountId id : choose(offered)) start(now, id, worker, market);
+    for (const AccountId id : choose(now, offered)) start(now, id, worker, market);
 }
 
 // A result for any snapshot but the account's latest is dropped, or it would absorb unseen fills.
@@ -224,13 +242,16 @@ void Runs::on_reply(Instant now, const RunReply& reply) {
     const AccountId id = found->first;
     const auto portfolio = wire::decode<model::Portfolio>(found->second.request.portfolio);
     const Result<> valid =
-        outcome && portfolio ? check_outcome(*outcome) : failure("it is malformed");
+        outcome && portfolio ? check_outcome(*outcome)
+                             : failure("{}", reply.error.empty() ? "it is malformed" : reply.error);
     if (!valid) {
         office_.host.log(Severity::alert,
-                         fmt::format("a risk worker's result for account {} is refused: {}",
+                         fmt::format("the model failed for account {}: {}",
                                      office_.books.reference().account(id).name, valid.error()));
+        failed_.on_failure(now, id);
         return give_up_on(found->second, Progress::lost);
     }
+    failed_.on_success(id);
     const Job job = std::move(found->second);
     jobs_.erase(found);
     if (job.run < office_.books.account(id).first_valid_run) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/budgets.h"
+#include "ledger/limits/failed_runs.h"
 #include "protocol/risk.h"
 
 namespace headroom::ledger {
@@ -35,6 +36,7 @@ private:
         Progress progress = Progress::running;
     };
 
+    [[nodiscard]] model::Source source() const { return policies_.model->source; }
     void open(Instant now, AccountId id);
     void run_overnight(Instant now, AccountId id, std::span<const Price> prices);
     void complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run);
@@ -43,7 +45,7 @@ private:
     static void give_up_on(Job& job, Progress progress);
     [[nodiscard]] std::size_t slots_offered(Instant now, NodeId worker, const WorkerStatus& status);
     [[nodiscard]] RunCandidate candidate(AccountId id, std::int64_t wall_ns) const;
-    [[nodiscard]] std::vector<AccountId> choose(std::size_t count);
+    [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count);
     void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
 
     Office& office_;
@@ -53,6 +55,7 @@ private:
     std::size_t next_to_reopen_ = 0;
     std::uint64_t chosen_ = 0;
     std::map<AccountId, Job> jobs_;
+    FailedRuns failed_;
     std::map<NodeId, Instant> heard_at_;
 };
 

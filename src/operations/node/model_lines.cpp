@@ -1,0 +1,72 @@
+#include "node/model_lines.h"
+
+#include "console/json.h"
+#include "csv/reference_files.h"
+
+namespace headroom::node {
+namespace {
+
+using console::Json;
+
+constexpr int contract_version = 1;
+
+Json json_of(const model::Holding& holding, const HoldingNames& names) {
+    const Contract& contract = holding.contract;
+    const double price = to_double(holding.underlying_price);
+    Json json{{"symbol", names.symbol},
+              {"underlying", names.underlying},
+              {"sector", names.sector},
+              {"kind", csv::word_for(contract.kind)},
+              {"quantity", holding.quantity},
+              {"multiplier", contract.multiplier},
+              {"underlying_price", price},
+              {"scan_size", model::scan_size(contract, price)},
+              {"value", model::value_of(contract, holding.underlying_price)}};
+    if (contract.is_option()) {
+        json.update({{"strike", contract.strike},
+                     {"expiry_days", contract.expiry_days},
+                     {"volatility", contract.volatility}});
+    }
+    return json;
+}
+
+// Short, and on one line whatever the program wrote.
+std::string excerpt(std::string_view text) { return console::text_of(text.substr(0, 200)); }
+
+}  // namespace
+
+std::string question_line(std::uint64_t id, const model::Portfolio& portfolio,
+                          const RunNames& names) {
+    Json holdings = Json::array();
+    for (std::size_t place = 0; place < portfolio.holdings.size(); ++place) {
+        holdings.push_back(json_of(portfolio.holdings[place], names.holdings[place]));
+    }
+    return console::text_of({{"version", contract_version},
+                             {"id", id},
+                             {"account", names.account},
+                             {"cash", to_double(portfolio.cash)},
+                             {"equity", to_double(model::equity_of(portfolio).value_or(Money{}))},
+                             {"holdings", std::move(holdings)}}) +
+           '\n';
+}
+
+Result<model::Figures> read_answer(std::uint64_t id, std::string_view line) {
+    Json answer = Json::parse(line, nullptr, false);
+    if (!answer.is_object()) return failure("its answer is not a JSON object: {}", excerpt(line));
+    if (answer["id"] != id) return failure("its answer lacks the id {}: {}", id, excerpt(line));
+    if (const Json& error = answer["error"]; !error.is_null()) {
+        return model::Figures{
+            .refusal = excerpt(error.is_string() ? error.get_ref<const std::string&>() : line)};
+    }
+    if (!answer["limit"].is_number()) return failure("its answer has no limit: {}", excerpt(line));
+    model::Figures figures{.limit = answer["limit"].get<double>()};
+    const Json& slack = answer["slack"];
+    if (slack.is_null()) return figures;
+    if (!slack.is_array() || !std::ranges::all_of(slack, &Json::is_number)) {
+        return failure("its slack is not a list of numbers");
+    }
+    slack.get_to(figures.slack);
+    return figures;
+}
+
+}  // namespace headroom::node
