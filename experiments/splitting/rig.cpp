@@ -100,7 +100,8 @@ void Rig::add_centre(const Traffic& traffic, const ledger::Policies& policies) {
         const int slowdown = traffic.run_slowdown;
         return risk::make_worker(host, settings_,
                                  risk::make_simulated_executor(1, 100ms * slowdown, 2ms * slowdown,
-                                                               model::adding_charges));
+                                                               model::adding_charges),
+                                 model::adding_charges);
     });
     for (std::uint32_t index = 0; index < 3; ++index) {
         add_with_disk({Role::keeper, index}, disks_[index], [&](Host& host, journal::Disk& disk) {

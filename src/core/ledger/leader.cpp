@@ -77,13 +77,13 @@ void Leader::on_detour_taken(Instant now, NodeId /*from*/, const DetourTaken& /*
     drop_copies_.on_detour_taken(now);
 }
 
-void Leader::on_probe(Instant /*now*/, NodeId from, const LeaderProbe& probe) {
-    if (runs_.opened()) sessions_.on_probe(from, probe);
+void Leader::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {
+    if (!runs_.is_opening(now)) sessions_.on_probe(from, probe);
 }
 
 void Leader::on_command(Instant now, NodeId from, const CommandRequest& request) {
     // The opening runs of a large import take a while, and a kill switch needs none of them.
-    if (runs_.opened() || request.command.kind == CommandKind::kill) {
+    if (!runs_.is_opening(now) || request.command.kind == CommandKind::kill) {
         commands_.on_request(now, from, request);
     }
 }

@@ -32,6 +32,7 @@ struct RunRequest {
     std::uint32_t shard = 0;
     Buffer portfolio;  // A model::Portfolio.
     RunNames names;
+    std::uint8_t overnight = 0;  // It wants the model's opening run, which takes no slot.
 };
 
 struct RunReply {

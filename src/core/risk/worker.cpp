@@ -13,8 +13,10 @@ constexpr Duration heartbeat = 100ms;
 
 class Worker final : public Node {
 public:
-    Worker(Host& host, const Topology& topology, std::unique_ptr<Executor> executor)
+    Worker(Host& host, const Topology& topology, std::unique_ptr<Executor> executor,
+           const model::Model& model)
         : host_(host),
+          model_(model),
           ledgers_(topology.ledgers),
           executor_(std::move(executor)),
           queues_(topology.shards) {}
@@ -48,6 +50,11 @@ private:
     void on_request(NodeId from, const RunRequest& request) {
         auto portfolio = wire::decode<model::Portfolio>(request.portfolio);
         if (!portfolio || request.shard >= queues_.size()) return host_.reject_frame();
+        if (request.overnight != 0) {
+            if (model_.opening_run == nullptr) return host_.reject_frame();
+            const Buffer outcome = wire::encode(model_.opening_run(*portfolio));
+            return host_.send(from, RunReply{request.job, request.shard, {}, outcome});
+        }
         for (auto& [ticket, job] : jobs_) {
             if (job.id != request.job || job.shard != request.shard) continue;
             job.reply_to = from;  // The shard may have a new leader.
@@ -99,6 +106,7 @@ private:
     }
 
     Host& host_;
+    const model::Model& model_;
     std::uint32_t ledgers_;
     std::unique_ptr<Executor> executor_;
     std::map<std::uint64_t, Job> jobs_;        // Running or queued, by ticket.
@@ -113,8 +121,8 @@ private:
 }  // namespace
 
 std::unique_ptr<Node> make_worker(Host& host, const Settings& settings,
-                                  std::unique_ptr<Executor> executor) {
-    return std::make_unique<Worker>(host, settings.topology, std::move(executor));
+                                  std::unique_ptr<Executor> executor, const model::Model& model) {
+    return std::make_unique<Worker>(host, settings.topology, std::move(executor), model);
 }
 
 }  // namespace headroom::risk

@@ -14,6 +14,7 @@ namespace headroom::risk {
 inline constexpr std::size_t queued_per_shard_max = 256;
 
 std::unique_ptr<Node> make_worker(Host& host, const Settings& settings,
-                                  std::unique_ptr<Executor> executor);
+                                  std::unique_ptr<Executor> executor,
+                                  const model::Model& model = model::stand_in);
 
 }  // namespace headroom::risk

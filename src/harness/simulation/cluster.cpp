@@ -180,7 +180,8 @@ void Cluster::add_risk_worker(std::uint32_t index) {
         return risk::make_worker(
             host, settings(),
             risk::make_simulated_executor(1, blueprint_.run_time, blueprint_.run_time_per_holding,
-                                          *blueprint_.policies.model));
+                                          *blueprint_.policies.model),
+            *blueprint_.policies.model);
     });
 }
 

@@ -111,7 +111,8 @@ Result<> run_risk_worker(const Stage& stage) {
     auto executor = stage.file.risk_model == model::Source::built_in
                         ? risk::make_thread_executor(stage.file.risk_slots)
                         : make_program_executor(stage.file);
-    stage.loop.run(*risk::make_worker(stage.loop, stage.settings, std::move(executor)));
+    stage.loop.run(*risk::make_worker(stage.loop, stage.settings, std::move(executor),
+                                      model::model_of(stage.file.risk_model)));
     return {};
 }
 

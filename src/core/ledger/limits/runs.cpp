@@ -6,11 +6,8 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr std::size_t openings_per_call = 32;
-constexpr std::size_t opened_holdings_per_call = 1000;
-// The leader answers nobody during an opening run, and this many take about half of its timeout.
-constexpr std::size_t opened_holdings_max = 2000;
 constexpr Duration worker_silence_max = 500ms;
+constexpr Duration workers_awaited = 2s;
 // Several times the longest run and its wait in the worker's queue.
 constexpr Duration run_time_max = 15s;
 // A quick model would otherwise fill the journal with the runs of a small firm.
@@ -37,48 +34,16 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
     return portfolio;
 }
 
-// The opening run stands for the overnight batch, and is the only one that uses the shared tables.
-void Runs::open(Instant now, AccountId id) {
-    const Reference& reference = office_.books.reference();
-    const AccountBook& book = office_.books.account(id);
-    if (!book.opened) {
-        Account account = office_.books.opening_of(id);
-        const Money cash = model::opening_cash(reference, account);
-        std::ranges::sort(account.positions, {}, &Position::instrument);
-        office_.commit(records::AccountOpened{id, cash, account.positions});
-        office_.append_if_large(now);
-    }
-    run_overnight(now, id, {});
-}
-
-void Runs::reopen_revised(Instant now, std::span<const Price> market) {
-    const Books& books = office_.books;
-    if (books.commands().span.count == 0 || !opened()) return;
-    std::size_t holdings = 0;
-    for (std::size_t left = std::min(openings_per_call, books.size());
-         left > 0 && holdings < opened_holdings_per_call; --left) {
-        const AccountId id = books.account_at(next_to_reopen_++ % books.size());
-        const AccountBook& book = books.account(id);
-        if (book.run_started >= book.first_valid_run || book.overnight == 0 ||
-            books.awaits_price(id)) {
-            continue;
-        }
-        jobs_.erase(id);
-        holdings += book.holdings.size();
-        run_overnight(now, id, market);
-    }
-}
-
-void Runs::run_overnight(Instant now, AccountId id, std::span<const Price> prices) {
-    const AccountBook& book = office_.books.account(id);
-    // Then a worker does its first run.
-    if (source() != model::Source::built_in || book.holdings.size() > opened_holdings_max) return;
+Runs::Job Runs::make_job(AccountId id, std::span<const Price> prices) {
+    Job job{.wall_ns = office_.host.wall_ns(),
+            .request = {.job = office_.host.random(), .shard = office_.shard}};
     const model::Portfolio portfolio = take_snapshot(id, prices);
-    complete(now, portfolio,
-             {.account = id,
-              .run = book.run_started,
-              .snapshot_wall_ns = office_.host.wall_ns(),
-              .outcome = budgets_.marks().model.opening_run(portfolio)});
+    job.run = office_.books.account(id).run_started;
+    job.request.portfolio = wire::encode(portfolio);
+    if (source() != model::Source::built_in) {
+        job.request.names = model::names_of(office_.books.reference(), id, portfolio);
+    }
+    return job;
 }
 
 void Runs::complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run) {
@@ -101,19 +66,17 @@ bool Runs::on_tick(Instant now) {
             give_up_on(job, Progress::slow);
         }
     }
-    std::size_t holdings = 0;
-    for (std::size_t left = openings_per_call;
-         left > 0 && holdings < opened_holdings_per_call && !opened(); ++next_to_open_) {
-        const AccountId id = office_.books.account_at(next_to_open_);
-        if (const AccountBook& book = office_.books.account(id); book.run_completed != 0) {
-            if (book.outcome.source != source()) office_.commit(records::RunVoided{id});
-            continue;
-        }
-        open(now, id);
-        holdings += office_.books.account(id).holdings.size();
-        --left;
+    if (!heard_at_.empty() || workers_awaited_until_ == Instant{}) {
+        workers_awaited_until_ = now + workers_awaited;
     }
-    return !opened();
+    open_books(now);
+    run_batch(now);
+    return next_to_open_ < office_.books.size() || !(batch_.empty() || heard_at_.empty());
+}
+
+// New accounts must not hold up the others' gateways and commands for as long as no worker runs.
+bool Runs::is_opening(Instant now) const {
+    return next_to_open_ < office_.books.size() || (!opened() && now < workers_awaited_until_);
 }
 
 // The account takes its place among the others again. Until it is chosen, a late result counts.
@@ -155,9 +118,7 @@ std::vector<AccountId> Runs::choose(Instant now, std::size_t count) {
                                 job->second.run >= book.first_valid_run;
         const bool is_outdated = books.is_outdated(id);
         if (is_outdated && books.awaits_price(id)) continue;
-        if (is_running || budgets_.state(id).safety.pending_run || books.account(id).opened == 0) {
-            continue;
-        }
+        if (is_running || batch_.contains(id) || budgets_.state(id).safety.pending_run) continue;
         const RunCandidate each = candidate(id, wall_ns);
         const auto& [safety, allocation] = budgets_.state(id);
         const bool is_short = !safety.fit.is_open || allocation.refused_at != Instant{};
@@ -190,14 +151,7 @@ std::vector<AccountId> Runs::choose(Instant now, std::size_t count) {
 void Runs::start(Instant now, AccountId id, NodeId worker, std::span<const Price> market) {
     Job& job = jobs_[id];
     if (job.progress != Progress::slow || job.run < office_.books.account(id).first_valid_run) {
-        job.request = {.job = office_.host.random(), .shard = office_.shard};
-        const model::Portfolio portfolio = take_snapshot(id, market);
-        job.request.portfolio = wire::encode(portfolio);
-        if (source() != model::Source::built_in) {
-            job.request.names = model::names_of(office_.books.reference(), id, portfolio);
-        }
-        job.run = office_.books.account(id).run_started;
-        job.wall_ns = office_.host.wall_ns();
+        job = make_job(id, market);
     }
     job.worker = worker;
     job.sent_at = now;
@@ -233,14 +187,28 @@ void Runs::on_status(Instant now, NodeId worker, const WorkerStatus& status,
     for (const AccountId id : choose(now, offered)) start(now, id, worker, market);
 }
 
-// A result for any snapshot but the account's latest is dropped, or it would absorb unseen fills.
 void Runs::on_reply(Instant now, const RunReply& reply) {
+    const auto batched = std::ranges::find(
+        batch_, reply.job, [](const auto& each) { return each.second.job.request.job; });
+    if (batched != batch_.end()) {
+        take_result(now, batched->first, batched->second.job, reply);
+        batch_.erase(batched);
+        return;
+    }
     const auto found = std::ranges::find(jobs_, reply.job,
                                          [](const auto& each) { return each.second.request.job; });
     if (found == jobs_.end()) return;
+    if (take_result(now, found->first, found->second, reply)) {
+        jobs_.erase(found);
+    } else {
+        give_up_on(found->second, Progress::lost);
+    }
+}
+
+// A result for any snapshot but the account's latest is dropped, or it would absorb unseen fills.
+bool Runs::take_result(Instant now, AccountId id, const Job& job, const RunReply& reply) {
     auto outcome = wire::decode<model::Outcome>(reply.outcome);
-    const AccountId id = found->first;
-    const auto portfolio = wire::decode<model::Portfolio>(found->second.request.portfolio);
+    const auto portfolio = wire::decode<model::Portfolio>(job.request.portfolio);
     const Result<> valid =
         outcome && portfolio ? check_outcome(*outcome)
                              : failure("{}", reply.error.empty() ? "it is malformed" : reply.error);
@@ -249,19 +217,22 @@ void Runs::on_reply(Instant now, const RunReply& reply) {
                          fmt::format("the model failed for account {}: {}",
                                      office_.books.reference().account(id).name, valid.error()));
         failed_.on_failure(now, id);
-        return give_up_on(found->second, Progress::lost);
+        return false;
     }
     failed_.on_success(id);
-    const Job job = std::move(found->second);
-    jobs_.erase(found);
-    if (job.run < office_.books.account(id).first_valid_run) return;
-    office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
+    if (job.run < office_.books.account(id).first_valid_run) return true;
+    Duration cpu{};
+    if (job.request.overnight == 0) {
+        cpu = std::clamp<Duration>(reply.cpu, 1ns, 1h);
+        office_.host.trace(make_trace(TraceKind::run_computed, id, job.run, outcome->limit.micros));
+    }
     complete(now, *portfolio,
              {.account = id,
               .run = job.run,
-              .cpu = std::clamp<Duration>(reply.cpu, 1ns, 1h),
+              .cpu = cpu,
               .snapshot_wall_ns = job.wall_ns,
               .outcome = std::move(*outcome)});
+    return true;
 }
 
 }  // namespace headroom::ledger

@@ -1,4 +1,4 @@
-// Gives accounts their opening runs, and keeps the risk workers busy with the most useful ones.
+// Opens accounts, and keeps the risk workers busy with the most useful runs.
 #pragma once
 
 #include "ledger/budgets.h"
@@ -22,7 +22,10 @@ public:
     // The overnight batch, for accounts that were revised between two days.
     void reopen_revised(Instant now, std::span<const Price> market);
 
-    [[nodiscard]] bool opened() const { return next_to_open_ == office_.books.size(); }
+    // Every account is open, and has had any opening run that the model has.
+    [[nodiscard]] bool opened() const;
+    // Whether that is worth waiting for.
+    [[nodiscard]] bool is_opening(Instant now) const;
     [[nodiscard]] std::size_t workers() const { return heard_at_.size(); }
 
 private:
@@ -35,10 +38,18 @@ private:
         Instant sent_at;
         Progress progress = Progress::running;
     };
+    // It goes to each worker in turn until one answers.
+    struct Batched {
+        Job job;
+        std::size_t holdings = 0;
+        Instant send_at;
+        Duration wait{};
+        std::uint32_t turn = 0;
+    };
 
     [[nodiscard]] model::Source source() const { return policies_.model->source; }
-    void open(Instant now, AccountId id);
-    void run_overnight(Instant now, AccountId id, std::span<const Price> prices);
+    Job make_job(AccountId id, std::span<const Price> prices);
+    bool take_result(Instant now, AccountId id, const Job& job, const RunReply& reply);
     void complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run);
     // With no prices given, at the opening prices.
     model::Portfolio take_snapshot(AccountId id, std::span<const Price> prices);
@@ -48,15 +59,25 @@ private:
     [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count);
     void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
 
+    // In runs_overnight.cpp.
+    void open_books(Instant now);
+    bool start_overnight(Instant now, AccountId id, std::span<const Price> prices);
+    [[nodiscard]] NodeId worker_for(std::uint32_t turn) const;
+    void run_batch(Instant now);
+
     Office& office_;
     Budgets& budgets_;
     const Policies& policies_;
     std::size_t next_to_open_ = 0;
+    std::size_t next_to_run_ = 0;
     std::size_t next_to_reopen_ = 0;
+    std::uint32_t batched_ = 0;
+    std::map<AccountId, Batched> batch_;
     std::uint64_t chosen_ = 0;
     std::map<AccountId, Job> jobs_;
     FailedRuns failed_;
     std::map<NodeId, Instant> heard_at_;
+    Instant workers_awaited_until_;
 };
 
 }  // namespace headroom::ledger
