@@ -3,6 +3,8 @@ include(GNUInstallDirs)
 
 install(TARGETS headroom)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DOCDIR} USE_SOURCE_PERMISSIONS
+        PATTERN __pycache__ EXCLUDE)
 install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/headroom.sysusers DESTINATION lib/sysusers.d RENAME headroom.conf)

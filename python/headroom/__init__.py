@@ -1,5 +1,6 @@
 """Pre-trade margin checks: a Headroom gateway embedded in a Python process."""
 
+from .feed import Feed
 from .gateway import Gateway, HeadroomError
 from .values import (
     Acknowledged,
@@ -21,6 +22,7 @@ __all__ = [
     "Answer",
     "Answered",
     "Event",
+    "Feed",
     "Gateway",
     "HeadroomError",
     "Order",

@@ -1,4 +1,4 @@
-"""The declarations of headroom/headroom.h, for ctypes."""
+"""The declarations of headroom/headroom.h and headroom/headroom_feed.h, for ctypes."""
 
 import ctypes as c
 import functools
@@ -104,4 +104,12 @@ def library() -> c.CDLL:
     declare("cancel_all", c.c_bool, gateway, c.c_uint32, c.c_uint32, to(Token))
     declare("pass_report", c.c_bool, gateway, to(Report))
     declare("next_event", c.c_bool, gateway, to(Event))
+
+    feed = c.c_void_p
+    declare("feed_open", feed, c.c_char_p, c.c_char_p, c.c_size_t)
+    declare("feed_close", None, feed)
+    declare("feed_price", c.c_char_p, feed, c.c_char_p, c.c_int64)
+    declare("feed_volatility", c.c_char_p, feed, c.c_char_p, c.c_double)
+    declare("feed_heartbeat", None, feed)
+    declare("feed_volatilities_waiting", c.c_size_t, feed)
     return loaded

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cluster/lifecycle.h"
+#include "cluster/probes.h"
 #include "cluster/sample.h"
 #include "cluster/status.h"
 #include "config/files.h"
@@ -64,6 +65,13 @@ Result<int> print_firm(const config::ClusterFile& file) {
     });
 }
 
+void warn_of_missing_feed(const config::ClusterFile& file) {
+    if (file.feeds != 0) return;
+    const auto fed = cluster::connect(file).and_then(
+        [&](runtime::Client client) { return cluster::check_own_feed(client, file); });
+    if (!fed) fmt::print(stderr, "warning: {}\n", fed.error());
+}
+
 // A file that was named but is missing is more likely a typing mistake than a wish for a sample.
 Result<int> run_up(const Arguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
@@ -75,6 +83,7 @@ Result<int> run_up(const Arguments& arguments) {
         .and_then([&](std::size_t count) {
             fmt::print("up: started {} processes; data and logs are in {}\n{}", count,
                        file->data_folder.string(), cluster::entrances(*file));
+            warn_of_missing_feed(*file);
             return print_firm(*file);
         });
 }

@@ -87,7 +87,11 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
             return check_directory(file, members);
         });
         if (!answering || !is_whole) return answering;
-        return check_opened(*client, file).and_then([&] { return check_ready(*client, gateways); });
+        return check_opened(*client, file).and_then([&] {
+            // A firm's feed can start only once the cluster is founded. The caller tells of it.
+            if (file.feeds == 0 && !check_own_feed(*client, file)) return Result<>{};
+            return check_ready(*client, gateways);
+        });
     });
 }
 

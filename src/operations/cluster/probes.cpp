@@ -64,6 +64,21 @@ Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateway
     return {};
 }
 
+Result<> check_own_feed(runtime::Client& client, const config::ClusterFile& file) {
+    constexpr NodeId feed{Role::feed, 0};
+    if (!check_answering(client, {feed})) {
+        return failure(
+            "feeds = 0, and nobody publishes prices as feed:0 on {}; every order is refused until "
+            "your feed does (see own-feed.md)",
+            file.address(feed).text());
+    }
+    const auto reply = ask_shard(client, file, {.brief = 1}, look_timeout);
+    if (!reply || reply->message.prices_fresh != 0) return {};
+    return failure(
+        "feed:0 runs, but no fresh prices arrive; it must give every stock and future a price, and "
+        "then a price or a heartbeat every 50 ms");
+}
+
 Result<> check_directory(const config::ClusterFile& file,
                          const std::vector<std::uint32_t>& members) {
     const auto tls = directory::prepare_tls(file);

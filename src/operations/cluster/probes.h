@@ -26,6 +26,8 @@ Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);
 Result<> check_opened(runtime::Client& client, const config::ClusterFile& file);
 Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways);
+// For a cluster with no simulated feed.
+Result<> check_own_feed(runtime::Client& client, const config::ClusterFile& file);
 // Too few members to make a quorum need only be listening.
 Result<> check_directory(const config::ClusterFile& file,
                          const std::vector<std::uint32_t>& members);

@@ -105,7 +105,6 @@ std::string describe(const directory::Listing& listing, std::uint32_t shards) {
 Result<Status> status(const config::ClusterFile& file) {
     auto options = config::inspector_options(file);
     if (!options) return tl::unexpected(options.error());
-    if (file.feeds == 0) options->addresses.erase({Role::feed, 0});
     Status status{fmt::format("{:<12} {:<21} STATE\n", "NODE", "ADDRESS"), true};
     const auto listing = add_etcd(status, file);
     if (listing) {
@@ -115,6 +114,10 @@ Result<Status> status(const config::ClusterFile& file) {
     if (!client) return tl::unexpected(client.error());
     add_nodes(status, *client, options->addresses);
     add_shards(status, *client, file);
+    if (const auto fed = file.feeds == 0 ? check_own_feed(*client, file) : Result<>{}; !fed) {
+        status.text += fmt::format("\nprices: {}\n", fed.error());
+        status.healthy = false;
+    }
     if (file.etcd_members != 0) {
         status.text += fmt::format("\ndirectory: {}\n",
                                    listing ? describe(*listing, file.settings.topology.shards)

@@ -1,0 +1,53 @@
+// Publishes a firm's own prices and volatilities to a cluster that has `feeds = 0`.
+//
+// Any thread may make any call, and none waits for the network: it only replaces the last value for
+// its symbol. The feed runs threads of its own. See docs/own-feed.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "headroom/types.h"
+
+namespace headroom {
+
+// Anything but `taken` changes nothing.
+enum class FeedResult : std::uint8_t {
+    taken,
+    unknown_symbol,
+    not_an_option,
+    bad_price,
+    bad_volatility,
+    no_underlying_price,
+    no_volatility_fits,
+};
+std::string_view name_of(FeedResult result);
+
+class Feed {
+public:
+    // Listens as feed:0. Throws std::runtime_error, with the cause, if it can't start.
+    explicit Feed(const std::string& cluster_file);
+    ~Feed();
+    Feed(const Feed&) = delete;
+    Feed& operator=(const Feed&) = delete;
+
+    // Nothing trades until every stock and future has had one. A stock's must be above 0.
+    // An option's is taken as the volatility that it implies, at its underlying's last price.
+    [[nodiscard]] FeedResult publish_price(std::string_view symbol, Price price);
+    // Of an option: 0.3 is 30% a year. Volatilities take effect in batches.
+    [[nodiscard]] FeedResult publish_volatility(std::string_view symbol, double volatility);
+
+    // Says that your source is alive and all its prices are published, as a stock's or a future's
+    // price does. Call it every 50 ms in a quiet market: `price_age_max` after the last, all stops.
+    void heartbeat();
+
+    // Those that have neither taken effect nor been found too near the ones in force.
+    [[nodiscard]] std::size_t volatilities_waiting() const;
+
+private:
+    struct Parts;
+    std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace headroom

@@ -1,0 +1,53 @@
+#include "publish/tick_server.h"
+
+namespace headroom::publish {
+namespace {
+
+constexpr Duration first_warning = 2s;
+constexpr Duration warning_interval = 10s;
+constexpr std::size_t symbols_named_max = 5;
+
+}  // namespace
+
+TickServer::TickServer(Host& host, Inbox& inbox, Duration tick)
+    : host_(host), inbox_(inbox), tick_(tick), publisher_(host, board_) {
+    board_.begin_feed(host.random() | 1);
+}
+
+// The age is the caller's own, so a source that has stalled stops trading as a dead feed does.
+void TickServer::on_message(Instant now, NodeId from, Frame frame) {
+    host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
+        if (is_whole_) publisher_.on_ping(now, from, ping, std::max(now - complete_at_, 0ns));
+    });
+}
+
+Instant TickServer::on_tick(Instant now) {
+    if (now < publish_at_) return publish_at_;
+    if (!is_whole_ && now >= check_at_) check_whole(now);
+    complete_at_ = inbox_.take_ticks(ticks_);
+    if (!ticks_.empty()) {
+        for (const prices::Tick& tick : ticks_) board_.grow(raw(tick.underlying) + 1);
+        board_.apply(board_.place().sequence + ticks_.size(), ticks_);
+        publisher_.publish(now, ticks_);
+    }
+    return publish_at_ = now + tick_;
+}
+
+// An answer vouches for every price. For one that this feed has not given, a node would use what
+// it heard before the feed restarted, or the one in the founding files.
+void TickServer::check_whole(Instant now) {
+    check_at_ = now + prices::ping_interval;
+    std::vector<std::string> unpriced = inbox_.unpriced();
+    is_whole_ = unpriced.empty();
+    if (warn_at_ == Instant{}) warn_at_ = now + first_warning;
+    if (is_whole_ || now < warn_at_) return;
+    warn_at_ = now + warning_interval;
+    const std::size_t count = unpriced.size();
+    unpriced.resize(std::min(count, symbols_named_max));
+    host_.log(
+        Severity::warning,
+        fmt::format("nothing trades until every stock and future has a price; {} without: {}{}",
+                    count, fmt::join(unpriced, ", "), count > unpriced.size() ? ", ..." : ""));
+}
+
+}  // namespace headroom::publish
