@@ -197,9 +197,10 @@ TEST_P(Margin, StaysWithinEquityHoweverApprovedOrdersFill) {
     EXPECT_GT(close_calls, 20);
 }
 
-INSTANTIATE_TEST_SUITE_P(, Margin, testing::Values(&model::stand_in, &model::by_squares),
+INSTANTIATE_TEST_SUITE_P(, Margin,
+                         testing::Values(&model::stand_in, &model::by_squares, &model::together),
                          [](const auto& each) {
-                             return each.index == 0 ? "StandIn" : "BySquares";
+                             return (std::array{"StandIn", "BySquares", "Together"}[each.index]);
                          });
 
 // The hedge uses no money, but a takeover makes it lose in every scenario.

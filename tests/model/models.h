@@ -1,16 +1,14 @@
-// Two models with one scenario, for what must hold of any model that keeps to model.h.
+// Other models than the stand-in, for what must hold of any model that keeps to model.h.
 #pragma once
 
 #include <map>
 
-#include "model/model.h"
+#include "model/own.h"
 
 namespace headroom::model {
 
-inline CellMap all_in_worst_cell(InstrumentId /*underlying*/, std::uint32_t /*sector*/) {
-    CellMap map;
-    map.fill(worst_cell);
-    return map;
+inline CellMap all_in_worst_cell(InstrumentId underlying, std::uint32_t sector) {
+    return own_limit.cells_of(underlying, sector);
 }
 
 // The stand-in's margin with no slack, so that orders' charges simply add up.
@@ -37,5 +35,24 @@ inline Outcome run_by_squares(const Portfolio& portfolio) {
 }
 
 inline constexpr Model by_squares{all_in_worst_cell, {}, run_by_squares};
+
+// As a firm's program that scans the whole portfolio in 16 of the cells, and gives slack.
+inline Outcome run_together(const Portfolio& portfolio) {
+    const ByCell losses = losses_by_cell(portfolio);
+    double margin = 0;
+    for (int cell = 0; cell < cell_count; ++cell) {
+        const Shock shock = shock_of(cell);
+        if (shock.price_level * shock.volatility_level != 0)
+            margin = std::max(margin, losses[cell]);
+    }
+    const Figures figures{to_double(equity_of(portfolio).value_or(Money{})) - margin,
+                          std::vector<double>(cell_count, 1e300)};
+    return outcome_from(figures, portfolio, Source::slack).value();
+}
+
+inline constexpr Model together{[](InstrumentId underlying, std::uint32_t sector) {
+                                    return own_slack.cells_of(underlying, sector);
+                                },
+                                corner_cells, run_together};
 
 }  // namespace headroom::model

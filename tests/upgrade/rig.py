@@ -37,8 +37,12 @@ class Cluster:
             raise RuntimeError(f"`{line}` exited with {done.returncode}: {done.stdout}")
         return done.stdout
 
-    def up(self, options=""):
+    def start(self, options=""):
         self._banner = self.run(f"up {options}")
+        return self._banner
+
+    def up(self, options=""):
+        self.start(options)
         wait_for("the shards and a gateway", lambda: self.get("/health/ready"))
 
     def command(self, line):

@@ -19,19 +19,6 @@ CellMap same_cells(InstrumentId /*underlying*/, std::uint32_t /*sector*/) {
     return map;
 }
 
-ByCell losses_of(const Portfolio& portfolio) {
-    ByCell losses{};
-    for (const Holding& holding : portfolio.holdings) {
-        CellLosses values{};
-        value_by_cell(holding.contract, holding.underlying_price,
-                      static_cast<double>(holding.quantity), values);
-        for (int cell = 0; cell < cell_count; ++cell) {
-            losses[cell] += values[cell_of({})] - values[cell];
-        }
-    }
-    return losses;
-}
-
 }  // namespace
 
 const Model own_limit{worst_cells, {}, nullptr, Source::limit};
@@ -52,6 +39,19 @@ RunNames names_of(const Reference& reference, AccountId account, const Portfolio
     return names;
 }
 
+ByCell losses_by_cell(const Portfolio& portfolio) {
+    ByCell losses{};
+    for (const Holding& holding : portfolio.holdings) {
+        CellLosses values{};
+        value_by_cell(holding.contract, holding.underlying_price,
+                      static_cast<double>(holding.quantity), values);
+        for (int cell = 0; cell < cell_count; ++cell) {
+            losses[cell] += values[cell_of({})] - values[cell];
+        }
+    }
+    return losses;
+}
+
 Result<Outcome> outcome_from(const Figures& figures, const Portfolio& portfolio, Source source) {
     if (!figures.refusal.empty()) return failure("it says {}", figures.refusal);
     const std::optional<Money> equity = equity_of(portfolio);
@@ -68,7 +68,7 @@ Result<Outcome> outcome_from(const Figures& figures, const Portfolio& portfolio,
         return failure("it has slack for {} scenarios, not {}", figures.slack.size(), cell_count);
     }
     const double margin = to_double(outcome.equity - outcome.limit);
-    const ByCell losses = losses_of(portfolio);
+    const ByCell losses = losses_by_cell(portfolio);
     for (int cell = 0; cell < cell_count; ++cell) {
         if (!(figures.slack[cell] >= 0)) return failure("slack {} is negative", cell);
         const double most = std::clamp(margin - losses[cell], 0.0, to_double(money_max));

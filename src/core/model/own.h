@@ -15,6 +15,9 @@ const Model& model_of(Source source);
 
 RunNames names_of(const Reference& reference, AccountId account, const Portfolio& portfolio);
 
+// With every underlying in the same cell.
+ByCell losses_by_cell(const Portfolio& portfolio);
+
 // What the program has answered. `slack` is by cell, or empty.
 struct Figures {
     double limit = 0;

@@ -76,7 +76,7 @@ Result<> check_own_feed(runtime::Client& client, const config::ClusterFile& file
     if (!reply || reply->message.prices_fresh != 0) return {};
     return failure(
         "feed:0 runs, but no fresh prices arrive; it must give every stock and future a price, and "
-        "then a price or a heartbeat every 50 ms");
+        "then a price or a heartbeat every 50 ms. Its log says more");
 }
 
 Result<> check_directory(const config::ClusterFile& file,

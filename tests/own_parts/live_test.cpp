@@ -1,0 +1,150 @@
+// A real cluster with a firm's own feed and model.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "cluster/rig.h"
+#include "headroom/feed.h"
+#include "headroom/gateway.h"
+#include "operate/account.h"
+#include "operate/what_if.h"
+
+namespace headroom::cluster {
+namespace {
+
+class OwnParts : public ClusterTest {
+protected:
+    void begin(config::ClusterFile file) {
+        file.settings.topology = {.gateways = 1, .risk_workers = 1, .exchanges = 1, .shards = 2};
+        file.settings.archivers = file.etcd_members = file.consoles = 0;
+        create(file);
+        must(cluster_->start_all({"gateway"}));
+        must(cluster_->wait_opened(60s));
+        session_ = must(operate::Session::open(cluster_->file()));
+        gateway_.emplace(GatewayOptions{.cluster_file = cluster_->file().path});
+        last_id_ = {gateway_->open_connection().value_or(Connection{})};
+    }
+
+    // For one share, which rests. It is cancelled at once.
+    Reason reason(const std::string& account, const std::string& symbol = "FUND") {
+        ++last_id_.sequence;
+        const Answer answer = gateway_->check(
+            {.id = last_id_,
+             .account = gateway_->find_account(account).value_or(AccountId{}),
+             .instrument = gateway_->find_instrument(symbol).value_or(InstrumentId{}),
+             .quantity = 1,
+             .price = price_near(1)});
+        if (answer.verdict == Verdict::approve) std::ignore = gateway_->cancel(answer.token);
+        Listener deaf;
+        gateway_->poll(deaf);
+        return answer.reason;
+    }
+    bool trades(const std::string& account) {
+        return eventually([&] { return reason(account) == Reason::none; });
+    }
+    AccountRow row(const std::string& account) {
+        return must(operate::account_named(*session_, account, 30s)).row;
+    }
+    std::size_t revisions() {
+        must(session_->refresh(30s));
+        return session_->reference()->edition();
+    }
+
+    std::optional<operate::Session> session_;
+    std::optional<Gateway> gateway_;
+    OrderId last_id_;
+};
+
+std::jthread beat(Feed& feed) {
+    return std::jthread([&](const std::stop_token& stop) {
+        for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) feed.heartbeat();
+    });
+}
+
+void publish_all_but(Feed& feed, std::string_view symbol) {
+    const Reference firm = sample_reference();
+    for (const Instrument& each : firm.instruments()) {
+        if (each.contract.is_option() || each.symbol == symbol) continue;
+        EXPECT_EQ(feed.publish_price(each.symbol, each.contract.opening_price), FeedResult::taken);
+    }
+}
+
+TEST_F(OwnParts, PricesCountOnlyWhileAllAreGivenAndTheSourceLives) {
+    begin({.feeds = 0});
+    Feed feed(cluster_->file().path);
+    EXPECT_THAT([&] { const Feed second(cluster_->file().path); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("in use")));
+    std::jthread beating = beat(feed);
+    publish_all_but(feed, "CRUDE");
+    ASSERT_TRUE(eventually([&] { return reason("A001") == Reason::prices_stale; }));
+    EXPECT_FALSE(gateway_->wait_until_ready(500ms));
+    ASSERT_EQ(feed.publish_price("CRUDE", price_near(80)), FeedResult::taken);
+    EXPECT_TRUE(trades("A001"));
+
+    beating = {};
+    EXPECT_TRUE(eventually([&] { return reason("A001") == Reason::prices_stale; }));
+    beating = beat(feed);
+    EXPECT_TRUE(trades("A001"));
+}
+
+TEST_F(OwnParts, VolatilitiesTakeEffectThroughAFailoverAndNoMoreOftenThanAllowed) {
+    begin({.feeds = 0, .volatility_interval = 1h});
+    Feed feed(cluster_->file().path);
+    const std::jthread beating = beat(feed);
+    publish_all_but(feed, "");
+    ASSERT_TRUE(trades("A001"));
+    must(cluster_->kill("ledger:leader"));
+    ASSERT_EQ(feed.publish_volatility("ACME-P100", 0.6), FeedResult::taken);
+    ASSERT_TRUE(eventually([&] { return feed.volatilities_waiting() == 0; }));
+    EXPECT_EQ(revisions(), 1U);
+    EXPECT_EQ(session_->reference()->contract(InstrumentId{9}).volatility, 0.6);
+    EXPECT_TRUE(trades("A001"));
+    EXPECT_TRUE(trades("A002"));
+
+    // Once the small move has been dropped, the large one has been looked at too.
+    ASSERT_EQ(feed.publish_volatility("ACME-P100", 0.9), FeedResult::taken);
+    for (int turn = 0; turn < 2; ++turn) {
+        ASSERT_EQ(feed.publish_volatility("ACME-C100", 0.301), FeedResult::taken);
+        ASSERT_TRUE(eventually([&] { return feed.volatilities_waiting() == 1; }));
+    }
+    EXPECT_EQ(revisions(), 1U);
+}
+
+TEST_F(OwnParts, AFeedIsRefusedBesideTheSimulatedOne) {
+    create({});
+    EXPECT_THAT([&] { const Feed feed(cluster_->file().path); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("set feeds = 0")));
+}
+
+// They are the first accounts of both shards, and there is only one slot.
+TEST_F(OwnParts, PortfoliosThatBreakTheModelCostOnlyTheirOwnAccounts) {
+    std::ofstream(folder_ / "model.py") << R"(
+import json, os, sys, time
+for line in sys.stdin:
+    question = json.loads(line)
+    limit = question["equity"] / 2
+    if not os.path.exists("mended"):
+        if question["account"] == "A001": time.sleep(1000)
+        if question["account"] == "A002": sys.exit(1)
+        if question["account"] == "A003": limit = 1e12
+    print(json.dumps({"id": question["id"], "limit": limit}), flush=True)
+)";
+    begin({.risk_model = model::Source::limit,
+           .risk_command = "exec python3 model.py",
+           .risk_timeout = 2s});
+    for (const Account& account : session_->reference()->accounts()) {
+        ASSERT_TRUE(account.name <= "A003" || trades(account.name)) << account.name;
+    }
+    for (const char* account : {"A001", "A002", "A003"}) {
+        EXPECT_NE(reason(account), Reason::none);
+        EXPECT_EQ(row(account).valued, 0);
+    }
+    std::ofstream(folder_ / "mended") << '\n';
+    for (const char* account : {"A001", "A002", "A003"}) EXPECT_TRUE(trades(account));
+    const auto figures =
+        must(operate::what_if(*session_, {{"account", "A004"}, {"move", "-0.1"}}, 30s));
+    EXPECT_NEAR(to_double(figures.then.margin), to_double(figures.then.equity) / 2, 0.01);
+}
+
+}  // namespace
+}  // namespace headroom::cluster

@@ -1,0 +1,160 @@
+// A worker's child, well or badly behaved.
+#include <gmock/gmock.h>
+
+#include "cluster/sample.h"
+#include "model/own.h"
+#include "node/model_program.h"
+#include "support/results.h"
+#include "support/temporary_folder.h"
+
+namespace headroom::node {
+namespace {
+
+using support::error_of;
+using support::must;
+using testing::HasSubstr;
+
+const std::string span = "python3 -B " SOURCE_FOLDER "/examples/span_model/main.py";
+
+class Program : public testing::Test {
+protected:
+    void use(const std::string& command, model::Source source = model::Source::limit,
+             Duration timeout = 60s) {
+        executor_ = make_program_executor({.path = folder_ / "cluster.toml",
+                                           .risk_model = source,
+                                           .risk_command = command,
+                                           .risk_timeout = timeout});
+    }
+    // A program that gives this answer to the first question, whose id is 1.
+    void use_answer(const std::string& line, model::Source source = model::Source::limit) {
+        use(fmt::format("read question; echo '{}'; read question", line), source);
+        tickets_ = 0;
+    }
+
+    Result<model::Outcome> run() {
+        executor_->start(runtime::now(), ++tickets_,
+                         {portfolio_, model::names_of(firm_, AccountId{0}, portfolio_)});
+        std::vector<risk::FinishedRun> finished;
+        if (!support::eventually(
+                [&] { return !(finished = executor_->take_finished(runtime::now())).empty(); })) {
+            throw std::runtime_error("the run never ended");
+        }
+        return finished.front().outcome;
+    }
+
+    void hold(const std::string& symbol, Quantity lots) {
+        const InstrumentId id = firm_.find_instrument(symbol).value_or(InstrumentId{});
+        portfolio_.holdings.push_back(
+            {id, 0, lots, firm_.contract(id).opening_price, firm_.contract(id)});
+    }
+
+    support::TemporaryFolder folder_;
+    Reference firm_ = cluster::sample_reference();
+    // An equity of 1,000,000. Its 1,000 ACME can lose 12,000, and its short of 300 BOLT 1,890.
+    model::Portfolio portfolio_ = model::opening_portfolio(firm_, firm_.account(AccountId{0}));
+
+private:
+    std::unique_ptr<risk::Executor> executor_;
+    std::uint64_t tickets_ = 0;
+};
+
+TEST_F(Program, TheExampleAddsUpItsUnderlyings) {
+    use(span);
+    for (int turn = 0; turn < 3; ++turn) {
+        const model::Outcome outcome = must(run());
+        EXPECT_EQ(outcome.equity, money_below(1'000'000));
+        EXPECT_NEAR(to_double(outcome.limit), 1'000'000 - 12'000 - 1890, 1e-3);
+        EXPECT_TRUE(outcome.slack.empty());
+    }
+}
+
+TEST_F(Program, TheExampleScansThemTogetherAndGivesSlack) {
+    use(span + " --together", model::Source::slack);
+    const model::Outcome outcome = must(run());
+    EXPECT_NEAR(to_double(outcome.limit), 1'000'000 - 10'110, 1e-3);
+    ASSERT_EQ(outcome.slack.size(), scenarios_max);
+    EXPECT_NEAR(outcome.slack[model::cell_of({-4, 0})], 0, 0.01);
+    EXPECT_NEAR(outcome.slack[model::cell_of({4, 0})], 20'220, 0.01);
+}
+
+TEST_F(Program, TheExampleValuesOptionsAsWeDo) {
+    use(span);
+    for (const char* symbol : {"ACME-P100", "CHIP-C250", "CRUDE"}) {
+        for (const Quantity lots : {-7, 7}) {
+            portfolio_.holdings.clear();
+            hold(symbol, lots);
+            EXPECT_NEAR(to_double(must(run()).limit),
+                        to_double(model::limit_from_tables(portfolio_)), 1e-3);
+        }
+    }
+}
+
+TEST_F(Program, AQuestionMayBeLargerThanTheSocketsBuffer) {
+    use(span);
+    for (int count = 0; count < 5000; ++count) hold("FUND", 1);
+    const model::Outcome outcome = must(run());
+    EXPECT_NEAR(to_double(outcome.equity - outcome.limit), 13'890 + 5000 * 15.6, 1e-2);
+}
+
+TEST_F(Program, NonsenseIsRefusedWithItsCause) {
+    for (const auto& [answer, cause] : std::vector<std::pair<std::string, std::string>>{
+             {"hello", "not a JSON object: \"hello\""},
+             {"[1]", "not a JSON object"},
+             {R"({"id":1,"limit":NaN})", "not a JSON object"},
+             {R"({"id":1,"limit":1e999})", "not a JSON object"},
+             {R"({"id":2,"limit":5})", "lacks the id 1"},
+             {R"({"limit":5})", "lacks the id 1"},
+             {R"({"id":1})", "has no limit"},
+             {R"({"id":1,"limit":"5"})", "has no limit"},
+             {R"({"id":1,"limit":1000001})", "above the equity of 1000000.00"},
+             {R"({"id":1,"limit":5,"slack":[1,"2"]})", "not a list of numbers"},
+             {R"({"id":1,"limit":5,"slack":[1,2]})", "slack for 2 scenarios, not 27"},
+             {R"({"id":1,"limit":5})", "slack for 0 scenarios, not 27"},
+             {fmt::format(R"({{"id":1,"limit":5,"slack":[{},-1]}})",
+                          fmt::join(std::vector(26, 1), ",")),
+              "slack 26 is negative"},
+             {R"({"id":1,"error":"no curve"})", "it says \"no curve\""},
+             {R"({"id":1,"limit":5,"error":7})", "it says"}}) {
+        use_answer(answer, model::Source::slack);
+        EXPECT_THAT(error_of(run()), HasSubstr(cause)) << answer;
+    }
+}
+
+TEST_F(Program, NoAnswerGivesMoreThanThePortfolioHas) {
+    use_answer(fmt::format(R"({{"id":1,"limit":980000,"slack":[{}]}})",
+                           fmt::join(std::vector(27, 1e300), ",")),
+               model::Source::slack);
+    const model::Outcome outcome = must(run());
+    EXPECT_NEAR(outcome.slack[model::cell_of({-4, 0})], 20'000 - 10'110, 0.01);
+    EXPECT_NEAR(outcome.slack[model::cell_of({4, 0})], 20'000 + 10'110, 0.01);
+
+    use_answer(R"({"id":1,"limit":1000000.005,"slack":[9]})");
+    const model::Outcome rounded = must(run());
+    EXPECT_EQ(rounded.limit, rounded.equity);
+    EXPECT_TRUE(rounded.slack.empty());
+
+    use_answer(R"({"id":1,"limit":-1e300})");
+    EXPECT_EQ(must(run()).limit, Money{} - money_max);
+}
+
+TEST_F(Program, OneThatEndsOrBabblesIsReplaced) {
+    for (const auto& [fault, cause] : std::vector<std::pair<std::string, std::string>>{
+             {"exit 3", "it exited with status 3"},
+             {"kill -9 $$", "it died of signal 9"},
+             {"exec ./missing", "it exited with status 127"},
+             {"exec cat /dev/zero", "over 65536 bytes long"},
+             {"exec yes", "not a JSON object"}}) {
+        std::filesystem::remove(folder_ / "tried");
+        use(fmt::format("test -e tried && exec {}; touch tried; {}", span, fault));
+        EXPECT_THAT(error_of(run()), HasSubstr(cause));
+        EXPECT_EQ(error_of(run()), "no error") << fault;
+    }
+}
+
+TEST_F(Program, OneThatHangsIsGivenUp) {
+    use("sleep 1000", model::Source::limit, 100ms);
+    EXPECT_THAT(error_of(run()), HasSubstr("no answer in 100ms"));
+}
+
+}  // namespace
+}  // namespace headroom::node
