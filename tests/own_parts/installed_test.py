@@ -161,7 +161,7 @@ class Installed(unittest.TestCase):
         self.play(calm)
         self.join()
         self.assertFalse(self.trade("A004", "FUND", 1, "130").approved)
-        self.assertTrue(self.cluster.account("A004")["limit_pending"])
+        self.assertIn("limit_pending", self.cluster.account("A004")["flags"])
         self.up()
         self.expect("A004", "limit", 250_000 - 13_500 + 2610)
         # With slack, an account that is full can still sell.
