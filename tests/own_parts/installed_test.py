@@ -64,6 +64,21 @@ class Installed(unittest.TestCase):
         self.addCleanup(feed.kill)
         return feed
 
+    def connect_venue(self):
+        """Makes the one exchange an adapter to a QuickFIX venue, which this can then ask."""
+        venue = self.enterContext(subprocess.Popen(
+            [BUILD / "quickfix_venue", self.folder / "venue.toml"], text=True, bufsize=1,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.assertEqual(venue.stdout.readline(), "ready\n")
+        self.configure(exchanges=1)
+        with open(self.folder / "cluster.toml", "a") as file:
+            file.write(f'[nodes."exchange:0"]\nvenue_file = "{self.folder}/venue.toml"\n')
+
+        def ask(command):
+            print(command, file=venue.stdin)
+            return venue.stdout.readline().strip()
+        return ask
+
     def join(self):
         self.gateway = self.enterContext(headroom.Gateway(self.folder / "cluster.toml", 1))
         self.assertTrue(self.gateway.wait_until_ready(60))
@@ -110,7 +125,8 @@ class Installed(unittest.TestCase):
         net.subtract(self.positions("reference"))
         return net
 
-    def test_trades_through_a_shock(self):
+    def test_trades_through_a_shock_with_no_stand_in(self):
+        ask_venue = self.connect_venue()
         self.assertRegex(self.up(), "feeds = 0, and nobody publishes")
         self.assertRegex(self.cluster.attempt("status").stdout, "feeds = 0, and nobody publishes")
         sample = (EXAMPLES / "csv_feed/sample.csv").read_text().splitlines(keepends=True)
@@ -139,7 +155,11 @@ class Installed(unittest.TestCase):
         self.expect("A005", "equity", 1_000_000 - 2900 + 1950 - 10_000 * (8.85 - 4.2), within=10)
         for account in ("A001", "A005"):
             self.insist(account, "CHIP", -5, "237.5")
-        wait_for("the fills", lambda: self.booked() == self.filled)
+        rows = (row.split(",") for row in ask_venue("positions").split(";") if row)
+        at_venue = Counter({(account, symbol): int(lots) for account, symbol, lots in rows})
+        self.assertEqual(at_venue, self.filled)
+        wait_for("the venue's positions", lambda: self.booked() == at_venue)
+        self.assertEqual(ask_venue("faults"), "0")
 
     def test_a_change_of_model_voids_every_limit(self):
         self.configure(model='"built-in"', command='""')
