@@ -61,6 +61,25 @@ TEST_F(Published, AnOptionsPriceBecomesItsVolatility) {
     EXPECT_EQ(inbox.volatilities_waiting(), 1U);
 }
 
+TEST_F(Published, NothingPassesToTheNextInstrumentInAPlace) {
+    ASSERT_EQ(price("CRUDE", 80), FeedResult::taken);
+    auto next = std::make_shared<Reference>(firm);
+    next->vacate(InstrumentId{7});
+    next->vacate(put);
+    const InstrumentId gas = next->add(Instrument{"GAS", "energy", firm.contract(InstrumentId{7})}).value();
+    ASSERT_TRUE(next->add(Instrument{"ACME-P90", "industry", firm.contract(put)}));
+    ASSERT_EQ(index_of(gas), 7U);
+    inbox.follow(next);
+    EXPECT_THAT(inbox.unpriced(), testing::Contains("GAS"));
+    EXPECT_EQ(price("CRUDE", 80), FeedResult::unknown_symbol);
+    ASSERT_EQ(price("GAS", 3), FeedResult::taken);
+    inbox.take_ticks(ticks);
+    ASSERT_EQ(ticks.size(), 1U);
+    EXPECT_EQ(ticks[0].underlying, gas);
+    Volatilities wanted{{put, 0.9}};
+    EXPECT_TRUE(revision_for(wanted, *next, 0.05).contracts.empty());
+}
+
 TEST_F(Published, ASmallMoveOfAVolatilityMakesNoRevision) {
     Volatilities wanted{{call, 0.31}, {put, 0.32}};
     const Revision revision = revision_for(wanted, firm, 0.05);

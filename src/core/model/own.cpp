@@ -32,8 +32,8 @@ const Model& model_of(Source source) {
 RunNames names_of(const Reference& reference, AccountId account, const Portfolio& portfolio) {
     RunNames names{.account = reference.account(account).name};
     for (const Holding& holding : portfolio.holdings) {
-        const Instrument& underlying = reference.instruments()[raw(holding.contract.underlying)];
-        names.holdings.push_back({reference.instruments()[raw(holding.instrument)].symbol,
+        const Instrument& underlying = reference.instrument(holding.contract.underlying);
+        names.holdings.push_back({reference.instrument(holding.instrument).symbol,
                                   underlying.symbol, underlying.sector});
     }
     return names;

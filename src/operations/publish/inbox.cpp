@@ -35,6 +35,11 @@ void Inbox::follow(std::shared_ptr<const Reference> reference) {
     quotes_.resize(reference_->instruments().size());
 }
 
+bool Inbox::is_priced(InstrumentId id) const {
+    const Quote& quote = quotes_[index_of(id)];
+    return quote.underlying == id && quote.price != market_price;
+}
+
 FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
     const std::lock_guard lock(mutex_);
     const auto id = reference_->find_instrument(symbol);
@@ -45,16 +50,17 @@ FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
         (price <= Price{} && contract.kind != InstrumentKind::future)) {
         return FeedResult::bad_price;
     }
-    Quote& quote = quotes_[raw(contract.underlying)];
+    Quote& quote = quotes_[index_of(contract.underlying)];
     if (contract.is_option()) {
-        if (quote.price == market_price) return FeedResult::no_underlying_price;
+        if (!is_priced(contract.underlying)) return FeedResult::no_underlying_price;
         const auto volatility = implied_volatility(contract, quote.price, price);
         if (!volatility) return FeedResult::no_volatility_fits;
         volatilities_[*id] = *volatility;
         return FeedResult::taken;
     }
+    quote.underlying = *id;
     quote.price = price;
-    if (!std::exchange(quote.is_new, true)) changed_.push_back(*id);
+    if (!std::exchange(quote.is_new, true)) changed_.push_back(index_of(*id));
     alive_at_ = std::max(alive_at_, now);
     return FeedResult::taken;
 }
@@ -79,9 +85,9 @@ void Inbox::put_heartbeat(Instant now) {
 Instant Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
     ticks.clear();
     const std::lock_guard lock(mutex_);
-    for (const InstrumentId id : changed_) {
-        ticks.push_back({id, 0, quotes_[raw(id)].price});
-        quotes_[raw(id)].is_new = false;
+    for (const std::uint32_t index : changed_) {
+        ticks.push_back({quotes_[index].underlying, 0, quotes_[index].price});
+        quotes_[index].is_new = false;
     }
     changed_.clear();
     return alive_at_;
@@ -90,10 +96,11 @@ Instant Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
 std::vector<std::string> Inbox::unpriced() const {
     std::vector<std::string> symbols;
     const std::lock_guard lock(mutex_);
-    for (std::uint32_t id = 0; id < quotes_.size(); ++id) {
-        const Contract& contract = reference_->contract(InstrumentId{id});
-        if (quotes_[id].price == market_price && !contract.is_option() && contract.retired == 0) {
-            symbols.push_back(reference_->instruments()[id].symbol);
+    for (std::uint32_t index = 0; index < quotes_.size(); ++index) {
+        const InstrumentId id = reference_->id_at(index);
+        const Contract& contract = reference_->contract(id);
+        if (!is_priced(id) && !contract.is_option() && contract.retired == 0) {
+            symbols.push_back(reference_->instrument(id).symbol);
         }
     }
     return symbols;

@@ -34,14 +34,17 @@ public:
 
 private:
     struct Quote {
+        InstrumentId underlying{};  // Its place may since have gone to another.
         Price price = market_price;
         bool is_new = false;
     };
 
+    [[nodiscard]] bool is_priced(InstrumentId id) const;
+
     mutable std::mutex mutex_;
     std::shared_ptr<const Reference> reference_;
-    std::vector<Quote> quotes_;  // By instrument id.
-    std::vector<InstrumentId> changed_;
+    std::vector<Quote> quotes_;  // By index.
+    std::vector<std::uint32_t> changed_;
     Instant alive_at_;
     Volatilities volatilities_;
     std::size_t volatilities_taken_ = 0;

@@ -17,7 +17,7 @@ Revision revision_for(Volatilities& wanted, const Reference& reference, double s
         return std::abs(volatility / reference.contract(id).volatility - 1);
     };
     erase_if(wanted, [&](const auto& each) {
-        return reference.contract(each.first).retired != 0 ||
+        return !reference.is_listed(each.first) || reference.contract(each.first).retired != 0 ||
                move_of(each.first, each.second) <= step;
     });
     std::vector<std::pair<double, InstrumentId>> moves;

@@ -26,7 +26,7 @@ Instant TickServer::on_tick(Instant now) {
     if (!is_whole_ && now >= check_at_) check_whole(now);
     complete_at_ = inbox_.take_ticks(ticks_);
     if (!ticks_.empty()) {
-        for (const prices::Tick& tick : ticks_) board_.grow(raw(tick.underlying) + 1);
+        for (const prices::Tick& tick : ticks_) board_.grow(index_of(tick.underlying) + 1);
         board_.apply(board_.place().sequence + ticks_.size(), ticks_);
         publisher_.publish(now, ticks_);
     }
