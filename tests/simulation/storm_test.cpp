@@ -20,6 +20,14 @@ protected:
         world().run_for(10ms);
     }
 
+    // Counted from when the feed plays it, which may be a whole feed_interval after it is set.
+    void move_as_far_as_gateways(InstrumentId underlying, double factor) {
+        Market& market = cluster().market();
+        market.set(underlying, price_near(to_double(market.price(underlying)) * factor));
+        ASSERT_TRUE(world().run_until([&] { return market.is_played(); }, 1s));
+        world().run_for(2500us);
+    }
+
     // The account's shard has an entry that stays unsaved for this long.
     void hold_journal_of(AccountId account, Duration time) {
         for (std::uint32_t pair = 0; pair < 9; ++pair) {
@@ -74,8 +82,7 @@ TEST_F(Storm, AGatewayThatHasLostTheLedgerStopsByItself) {
     for (std::uint32_t index = 0; index < 3; ++index)
         world().cut({Role::ledger, index}, gateway_node(0));
     cluster().record(Fault::cut, gateway_node(0));
-    cluster().market().move({alfa}, 0.95);
-    world().run_for(5ms);
+    move_as_far_as_gateways(alfa, 0.95);
     EXPECT_EQ(reason(0, order(geared, 1)), Reason::price_move);
     cluster().apply(Fault::heal, gateway_node(0));
 }
@@ -95,9 +102,8 @@ TEST_F(Storm, WhileEveryLedgerIsHeldUpAMoveStopsJustThoseThatItHasCost) {
     world().run_for(5ms);
     ASSERT_EQ(reason(1, order(buyer, 1, delta)), Reason::none);
     for (std::uint32_t index = 0; index < 3; ++index) world().pause({Role::ledger, index});
-    cluster().market().move({alfa}, 0.95);
-    for (int step = 0; step < 20; ++step) {
-        world().run_for(5ms);
+    move_as_far_as_gateways(alfa, 0.95);
+    for (int step = 0; step < 21; ++step, world().run_for(5ms)) {
         EXPECT_EQ(reason(1, order(geared, 1)), Reason::price_move) << step;
         EXPECT_EQ(reason(1, order(buyer, 1, delta)), Reason::price_move) << step;
         EXPECT_EQ(reason(1, order(seller, 1, delta)), Reason::none) << step;

@@ -42,6 +42,7 @@ public:
     [[nodiscard]] const Underlyings& underlyings() const { return underlyings_; }
 
     void set(InstrumentId underlying, Price price);
+    [[nodiscard]] bool is_played() const { return unplayed_.empty(); }
     // Multiplies the prices by `factor`, in even steps from `delay` until `length` after that.
     void move(const Underlyings& moved, double factor, Duration length = {}, Duration delay = {});
     // Small ticks at random, for so long.
