@@ -66,7 +66,8 @@ TEST_F(Published, NothingPassesToTheNextInstrumentInAPlace) {
     auto next = std::make_shared<Reference>(firm);
     next->vacate(InstrumentId{7});
     next->vacate(put);
-    const InstrumentId gas = next->add(Instrument{"GAS", "energy", firm.contract(InstrumentId{7})}).value();
+    const InstrumentId gas =
+        next->add(Instrument{"GAS", "energy", firm.contract(InstrumentId{7})}).value();
     ASSERT_TRUE(next->add(Instrument{"ACME-P90", "industry", firm.contract(put)}));
     ASSERT_EQ(index_of(gas), 7U);
     inbox.follow(next);
