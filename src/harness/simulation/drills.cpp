@@ -222,13 +222,14 @@ private:
 Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& random) {
     const auto details = scarce_accounts(cluster);
     if (!details) return tl::unexpected(details.error());
-    Rush rush(cluster, traders, random.pick(*details));
+    const AccountDetail& detail = random.pick(*details);
+    Rush rush(cluster, traders, detail);
     const Topology& topology = cluster.settings().topology;
     const NodeId first{Role::gateway, random.below(topology.gateways)};
     const std::uint32_t second = (first.index + 1) % topology.gateways;
     const Contract& contract = cluster.firm().contract(rush.instrument);
     const std::uint32_t exchange = topology.exchange_of(rush.instrument);
-    switch (random.below(3)) {
+    switch (random.below(4)) {
         case 0:  // One gateway keeps its part of a loan while fills elsewhere use the slack up.
             deafen(cluster, first);
             rush.send(second, 2, true);
@@ -242,6 +243,16 @@ Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& ran
                 exchange, {.action = venue::ExchangeAction::stall_fills, .stall = 12 * rush_gap});
             rush.send(first.index, 12, true);
             cluster.record(Cluster::Fault::heal, {Role::exchange, exchange});
+            break;
+        case 2:  // One gateway keeps its budget while most of the limit is withdrawn.
+            deafen(cluster, first);
+            cluster.tool().command(
+                {.kind = CommandKind::transfer,
+                 .target = raw(detail.row.account),
+                 .amount = money_below(-0.95 * std::max(1.0, to_double(detail.row.limit)))});
+            cluster.world().run_for(4 * rush_gap);
+            rush.send(first.index, 6, false);
+            cluster.apply(Cluster::Fault::heal, first);
             break;
         default:  // Resting orders outgrow their gateway's budget.
             rush.send(first.index, 3, false);
