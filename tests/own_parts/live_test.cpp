@@ -97,7 +97,8 @@ TEST_F(OwnParts, VolatilitiesTakeEffectThroughAFailoverAndNoMoreOftenThanAllowed
     ASSERT_EQ(feed.publish_volatility("ACME-P100", 0.6), FeedResult::taken);
     ASSERT_TRUE(eventually([&] { return feed.volatilities_waiting() == 0; }));
     EXPECT_EQ(revisions(), 1U);
-    EXPECT_EQ(session_->reference()->contract(InstrumentId{9}).volatility, 0.6);
+    const InstrumentId put = gateway_->find_instrument("ACME-P100").value_or(InstrumentId{});
+    EXPECT_EQ(session_->reference()->contract(put).volatility, 0.6);
     EXPECT_TRUE(trades("A001"));
     EXPECT_TRUE(trades("A002"));
 
