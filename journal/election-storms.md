@@ -28,6 +28,8 @@ A term was at first judged by its length alone. Two seconds slowed real failover
 returned on a machine with five times more work than cores, where terms lasted 2 to 6 s. But those saved 1 to 16 entries, and a
 leader that serves saves hundreds. So a term also counts if it saved under 20, and its length is then the least that the next is given.
 
+A standby has since learnt to value the accounts in slices before it takes office; see [failover](failover.md#after-counting-by-scenario).
+
 ## Found on the way
 
 - A tool gave each step of copying a kill to the other shards 250 ms, and ignored later answers. With syncs of 400 ms the

@@ -86,6 +86,28 @@ healthy leader up to 9 times in 200. And a new rule, that a successor which reac
 the last ledger of three hand over to itself 17 times in 23 s while most gateways were down. It now tries once a
 minute.
 
+## After counting by scenario
+
+A leader now has much more to work out, and the slowest failovers grew to 442 to 1,473 ms, and one reclaim to 2.4 s. We logged every
+bid, every long turn and each step of a keeper's start. These times are from a crowded machine, so they are of CPU where they can be.
+
+| Seen | Change | Its own gain |
+| --- | --- | --- |
+| A new leader valued every account in one turn, with no heartbeat. If that was stretched past 200 ms it was deposed, and was then a cold standby. | A standby values them in slices while it waits out the silence, and again only those that the last entries change. | That turn takes 5 to 6 ms, from 44 to 89. |
+| Its 60 first reports were read one cache miss at a time. | Accounts' memory is asked for ahead. | 14 to 52 ms with what came behind them, from 77 to 105. |
+| A node that led one shard took a second, and lost both. | The bench, and the advice, have a node for each replica. | Not timed apart. |
+| In seed 9201 a restarted keeper did not count yet when the next one was cut off, and nothing was saved for 1.5 s. It reads three or four segments first, and most of that went on touching fresh pages. | It reads into the warm heap. | It counts after 390 and 470 ms, from 690 and 770. |
+| A successor waited a whole term for a gateway that had long been silent. So a leader's fault just before a lease ended made a reclaim of up to 2.3 s. | No renewal is sent while the journal lists a gateway as silent, so its term counts from that listing. | Under 1.9 s in the simulator. |
+| Rival bids, and faults 2 s apart, counted as [unrest](election-storms.md). Two failovers were about 600 ms slower, which is its first step. | Bids within one timeout are one term, and a term of a second is not short. | Those 600 ms. |
+| A standby bid against a rival whose promise only one keeper had shown yet. And it asked the keepers only every 20 ms. | It waits two heartbeats after a new promise, and asks every 4 ms once the leader is late. | It bids within 4 ms of its time, where it could take 20. |
+
+[Together](../docs/performance.md#failover) they give 346 to 420 ms. The aim was 300. A leader that is cut off one way takes 40 ms to say
+so, and a second standby waits 240, so only a shorter `leader_timeout` would reach that.
+
+The record of a lapsing lease was rejected above for its format. The list of silent gateways has come into the journal since, for
+the sake of prices, and serves for both. The first rule for rival bids was wrong: a node that had been paused saw a real term
+as a moment, and leaders that needed 700 ms never settled. It now counts from when it last looked.
+
 ## What is left
 
 With three ledger nodes, shards pile up on one thread, and the slowest failovers of four seeds took 508 to 691 ms. A takeover there is a dozen turns of 25 ms, because the

@@ -39,7 +39,13 @@ those 505 MB before it knew what was spent.
 | Send sums first, and the list after them | Chosen: 1.4 s, of which the lease is 1.05 s. |
 
 Sums are asked for by a message of their own. An adapter may ignore it, and a killed exchange that replays
-its stored inputs numbers its drop copies as it did before. Fills still queue behind the list.
+its stored inputs numbers its drop copies as it did before.
+
+That still took 1.9 to 4.4 s as `headroom account` saw it. The exchange built all three shards' lists, 250 MB of fresh
+memory, before it sent any sums, and fills then queued behind them. It now adds to a list only while the shard has
+fewer than 8,192 events to confirm. And the command printed figures that it had read before it waited 400 ms for the dead gateway.
+With the first change it saw 1.9 s, and with both 1.46 s, each on a machine with a load average of 70 to 100. Running sums
+would spare the one pass over the orders that is left, but cost every order a cache miss.
 
 The simulated exchange also stopped to write a checkpoint while the orders piled up, for long enough that the
 gateway took it for unreachable. It now waits until a checkpoint would make its file smaller.

@@ -73,11 +73,12 @@ Result<> run_keeper(const Stage& stage) {
 Result<> run_ledger(const Stage& stage) {
     auto reference = stage.reference();
     if (!reference) return tl::unexpected(reference.error());
-    // About what an account's books come to, with a stake for each gateway.
+    // About what an account comes to in the books, their checkpoints and a leader's tables.
     const Topology& topology = stage.settings.topology;
     const std::size_t accounts =
         reference->accounts().size() * topology.shards_on(stage.index()).size() / topology.shards;
-    runtime::warm_heap(accounts * (12'000 + 128 * topology.gateways));
+    const std::jthread warming =
+        runtime::warm_heap_behind(accounts * (24'000 + 512 * topology.gateways));
     ledger::Policies policies = ledger::best_policies;
     policies.model = &model::model_of(stage.file.risk_model);
     journal::ReplicaSizes sizes;
