@@ -19,8 +19,8 @@ public:
     template <class Record>
     [[nodiscard]] bool survives(const Record& record) {
         using namespace records;
-        if constexpr (is_one_of<Record, Joined, Granted, Reported, FillsReported, SlackLent,
-                                ClosingMoved, GivenUp, Sealed, MarksNoted>) {
+        if constexpr (is_one_of<Record, Joined, Granted, Allotted, Reported, FillsReported,
+                                SlackLent, ClosingMoved, GivenUp, Sealed, MarksNoted>) {
             return true;
         } else if constexpr (is_one_of<Record, RunStarted, RunCompleted, LimitChanged>) {
             forget(record.account);
