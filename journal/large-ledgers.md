@@ -44,8 +44,8 @@ its stored inputs numbers its drop copies as it did before.
 That still took 1.9 to 4.4 s as `headroom account` saw it. The exchange built all three shards' lists, 250 MB of fresh
 memory, before it sent any sums, and fills then queued behind them. It now adds to a list only while the shard has
 fewer than 8,192 events to confirm. And the command printed figures that it had read before it waited 400 ms for the dead gateway.
-With the first change it saw 1.9 s, and with both 1.46 s, each on a machine with a load average of 70 to 100. Running sums
-would spare the one pass over the orders that is left, but cost every order a cache miss.
+With the first change it saw 1.9 s, and with both 1.46, 1.51, 1.51, 1.95 and 2.15 s, at load averages of 70 to 130. The command
+answers only every half second. Running sums would spare each shard's pass over the orders, but cost every order a cache miss.
 
 The simulated exchange also stopped to write a checkpoint while the orders piled up, for long enough that the
 gateway took it for unreachable. It now waits until a checkpoint would make its file smaller.
