@@ -26,7 +26,7 @@ which live in the same file as the books, so neither can be ahead of the other.
 | outgoing numbers | syncs |
 | --- | --- |
 | Store each before it is used | two for each order: its books, and then its number |
-| Set 256 aside, and fill the gap after a crash | one, and another for every 256 messages |
+| Set 256 aside, and fill the gap after a crash | one, unless a single turn sends over 128 messages |
 
 A status request that follows the Logon at once can itself be covered by our gap fill, and is then never read. So the session
 counts as in step only after a TestRequest of its own has been answered.

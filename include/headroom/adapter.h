@@ -17,10 +17,11 @@ enum class SecurityKind : std::uint8_t { stock, future, call, put };
 struct Security {
     std::string symbol;  // As in the instruments file.
     SecurityKind kind = SecurityKind::stock;
-    // These three are for an option. Its expiry is empty unless the cluster has a business date.
-    std::string underlying;
+    std::string underlying;  // An option's. For a future with an expiry, its root.
     Price strike;
-    std::string expiry;  // Such as 2027-03-19.
+    // An option's is like 2027-03-19, once the cluster has a business date. A future's is like
+    // 2027-03, if its symbol is like ESH27.
+    std::string expiry;
 };
 
 enum class Ask : std::uint8_t {
@@ -70,7 +71,7 @@ struct Event {
     // These three count only if `id` and `undoes` name nothing that is remembered. A bust gives the
     // side of the trade that it undoes.
     std::string account;
-    Security security;  // Its symbol, or else an option's terms.
+    Security security;  // Its symbol, or else a derivative's terms.
     Side side = Side::buy;
     Quantity open = 0;  // For a bust or correction: what the venue says is now left of the order.
 };
@@ -86,8 +87,9 @@ enum class Level : std::uint8_t { info, warning, alert };
 class Link {
 public:
     virtual ~Link() = default;
-    // The request is on disk. Send it now or never, and don't repeat it: the adapter asks about
-    // whatever goes unanswered. Requests must reach the venue in order.
+    // The request is on disk, with the bookmark as of the last poll(). Send it now or never, and
+    // don't repeat it: the adapter asks about whatever goes unanswered. Requests must reach the
+    // venue in order.
     virtual void send(const Request& request) = 0;
     // Called when a watched descriptor is readable, and at least every 10 ms. It must not block.
     virtual void poll() = 0;

@@ -69,6 +69,24 @@ TEST(Translate, AnOptionGoesAndComesByItsTerms) {
     EXPECT_EQ(found("55=S|167=FUT|200=202703|"), std::nullopt);
 }
 
+TEST(Translate, AFutureGoesAndComesByItsRootAndMonth) {
+    Reference reference;
+    reference.set_date(parse_date("2029-11-01").value());
+    for (const auto& [symbol, fields] : {std::pair{"ESH0", "55=ES|200=203003|"},
+                                         {"ESZ9", "55=ES|200=202912|"},
+                                         {"CLF31", "55=CL|200=203101|"},
+                                         {"CRUDE", "55=CRUDE|"}}) {
+        const InstrumentId id = must(
+            reference.add({symbol, "all", {.kind = InstrumentKind::future, .scan_range = 0.1}}));
+        const std::string sent = text_of({.security = broker::security_of(reference, id)});
+        const std::string naming = fields;
+        EXPECT_THAT(sent, HasSubstr(naming.substr(0, naming.find('|') + 1)));
+        EXPECT_THAT(sent, HasSubstr("167=FUT|" + naming.substr(naming.find('|') + 1)));
+        const auto events = must(read("150=F|32=1|31=2|54=1|167=FUT|" + naming));
+        EXPECT_EQ(broker::find_security(reference, events.at(0).security), id);
+    }
+}
+
 TEST(Translate, OnlyWhatTheVenueHasSettledIsNews) {
     for (const char* pending : {"150=A|39=A|", "150=6|39=6|", "150=E|39=E|", "150=I|39=E|"}) {
         EXPECT_TRUE(news_in(pending).empty()) << pending;

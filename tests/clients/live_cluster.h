@@ -24,13 +24,13 @@ inline bool eventually(const std::function<bool()>& step) {
 
 class LiveCluster {
 public:
-    explicit LiveCluster(config::ClusterFile file = {}) {
+    explicit LiveCluster(config::ClusterFile file = {},
+                         const Reference& reference = cluster::sample_reference()) {
         file.settings.topology.gateways = 3;
         file.etcd_members = 0;
         file.consoles = 0;
         std::filesystem::create_directories(folder.path() / file.reference_folder);
-        must(csv::write_reference(cluster::sample_reference(),
-                                  folder.path() / file.reference_folder));
+        must(csv::write_reference(reference, folder.path() / file.reference_folder));
         nodes = must(cluster::LocalCluster::create(std::move(file), folder.path()));
         must(nodes->start_all({"gateway"}));
         must(nodes->wait_opened(60s));

@@ -1,4 +1,5 @@
 #include "config/founding.h"
+#include "config/exchanges.h"
 
 #include <gmock/gmock.h>
 
@@ -157,6 +158,21 @@ TEST_F(Founding, RefusesAnExposedOrShortSecret) {
     EXPECT_THAT(error_of(read_secret(folder_ / "exposed")), HasSubstr("chmod 600"));
     must(replace_file(folder_ / "short", "abcd", Readers::owner));
     EXPECT_THAT(error_of(read_secret(folder_ / "short")), HasSubstr("64 hexadecimal digits"));
+}
+
+TEST(Exchanges, BesideARealVenueEveryInstrumentNamesOneThatExists) {
+    const auto problem = [](const char* nodes, std::uint8_t exchange_number) {
+        Reference reference;
+        EXPECT_TRUE(
+            reference.add({"S", "all", {.exchange_number = exchange_number, .scan_range = 0.1}}));
+        const auto fits = check_exchanges(parse(nodes, "cluster.toml").value(), reference);
+        return fits ? "" : fits.error();
+    };
+    const char* adapter = "[nodes.'exchange:1']\nvenue_file = 'venue.toml'";
+    EXPECT_EQ(problem("", 0), "");
+    EXPECT_EQ(problem(adapter, 2), "");
+    EXPECT_THAT(problem(adapter, 0), testing::HasSubstr("'S' has no exchange_node"));
+    EXPECT_THAT(problem("", 3), testing::HasSubstr("'S' names exchange:2"));
 }
 
 }  // namespace

@@ -214,5 +214,26 @@ TEST_F(ReferenceFolder, AdditionsFollowWhatExists) {
                 HasSubstr("'B' is not in the accounts file"));
 }
 
+TEST_F(ReferenceFolder, AnInstrumentNamesItsExchangeAndAnOptionFollowsItsUnderlying) {
+    const auto put_with = [&](const std::string& node) {
+        put("instruments.csv",
+            "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,"
+            "volatility,venue,exchange_node\nACME,,tech,stock,1,100,0.1,,,,XNAS,exchange:1\n"
+            "C,ACME,,call,100,,,100,30,0.25,XCBO,\nOIL,,energy,future,1,5,0.2,,,,XNYM," +
+                node + "\n");
+    };
+    put_with("exchange:0");
+    ASSERT_TRUE(write_reference(load_new_reference(folder_).value(), folder_));
+    const Reference reference = load_new_reference(folder_).value();
+    for (const auto& [symbol, exchange] : {std::pair{"ACME", 1}, {"C", 1}, {"OIL", 0}}) {
+        const InstrumentId id = reference.find_instrument(symbol).value();
+        EXPECT_EQ(exchange_of({.exchanges = 3}, id, reference.contract(id)), exchange);
+    }
+    put_with("XNYM");
+    EXPECT_THAT(error(), HasSubstr("line 4, column exchange_node"));
+    put_with("");
+    EXPECT_THAT(error(), HasSubstr("'OIL' needs an exchange_node"));
+}
+
 }  // namespace
 }  // namespace headroom::csv

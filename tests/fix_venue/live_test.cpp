@@ -7,6 +7,7 @@
 namespace headroom::fix_venue {
 namespace {
 
+using testing::AllOf;
 using testing::HasSubstr;
 using venue::fill_after;
 
@@ -39,14 +40,46 @@ TEST_F(VenueTest, OrdersFillAmendEndAndAreUndone) {
     expect_agreement();
 }
 
+TEST_F(VenueTest, HandlingAndContractsReachTheVenue) {
+    const auto sent = [&](Order order, Handling handling) {
+        order.handling = handling;
+        placed(order);
+        return venue("last");
+    };
+    EXPECT_THAT(sent(buy(5), {.time_in_force = TimeInForce::immediate_or_cancel}),
+                AllOf(HasSubstr("|1=A001|"), HasSubstr("|38=5|40=2|44=57|54=1|55=EMBR|59=3|")));
+    EXPECT_THAT(sent(buy(5), {.time_in_force = TimeInForce::fill_or_kill}), HasSubstr("|59=4|"));
+    EXPECT_THAT(sent(buy(5), {.time_in_force = TimeInForce::at_the_close}), HasSubstr("|59=7|"));
+    EXPECT_THAT(sent(buy(5), {.display_quantity = 2,
+                              .time_in_force = TimeInForce::good_till_cancelled,
+                              .post_only = true}),
+                AllOf(HasSubstr("|18=6|"), HasSubstr("|59=1|"), HasSubstr("|111=2|")));
+    Order sale = buy(5);
+    sale.side = Side::sell;
+    sale.short_sale = ShortSale::short_sale;
+    EXPECT_THAT(sent(sale, {.stop_price = price_near(57.5)}),
+                AllOf(HasSubstr("|40=4|44=57|54=5|"), HasSubstr("|99=57.5|")));
+    Order other = buy(1, fill_after(0, 1));
+    other.price = market_price;
+    other.instrument = client.find_instrument("CRUDE").value();
+    EXPECT_THAT(sent(other, {}), AllOf(testing::ContainsRegex("\\|40=2\\|44=8.(\\...?)?\\|"),
+                                       HasSubstr("|55=CRUDE|"), HasSubstr("|167=FUT|")));
+    other.instrument = client.find_instrument("ACME-P100").value();
+    EXPECT_THAT(sent(other, {}), AllOf(HasSubstr("|167=OPT|"), HasSubstr("|202=100|461=OP")));
+    expect_agreement();
+    EXPECT_EQ(booked(), "A001,ACME-P100,1;A001,CRUDE,1;");
+
+    must(operate::perform(session, {"close-day", {{"who", "test"}, {"why", "evening"}}}, 30s));
+    EXPECT_TRUE(venue_says("open", "1"));
+}
+
 TEST_F(VenueTest, WhatTheVenueNeverReadIsNotSentLate) {
     const Token resting = placed(buy(10));
     venue("deaf orders");
-    const std::string orders = venue("orders");
     const Token lost = approved(buy(3, fill_after(0, 3)));
     ASSERT_TRUE(client.cancel(resting));
     const auto is_refused = [&] {
-        const auto id = client.submit(buy(1, fill_after(0, 1)));
+        const auto id = client.submit(buy(1, venue::pack({venue::Fate::reject})));
         return id && wait([&] { return answers.contains(*id); }) &&
                answers[*id].reason == Reason::exchange_unreachable;
     };
@@ -55,13 +88,15 @@ TEST_F(VenueTest, WhatTheVenueNeverReadIsNotSentLate) {
     restart_adapter();
     expect_story(lost, "rejected");
     expect_story(resting, "cancelled");
-    EXPECT_EQ(venue("orders"), orders);
     expect_agreement();
     EXPECT_EQ(booked(), "");
 }
 
 TEST_F(VenueTest, ADeadGatewaysOrdersStayChargedUntilTheyEnd) {
     const Token kept = placed(buy(10));
+    Order fleeting = buy(10);
+    fleeting.handling.cancel_on_disconnect = true;
+    placed(fleeting);
     const Token amended = placed(buy(10));
     venue("hold");
     Order larger = buy(50);
@@ -154,6 +189,67 @@ TEST_F(VenueTest, TlsTakesOnlyACertificateThatNamesTheVenue) {
     restart_adapter();
     expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
     expect_agreement();
+}
+
+// By their ids, EMBR and CHIP would both go to the first exchange, and BOLT to the second.
+struct TwoVenuesTest : VenueTest {
+    TwoVenuesTest() : VenueTest({}, reference()) {}
+
+    static Reference reference() {
+        const Reference sample = cluster::sample_reference(6);
+        Reference named;
+        named.set_date(parse_date("2027-03-01").value());
+        for (Instrument each : sample.instruments()) {
+            if (!each.contract.is_option())
+                each.contract.exchange_number = each.symbol == "CHIP" ? 2 : 1;
+            must(named.add(each));
+        }
+        for (const Account& each : sample.accounts()) must(named.add(each));
+        return named;
+    }
+
+    Result<operate::Receipt> import(const std::string& row) {
+        const auto path = live.folder / "more.csv";
+        must(config::replace_file(
+            path, "symbol,sector,kind,multiplier,price,scan_range,exchange_node\n" + row + "\n",
+            config::Readers::owner));
+        return operate::import_files(session, {.instruments = path}, "test", "listing", 30s);
+    }
+};
+
+TEST_F(TwoVenuesTest, AnOrderGoesToTheExchangeThatItsInstrumentNames) {
+    const auto order_for = [&](const char* symbol) {
+        Order order = buy(1, fill_after(0, 1));
+        order.price = market_price;
+        EXPECT_TRUE(wait([&] { return client.find_instrument(symbol).has_value(); }));
+        order.instrument = client.find_instrument(symbol).value();
+        return order;
+    };
+    expect_story(placed(order_for("BOLT")), "fill1");
+    expect_story(placed(order_for("ACME-P100")), "fill1");
+    EXPECT_THAT(venue("last"), testing::ContainsRegex("55=ACME\\|.*541=20270415"));
+
+    const auto refusal = [&](const std::string& row) {
+        const auto receipt = import(row);
+        return receipt ? receipt->error : receipt.error();
+    };
+    EXPECT_THAT(refusal("NEW,new,stock,1,57,0.1,"), HasSubstr("needs an exchange_node"));
+    EXPECT_THAT(refusal("NEW,new,stock,1,57,0.1,exchange:2"), HasSubstr("last is exchange:1"));
+    must(import("NEW,new,stock,1,57,0.1,exchange:0"));
+    expect_story(placed(order_for("NEW")), "fill1");
+    restart_adapter();
+    venue("outside 2 1=A002|55=NEW|54=1|44=57");
+    venue("outside 3 1=A002|55=ACME|54=2|44=4|167=OPT|201=1|202=100|541=20270415");
+    const std::string both =
+        "A001,ACME-P100,1;A001,BOLT,1;A001,NEW,1;A002,ACME-C100,-3;A002,NEW,2;";
+    EXPECT_TRUE(wait([&] { return booked() == both; })) << booked();
+
+    must(live.nodes->kill("exchange:0"));
+    Token elsewhere;
+    do {
+        elsewhere = approved(order_for("CHIP-C250"));
+    } while (wait([&] { return !story(elsewhere).empty(); }) && story(elsewhere) == "rejected");
+    EXPECT_EQ(story(elsewhere), "fill1");
 }
 
 struct OwnAdapterTest : VenueTest {

@@ -1,4 +1,4 @@
-// A real cluster whose only exchange is the adapter to a QuickFIX venue, and a client that trades.
+// A real cluster whose first exchange is the adapter to a QuickFIX venue, and a client that trades.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -69,7 +69,9 @@ protected:
     static constexpr AccountId first_account{0};
     static constexpr InstrumentId embr{4};
 
-    explicit VenueTest(const std::string& command = {}) : live(cluster_file(command)) {
+    explicit VenueTest(const std::string& command = {},
+                       const Reference& reference = cluster::sample_reference(6))
+        : live(cluster_file(command, reference), reference) {
         EXPECT_TRUE(client.wait_until_connected(30s));
     }
 
@@ -78,10 +80,10 @@ protected:
         std::cerr << log();
     }
 
-    config::ClusterFile cluster_file(const std::string& command) {
+    config::ClusterFile cluster_file(const std::string& command, const Reference& reference) {
         venue.wait_until_ready();
         config::ClusterFile file;
-        file.settings.topology.exchanges = 1;
+        file.settings.topology.exchanges = reference.contract(embr).exchange_number != 0 ? 2 : 1;
         file.placements["exchange:0"].command = command;
         if (command.empty()) file.placements["exchange:0"].venue_file = venue.file();
         return file;
@@ -152,10 +154,11 @@ protected:
     // What the ledgers have booked since the opening, as the venue would write it.
     std::string booked() {
         std::map<std::string, Quantity> net;
-        const Reference& names = *session.reference();
+        must(session.refresh(30s));
+        const Reference names = *session.reference();
         const auto add = [&](const Account& account, const auto& positions, int sign) {
             for (const Position& each : positions) {
-                net[account.name + "," + names.instruments()[raw(each.instrument)].symbol] +=
+                net[account.name + "," + names.instrument(each.instrument).symbol] +=
                     sign * each.quantity;
             }
         };
@@ -184,6 +187,7 @@ protected:
         const Token last = placed(buy(1));
         ASSERT_TRUE(client.cancel(last));
         expect_story(last, "cancelled");
+        EXPECT_TRUE(venue_says("playing", "0"));
         EXPECT_TRUE(wait([&] {
             const venue::ExchangeView now = view();
             return now.drop_backlog == 0 && std::to_string(now.open_orders) == venue("open") &&

@@ -50,6 +50,10 @@ void Session::poll() {
         is_in_step_ = false;
     }
     if (broken_) hang_up(now);
+    // Ahead of need, so that it shares the next order's sync.
+    if (place_.unused_from - numbers_.next_outgoing < numbers_set_aside / 2) {
+        place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
+    }
 }
 
 bool Session::is_reset_due() const {
@@ -71,7 +75,10 @@ void Session::dial(Instant now) {
     if (!*connected) return;
     has_called_ = true;
     const bool resets = settings_.reset_on_logon || is_reset_due();
-    if (resets) place_ = {.logon_s = place_.logon_s};
+    if (resets) {
+        place_ = {.logon_s = place_.logon_s};
+        saved_unused_from_ = 0;
+    }
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});
 }
@@ -134,6 +141,7 @@ bool Session::on_application(const fix::Incoming& message) {
 
 void Session::send(const fix::Outgoing& message, bool is_order) {
     if (!is_in_step_) return;
+    saved_unused_from_ = place_.unused_from;
     const Instant now = runtime::now();
     unanswered_since_ = std::min(unanswered_since_, now);
     if (is_order) order_unsent_since_ = std::min(order_unsent_since_, now);
@@ -143,8 +151,8 @@ void Session::send(const fix::Outgoing& message, bool is_order) {
 
 void Session::write(const std::string& text) {
     output_.append({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-    if (numbers_.next_outgoing <= place_.unused_from) return;
-    place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
+    if (numbers_.next_outgoing <= saved_unused_from_) return;
+    saved_unused_from_ = place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
     listener_.save_places();
 }
 

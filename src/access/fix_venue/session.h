@@ -33,7 +33,8 @@ public:
     Session(adapter::Adapter& adapter, SessionSettings settings, Place place, Listener& listener);
 
     void poll();
-    // An order that can't be written at once is worth less than the connection.
+    // The place() as of the last poll() must be on disk. An order that can't be written at once is
+    // worth less than the connection.
     void send(const fix::Outgoing& message, bool is_order);
     // Says goodbye, and gives back the outgoing numbers that were set aside.
     void close();
@@ -64,6 +65,7 @@ private:
     const SessionSettings settings_;
     Listener& listener_;
     Place place_;
+    int saved_unused_from_ = 0;
     fix::Numbering numbers_;
     fix::Engine engine_;
     std::optional<Line> line_;

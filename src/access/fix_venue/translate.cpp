@@ -20,39 +20,29 @@ using Fields = std::vector<fix::Field>;
 
 namespace tag {
 using namespace fix::tag;
-constexpr int exec_inst = 18;
 constexpr int exec_ref_id = 19;
 constexpr int security_id_source = 22;
 constexpr int security_id = 48;
 constexpr int transact_time = 60;
-constexpr int stop_px = 99;
-constexpr int max_floor = 111;
-constexpr int maturity_month_year = 200;
-constexpr int put_or_call = 201;
-constexpr int strike_price = 202;
-constexpr int cfi_code = 461;
-constexpr int maturity_date = 541;
 }  // namespace tag
 
 // SecurityID always has the firm's own symbol, for a venue that shares it.
 Fields fields_of(const adapter::Security& security) {
-    Fields fields{{tag::security_id, security.symbol}, {tag::security_id_source, "8"}};
     if (security.kind == SecurityKind::stock) return {{tag::symbol, security.symbol}};
-    if (security.kind == SecurityKind::future) {
-        fields.insert(fields.end(), {{tag::symbol, security.symbol}, {tag::security_type, "FUT"}});
-        return fields;
-    }
+    const bool is_future = security.kind == SecurityKind::future;
     std::string date = security.expiry;
     std::erase(date, '-');
+    Fields fields{{tag::symbol, date.empty() ? security.symbol : security.underlying},
+                  {tag::security_id, security.symbol},
+                  {tag::security_id_source, "8"},
+                  {tag::security_type, is_future ? "FUT" : "OPT"},
+                  {tag::maturity_month_year, date.substr(0, 6)}};
+    if (is_future) return fields;
     const bool is_call = security.kind == SecurityKind::call;
-    fields.insert(fields.end(),
-                  {{tag::symbol, date.empty() ? security.symbol : security.underlying},
-                   {tag::security_type, "OPT"},
-                   {tag::cfi_code, is_call ? "OCXXXX" : "OPXXXX"},
-                   {tag::put_or_call, is_call ? "1" : "0"},
-                   {tag::strike_price, decimal_of(security.strike.micros)},
-                   {tag::maturity_month_year, date.substr(0, 6)},
-                   {tag::maturity_date, date}});
+    fields.insert(fields.end(), {{tag::cfi_code, is_call ? "OCXXXX" : "OPXXXX"},
+                                 {tag::put_or_call, is_call ? "1" : "0"},
+                                 {tag::strike_price, decimal_of(security.strike.micros)},
+                                 {tag::maturity_date, date}});
     return fields;
 }
 
@@ -102,24 +92,24 @@ Result<Quantity> quantity_in(const fix::Incoming& message, int field) {
 
 adapter::Security security_in(const fix::Incoming& message) {
     const std::string& symbol = message.field(tag::symbol);
+    const std::string& type = message.field(tag::security_type);
     const std::string& code = message.field(tag::cfi_code);
-    const std::string& date = message.field(tag::maturity_date);
-    const bool is_option = message.field(tag::security_type) == "OPT" || code.starts_with('O') ||
-                           !message.field(tag::strike_price).empty();
-    if (!is_option || date.size() != 8) {
-        const bool is_future = message.field(tag::security_type) == "FUT" || code.starts_with('F');
+    const std::string& month = message.field(tag::maturity_month_year);
+    const Price strike{micros_in(message, tag::strike_price).value_or(0)};
+    const bool is_option = type == "OPT" || code.starts_with('O') || strike != Price{};
+    if (!is_option && type != "FUT" && !code.starts_with('F')) return {symbol};
+    const bool is_put = message.field(tag::put_or_call) == "0" || code.starts_with("OP");
+    const SecurityKind right = is_put ? SecurityKind::put : SecurityKind::call;
+    const SecurityKind kind = is_option ? right : SecurityKind::future;
+    const std::string& date =
+        month.size() == 8 || !is_option ? month : message.field(tag::maturity_date);
+    if (date.size() < (is_option ? 8 : 6)) {
         const std::string& own = message.field(tag::security_id);
         const bool has_own = !own.empty() && message.field(tag::security_id_source) == "8";
-        return {has_own && (is_option || is_future) ? own : symbol,
-                is_option ? SecurityKind::call
-                          : (is_future ? SecurityKind::future : SecurityKind::stock)};
+        return {has_own ? own : symbol, kind};
     }
-    const bool is_put = message.field(tag::put_or_call) == "0" || code.starts_with("OP");
-    return {
-        .kind = is_put ? SecurityKind::put : SecurityKind::call,
-        .underlying = symbol,
-        .strike = {micros_in(message, tag::strike_price).value_or(0)},
-        .expiry = fmt::format("{}-{}-{}", date.substr(0, 4), date.substr(4, 2), date.substr(6))};
+    const std::string day = is_option ? "-" + date.substr(6) : "";
+    return {"", kind, symbol, strike, date.substr(0, 4) + "-" + date.substr(4, 2) + day};
 }
 
 // An ExecID may come again on another day, or on the other side of a trade, but not on one order.

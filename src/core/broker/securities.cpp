@@ -2,12 +2,37 @@
 
 namespace headroom::broker {
 
+namespace {
+
+// The instruments file gives a future no maturity, so that is read from a symbol such as ESH27.
+void add_maturity(adapter::Security& future, Date today) {
+    constexpr std::string_view months = "FGHJKMNQUVXZ";
+    const std::string_view symbol = future.symbol;
+    const std::size_t letter = symbol.find_last_not_of("0123456789");
+    if (letter == 0 || letter == std::string_view::npos) return;
+    const std::size_t month = months.find(symbol[letter]);
+    const std::size_t digits = symbol.size() - letter - 1;
+    const bool has_year = digits == 4 || digits == 2 || (digits == 1 && today != Date::unknown);
+    if (month == std::string_view::npos || !has_year) return;
+    int year = parse_number<int>(symbol.substr(letter + 1)).value_or(0);
+    if (digits == 2) year += 2000;
+    if (digits == 1) {
+        const int last_year = int{std::chrono::year_month_day{day_of(today)}.year()} - 1;
+        year = last_year + (year + 10 - last_year % 10) % 10;
+    }
+    future.underlying = symbol.substr(0, letter);
+    future.expiry = fmt::format("{:04}-{:02}", year, month + 1);
+}
+
+}  // namespace
+
 static_assert(raw(adapter::SecurityKind::put) == raw(InstrumentKind::put));
 
 adapter::Security security_of(const Reference& reference, InstrumentId id) {
     const Contract& contract = reference.contract(id);
     adapter::Security security{reference.instrument(id).symbol,
                                static_cast<adapter::SecurityKind>(contract.kind)};
+    if (contract.kind == InstrumentKind::future) add_maturity(security, reference.date());
     if (!contract.is_option()) return security;
     security.underlying = reference.instrument(contract.underlying).symbol;
     security.strike = price_near(contract.strike);
@@ -30,18 +55,15 @@ std::optional<InstrumentId> find_security(const Reference& reference,
                               : contract.is_option();
         return fits ? id : std::nullopt;
     }
-    const auto underlying = reference.find_instrument(terms.underlying);
+    if (terms.expiry.empty()) return std::nullopt;
     std::optional<InstrumentId> found;
-    for (std::uint32_t index = 0; underlying && index < reference.instruments().size(); ++index) {
+    for (std::uint32_t index = 0; index < reference.instruments().size(); ++index) {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
-        if (!contract.is_option() || contract.underlying != *underlying || contract.retired != 0) {
-            continue;
-        }
+        if (raw(contract.kind) != raw(terms.kind) || contract.retired != 0) continue;
+        if (contract.is_option() && price_near(contract.strike) != terms.strike) continue;
         const adapter::Security each = security_of(reference, id);
-        if (each.kind != terms.kind || each.strike != terms.strike || each.expiry != terms.expiry) {
-            continue;
-        }
+        if (each.underlying != terms.underlying || each.expiry != terms.expiry) continue;
         if (std::exchange(found, id)) return std::nullopt;
     }
     return found;

@@ -128,6 +128,7 @@ struct Board {
           accounts(accounts_max),
           scenario_lines(accounts_max),
           instruments(instruments_max),
+          exchanges(instruments_max),
           closable(instruments_max),
           shards(topology.shards),
           lenders(topology.shards),
@@ -144,6 +145,7 @@ struct Board {
     Table<AccountLine> accounts;
     Table<ScenarioLine> scenario_lines;
     Table<InstrumentLine> instruments;
+    Table<std::atomic<std::uint8_t>> exchanges;  // Of each instrument.
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
     std::vector<ShardLine> shards;
@@ -174,6 +176,10 @@ struct Board {
         return *cell.load(std::memory_order_relaxed);
     }
     std::deque<GapLine> gap_lines;
+
+    [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const {
+        return exchanges[index_of(id)].load(std::memory_order_relaxed);
+    }
 
     [[nodiscard]] bool ready(Instant now) const {
         return now < prices_until.load() && exchanges_tried.load() &&

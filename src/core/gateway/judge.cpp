@@ -380,7 +380,7 @@ Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& 
     if (now >= prices_until) return Reason::prices_stale;
     const std::uint32_t unreachable = board_.unreachable.load(acquire);
     if (unreachable != 0) [[unlikely]] {
-        const std::uint32_t bit = 1U << topology_.exchange_of(order.instrument);
+        const std::uint32_t bit = 1U << board_.exchange_of(order.instrument);
         if ((unreachable & bit & board_.backlogged.load(relaxed)) != 0)
             return Reason::too_many_orders;
         if ((unreachable & bit) != 0) return board_.when_unreachable;

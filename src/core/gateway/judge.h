@@ -25,7 +25,6 @@ public:
           clock_(clock),
           borrower_(borrower),
           market_collar_(settings.market_collar),
-          topology_(settings.topology),
           option_quotes_(board.instruments.size()),
           quote_versions_(board.instruments.size()),
           by_scenario_(board),
@@ -75,7 +74,6 @@ private:
     Quantity traded_ = 0;
     double market_collar_;
     model::SideQuote priced_by_;
-    Topology topology_;
     model::QuoteCache option_quotes_;
     Table<std::uint32_t> quote_versions_;
     ScenarioCheck by_scenario_;

@@ -25,7 +25,7 @@ Life::Life(Surroundings& around, Incarnation incarnation)
               around.ring.capacity() * open_orders_per_ring_record),
       recorder_(around.host, around.settings, incarnation, around.ring, around.board,
                 around.counts),
-      router_(around.host, around.settings, incarnation),
+      router_(around.host, around.settings, around.board, incarnation),
       watch_(around.host, around.settings, around.own_exchange_connection),
       next_position_(around.ring.tail()) {
     const Incarnation predecessor = around.ring.hand_to(incarnation);
@@ -210,7 +210,7 @@ std::uint32_t Life::expiry_of(const RingRecord& approval) const {
     const Settings& settings = around_.settings;
     const bool held = approval.entry == Entry::held_approval;
     return watch_.expiry(settings.topology.shard_of(approval.account),
-                         settings.topology.exchange_of(approval.instrument), approval.decided,
+                         around_.board.exchange_of(approval.instrument), approval.decided,
                          order_age_max(settings) + (held ? settings.answer_deadline : Duration{}));
 }
 

@@ -6,6 +6,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
     const std::vector<InstrumentId> added = underlyings_.extend(reference, prices);
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
+        board_.exchanges[index_of(id)] = exchange_of(board_.topology, id, contract);
         InstrumentLine& line = board_.instruments[index_of(id)];
         if (generation_of(id) != 0) {
             line.restricted = ~0U;

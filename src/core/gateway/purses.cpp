@@ -92,7 +92,7 @@ void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
 
 void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, Money held) {
     Purse& purse = touch(account);
-    const std::uint32_t exchange = board_.topology.exchange_of(instrument);
+    const std::uint32_t exchange = board_.exchange_of(instrument);
     filled(account, exchange) += charge;
     purse.exchanges_due |= 1U << exchange;
     purse.unreported_fills += static_cast<float>(to_double(held));

@@ -29,14 +29,14 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
 }
 
 void Router::route(const OrderRequest& request, const Handling& handling) {
-    Login& login = logins_[topology_.exchange_of(request.instrument)];
+    Login& login = logins_[board_.exchange_of(request.instrument)];
     if (!handling.is_plain()) login.handlings.push_back({login.requests.end(), handling});
     login.requests.push(request);
 }
 
 // A caller may repeat a cancel for as long as an exchange is away.
 void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument) {
-    Login& login = logins_[topology_.exchange_of(instrument)];
+    Login& login = logins_[board_.exchange_of(instrument)];
     if (login.overdue() && !login.cancels.insert(serial).second) return;
     login.requests.push({.serial = serial,
                          .account = account,

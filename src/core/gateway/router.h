@@ -9,6 +9,7 @@
 #include <deque>
 #include <functional>
 
+#include "gateway/board.h"
 #include "gateway/ring.h"
 #include "protocol/exchange.h"
 #include "protocol/settings.h"
@@ -18,13 +19,13 @@ namespace headroom::gateway {
 
 class Router {
 public:
-    Router(Host& host, const Settings& settings, Incarnation incarnation)
+    Router(Host& host, const Settings& settings, const Board& board, Incarnation incarnation)
         : host_(host),
-          topology_(settings.topology),
+          board_(board),
           gather_max_(2 * settings.tick),
           age_max_(order_age_max(settings)),
           incarnation_(incarnation),
-          logins_(topology_.exchanges) {}
+          logins_(settings.topology.exchanges) {}
 
     static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval,
                                     std::uint32_t expires);
@@ -32,8 +33,7 @@ public:
     // For a plain order. Faster than route(request_for()), whose copy waits for every earlier
     // store.
     void route(std::uint64_t serial, const RingRecord& approval, std::uint32_t expires) {
-        OrderRequest* request =
-            &logins_[topology_.exchange_of(approval.instrument)].requests.push();
+        OrderRequest* request = &logins_[board_.exchange_of(approval.instrument)].requests.push();
         new (request) OrderRequest(request_for(serial, approval, expires));
         prefetch_to_write(request + 4);
     }
@@ -80,7 +80,7 @@ private:
     void take_batch(Instant now, Login& login);
 
     Host& host_;
-    Topology topology_;
+    const Board& board_;
     Duration gather_max_;
     Duration age_max_;
     Incarnation incarnation_;

@@ -126,6 +126,9 @@ Result<> Commands::check_additions(const Command& command, Reference& trial) con
         return failure("another import came first: the next free id is {}, not {}", next,
                        command.target);
     }
+    for (const Instrument& instrument : command.instruments) {
+        if (auto fits = check_exchange(instrument, office_.settings.topology); !fits) return fits;
+    }
     auto valid =
         accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
     const std::size_t added = accounts ? trial.extent().accounts - founding.accounts

@@ -38,6 +38,13 @@ Result<> check_contract(const Contract& contract) {
     return {};
 }
 
+Result<> check_exchange(const Instrument& instrument, const Topology& topology) {
+    if (instrument.contract.exchange_number <= topology.exchanges) return {};
+    return failure("'{}' names exchange:{}, but the cluster's last is exchange:{}",
+                   instrument.symbol, instrument.contract.exchange_number - 1,
+                   topology.exchanges - 1);
+}
+
 std::uint32_t Reference::number_sector(const std::string& name) {
     // NamedList finds no empty name, and an earlier release let a sector be blank.
     const std::string key = ' ' + name;
@@ -84,9 +91,18 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
     const InstrumentId id = appends ? static_cast<InstrumentId>(instruments_.size())
                                     : instrument_id(index_of(*vacancies.begin()),
                                                     generation_of(*vacancies.begin()) + 1);
+    // Among real venues, one that is picked by id is the wrong one.
+    if (added.exchange_number == 0 && !added.is_option() && !instruments_.empty() &&
+        instruments_[0].contract.exchange_number != 0) {
+        return failure("'{}' needs an exchange_node, as the other instruments have one",
+                       instrument.symbol);
+    }
     if (added.is_option()) {
         if (!is_listed(added.underlying) || contract(added.underlying).is_option()) {
             return failure("the underlying of '{}' is not a stock or a future", instrument.symbol);
+        }
+        if (added.exchange_number == 0) {
+            added.exchange_number = contract(added.underlying).exchange_number;
         }
         added.retired = contract(added.underlying).retired;
         added.opening_price = contract(added.underlying).opening_price;

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "protocol/named_list.h"
+#include "protocol/settings.h"
 
 namespace headroom {
 
@@ -23,8 +24,9 @@ struct Contract {
     InstrumentId underlying{};  // Itself, for a stock or a future. Only underlyings have ticks.
     InstrumentKind kind = InstrumentKind::stock;
     std::uint32_t sector = 0;
-    std::uint16_t on_future = 0;  // For an option: its underlying is a future.
-    std::uint16_t retired = 0;    // It has expired or is delisted, and doesn't trade. See aged().
+    std::uint8_t on_future = 0;        // For an option: its underlying is a future.
+    std::uint8_t exchange_number = 0;  // One more than the index of its exchange, if it names one.
+    std::uint16_t retired = 0;  // It has expired or is delisted, and doesn't trade. See aged().
     double multiplier = 1;
     double scan_range = 0;
     Price opening_price;  // Of the underlying.
@@ -37,6 +39,12 @@ struct Contract {
 };
 
 Result<> check_contract(const Contract& contract);
+
+// Where its orders go.
+inline std::uint32_t exchange_of(const Topology& topology, InstrumentId id,
+                                 const Contract& contract) {
+    return contract.exchange_number != 0 ? contract.exchange_number - 1U : topology.exchange_of(id);
+}
 
 struct Revised {
     InstrumentId instrument{};
@@ -56,6 +64,8 @@ struct Instrument {
     std::string sector;
     Contract contract;  // As first listed. Reference::contract() has the present one.
 };
+
+Result<> check_exchange(const Instrument& instrument, const Topology& topology);
 
 enum class AccountKind : std::uint32_t { client, house };
 

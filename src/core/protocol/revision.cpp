@@ -14,6 +14,9 @@ Result<> check_change(const Reference& reference, const Revised& change) {
         after.sector != before.sector || after.on_future != before.on_future) {
         return failure("the kind, underlying and sector of '{}' can't change", symbol);
     }
+    if (after.exchange_number != before.exchange_number) {
+        return failure("the exchange_node of '{}' can't change", symbol);
+    }
     if (after.opening_price == market_price) return failure("'{}' has no price", symbol);
     if (auto valid = check_contract(after); !valid) {
         return failure("'{}': {}", symbol, valid.error());

@@ -1,5 +1,6 @@
 #include "cluster/provision.h"
 
+#include "config/exchanges.h"
 #include "config/founding.h"
 #include "config/serving.h"
 #include "csv/reference_files.h"
@@ -24,6 +25,9 @@ Result<Descriptor> provision(config::ClusterFile& file) {
                                ? config::founding_reference(file)
                                : csv::load_new_reference(file.reference_folder);
     if (!reference) return tl::unexpected(reference.error());
+    if (auto fits = config::check_exchanges(file, *reference); !fits) {
+        return tl::unexpected(fits.error());
+    }
     auto claim = config::found(file);
     if (!claim) return claim;
     if (auto tls = directory::prepare_tls(file); !tls) return tl::unexpected(tls.error());

@@ -72,7 +72,11 @@ Result<> Planner::load_instruments(Plan& plan, const Reference& stated,
         if (reference_->contract(before.underlying).retired != 0) {
             return failure("'{}' is delisted; leave it out, or list it under a new symbol", symbol);
         }
+        if (contract.exchange_number != 0 && contract.exchange_number != before.exchange_number) {
+            return failure("the exchange_node of '{}' can't change", symbol);
+        }
         contract.sector = before.sector;
+        contract.exchange_number = before.exchange_number;
         change_contract(plan, symbol, *id, before, contract);
         const double factor = to_double(feed[index_of(*id)]) / to_double(contract.opening_price);
         if (contract.kind == InstrumentKind::stock && factor > 0 && std::isfinite(factor) &&

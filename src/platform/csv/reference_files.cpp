@@ -64,7 +64,7 @@ struct InstrumentRow {
 };
 
 // The columns that say when an option expires.
-enum { days_column = 8, expiry_column = 10, today_column, rank_column };
+enum { days_column = 8, expiry_column = 10, today_column, rank_column, exchange_column };
 
 // An earlier release skipped both dates, so in files that it accepted only the days count.
 double read_expiry_days(Reader& reader, Date today, Reading reading) {
@@ -100,6 +100,21 @@ void read_business_date(Reader& reader, Reference& reference, std::optional<std:
     }
 }
 
+// An earlier release skipped this column, whatever it held.
+std::uint8_t read_exchange_number(Reader& reader, Reading reading) {
+    constexpr std::string_view role = "exchange:";
+    const std::string_view text = reader.text(exchange_column);
+    const auto index = text.starts_with(role)
+                           ? parse_number<std::uint32_t>(text.substr(role.size()))
+                           : std::nullopt;
+    if (index && *index < exchanges_max) return *index + 1;
+    if (!text.empty() && reading.is_strict()) {
+        reader.fail(exchange_column, fmt::format("it names a node, from exchange:0 to exchange:{}",
+                                                 exchanges_max - 1));
+    }
+    return 0;
+}
+
 InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     enum { symbol, kind, multiplier, price, scan_range, sector, underlying, strike, days, vol };
     static_assert(int{days} == days_column);
@@ -109,6 +124,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
                       !reader.empty(scan_range)};
     Contract& contract = row.instrument.contract;
     contract.kind = static_cast<InstrumentKind>(reader.choice(kind, instrument_kinds));
+    contract.exchange_number = read_exchange_number(reader, reading);
     contract.multiplier = reader.number(multiplier);
     if (!contract.is_option() || row.has_scan_range)
         contract.scan_range = reader.fraction(scan_range);
@@ -164,7 +180,8 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"volatility", false},
                    {"expiry", false},
                    {"business_date", false},
-                   {"founding_order", false}},
+                   {"founding_order", false},
+                   {"exchange_node", false}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -314,6 +331,10 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
     const Date today = reference.date();
     if (today != Date::unknown) names.insert(names.end(), {"expiry", "business_date"});
     if (ranked) names.emplace_back("founding_order");
+    const bool has_exchanges = std::ranges::any_of(reference.instruments(), [](const auto& each) {
+        return each.contract.exchange_number != 0;
+    });
+    if (has_exchanges) names.emplace_back("exchange_node");
     Writer writer(file, names);
     std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
@@ -336,6 +357,10 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
             writer.text(is_dated ? date_text(today + days) : "").text(date_text(today));
         }
         if (ranked) writer.integer(rank++);
+        if (has_exchanges) {
+            const int number = contract.exchange_number;
+            writer.text(number == 0 ? "" : fmt::format("exchange:{}", number - 1));
+        }
         writer.end_row();
     }
     return writer.finish();

@@ -208,6 +208,11 @@ std::string Book::positions() const {
     return text;
 }
 
+long Book::playing() const {
+    return std::count_if(book_.begin(), book_.end(),
+                         [](const Order& each) { return each.end == 0 && each.steps_left > 0; });
+}
+
 long Book::open_orders() const {
     return std::count_if(book_.begin(), book_.end(),
                          [](const Order& each) { return each.end == 0; });

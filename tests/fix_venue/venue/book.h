@@ -30,6 +30,7 @@ public:
 
     std::string positions() const;
     long open_orders() const;
+    long playing() const;  // The open orders whose scripts have steps left.
 
     long requests = 0;
     long orders = 0;

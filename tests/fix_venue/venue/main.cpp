@@ -8,6 +8,7 @@
 //
 //   positions               ACCOUNT,SYMBOL,QUANTITY; for each net fill that is not zero
 //   open, orders, requests  how many orders are open, or came, or how many messages did
+//   playing                 how many open orders have steps of their scripts left
 //   faults                  how many messages it rejected, or had a ClOrdID that was used before
 //   sessions                how many are logged on
 //   last                    the last order or amend, with | between its fields
@@ -178,6 +179,7 @@ std::string obey(const std::string& line, Book& book, Door& orders, Door& drop_c
     words >> verb >> argument;
     const std::map<std::string, long> counts{
         {"open", book.open_orders()},
+        {"playing", book.playing()},
         {"orders", book.orders},
         {"requests", book.requests},
         {"faults", book.faults},

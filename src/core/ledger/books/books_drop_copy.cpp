@@ -127,7 +127,9 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
     if (const std::optional<Seat> seat = seat_of(event.token.incarnation)) {
         // A gateway knows the exchange only by the instrument, whichever drop copy has the fill.
         const Topology venues{.exchanges = static_cast<std::uint32_t>(state_.cursors.size())};
-        book.add_fills(*seat, venues.exchange_of(event.instrument), {}, charge);
+        book.add_fills(*seat,
+                       exchange_of(venues, event.instrument, reference_.contract(event.instrument)),
+                       {}, charge);
     }
     ++state_.fills;
     const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};

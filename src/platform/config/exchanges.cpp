@@ -1,0 +1,22 @@
+#include "config/exchanges.h"
+
+namespace headroom::config {
+
+Result<> check_exchanges(const ClusterFile& file, const Reference& reference) {
+    const Topology& topology = file.settings.topology;
+    const bool has_adapter = std::ranges::any_of(
+        file.placements, [](const auto& each) { return each.second.is_adapter(); });
+    for (const Instrument& instrument : reference.instruments()) {
+        Result<> fits = check_exchange(instrument, topology);
+        if (has_adapter && topology.exchanges > 1 && instrument.contract.exchange_number == 0) {
+            fits = failure(
+                "'{}' has no exchange_node, and might go to the wrong venue; add that column, or "
+                "set topology.exchanges = 1",
+                instrument.symbol);
+        }
+        if (!fits) return failure("{}: {}", file.reference_folder.string(), fits.error());
+    }
+    return {};
+}
+
+}  // namespace headroom::config
