@@ -75,12 +75,15 @@ TEST_P(LinkTest, CarriesTheLargestFrameAndDropsALargerOne) {
     Peer left(linked(left_id)), right(linked(right_id));
     Buffer filler(frame_bytes_max - wire::encode(Note{}).size());
     std::iota(filler.begin(), filler.end(), 0);
+    // Under a sanitizer, copying these holds the loop for longer than a handshake may take.
+    left.send(right_id, {0});
+    ASSERT_TRUE(right.wait_for(1));
     left.send(right_id, {1, 0, filler});
     left.send(right_id, {2, 0, Buffer(filler.size() + 1)});
     left.send(right_id, {3});
-    ASSERT_TRUE(right.wait_for(2));
-    EXPECT_THAT(right.numbers(), ElementsAre(1, 3));
-    EXPECT_TRUE(right.arrivals().front().note.filler == filler);
+    ASSERT_TRUE(right.wait_for(3));
+    EXPECT_THAT(right.numbers(), ElementsAre(0, 1, 3));
+    EXPECT_TRUE(right.arrivals().at(1).note.filler == filler);
 }
 
 TEST_F(LoopTest, DeliversToItself) {
