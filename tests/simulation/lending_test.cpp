@@ -85,6 +85,36 @@ TEST_F(Lending, ALoanOutlivesItsLeaderWhileTheBorrowerIsSilent) {
     EXPECT_TRUE(insist(1, order(tight, 15), 3s));
 }
 
+// The first report for one term is held up until its node leads again. It knows of no later loan.
+TEST_F(Lending, AReportForAnEarlierTermFreesNoAllotment) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    const NodeId lender = cluster().leader(0);
+    const NodeId twice{Role::ledger, (lender.index + 1) % 3};
+    const NodeId absent{Role::ledger, (lender.index + 2) % 3};
+    const auto replace = [&](NodeId leader, NodeId successor) {
+        cluster().apply(Fault::pause, leader);
+        ASSERT_TRUE(world().run_until([&] { return cluster().leader(0) == successor; }, 1s));
+        cluster().apply(Fault::resume, leader);
+        world().run_for(50ms);
+    };
+    cluster().apply(Fault::kill, absent);
+    world().run_for(3s);
+    const Duration arrives_at = world().now() + 3s;
+    cluster().record(Fault::cut, gateway_node(0));
+    world().stall(gateway_node(0), twice, 3s);
+    replace(lender, twice);
+    replace(twice, lender);
+    world().run_for(arrives_at - 400ms - world().now());
+
+    expect_in_time(ask(0, order(tight, 80)));
+    cluster().apply(Fault::kill, lender);
+    world().cut(twice, gateway_node(0));
+    EXPECT_FALSE(insist(1, order(tight, 80), 700ms));
+    cluster().apply(Fault::heal, gateway_node(0));
+    for (const NodeId node : {lender, absent}) cluster().apply(Fault::start, node);
+}
+
 TEST_F(Lending, WhatALostLeaderHadNotLentComesBack) {
     start();
     const NodeId leader = cluster().leader(0);

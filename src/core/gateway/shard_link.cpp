@@ -14,9 +14,10 @@ ShardLink::ShardLink(Host& host, const Settings& settings, std::uint32_t shard,
       early_stops_(settings.topology.shards) {}
 
 void ShardLink::on_invitation(NodeId from, const Invitation& invitation) {
-    const bool broken = invitation.epoch == epoch_ && invitation.broken_session == report_.session;
-    if (invitation.epoch <= epoch_ && !broken && report_.session != 0) return;
-    epoch_ = invitation.epoch;
+    const bool broken =
+        invitation.epoch == report_.epoch && invitation.broken_session == report_.session;
+    if (invitation.epoch <= report_.epoch && !broken && report_.session != 0) return;
+    report_.epoch = invitation.epoch;
     leader_ = from;
     start_session();
 }
@@ -40,7 +41,7 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
         start_session();
         return false;
     }
-    if (update.lends != 0) lender_.open(leader_.index, epoch_);
+    if (update.lends != 0) lender_.open(leader_.index, report_.epoch);
     ++report_.applied;
     report_.seated = 1;
     heard_at_ = now;

@@ -42,7 +42,6 @@ private:
     LenderLine& lender_;
     BudgetReport report_;  // The next one.
     NodeId leader_;
-    std::uint64_t epoch_ = 0;
     EarlyStops early_stops_;
     std::uint64_t stops_known_ = 0;  // Of so many updates, by words.
     bool owes_confirmation_ = false;

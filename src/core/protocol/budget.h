@@ -134,6 +134,7 @@ struct BudgetReport {
     std::uint32_t shard = 0;
     Incarnation incarnation{};
     Incarnation predecessor{};  // Known for certain to approve nothing more.
+    std::uint64_t epoch = 0;    // Of the leader that invited it.
     std::uint64_t session = 0;  // Ascending.
     std::uint64_t sequence = 0;
     std::uint64_t applied = 0;   // How many of the session's updates.

@@ -56,7 +56,8 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
                                       .dead = 1});
         return std::nullopt;
     }
-    if (is_dead(report.incarnation) ||
+    // One that was held up since this node last led lacks all that its gateway has done since.
+    if (is_dead(report.incarnation) || report.epoch != office_.epoch ||
         (report.sequence != 0 && !office_.books.seat_of(report.incarnation))) {
         invite(from, report.incarnation, report.session);
         return std::nullopt;
