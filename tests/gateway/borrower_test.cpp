@@ -58,6 +58,17 @@ TEST_F(Borrowing, WithNoReplyItIsRefusedInTimeAndALateOneServesTheRetry) {
     EXPECT_EQ(desk.reason_for(desk.order(10)), Reason::none);
 }
 
+TEST_F(Borrowing, AReplyThatWasGivenUpDoesNotHideTheNext) {
+    ask();
+    desk.now += 21ms;
+    ASSERT_EQ(outcome(), Reason::budget_elsewhere);
+    desk.lender.reply({});
+    const Money need = ask();
+    desk.checker->poll(desk);
+    desk.lender.reply(need);
+    EXPECT_EQ(outcome(), Reason::none);
+}
+
 TEST_F(Borrowing, ARepeatedReplyCountsOnce) {
     const Money need = ask();
     desk.lender.reply(need);

@@ -151,7 +151,7 @@ void Borrower::on_reply(const LoanReply& reply) {
     if (reply.number <= link.replied) return;
     link.replied = reply.number;
     ++replies_;
-    unanswered_ -= std::min<std::uint64_t>(unanswered_, 1);
+    if (reply.number > given_up_) unanswered_ -= std::min<std::uint64_t>(unanswered_, 1);
     // One that is found after its time may have lain here for most of that.
     if (reply.number == link.timed) {
         link.timed = 0;
@@ -179,7 +179,10 @@ bool Borrower::collect_replies() {
         link.timed = 0;
         note_timing(shard, false);
     }
-    if (now - asked_at_ > reply_wait_max) unanswered_ = 0;
+    if (now - asked_at_ > reply_wait_max) {
+        unanswered_ = 0;
+        given_up_ = asks_;
+    }
     return has_any;
 }
 

@@ -80,6 +80,7 @@ private:
     std::uint32_t pings_ = 0;
     std::uint64_t replies_ = 0;
     std::uint64_t unanswered_ = 0;
+    std::uint64_t given_up_ = 0;  // Asks up to this one are not among those, but may be answered.
     Instant asked_at_;
     Instant paid_until_;
 };
