@@ -259,6 +259,19 @@ TEST_F(Report, InADeficitReactionRunsFromTheFillThatMadeItShallower) {
     EXPECT_NEAR(json["shock_reaction_ms"].get<double>(), 8, 0.1);
 }
 
+// A gateway that never stops spends again what each cancel frees, so the account gets no deeper.
+TEST_F(Report, ReplacingACancelledOrderDoesNotStartTheReactionAgain) {
+    scene.tick(1000, 97);
+    scene.tick(1050, 95);
+    for (int ms = 1052; ms <= 1088; ms += 4) {
+        scene.cancel(ms + 3.8, scene.order(ms, 950, {.through = 1, .unit_charge = dollars(11)}));
+    }
+    const auto json = report();
+    EXPECT_EQ(json["approved_over_true_limit"], 10);
+    EXPECT_EQ(json["approved_over_true_limit_after_reaction"], 9);
+    EXPECT_NEAR(json["shock_reaction_ms"].get<double>(), 38, 0.1);
+}
+
 TEST_F(Report, CountsApprovalsOverALimitThatIsNotYetComplete) {
     scene.tick(10, 99);
     const auto run = scene.start_run(20);

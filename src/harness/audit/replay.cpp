@@ -133,10 +133,17 @@ private:
         use_.swap(step.time_ns, change.real);
         if (change.fill.quantity != 0) use_.add_fill(step.time_ns, change.fill);
         if (change.fill.quantity != 0 || change.real.before != change.real.after) {
-            events_.push_back({step.time_ns, change.real, change.fill});
+            events_.push_back({step.time_ns, change.real, change.fill, opened_ns(step, change)});
         }
         add_to_all(step.time_ns, change.saved);
         causes_.note(step, change);
+    }
+
+    // As in an Event.
+    [[nodiscard]] std::int64_t opened_ns(const Step& step, const Change& change) const {
+        if (step.kind != StepKind::cancelled && step.kind != StepKind::turned_down) return never;
+        const Approval& first = orders_.approvals[change.order];
+        return step.time_ns < evidence_.lives[first.life].death_ns ? first.time_ns : never;
     }
 
     void add_to_all(std::int64_t time_ns, const Lot& fill) {

@@ -181,6 +181,7 @@ bool Room::was_within_deficit(const Use& use, std::int64_t time_ns, const Events
     const double after = excess_of(losses, room);
     for (auto event = events.rbegin(); event != events.rend(); ++event) {
         if (event->time_ns <= time_ns) break;
+        if (event->opened_ns <= time_ns) continue;
         use.undo_at(time_ns, event->swap, event->fill, losses);
     }
     return after - rounding_ <= excess_of(losses, room);

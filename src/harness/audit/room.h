@@ -40,6 +40,9 @@ struct Event {
     std::int64_t time_ns = 0;
     Swap swap;
     Lot fill;
+    // For the end of a live gateway's order: its approval. No gateway may count on the depth that
+    // such an order gave, or one that never stopped could spend again what each cancel frees.
+    std::int64_t opened_ns = never;
 };
 using Events = boost::circular_buffer<Event>;
 
@@ -66,9 +69,9 @@ public:
     // For `use` that has just failed the true test with its last order in it: for how long the
     // scenario has been over, counted from the tick (or the completion) that put it there.
     [[nodiscard]] std::int64_t over_for_ns(Use& use, std::int64_t time_ns);
-    // A deficit may be far older than what made an order deepen it: a tick, or a fill or cancel
-    // that made it shallower. This is how long ago it was last as deep as that order leaves it, or
-    // `over_ns` if that is less. The order is the last of `events`.
+    // A deficit may be far older than what made an order deepen it: a tick, or a fill or the
+    // end of an adopted order that made it shallower. This is how long ago it was last as deep as
+    // that order leaves it, or `over_ns` if that is less. The order is the last of `events`.
     [[nodiscard]] std::int64_t deepening_for_ns(const Use& use, std::int64_t time_ns,
                                                 const Events& events, std::int64_t over_ns) const;
 
