@@ -9,7 +9,7 @@ from decimal import Decimal
 
 UNIT = 1_000_000
 STOCKS = ("AAA", "BBB")
-PUT = "AAA-PUT"  # Its place in the list puts it on its stock's exchange.
+PUT = "AAA-PUT"  # Its id puts it on its stock's exchange.
 SYMBOLS = (*STOCKS, PUT)
 OPENING_PRICE = 20_000 * UNIT
 SHOCKED_PRICE = 19_000 * UNIT
@@ -86,6 +86,7 @@ ACCOUNTS = {
         + _accounts("sunk", 1, -100_000, 60)  # Always in deficit, and its orders carry no flag.
     )
 }
+NAMES_BY_ID = sorted(ACCOUNTS)  # As docs/data-files.md numbers them.
 
 
 def accounts_of(*kinds):

@@ -3,6 +3,7 @@
 
 import argparse
 import gc
+import os
 import shutil
 import sys
 import tempfile
@@ -37,6 +38,10 @@ def parse_options():
         help="requests a second from each of five clients")
     add("--answer-when", choices=("recorded", "copied", "saved"), default="recorded",
         help="the cluster's setting")
+    add("--lender-cpus", default=",".join(map(str, sorted(os.sched_getaffinity(0)))),
+        help="where lenders spin; with '', they sleep and keep little room")
+    add("--loan-wait", default="10ms", help="the cluster's setting; a busy host misses its 40us")
+    add("--sockets", action="store_true", help="nodes and loans don't use shared memory")
     add("--host", help="this machine, as the others reach it; by default, a loopback address")
     add("--place", nargs="*", default=[], metavar="NODE=HOST", help="nodes that you start")
     add("--base-port", type=int, help="by default, a free range")

@@ -49,6 +49,25 @@ def _coverage_of_scenes(story):
     return {"short": short, "long": short | long}.get(story.form, {})
 
 
+def _loans(story):
+    """An order with no patience waits only for a loan, or for a stricter `answer_when`."""
+    return [each for each in story.approved
+            if each.answer.get("waited") and not each.sent["patience_us"]]
+
+
+def _coverage_of_loans(story, near):
+    if story.answer_when != "recorded":
+        return {}
+    loans, near_tags = _loans(story), {each.sent["tag"] for each in near}
+    losses = {each["began"] for each in story.events["fault"] if each["node"].startswith("ledger")}
+    before_losses = {"the same, just before a ledger failed": sum(
+        any(0 < at - each.answer["at"] < firm.LEASE_TERM_S for at in losses) for each in loans)}
+    return {"embedded approvals that waited for a loan": len(loans),
+            "the same, proved to be near a limit": sum(
+                each.sent["tag"] in near_tags for each in loans),
+            **(before_losses if story.form == "long" else {})}
+
+
 def _coverage(story):
     """A run in which any of these is zero proves too little."""
     near = [room.request for room in limits.rooms(story) if room.left < NEAR_LOTS * room.lot]
@@ -65,6 +84,7 @@ def _coverage(story):
            for kind in ("cash", "long", "flipping", "hedged", "sunk")},
         "the same, of any, after the shock": sum(each.sent["at"] > story.shock_at for each in near),
         "the same, for a put": sum(each.sent["symbol"] == firm.PUT for each in near),
+        **_coverage_of_loans(story, near),
         "reduce-only approvals proved to be near the whole position": sum(
             lots < NEAR_LOTS for _, lots in limits.closable_left(story)),
         **{f"blocks with {reason}": reasons[reason]

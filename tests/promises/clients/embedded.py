@@ -26,6 +26,7 @@ class EmbeddedLink:
         self._approvals = {}  # By tag: the token and its quantity.
         self._tag_of_token = {}
         self._waiting = set()
+        self._impatient = 0  # Every other one is submitted, which shows whether it borrowed.
         self._serials = {}  # By tag, for approvals not yet acknowledged.
 
     @property
@@ -39,7 +40,8 @@ class EmbeddedLink:
             firm.decimal(request["price"]), self._approvals.get(request["replaces"]),
             request["closes"], venue_data(request))
         self._waiting.add(request["tag"])
-        if request["patience_us"]:
+        self._impatient += not request["patience_us"]
+        if request["patience_us"] or self._impatient % 2:
             if answer := self._library.submit(order, request["patience_us"] / 1e6):
                 self._on_answer(order, answer)
         else:
@@ -61,7 +63,7 @@ class EmbeddedLink:
 
     def _on_event(self, event):
         if isinstance(event, headroom.Answered):
-            self._on_answer(event.order, event.answer)
+            self._on_answer(event.order, event.answer, waited=True)
         elif isinstance(event, headroom.Acknowledged):
             for tag in [tag for tag, serial in self._serials.items() if serial <= event.serial]:
                 del self._serials[tag]

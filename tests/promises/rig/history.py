@@ -20,12 +20,11 @@ def _events(path):
     *form, count = HEADER.unpack_from(content)
     if form != [b"HRHIST\r\n", 1, EVENT.size]:
         raise RuntimeError(f"{path} has an unknown format: {form}")
-    accounts = list(firm.ACCOUNTS)
     suspended_s = time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()
     records = content[HEADER.size:HEADER.size + count * EVENT.size]
     for at_ns, incarnation, word, account, quantity in EVENT.iter_unpack(records):
         kind, serial = divmod(word, 1 << SERIAL_BITS)
-        yield (KINDS[kind], f"{incarnation:016x}-{serial}", accounts[account], quantity,
+        yield (KINDS[kind], f"{incarnation:016x}-{serial}", firm.NAMES_BY_ID[account], quantity,
                at_ns / 1e9 - suspended_s)
 
 

@@ -62,13 +62,16 @@ def prepare(options):
     write_reference(folder / "reference")
     placed = "".join(f'"{node}".host = "{host}"\n'
                      for node, host in (place.split("=") for place in options.place))
+    lender = f'lender = "{options.lender_cpus}"\n' if options.lender_cpus else ""
     (folder / "cluster.toml").write_text(
         f'[cluster]\nhost = "{home}"\n'
         f"base_port = {options.base_port or _free_base_port(home)}\n"
         f'ring_folder = "{options.ring_folder or "rings"}"\n'
         f'[topology]\ngateways = {COUNTS["gateway"]}\n'
         f'[settings]\nanswer_when = "{options.answer_when}"\n'
-        f"[testing]\nfault_hooks = true\n[nodes]\n{placed}")
+        f'loan_wait = "{options.loan_wait}"\n'
+        f"[testing]\nfault_hooks = true\nshared_memory = {str(not options.sockets).lower()}\n"
+        f"[cpus]\n{lender}[nodes]\n{placed}")
     subprocess.run([options.build / "headroom", "init", folder / "cluster.toml"], check=True,
                    stdout=subprocess.DEVNULL)
     secret = secrets.token_hex(16)
@@ -117,7 +120,7 @@ class Layout:
         """Sets the exchanges' chance of a late fill, and returns their own net fills."""
         lines = subprocess.run([self.build / "overtrade", self.cluster_file, str(chance)],
                                stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines()
-        return [(list(firm.ACCOUNTS)[int(account)], firm.SYMBOLS[int(instrument)], int(lots))
+        return [(firm.NAMES_BY_ID[int(account)], firm.SYMBOLS[int(instrument)], int(lots))
                 for account, instrument, lots in map(str.split, lines)]
 
     def tell_price(self, price):

@@ -8,7 +8,7 @@ import time
 
 import firm
 from rig.console import Console
-from rig.layout import COUNTS, NODES, OUTSIDE_WORLD
+from rig.layout import COUNTS, EMBEDDED, NODES, OUTSIDE_WORLD
 
 LEADER = "ledger:leader"
 LEDGERS = ("ledger:0", "ledger:1", "ledger:2")
@@ -68,7 +68,7 @@ class Director:
                                  self.lose_most_gateways)]
         if form == "long":
             scenes += [self.lose_every_gateway, self.seem_to_lose_gateways,
-                       self.replace_every_keeper]
+                       self.strand_borrowers, self.replace_every_keeper]
         self._rest()
         for node in NODES:
             if node.startswith(("gateway", "keeper", "ledger")):
@@ -164,6 +164,16 @@ class Director:
             self._hold(faults, LONG_HOLD_S)
             self._rest()
 
+    def strand_borrowers(self):
+        """A leader is lost with its last loans, and the borrower can't tell the successor."""
+        for leader, borrower, hold_s in (
+                ("kill", "cut", NEAR_MISS_S), ("kill", "cut_from_ledgers", HOLD_S),
+                ("kill", "wipe", BRIEF_S), ("pause", "pause", NEAR_MISS_S),
+                ("pause", "cut_from_ledgers", HOLD_S), ("cut", "cut_from_ledgers", NEAR_MISS_S),
+                ("cut_out", "cut_out", HOLD_S)):
+            self._hold([(leader, LEADER), (borrower, EMBEDDED)], hold_s)
+            self._rest()
+
     def restart_beside_absent_keeper(self):
         with self._faults([("pause", "keeper:0")]):
             self._hold([("kill", "keeper:1")], 0.1)
@@ -195,6 +205,7 @@ class Director:
             [("wipe", "gateway:1"), ("wipe", self._keeper)],
             [("rollback", "gateway:0"), ("kill", "gateway:2")],
             [("pause", LEADER)],
+            [("kill", LEADER), ("cut", EMBEDDED)],
             [("rollback", self._keeper)],
             [("wipe", LEADER), ("kill", "risk:0"), ("pause", "prices:1"), ("kill", "etcd:0")],
             *self._outages())]
