@@ -67,14 +67,23 @@ def _is_counted(order):
     return order.is_approved and order.has_arrived
 
 
+def _unfilled(quantity, filled, due):
+    return max(quantity - filled, min(0, quantity - due))
+
+
 def _open_steps(order, lot_of):
-    """Yields (time, amounts, +1 or -1) for the part of the order that never filled."""
+    """Yields (time, amounts, +1 or -1) for the part of the order that never filled.
+
+    That is negative while it is amended below what fills after a later amend, as those lots
+    otherwise count as open from the start.
+    """
     if order.account.is_swept or order.was_rejected:
         return
     end, filled = order.earliest_end, order.filled
     for since, until, requests in _open_spans(order):
         if since < min(until, end):
-            amounts = _least([max(0, each.sent["quantity"] - filled) * amount
+            due = min(filled, order.sent["fill"]) if until < math.inf else 0
+            amounts = _least([_unfilled(each.sent["quantity"], filled, due) * amount
                               for amount in lot_of(each)] for each in requests)
             yield since, amounts, 1
             yield min(until, end), amounts, -1
