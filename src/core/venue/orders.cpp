@@ -255,6 +255,28 @@ void Orders::cancel_login(Instant now, const Login& login) {
     for (const Slot slot : slots_of(login)) cancel(now, slot);
 }
 
+// The shards ask at about the same time, and one pass over millions of orders sorts them for all.
+Orders::Listing Orders::take_listing(const Login& login, std::uint32_t shard) {
+    const auto is_wanted = [&](const Listing& each) {
+        return each.login == login.place && each.shard == shard;
+    };
+    if (std::ranges::none_of(unasked_, is_wanted)) {
+        std::vector<Listing> sorted(topology_.shards, {.login = login.place});
+        for_each_order(login, [&](Slot slot) {
+            sorted[topology_.shard_of(book_[slot].account)].slots.push_back(slot);
+        });
+        std::erase_if(unasked_, [&](const Listing& each) { return each.login == login.place; });
+        for (std::uint32_t each = 0; each < topology_.shards; ++each) {
+            sorted[each].shard = each;
+            if (each == shard || !login.answered(each)) unasked_.push_back(std::move(sorted[each]));
+        }
+    }
+    const auto found = std::ranges::find_if(unasked_, is_wanted);
+    Listing listing = std::move(*found);
+    unasked_.erase(found);
+    return listing;
+}
+
 void Orders::list_orders(const Login& login, const CloseLogin& request, bool with_sums) {
     DropCopy& copy = clearing_.drop_copy(request.shard);
     const auto push = [&](const DropEvent& event) {
@@ -263,16 +285,14 @@ void Orders::list_orders(const Login& login, const CloseLogin& request, bool wit
     // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
     copy.release_held(Instant::max());
     login.recent->visit_unsaved(login.id, request.saved_serial, push);
-    Listing listing{.login = login.place, .shard = request.shard};
-    RestingSums sums;
-    for_each_order(login, [&](Slot slot) {
-        if (topology_.shard_of(book_[slot].account) != request.shard) return;
-        listing.slots.push_back(slot);
-        if (with_sums) sums.add(drop_event(book_[slot], DropKind::resting));
-    });
+    Listing listing = take_listing(login, request.shard);
     if (!with_sums) {
         return list_part(listing, listing.slots.size(), [&](const auto& each) { copy.push(each); });
     }
+    RestingSums sums;
+    list_part(listing, listing.slots.size(), [&](const DropEvent& event) {
+        if (event.kind == DropKind::resting) sums.add(event);
+    });
     for (const DropEvent& event : sums.events()) copy.push(event);
     copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
     listings_.push_back(std::move(listing));
@@ -281,7 +301,9 @@ void Orders::list_orders(const Login& login, const CloseLogin& request, bool wit
 // A closed login gets no new order, so a slot that has one of its orders has the same as before.
 template <class Push>
 void Orders::list_part(const Listing& listing, std::size_t end, Push&& push) const {
+    constexpr std::size_t slots_ahead = 16;
     for (std::size_t next = listing.listed; next < end; ++next) {
+        if (next + slots_ahead < end) book_.prefetch(listing.slots[next + slots_ahead]);
         const OpenOrder& order = book_[listing.slots[next]];
         if (order.login == listing.login && order.open_quantity() > 0) {
             push(drop_event(order, DropKind::resting));

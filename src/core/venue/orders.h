@@ -114,6 +114,7 @@ private:
     [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account,
                                                  std::span<const Closable> limits,
                                                  bool only_reduce_only) const;
+    Listing take_listing(const Login& login, std::uint32_t shard);
     template <class Push>
     void list_part(const Listing& listing, std::size_t end, Push&& push) const;
 
@@ -122,6 +123,7 @@ private:
     Duration lease_term_;
     ExchangeObserver& observer_;
     std::vector<Listing> listings_;
+    std::vector<Listing> unasked_;  // Of closed logins, for shards that have yet to ask.
     std::uint64_t orders_received_ = 0;
 };
 
