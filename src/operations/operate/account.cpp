@@ -6,6 +6,8 @@ namespace headroom::operate {
 namespace {
 
 constexpr Duration gateway_patience = 400ms;
+// One that has lost its lease is most likely down, and would hold up every look at an account.
+constexpr Duration unleased_patience = 50ms;
 constexpr std::size_t denials_max = 50;
 
 }  // namespace
@@ -54,9 +56,13 @@ Result<AccountDetail> account_named(Session& session, const std::string& name, D
         .map([](const std::vector<AccountDetail>& details) { return details.front(); });
 }
 
-Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& gateways) {
-    const auto views =
-        session.client().ask_each<ActivityView>(gateways, ActivityQuery{id}, gateway_patience);
+Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& gateways,
+                     const std::vector<NodeId>& unleased) {
+    std::vector<NodeId> leased;
+    std::ranges::set_difference(gateways, unleased, std::back_inserter(leased));
+    runtime::Client& client = session.client();
+    auto views = client.ask_each<ActivityView>(leased, ActivityQuery{id}, gateway_patience);
+    views.merge(client.ask_each<ActivityView>(unleased, ActivityQuery{id}, unleased_patience));
     Activity activity;
     for (const NodeId gateway : gateways) {
         const auto found = views.find(gateway);
@@ -101,8 +107,13 @@ Result<AccountReport> value_account(Session& session, const std::string& name, D
 Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout) {
     auto report = value_account(session, name, timeout);
     if (!report) return report;
-    Activity activity =
-        activity_of(session, report->detail.row.account, session.file().nodes(Role::gateway));
+    const std::vector<NodeId> gateways = session.file().nodes(Role::gateway);
+    std::vector<NodeId> unleased = gateways;
+    for (const HolderRow& holder : report->detail.holders) {
+        if (holder.state != HolderState::leased) continue;
+        std::erase(unleased, NodeId{Role::gateway, gateway_of(holder.incarnation)});
+    }
+    Activity activity = activity_of(session, report->detail.row.account, gateways, unleased);
     // The figures have aged during the wait for a gateway that is gone.
     if (!activity.silent.empty()) {
         if (auto later = value_account(session, name, timeout)) report = std::move(later);

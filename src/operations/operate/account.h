@@ -53,7 +53,9 @@ std::optional<double> move_from(Price from, Price to);
 OrderId order_id_of(const DenialRow& denial);
 
 Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout);
-Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& gateways);
+// Both lists ascend. It waits less long for those of the gateways that are `unleased`.
+Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& gateways,
+                     const std::vector<NodeId>& unleased = {});
 // Without the activity.
 Result<AccountReport> value_account(Session& session, const std::string& name, Duration timeout);
 Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout);
