@@ -56,7 +56,7 @@ a lender keeps its core through a hop.
 ## Wrong guesses
 
 - **That asks are nearly free.** Where seven check threads take turns on a core, a round takes about 24 us. An order waits half
-  a round to be seen and a whole one for its reply, so about half of those that ask are late. Two thirds of the room with the
+  a round to be seen and a whole one for its reply, so about half of those that ask are late. Leaving 60% of the room with the
   lender doubled the misses at `peak`, although it halved the denials.
 - **That the socket was the cost.** Shared memory alone did not help there. It is what lets a lone ask be in time: with four
   gateways, a first order after 10 ms of quiet took 46 to 51 us by UDP, and half were refused. With pings it takes 31 us by UDP
@@ -81,4 +81,4 @@ With unlimited CPU, a few very busy and nearly full accounts make most of the re
   of 0.99 needs the whole way in under half a millisecond.
 
 On one machine, the larger loss on `day` is CPU: the 60 agents fill their cores, fall behind the prices, and the guard then refuses.
-Their profile is flat. The largest parts are pricing options (10%), writing to pipes (8%), and adding up by scenario (13%).
+Their profile is flat. The largest parts, about a tenth each, are pricing options, writing to pipes, and adding up by scenario.
