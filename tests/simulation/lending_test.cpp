@@ -130,6 +130,22 @@ TEST_F(Lending, AnOrderThatCanNeverFitAsksNobody) {
     EXPECT_FALSE(asked(&ticket));
 }
 
+// The advice from the first shortage has room for the sale, which the withdrawal then takes away.
+TEST_F(Lending, AdviceFromAnEarlierShortageKeepsNoOrderFromBeingBlocked) {
+    const AccountId holder = add_account(blueprint.firm, 385, {{alfa, 0, 25}});
+    start();
+    const Ticket& first = ask(0, order(holder, 25), 1s);
+    ASSERT_TRUE(first.approved());
+    ASSERT_EQ(reason(0, order(holder, 25), 1s), Reason::no_headroom);
+    cluster().gateway(0).cancel(first.answer.value_or(Answer{}).token);
+    world().run_for(5s);
+    command({.kind = CommandKind::transfer, .target = raw(holder), .amount = Money{-300'000'000}});
+    world().run_for(20s);
+    ASSERT_TRUE(ask(0, order(holder, 6), 1s).approved());
+    ASSERT_EQ(reason(0, order(holder, 6), 1s), Reason::no_headroom);
+    EXPECT_EQ(reason(0, sale(holder, 58), 1s), Reason::no_headroom);
+}
+
 TEST_F(Lending, ARunawayAccountDoesNotFloodTheLender) {
     start();
     ASSERT_TRUE(insist(0, order(tight, most), 200ms));

@@ -78,7 +78,10 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
     }
     const Probes before = advice.sharp;
     const Probes plain = advice.plain.value_or(left);
-    if (!holds) advice.sharp = plain;
+    // The plain advice may have shrunk since the sharp was given, and what is beyond it gets none.
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        advice.sharp[probe] = holds ? std::min(advice.sharp[probe], plain[probe]) : plain[probe];
+    }
     for (const Want& want : allocation.wants.all()) {
         if (!advice.watching || now < advice.exact_from) break;
         for (std::size_t probe = 0; probe < probe_count; ++probe) {
