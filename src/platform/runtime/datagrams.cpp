@@ -4,7 +4,6 @@
 #include <sodium.h>
 
 #include <boost/circular_buffer.hpp>
-#include <ranges>
 
 #include "runtime/clock.h"
 #include "runtime/fault_injector.h"
@@ -38,8 +37,8 @@ public:
         held_.clear();  // It was filled so that its pages are mapped.
         crypto_kdf_derive_from_key(key_.data(), key_.size(), 0, "hr-dgram", options.secret.data());
         if (!shares_memory_ || self_.role == Role::ledger) return;
-        own_boxes_.emplace(
-            std::ranges::count(options.addresses | std::views::keys, Role::ledger, &NodeId::role));
+        own_boxes_.emplace(std::ranges::count_if(
+            options.addresses, [](const auto& each) { return each.first.role == Role::ledger; }));
     }
 
     void send_frame(NodeId to, Frame frame) override {
