@@ -49,6 +49,8 @@ public:
     // same price, so this is far tighter than a difference of two separate extremes. The `unsure`
     // fills may or may not count.
     [[nodiscard]] ByScenario most_beyond(std::size_t other, std::span<const Lot> unsure);
+    // The same for the fills alone, less those that are `left_out`, against all fills and orders.
+    [[nodiscard]] ByScenario most_beyond_without(std::size_t other, std::span<const Lot> left_out);
     [[nodiscard]] bool has_stayed_past_threshold();
 
 private:

@@ -181,7 +181,8 @@ private:
         if (age_ns == never) return {excess};
         if (!is_clearly_guilty() &&
             (excess_in(view, room, recent_deficit(now.time_ns, room)) <= 0 ||
-             may_be_within_deficit(view, room))) {
+             may_be_within_deficit(view, room) ||
+             may_be_within_recent_deficit(now.time_ns, view, room))) {
             return {};
         }
 
@@ -250,6 +251,35 @@ private:
             known.add_fill(time_ns, lot);
         }
         return floor_ = std::max(floor_, excess_of(known.losses(time_ns, 0), room));
+    }
+
+    // That floor is at the most favourable prices too, at which there may have been no deficit at
+    // all. So here the fills as they were and the order's end take the same prices, and that must
+    // do for every scenario in which the order loses and is over.
+    bool may_be_within_recent_deficit(std::int64_t time_ns, const View& view,
+                                      const ByScenario& room) {
+        std::vector<std::pair<std::int64_t, Lot>> recent;
+        exposure_.each_fill_seen_by(UINT32_MAX, [&](std::uint32_t fill, const auto& parts) {
+            if (known_ns(fill) <= time_ns || parts.fill.quantity == 0) return;
+            recent.emplace_back(known_ns(fill), parts.fill);
+        });
+        std::ranges::stable_sort(recent, {}, [](const auto& each) { return each.first; });
+        const double tolerance = tolerance_for(view, room);
+        std::vector<Lot> unknown;
+        const auto is_no_deeper = [&] {
+            for (std::size_t scenario = 0; scenario < room.size(); ++scenario) {
+                const double allowed = std::max(view.before[scenario], room[scenario]);
+                if (view.after[scenario] <= allowed + tolerance) continue;
+                const ByScenario gaps = use_.most_beyond_without(scenario, unknown);
+                if (excess_of(gaps, room) + room[scenario] < -tolerance) return false;
+            }
+            return true;
+        };
+        for (; !recent.empty(); recent.pop_back()) {
+            unknown.push_back(recent.back().second);
+            if (is_no_deeper()) return true;
+        }
+        return false;
     }
 
     // What the events within the clocks' doubt after this instant take away. An amend that an
