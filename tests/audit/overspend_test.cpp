@@ -90,6 +90,40 @@ TEST_P(Overspend, APendingAmendHoldsTheLargerQuantityAtTheWorsePrice) {
     scene.order(pick(31, 29), 600);
 }
 
+// 100 lots can lose 20 each, and the 400 that the amend adds only 10.
+TEST_P(Overspend, TheLotsThatAnAmendAddsAreHeldAtItsOwnPrice) {
+    const Placed first = scene.order(10, 100, {.through = 10, .unit_charge = dollars(20)});
+    scene.exchange(30, amended, scene.order(20, 500, {.replaces = &first}));
+    scene.order(25, pick(400, 401));
+}
+
+TEST_P(Overspend, AFillThatRacesAnAmendLeavesFewerLotsAtTheOldPrice) {
+    const Placed first =
+        scene.order(10, 100, {.side = Side::sell, .through = 10, .unit_charge = dollars(20)});
+    scene.exchange(30, amended, scene.order(20, 500, {.side = Side::sell, .replaces = &first}));
+    scene.fill(22, first, 60);
+    scene.order(25, pick(600, 601), {.side = Side::sell});  // Its 100 shares leave room for 200.
+}
+
+TEST_P(Overspend, AnAmendToAWorsePriceHoldsEveryLotAtThat) {
+    const Placed first = scene.order(10, 100);
+    const Placed amend =
+        scene.order(20, 300, {.through = 10, .unit_charge = dollars(20), .replaces = &first});
+    scene.exchange(30, amended, amend);
+    scene.order(25, pick(400, 401));
+}
+
+// The three hundreds can lose 30, 20 and 10 a lot. The audit takes the last at 20 too.
+TEST_P(Overspend, EveryAmendOfAChainHoldsItsPrice) {
+    const Placed first = scene.order(10, 100, {.through = 20, .unit_charge = dollars(30)});
+    const Placed second =
+        scene.order(20, 200, {.through = 10, .unit_charge = dollars(20), .replaces = &first});
+    const Placed third = scene.order(21, 300, {.replaces = &second});
+    scene.exchange(30, amended, second);
+    scene.exchange(31, amended, third);
+    scene.order(25, pick(300, 401));
+}
+
 TEST_P(Overspend, ARejectedAmendLeavesTheOldOrder) {
     const Placed first = scene.order(10, 400);
     scene.exchange(30, amend_rejected, scene.order(20, 900, {.replaces = &first}));

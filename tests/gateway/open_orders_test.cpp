@@ -90,6 +90,41 @@ TEST_F(Books, AFillBeyondTheOpenQuantityIsChargedInFullDespiteAPendingAmend) {
     EXPECT_EQ(orders.find(larger.serial), nullptr);
 }
 
+// After the fall a lot at the old price can lose 28, and one at the new price 8.
+TEST_F(Books, TheLotsThatAnAmendAddsAreMarkedAtItsOwnPrice) {
+    const auto move_to = [&](double price) {
+        desk.move_to(price);
+        orders.claims().on_prices(std::array{Desk::stock});
+    };
+    const Token old = approve(desk.order(7, 100));
+    move_to(80);
+    const std::int64_t before = used();
+    const Token rejected = amend(old, 7, 110, 80);
+    const std::int64_t added = 103 * old.unit_charge.micros;
+    EXPECT_GE(used(), dollars(7 * 28).micros + added);
+    EXPECT_LE(used(), before + added);
+    EXPECT_EQ(orders.size(), 1U);
+    report(rejected, ReportKind::amend_rejected);
+    EXPECT_GE(used(), dollars(7 * 28).micros);
+    EXPECT_LE(used(), before);
+
+    const Token taken = amend(old, 7, 110, 80);
+    report(old, ReportKind::fill, 3);
+    EXPECT_GE(used(), dollars(7 * 28).micros + added);
+    EXPECT_LE(used(), before + added);
+    move_to(70);
+    EXPECT_GE(used(), dollars(3 * 28 + 4 * 37 + 103 * 17).micros);
+    EXPECT_LE(used(), dollars(3 * 29 + 4 * 38 + 103 * 18).micros);
+    report(taken, ReportKind::amended);
+    EXPECT_GE(used(), dollars(3 * 28 + 107 * 17).micros);
+    EXPECT_LE(used(), dollars(3 * 29 + 107 * 18).micros);
+
+    amend(taken, 110, 200, 70);
+    report(taken, ReportKind::cancelled);
+    EXPECT_LE(used(), dollars(3 * 29).micros);
+    EXPECT_EQ(orders.size(), 0U);
+}
+
 TEST_F(Books, AnAmendThatMisstatesTheOldOrderIsNotTaken) {
     const Token old = approve(desk.order(10));
     Order order = desk.order(500);

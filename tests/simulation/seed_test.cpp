@@ -21,5 +21,8 @@ TEST(Seed, SlackIsLentInFullAgainAfterAStorm) {
     for (const std::uint64_t seed : {4412, 12232, 27429}) EXPECT_EQ(simulate(seed).problem, "");
 }
 
+// An order that prices have left far through the market is amended to many more lots at the market.
+TEST(Seed, AnAmendAwayFromAStalePriceIsNoOverspend) { EXPECT_EQ(simulate(3556).problem, ""); }
+
 }  // namespace
 }  // namespace headroom::sim

@@ -486,8 +486,10 @@ ActivityView Life::activity(Instant now, AccountId account) const {
     OpenOrders::Place place = purses_[account].newest;
     while (place != SerialMap::none && view.orders.size() < ActivityView::orders_max) {
         const OpenOrder& order = orders_.at(place);
-        view.orders.push_back({order.price, times(order.held, order.lots).value_or(money_max),
-                               order.open(), order.instrument, order.side, order.closes});
+        if (order.quantity != 0) {
+            view.orders.push_back({order.price, orders_.held_by(place), order.open(),
+                                   order.instrument, order.side, order.closes});
+        }
         place = order.older;
     }
     view.has_more_orders = place != SerialMap::none;

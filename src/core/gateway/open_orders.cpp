@@ -75,7 +75,8 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
                                  .price = approval.price,
                                  .unit_charge = approval.unit_charge,
                                  .quantity = approval.quantity,
-                                 .closes = approval.closes});
+                                 .closes = approval.closes,
+                                 .added = claim_added(order, approval)});
     reclaim(place);
     hold_to_trade(place, traded, traded_by(place));
     return true;
@@ -86,7 +87,23 @@ void OpenOrders::add_unfitting_amend(std::uint64_t serial, const RingRecord& app
     unfitting_.emplace(serial, approval.related);
 }
 
-// A pending amend holds the larger quantity at the worse price, as either may fill.
+// The lots that an amend adds can trade only at its own price. If the old price is worse, it may
+// have come to need far more than the check took for them, so they are marked apart.
+OpenOrders::Place OpenOrders::claim_added(const OpenOrder& order, const RingRecord& amend) {
+    const bool is_better =
+        order.side == Side::buy ? amend.price < order.price : amend.price > order.price;
+    if (!is_better || amend.quantity <= order.quantity) return SerialMap::none;
+    const Money unit_charge = std::max(order.unit_charge, amend.unit_charge);
+    const Place added = places_.add(OpenOrder{.unit_charge = unit_charge,
+                                              .account = order.account,
+                                              .instrument = order.instrument,
+                                              .side = order.side});
+    claims_.open(added, {amend.price, unit_charge, amend.quantity - order.quantity});
+    ++added_claims_;
+    return added;
+}
+
+// While an amend is pending the order's lots are held at the worse price, as either may fill them.
 void OpenOrders::reclaim(Place place) {
     const OpenOrder& order = places_[place];
     if (!order.amending) {
@@ -94,9 +111,11 @@ void OpenOrders::reclaim(Place place) {
     }
     const Amend& amend = amends_.at(place);
     const auto [low, high] = std::minmax(amend.old_price, amend.price);
-    claims_.change(place, {order.side == Side::buy ? high : low,
-                           std::max(order.unit_charge, amend.unit_charge),
-                           std::max(order.quantity, amend.quantity) - order.filled});
+    const Quantity quantity =
+        amend.added != SerialMap::none ? order.quantity : std::max(order.quantity, amend.quantity);
+    claims_.change(place,
+                   {order.side == Side::buy ? high : low,
+                    std::max(order.unit_charge, amend.unit_charge), quantity - order.filled});
 }
 
 bool OpenOrders::on_report(const Report& report) {
@@ -151,6 +170,11 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
     const Quantity traded = traded_by(place);
     const Amend amend = amends_.at(place);
     amends_.erase(place);
+    if (amend.added != SerialMap::none) {
+        claims_.close(amend.added);
+        places_.remove(amend.added);
+        --added_claims_;
+    }
     by_serial_.erase(accepted ? amend.replaces : amend.serial);
     OpenOrder& order = places_[place];
     order.amending = false;
@@ -202,6 +226,14 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
 const OpenOrder* OpenOrders::find(std::uint64_t serial) const {
     const Place place = by_serial_.find(serial);
     return place == SerialMap::none ? nullptr : &places_[place];
+}
+
+Money OpenOrders::held_by(Place place) const {
+    const OpenOrder& order = places_[place];
+    const Money own = cost_of(order.held, order.lots);
+    const Place added = order.amending ? amends_.at(place).added : SerialMap::none;
+    if (added == SerialMap::none) return own;
+    return std::min(own + cost_of(places_[added].held, places_[added].lots), money_max);
 }
 
 std::array<std::uint64_t, 2> OpenOrders::serials_of(std::uint64_t serial) const {

@@ -55,8 +55,10 @@ public:
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
     // Both of those, for an open order. The second is zero if no amend is pending.
     [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
+    // One with no quantity is no order: it holds the lots that a pending amend adds to another.
     [[nodiscard]] const OpenOrder& at(Place place) const { return places_[place]; }
-    [[nodiscard]] std::size_t size() const { return places_.size(); }
+    [[nodiscard]] Money held_by(Place place) const;  // With those lots.
+    [[nodiscard]] std::size_t size() const { return places_.size() - added_claims_; }
     [[nodiscard]] Claims& claims() { return claims_; }
 
 private:
@@ -68,6 +70,7 @@ private:
         Money unit_charge;
         std::int32_t quantity = 0;
         bool closes = false;
+        Place added = SerialMap::none;  // Set if the lots that it adds have a claim of their own.
     };
 
     // What the order holds of the right to trade.
@@ -80,6 +83,7 @@ private:
     }
     void on_open_report(Place place, const Report& report);
     void on_fill(Place place, Quantity quantity);
+    [[nodiscard]] Place claim_added(const OpenOrder& order, const RingRecord& amend);
     void reclaim(Place place);
     void settle_amend(Place place, bool accepted);
     void take_over(Place place, std::uint64_t replaced_serial);
@@ -93,6 +97,7 @@ private:
     EndedOrders ended_;
     boost::unordered_flat_map<AccountId, Quantity> position_limits_;
     boost::unordered_flat_map<Place, Amend> amends_;
+    std::size_t added_claims_ = 0;
     // The serial that each unfitting amend replaces, until the exchange has answered it.
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;
 };

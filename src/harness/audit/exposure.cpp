@@ -1,5 +1,6 @@
 #include "audit/exposure.h"
 
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 namespace headroom::audit {
@@ -11,14 +12,52 @@ Money charge_for(Money unit_charge, Quantity quantity) {
 
 int is_free(const Lot& lot, Money charge) { return lot.quantity != 0 && charge == Money{} ? 1 : 0; }
 
-// While an amend is pending, the order holds the larger quantity at the worse price.
-void widen(Approval& widest, const Approval& approval) {
-    const bool is_worse =
-        widest.side == Side::buy ? approval.price > widest.price : approval.price < widest.price;
-    if (widest.quantity == 0 || is_worse) widest.price = approval.price;
-    widest.quantity = std::max(widest.quantity, approval.quantity);
-    widest.unit_charge = std::max(widest.unit_charge, approval.unit_charge);
-}
+// The terms that an order may trade on. An exchange changes price and quantity in one step, and the
+// quantity includes what has filled, so no price applies to a lot beyond the quantity that goes
+// with it. The worst price holds its own lots, and the worst of the larger terms holds the rest.
+class Widest {
+public:
+    explicit Widest(Side side) : side_(side) {}
+
+    void add(const Approval& approval) {
+        terms_.push_back({approval.price, approval.quantity});
+        quantity_ = std::max<Quantity>(quantity_, approval.quantity);
+        unit_charge_ = std::max(unit_charge_, approval.unit_charge);
+    }
+    [[nodiscard]] Lot lot(InstrumentId instrument, Quantity filled) const {
+        if (quantity_ <= filled) return {instrument};
+        const Terms worst = worst_beyond(filled);
+        Lot lot{instrument, signed_quantity(side_, quantity_ - filled), worst.price};
+        if (worst.quantity < quantity_) {
+            lot.added = signed_quantity(side_, quantity_ - worst.quantity);
+            lot.added_price = worst_beyond(worst.quantity).price;
+        }
+        return lot;
+    }
+    [[nodiscard]] Money charge(Quantity filled) const {
+        return charge_for(unit_charge_, quantity_ - filled);
+    }
+
+private:
+    struct Terms {
+        Price price;
+        Quantity quantity = 0;
+    };
+
+    // Some terms must be for more than `lots`.
+    [[nodiscard]] Terms worst_beyond(Quantity lots) const {
+        return std::ranges::max(terms_, {}, [&](const Terms& terms) {
+            return std::tuple(terms.quantity > lots,
+                              side_ == Side::buy ? terms.price.micros : -terms.price.micros,
+                              terms.quantity);
+        });
+    }
+
+    Side side_;
+    boost::container::small_vector<Terms, 4> terms_;
+    Quantity quantity_ = 0;
+    Money unit_charge_;
+};
 
 }  // namespace
 
@@ -32,27 +71,24 @@ Exposure::Exposure(const Story& story, const Orders& orders)
 
 Exposure::Held Exposure::held_by(std::uint32_t first, const Approval* amend) {
     const Approval& order = orders_.approvals[first];
-    Approval real{.side = order.side};
-    Approval reserved = real;
+    Widest real(order.side);
+    Widest reserved(order.side);
     for (std::uint32_t index = first; index != no_approval && !links_[first].ended;
          index = links_[index].next) {
         Link& link = links_[index];
-        if (link.state == State::live) widen(real, orders_.approvals[index]);
+        if (link.state == State::live) real.add(orders_.approvals[index]);
         if (link.state == State::live || link.state == State::abandoned) {
-            widen(reserved, orders_.approvals[index]);
+            reserved.add(orders_.approvals[index]);
         }
         while (link.next != no_approval && links_[link.next].state == State::over) {
             link.next = links_[link.next].next;
         }
     }
-    if (amend != nullptr) widen(real, *amend);
+    if (amend != nullptr) real.add(*amend);
     const Quantity filled = links_[first].filled;
-    const auto lot_of = [&](const Approval& widest) -> Lot {
-        if (!order.is_described || widest.quantity <= filled) return {order.instrument};
-        return {order.instrument, signed_quantity(order.side, widest.quantity - filled),
-                widest.price};
-    };
-    return {lot_of(real), lot_of(reserved), charge_for(real.unit_charge, real.quantity - filled)};
+    if (!order.is_described) return {{order.instrument}, {order.instrument}, real.charge(filled)};
+    return {real.lot(order.instrument, filled), reserved.lot(order.instrument, filled),
+            real.charge(filled)};
 }
 
 Swap Exposure::proposed(const Check& check, const Lot& lot) {

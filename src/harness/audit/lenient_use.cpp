@@ -68,13 +68,17 @@ Extremes::Extremes(const Contract& contract, std::pair<Price, Price> range) {
 }
 
 ByCell Extremes::open_loss(const Lot& order, const Contract& contract) const {
-    const double units = units_of(order, contract);
-    const double price = to_double(order.price);
-    ByCell losses;
-    for (int cell = 0; cell < model::cell_count; ++cell) {
-        const double loss = order.quantity < 0 ? std::max(lowest[cell] - price, -most_fall[cell])
-                                               : std::max(price - highest[cell], least_fall[cell]);
-        losses[cell] = units * std::max(0.0, loss);
+    ByCell losses{};
+    for (const Lot& part : order.parts()) {
+        if (part.quantity == 0) continue;
+        const double units = units_of(part, contract);
+        const double price = to_double(part.price);
+        for (int cell = 0; cell < model::cell_count; ++cell) {
+            const double loss = part.quantity < 0
+                                    ? std::max(lowest[cell] - price, -most_fall[cell])
+                                    : std::max(price - highest[cell], least_fall[cell]);
+            losses[cell] += units * std::max(0.0, loss);
+        }
     }
     return losses;
 }

@@ -16,13 +16,15 @@ Values::Values(const Contract& contract, Price underlying_price) {
 
 void add_open_loss(ByCell& losses, const Lot& order, double times, const Contract& contract,
                    const Values& values) {
-    if (order.quantity == 0) return;
-    const double units = times * units_of(order, contract);
-    const double sign = sign_of(order);
-    const double price = to_double(order.price);
-    const Values copy = values;  // It can't overlap `losses`, so the loop takes vector steps.
-    for (int cell = 0; cell < model::cell_count; ++cell) {
-        losses[cell] += units * open_loss(sign, price, copy.now, copy.shocked[cell]);
+    for (const Lot& part : order.parts()) {
+        if (part.quantity == 0) continue;
+        const double units = times * units_of(part, contract);
+        const double sign = sign_of(part);
+        const double price = to_double(part.price);
+        const Values copy = values;  // It can't overlap `losses`, so the loop takes vector steps.
+        for (int cell = 0; cell < model::cell_count; ++cell) {
+            losses[cell] += units * open_loss(sign, price, copy.now, copy.shocked[cell]);
+        }
     }
 }
 
@@ -34,9 +36,14 @@ ByCell OpenLosses::total() const {
 
 double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price) {
     if (order.quantity == 0) return 0;
-    return units_of(order, contract) *
-           open_loss(sign_of(order), to_double(order.price), Pricer(contract, price).at().value,
-                     Pricer(contract, price, model::shock_of(cell)).at().value);
+    const double now = Pricer(contract, price).at().value;
+    const double shocked = Pricer(contract, price, model::shock_of(cell)).at().value;
+    double loss = 0;
+    for (const Lot& part : order.parts()) {
+        loss += units_of(part, contract) *
+                open_loss(sign_of(part), to_double(part.price), now, shocked);
+    }
+    return loss;
 }
 
 // A value is monotonic in each level of the shock, so the worst cell is a corner.

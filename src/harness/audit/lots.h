@@ -13,8 +13,17 @@ struct Lot {
     InstrumentId instrument{};
     Quantity quantity = 0;  // Negative to sell.
     Price price;
+    // The part of an open order's quantity that a pending amend adds at a better price.
+    Quantity added = 0;
+    Price added_price{};
 
-    [[nodiscard]] Lot reversed() const { return {instrument, -quantity, price}; }
+    // Each has one price. The second is mostly empty.
+    [[nodiscard]] std::array<Lot, 2> parts() const {
+        return {{{instrument, quantity - added, price}, {instrument, added, added_price}}};
+    }
+    [[nodiscard]] Lot reversed() const {
+        return {instrument, -quantity, price, -added, added_price};
+    }
     friend bool operator==(const Lot&, const Lot&) = default;
 };
 
@@ -53,7 +62,7 @@ public:
         : contract_(contract), values_(values), losses_(start) {}
 
     void add(const Lot& order) {
-        if (sign_of(order) * (to_double(order.price) - values_.now) > 0) {
+        if (order.added != 0 || sign_of(order) * (to_double(order.price) - values_.now) > 0) {
             add_open_loss(losses_, order, 1, contract_, values_);
         } else {
             passive_[order.quantity < 0 ? 1 : 0].quantity += order.quantity;

@@ -253,8 +253,8 @@ private:
             flow.missed_charge = !is_approved || flow.late != 0 ? amount : 0;
             findings_.denied_valid[raw(order.reason)] += flow.denied_valid;
         }
-        Lot extra = swap.after;
-        extra.quantity -= swap.before.quantity;
+        const Lot extra{swap.after.instrument, swap.after.quantity - swap.before.quantity,
+                        swap.after.added != 0 ? swap.after.added_price : swap.after.price};
         if (ideal_.check(room_, time_ns, order, extra).is_approved) {
             flow.ideal = 1;
             flow.ideal_charge = amount;

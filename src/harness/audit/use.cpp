@@ -57,9 +57,12 @@ Use::Line& Use::line_of(std::int64_t time_ns, InstrumentId instrument) {
 
 void Use::hold(Line& line, const Lot& order, Quantity times) {
     if (order.quantity == 0) return;
-    const auto entry = line.orders.try_emplace({order.price.micros, order.quantity < 0}).first;
-    entry->second += times * order.quantity;
-    if (entry->second == 0) line.orders.erase(entry);
+    for (const Lot& part : order.parts()) {
+        if (part.quantity == 0) continue;
+        const auto entry = line.orders.try_emplace({part.price.micros, part.quantity < 0}).first;
+        entry->second += times * part.quantity;
+        if (entry->second == 0) line.orders.erase(entry);
+    }
     line.open += times * std::abs(order.quantity);
     add_open_loss(line.losses, order, static_cast<double>(times), *line.contract, line.values);
 }
