@@ -1,6 +1,7 @@
 # Each NAME.patch plants one bug in a copy of one shipped source file. That copy is linked ahead of
 # the libraries, so it takes the original's place, and the simulator must then report the problem
 # named on the patch's "Caught as:" line. A patch that no longer applies fails the build.
+# A bug that seeds hardly ever meet names a file and a test of tests/simulation on a "Script:" line.
 if(HEADROOM_SANITIZE)
     return()
 endif()
@@ -27,9 +28,17 @@ foreach(patch ${patches})
         COMMENT "Planting tests/planted/${name}.patch (if it fails, adapt it to the changed source)"
         VERBATIM)
     add_executable(planted_${name} ${name}.cpp)
-    target_link_libraries(planted_${name} PRIVATE planted_main)
     target_compile_options(planted_${name} PRIVATE -Wno-unused)
     set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
     add_dependencies(planted planted_${name})
-    add_test(NAME planted_${name} COMMAND planted_${name} --until "${expected}")
+    if(text MATCHES "\nScript: ([^ ]+) ([^\n]+)")
+        target_sources(planted_${name} PRIVATE
+                       ../simulation/scenario.cpp ../simulation/${CMAKE_MATCH_1})
+        target_link_libraries(planted_${name} PRIVATE hr_simulation GTest::gtest_main)
+        add_test(NAME planted_${name} COMMAND planted_${name} --gtest_filter=${CMAKE_MATCH_2})
+        set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "${expected}")
+    else()
+        target_link_libraries(planted_${name} PRIVATE planted_main)
+        add_test(NAME planted_${name} COMMAND planted_${name} --until "${expected}")
+    endif()
 endforeach()

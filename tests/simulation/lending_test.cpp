@@ -85,6 +85,27 @@ TEST_F(Lending, ALoanOutlivesItsLeaderWhileTheBorrowerIsSilent) {
     EXPECT_TRUE(insist(1, order(tight, 15), 3s));
 }
 
+// A leader that has lost its keepers takes budget back and allots it. Its successor knows of
+// neither, and gives the same room out again.
+TEST_F(Lending, AnUnsavedAllotmentIsNotLent) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    const Ticket& first = ask(0, order(tight, 80));
+    expect_in_time(first);
+    world().run_for(500ms);
+    const NodeId leader = cluster().leader(0);
+    cluster().record(Fault::cut, leader);
+    for (const std::uint32_t keeper : {0, 1, 2}) world().cut(leader, {Role::keeper, keeper});
+    cluster().gateway(0).cancel(first.answer.value_or(Answer{}).token);
+    EXPECT_FALSE(insist(1, order(tight, 80), 60ms));
+    world().run_for(10ms);
+    cluster().apply(Fault::kill, leader);
+    cluster().apply(Fault::cut, gateway_node(1));
+    EXPECT_TRUE(insist(2, order(tight, 40), 3s));
+    for (const NodeId node : {leader, gateway_node(1)}) cluster().apply(Fault::heal, node);
+    cluster().apply(Fault::start, leader);
+}
+
 // The first report for one term is held up until its node leads again. It knows of no later loan.
 TEST_F(Lending, AReportForAnEarlierTermFreesNoAllotment) {
     blueprint.settings.topology.shards = 1;
