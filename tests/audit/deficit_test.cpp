@@ -32,5 +32,17 @@ TEST(EasedDeficit, AfterALeaseOnlyItsNewDepthCounts) {
     EXPECT_EQ(violations_with(4200, 401), both_tests);
 }
 
+TEST(EasedDeficit, AMoveAfterThePositionWasClosedExcusesNothing) {
+    Scene scene;
+    const Twist sale{.instrument = Scene::other_stock, .side = Side::sell};
+    scene.fill(20, scene.order(10, 600, sale), 600);
+    scene.fill(3010, scene.order(3000, 600, {.instrument = Scene::other_stock}), 600);
+    scene.tick(3050, 150, Scene::other_stock);
+    Twist dearer = sale;
+    dearer.unit_charge = dollars(15);
+    scene.order(3100, 3000, dearer);
+    EXPECT_TRUE(violations_in(scene.audit()).contains("overspend"));
+}
+
 }  // namespace
 }  // namespace headroom::audit

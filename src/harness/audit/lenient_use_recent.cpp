@@ -8,20 +8,23 @@ ByScenario LenientUse::most_beyond_without(std::size_t other, std::span<const Lo
     for (const Lot& fill : left_out) line_of(valued_ns_, fill.instrument);
     ByScenario gaps{};
     for (const auto& [instrument, line] : lines_) {
-        const auto net = static_cast<double>(line.net);
-        double net_before = net;
-        double paid_since = 0;
+        auto net_before = static_cast<double>(line.net);
         for (const Lot& fill : left_out) {
-            if (fill.instrument != instrument) continue;
-            net_before -= static_cast<double>(fill.quantity);
-            paid_since += static_cast<double>(fill.quantity) * to_double(fill.price);
+            if (fill.instrument == instrument) net_before -= static_cast<double>(fill.quantity);
         }
         const double multiplier = evidence_.reference.contract(instrument).multiplier;
         const model::Cells& cells = evidence_.cells[raw(instrument)];
         ByCell widest;
         widest.fill(-INFINITY);
         for (const Values& values : samples_of(line)) {
-            const double worth_now = net * values.shocked[cells[other]] - paid_since;
+            // Whoever doesn't know of a fill holds it as an open order, which gains nothing.
+            const double value = values.shocked[cells[other]];
+            double worth_now = net_before * value;
+            for (const Lot& fill : left_out) {
+                if (fill.instrument != instrument) continue;
+                worth_now += std::min(
+                    0.0, static_cast<double>(fill.quantity) * (value - to_double(fill.price)));
+            }
             for (int cell = 0; cell < model::cell_count; ++cell) {
                 const double gap = multiplier * (worth_now - net_before * values.shocked[cell]);
                 widest[cell] = std::max(widest[cell], gap - line.order_losses[cells[other]]);
