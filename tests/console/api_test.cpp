@@ -253,7 +253,13 @@ TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
 }
 
 TEST_F(Console, WorksInABrowserWithTwelveThousandAccounts) {
-    start(12'000);
+    config::ClusterFile file{.etcd_members = 0};
+#ifdef __SANITIZE_THREAD__
+    // A leader reviews all its accounts in the turn that takes a desk's kill. This sanitizer makes
+    // that over ten times as long, and standbys would take it for a death.
+    file.settings.leader_timeout *= 10;
+#endif
+    start(12'000, file);
     ASSERT_EQ(browse("look_and_kill"), 0);
     const json actions = read("actions")["actions"];
     ASSERT_EQ(actions.size(), 2U);
