@@ -67,6 +67,7 @@ class Request:
     accepted_at: float = math.inf  # These three are by the exchange's history.
     cancelled_at: float = math.inf
     rejected_at: float = math.inf
+    cancelled_lots: int = 0
 
     def __str__(self):
         sent = self.sent
@@ -175,6 +176,9 @@ class Request:
         at = min(each.cancelled_at for each in self.chain)
         # It may have waited long for the right to close, and its script ran only from its arrival.
         expiry = self.accepted_at + self.sent["life_s"] - SCRIPT_ROUNDING_S
+        # An exchange that runs late may take the cancel before the script's last fill.
+        if not self.amends and self.cancelled_lots > self.sent["quantity"] - self.sent["fill"]:
+            expiry = math.inf
         return at if at < min([expiry, *(cancel["at"] for cancel in self.cancels)]) else math.inf
 
     @property
@@ -359,6 +363,7 @@ class Story:
                     request.accepted_at = float(row["at"])
                 elif row["event"] == "cancelled":
                     request.cancelled_at = float(row["at"])
+                    request.cancelled_lots = int(row["quantity"])
                 elif row["event"] == "rejected":
                     request.rejected_at = min(request.rejected_at, float(row["at"]))
             else:
