@@ -42,3 +42,4 @@ some nodes would hold the old feed's price for the rest, and others the founding
 Volatilities could have travelled with the ticks. But quotes, open orders' marks and each run's room all assume a fixed contract, and a
 revision already changes one safely. Its cost is a pause for everyone and a run for each holder, hence the step and the interval. The step of 5%
 is a fifth of the 25% that margin covers. Neither default has been measured on a real surface.
+That choice was [reversed](volatilities-and-bad-prints.md).

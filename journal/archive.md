@@ -83,3 +83,9 @@ The 32-core machine had a load average of 130 to 220, so the misses are its own 
   the keeper is back at 256 MiB, two segments of each log, within that time.
 - An ended incarnation's last entry would hold a whole segment for ever, so a sealed journal is dropped wholly.
 - A segment was removed only after the next write, which a full disk never finishes. It is now emptied first.
+
+## The names of packs
+
+They were numbered on from the highest in the folder. With all of them moved away the count began again, and putting them back overwrote 7 later
+packs, which held 40,000 of 80,000 fills. A counter in a file of its own would be lost with the disk, and a backup that skips known names would then
+miss packs. So a pack is named by the microsecond of its writing, or the highest name plus one if the clock is behind that.

@@ -30,7 +30,7 @@ memory takes 0.18 ms.
 - **An approval that died with its gateway.** Ending it at the death would hide an early reclaim;
   ending it at the reclaim would hide denials of orders that had room. The audit keeps both
   exposures and uses the less flattering one for each figure.
-- **A bust.** No gateway can know of it until a recall arrives, so it binds overspend one lease after
+- **A bust.** No gateway can know of it until a recall arrives, so it binds overspend [some time](audit-blind-50ms.md) after
   it is saved. Approvals in between are counted in `approved_over_pending_limit`.
 - **Reaction to a shock.** A shock lasts 100 ms. Measured from its first tick, a gateway that followed
   every tick perfectly would still show up to 100 ms. So the audit walks back from each approval that

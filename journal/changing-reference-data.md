@@ -44,6 +44,26 @@ An option's place goes only to an option, so a stock's successor inherits its sl
 data, and simply keep the latest generation that they have seen. Nodes forget an instrument that has left: its symbol is in the
 revision that removed it, which the archive indexes. Taking a place needs no new edition, so an import still stops nobody.
 
+### Accounts' places
+
+A firm that opens and closes 20 accounts a day used up the default 4,096 places in ten months. These were judged by reading the code.
+
+| Option | Verdict |
+| --- | --- |
+| New ids for ever, and tables that grow at a restart | Every pass over the accounts grows with the cluster's age, and all nodes must agree on the size. |
+| Give the id itself away, after a night | A client that kept it trades for the next holder, and an old record can be named only by comparing clocks. |
+| A generation in the id everywhere, as for instruments | An account's id picks its shard and indexes tables in every role, so all of them would change. |
+| A generation only where an id outlasts its account | Chosen. Clients, commands and gateways' records have it; the check compares one byte in the line that it writes anyway. |
+
+A place is taken only when no unused one is left, in one revision. So there is no vacant state for views to hide, and `reopen-account` works as
+before in a firm that never runs short. The price is that such an import makes an edition, which stops all accounts for a round trip. That stop
+is also what makes sure that each gateway knows the new generation before it can approve for it. An adapter confirms no edition, so each order
+carries its generation's low bits, and one that the adapter doesn't know yet is rejected rather than sent under the old name.
+
+At first a fill named only the place, so in the 100 ms before an adapter's next poll a late bust went to the successor. Waiting for every adapter's
+confirmation would let one that is down block imports, and would miss the opposite race, in which an adapter hears before the account's shard and the
+successor's fill is wiped with the old book. So each fill carries the generation that its adapter knows. An older one is booked for nobody, and a newer one is held.
+
 ## Ids and the order of rows
 
 An id picks an underlying's scenarios, so the same files in another order gave other limits. New rows are now sorted by name. A hash of

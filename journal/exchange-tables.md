@@ -24,3 +24,17 @@ gateway's ([gateway-hot-path.md](gateway-hot-path.md)).
 
 Two rare requests still stop it. Closing a login takes 3 ms when 60 share a million orders, and 0.16
 to 0.19 s when one holds them all. Cancelling a million takes 0.32 to 0.41 s.
+
+## A second look, to free cores for the check threads
+
+At 400,000 orders/s an exchange took 0.46 of a core on a crowded host. Three tenths of that was the kernel, mostly waking
+it, and the rest was cache misses spread over a dozen functions, none above 8%. There was little work to remove:
+
+- An order's 88 bytes could lie in three cache lines, of which two were prefetched. Aligned to 96, they lie in two.
+- Two records were built on the stack and then copied, which waits for every earlier store that missed.
+- Each slot of the timer wheel grew from nothing.
+
+Together these took the experiment from 39.5 s of CPU to 34.8 s, as means of six pairs run side by side. The ranges overlap
+(33 to 45, and 29 to 43), so they were not measured one by one. Looking at the sockets less often would save more, but would
+delay releases, which is behaviour. The larger gain is in the plan: an exchange is idle about half the time, and
+`bench --exchange-cores` lets four share fewer cores.

@@ -101,7 +101,7 @@ bid, every long turn and each step of a keeper's start. These times are from a c
 | Rival bids, and faults 2 s apart, counted as [unrest](election-storms.md). Two failovers were about 600 ms slower, which is its first step. | Bids within one timeout are one term, and a term of a second is not short. | Those 600 ms. |
 | A standby bid against a rival whose promise only one keeper had shown yet. And it asked the keepers only every 20 ms. | It waits two heartbeats after a new promise, and asks every 4 ms once the leader is late. | It bids within 4 ms of its time, where it could take 20. |
 
-[Together](../docs/performance.md#failover) they give 346 to 420 ms. The aim was 300. A leader that is cut off one way takes 40 ms to say
+[Together](second-release-figures.md#failover) they give 346 to 420 ms. The aim was 300. A leader that is cut off one way takes 40 ms to say
 so, and a second standby waits 240, so only a shorter `leader_timeout` would reach that.
 
 The record of a lapsing lease was rejected above for its format. The list of silent gateways has come into the journal since, for

@@ -74,7 +74,8 @@ and jspurefix remain in the tests as clients, and QuickFIX validates what we sen
 We also played the 59 FIX 4.4 acceptance scripts from Debian's source of QuickFIX 1.15.1 against a live gateway. The player
 put in our names and password, took our reply to an order for the scripts' echo of it, allowed a Text on a Logout, and compared
 every other field but times and lengths. One of the 57 that apply failed, on the Text of the Reject for a stale SendingTime.
-That now has FIX's own words, and the Logout has ours.
+That now has FIX's own words. Allowing a Text was a mistake: three scripts want a Logout with none after such a Reject, so our own
+words now go only to the log.
 
 A ClOrdID's day was measured by the wall clock too, so a step of 25 hours forgot every closed order. The store
 now counts only elapsed time. It can't count across a reboot, and errs towards remembering: the worst case is a

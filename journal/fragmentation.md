@@ -1,5 +1,7 @@
 # Fragmentation: sixty budgets against one checker
 
+"Fit" has since given way to [a shorter rule](pulling-budget.md), and `experiment_splitting` still has it.
+
 A limit that is split over 60 gateways refuses orders that one central checker would pass. A paper model
 said that an equal split passes two thirds of them, and that levelling the free budget passes 99%.
 

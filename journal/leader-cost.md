@@ -48,9 +48,20 @@ One run each on a quiet machine, with three nodes for each shard. Per million:
 Each further shard takes a core from the agents. The host held cores back during the runs with five. Three and four are
 alike within the noise, and four leaves the leaders some room, so the bench runs four.
 
+## Bounded turns
+
+`kill firm` reviewed every account in the turn that took it. At 120,000 accounts it took 5.9 s to come into force, and unseated every leader.
+
+| Change | With 120,000 accounts, one run each on a crowded machine |
+| --- | --- |
+| Reviews, looks at prices and long reports go in slices. No version is published until the last, so all that waits for a confirmation waits for that. | 2.4 to 6.0 s, and leaders still handed over: their gateways had fallen silent. |
+| A kill switch no longer makes each gateway count every account by scenario, which touched fresh memory for over 250 ms. First updates are drafted in slices. | 0.39 s, and no change of leader. |
+
+Holding the version was chosen over a version for each command, since revisions and position limits wait for versions too. Its cost is that loans of slack are
+not confirmed meanwhile. Still one pass over all accounts: a reclaim, which is one record in the books; choosing the next risk runs; and encoding a first update.
+
 ## What is left
 
-- Levelling churns. At `peak` it makes 52,000 recalls a second for 18,000 grants, and each comes back as a report.
 - About a fifth of the accounts have their drift read at every look, even in a calm market.
 - A look may value 16,384 holdings, so in a shock a turn takes 5 ms or more. A smaller share would stop accounts on a
   pessimistic bound, and that trade was not measured.

@@ -7,7 +7,8 @@ Heartbeats from the relay have the second flaw too, and timestamps need clocks t
 So freshness is proved as leases are. The subscriber sends a ping with its own clock reading, and the
 relay echoes it with the age of its own last echo from the feed. The echo carries the relay's message
 count, so it proves nothing to a subscriber that lost a message. Nothing is kept for resending: a
-subscriber that is out of step asks for a snapshot. Both hops use the same two classes.
+subscriber that is out of step asks for a snapshot. Both hops use the same two classes. [Places in the feed](price-traffic.md) have since
+replaced the message counts, and the figures below are from before that.
 
 ## Conflation
 
@@ -42,3 +43,11 @@ it, so it now has a scripted test as well. Relays wait for the snapshot; subscri
 Its sequences start again, and no clock can say which of two lives is the newer. A follower switches to
 the life whose echo proves the later instant. A dead life stops proving later instants, so the live one
 wins, even while one relay knows only the dead one.
+
+## A clock that stood still
+
+A follower puts a publisher's proofs on its own clock by the best ping so far. After a pause of its clock, that ping made every proof
+seem newer by the length of the pause, and the error wore off by only a ninth of a second each second. A gateway that was then cut from
+the relays approved orders at prices half a second old: 3 simulated seeds in 10,000 showed an `undercharge`. A proof that seems to
+come from the future now makes the follower compare the clocks again. Cutting it down to the present would not do, as a proof that had
+waited in a queue would then seem new.

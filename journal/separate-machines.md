@@ -182,3 +182,38 @@ again after 60 ms whatever the link: the resend storm once more, in another plac
 happened. The approvals over the true limit on *tight* point the same way; we did not trace them.
 
 Not run at this size: a replaced keeper or ledger, and a cut of every machine at once. Six machines have had both.
+
+## The release a579be9
+
+One run each, at commit `1b35b23`, on 87 virtual machines ([commands](../docs/benchmarks.md#several-machines)). Each
+of 60 gateways had its own, of four or eight cores. So did six ledgers (one for each shard), six keepers, three
+relays and the exchanges. Traffic went through tunnels that use the machines' cores, with a round trip of 3 ms or more, and
+a save took 11 to 13 ms at the median.
+
+| Workload | Missed | Denied | Late | Late with an empty check | Failover, ms | Reclaim, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak`, seed 9101 | 27,937 | 11,471 | 16,783 | 17,294 | | |
+| `shock`, seed 9101, with power cuts of a gateway and then a leader | 65,929 | 50,381 | 16,689 | 21,348 | 410 | 1,357 |
+| `day`, seed 3 | 210,298 | 196,013 | 22,685 | 15,664 | | |
+| `day`, seed 6 | 172,546 | 159,151 | 19,476 | 10,968 | | |
+| `day`, seed 7 | 260,683 | 250,485 | 15,881 | 16,952 | | |
+
+Most of these denials were held for prices: leaders were 66 to 93% busy, and their word was often later than `price_grace`.
+On such a network, a longer grace trades the age of the prices behind an approval for fewer denials.
+In the order of the rows, 0, 56, 439, 0 and 23 approvals were over the true limit later than 5 ms after the tick, some by seconds.
+
+## A centre of five machines
+
+With the 50 ms bound, and the centre on five machines of eight cores instead of sixteen, both that release and its successor missed most orders. Single 10 s runs, per million:
+
+| Workload | `3f6b6b3`, missed | Violations | `a579be9`, missed | Violations |
+| --- | --- | --- | --- | --- |
+| `day`, seed 9004 | 991,389 | none | 805,440 | none |
+| `day`, seed 9005 | 996,739 | none | 875,895 | 352 `fill_late` |
+| `shock`, seed 9101 | 973,132 | none | | |
+| `chaos`, seed 9102, five runs | 962,509 to 970,880 | 3 `stale_approval` in one; 54 `fill_late` in another | | |
+
+The centre's cores were 55 to 85% busy, but its tunnels were full. The machine with the feed, a relay and two exchanges sent 180 to 265 MB/s, and the relay had up to 1 MB queued for each gateway.
+The runs that failed kept no history. Three more of that `chaos` at `b81352c`, with several causes of stale approvals mended, had no violation, but they too approved under 5%.
+Two on a centre of 18 machines, after [the relays' traffic was cut](price-traffic.md), approved 69% and 90% of what an ideal checker would, and had none either.
+In the second of those, one approval in 20 million was over the true limit at its own instant, though within the audit's allowances. It is not traced.

@@ -57,6 +57,10 @@ peers is not enough after a lost disk. A keeper answers, is wiped, and catches u
 request reaches its peers; one of them then answers, and two answers stand for one copy. Answers now
 carry boot ids. The variant `COUNTS_FORGOTTEN_ANSWERS` keeps the counter-example.
 
+After those, at `1b2db35`, seeds 1 to 300,000 (`headroom simulate --seeds 300000 --jobs 32`) all passed: 470 simulated hours, 187 million
+orders (84 million approved), 3.2 million faults, 456,990 gateways reclaimed and 354,895 ledger takeovers. A seed took 42 ms of CPU on a
+shared AMD EPYC virtual machine.
+
 ## Limits that it showed
 
 - **A restarted keeper needs both its peers** (seeds 6741, 26186, 32446). If one keeper is down and
@@ -81,7 +85,19 @@ The first 4,000 seeds gave 31 failures. Each of those that we traced was the jud
 
 ## Can it fail?
 
-The catch rates are in [docs/testing.md](../docs/testing.md). Two things needed work.
+At `c745d67`, so many of 2,000 seeds caught each of the first [planted bugs](../docs/testing.md#planted-bugs):
+
+| patch | seeds |
+| --- | --- |
+| `early_reclaim` | 14 |
+| `no_lease_margin` | 67 |
+| `grant_before_save` | 106 |
+| `stale_run` | 14 |
+| `forgotten_fence` | 26 |
+| `fill_twice` | 299 |
+| `unconfirmed_freeze` | 72 |
+
+Two things needed work.
 
 - Early reclaim does harm only if the gateway keeps its prices while it loses everyone who could
   tell it that it is dead. A full cut stops it within 250 ms, as its prices go stale. So we added

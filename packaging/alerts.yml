@@ -35,7 +35,7 @@ groups:
       - alert: FillsHeld
         expr: headroom_accounts_with_held_fills > 0
         labels: {severity: page}
-        annotations: {summary: "Fills of desk {{ $labels.desk }} wait for an import"}
+        annotations: {summary: "Fills of desk {{ $labels.desk }} are held"}
       - alert: OrdersRefused
         expr: >
           sum(rate(headroom_answers_total{verdict="refuse-unavailable"}[1m]))
@@ -48,6 +48,15 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} hears no risk worker"}
+      - alert: RunsFailing
+        expr: headroom_runs_failing > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The model fails for {{ $value }} accounts of shard {{ $labels.shard }}"}
+      - alert: CertificateExpiring
+        expr: headroom_certificate_end_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }}'s certificate has under 30 days left"}
       - alert: CommandNotEverywhere
         expr: headroom_shard_commands_lacking > 0
         for: 15s

@@ -3,15 +3,16 @@
  *
  * Checked: approvals never come to more than the limit, while asks and replies are lost, late or
  * repeated, the leader takes its allotment back, and it is replaced by one that knows only what was
- * saved. The old lender goes on lending from its till for as long as anybody asks.
+ * saved. A gateway may ask before it runs out, and give back what it has free. The old lender goes on lending from its till for as long as anybody asks.
  *
  * leases.pml has leases and lower limits, and recovery.pml a gateway's death.
  */
 #define LIMIT 2
 
-typedef Books { byte allotted, granted[2], debt[2], repaid[2] }
+typedef Books { byte allotted, granted[2], debt[2], repaid[2], returned }
 typedef Gateway {
     byte granted, used, borrowed, repaid;
+    bool returned; /* Gateway 0 may give back one unit. */
     byte epoch;  /* Of the leader that it has its session with. */
     bool open;   /* It has had that session's first update, and may use loans. */
     byte ask;    /* The epoch in the ask that is on its way, if any. */
@@ -29,12 +30,12 @@ byte inherited;
 bool spoken[2] = true;
 
 #define claim(g) (books.granted[g] + books.debt[g])
-#define claimed (books.allotted + claim(0) + claim(1))
+#define claimed (books.allotted + claim(0) + claim(1) - books.returned)
 #define me gateway[_pid]
 #define advance (me.open && me.borrowed > me.repaid -> me.borrowed - me.repaid : 0)
 
 inline copy(to, from) {
-    to.allotted = from.allotted;
+    to.allotted = from.allotted; to.returned = from.returned;
     to.granted[0] = from.granted[0]; to.debt[0] = from.debt[0]; to.repaid[0] = from.repaid[0];
     to.granted[1] = from.granted[1]; to.debt[1] = from.debt[1]; to.repaid[1] = from.repaid[1]
 }
@@ -47,11 +48,19 @@ active [2] proctype Gateways() {
     d_step { me.epoch = 1; me.open = true }
     do
     :: d_step { /* Approve an order. */
-        me.granted + advance > me.used;
+        me.granted - me.returned + advance > me.used;
         me.used++;
         assert(gateway[0].used + gateway[1].used <= LIMIT)
 #ifdef WITNESS_BORROWS_FROM_SUCCESSOR
         ; assert(!(me.epoch == 2 && me.used > me.granted))
+#endif
+    }
+    :: d_step { _pid == 0 && !me.returned && me.granted > me.used; me.returned = true }
+    :: d_step { /* The leader hears of that. */
+        me.returned && me.epoch == epoch && books.returned == 0;
+        books.returned = 1
+#ifdef LEND_RETURN_AT_ONCE
+        ; books.allotted++; till[epoch]++
 #endif
     }
     :: d_step { /* Ask. A loan whose reply was lost may have been repaid since. */
@@ -88,7 +97,9 @@ active [2] proctype Gateways() {
 #ifndef LOANS_OUTLIVE_SESSION
         me.open = false;
 #endif
-        books.debt[_pid] = (me.used > books.granted[_pid] -> me.used - books.granted[_pid] : 0);
+        books.returned = books.returned | me.returned;
+        books.debt[_pid] = (me.used + me.returned > books.granted[_pid] ->
+                            me.used + me.returned - books.granted[_pid] : 0);
         spoken[_pid] = true
     }
     :: d_step { /* Its first update. */

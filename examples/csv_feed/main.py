@@ -7,13 +7,11 @@ The columns are seconds (from the start), symbol, and a price, a volatility or b
 stand until the program is stopped. sample.csv is for the sample firm: a fall of 5% after 5 seconds.
 """
 
-import csv
 import math
 import sys
 import time
-from decimal import Decimal
 
-from headroom import Feed, HeadroomError
+from headroom import Feed, HeadroomError, PriceRow, read_prices
 
 
 def wait_until(feed: Feed, instant: float) -> None:
@@ -23,39 +21,39 @@ def wait_until(feed: Feed, instant: float) -> None:
         time.sleep(min(left, 0.02))
 
 
-def play_row(feed: Feed, start: float, row: dict[str, str]) -> None:
-    price, volatility = row.get("price"), row.get("volatility")
-    if None in row or None in row.values() or not (price or volatility):
-        raise ValueError("it needs a field for each column, and a price or a volatility")
-    seconds = float(row["seconds"])
-    if not math.isfinite(seconds):
-        raise ValueError(f"{seconds} is not a time")
-    wait_until(feed, start + seconds)
-    if price:
+def publish(feed: Feed, row: PriceRow) -> None:
+    if row.price is not None:
+        feed.publish_price(row.symbol, row.price)
+    if row.volatility is not None:
+        feed.publish_volatility(row.symbol, row.volatility)
+
+
+def play_rows(feed: Feed, path: str) -> int:
+    """All trading stops when the feed does, so a bad row is only skipped. Counts the good ones."""
+    start = time.monotonic()
+    played = 0
+    for row in read_prices(path):
+        feed.heartbeat()
+        if isinstance(row, ValueError):
+            print(f"skipped {row}", file=sys.stderr)
+            continue
+        wait_until(feed, start + row.seconds)
         try:
-            feed.publish_price(row["symbol"], Decimal(price))
-        except ArithmeticError:
-            raise ValueError(f"{price!r} is not a price") from None
-    if volatility:
-        feed.publish_volatility(row["symbol"], float(volatility))
+            publish(feed, row)
+            played += 1
+        except ValueError as refusal:
+            print(f"skipped {path}, line {row.line}: {refusal}", file=sys.stderr)
+    return played
 
 
 def play(cluster_file: str, path: str) -> None:
-    with open(path, newline="", encoding="utf-8-sig") as file:
-        rows = csv.DictReader(file, strict=True)
-        if not {"seconds", "symbol"} <= set(rows.fieldnames or ()):
-            sys.exit(f"{path}: the first line must name the columns seconds and symbol")
-        with Feed(cluster_file) as feed:
-            start = time.monotonic()
-            try:
-                for row in rows:
-                    play_row(feed, start, row)
-            except (ValueError, csv.Error) as error:
-                sys.exit(f"{path}:{rows.line_num}: {error}")
-            while feed.volatilities_waiting():
-                wait_until(feed, time.monotonic() + 0.02)
-            print("played", flush=True)
-            wait_until(feed, math.inf)
+    with Feed(cluster_file) as feed:
+        if play_rows(feed, path) == 0:
+            sys.exit(f"{path}: no row could be played")
+        while feed.volatilities_waiting():
+            wait_until(feed, time.monotonic() + 0.02)
+        print("played", flush=True)
+        wait_until(feed, math.inf)
 
 
 if __name__ == "__main__":
@@ -63,7 +61,7 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     try:
         play(*sys.argv[1:])
-    except (HeadroomError, OSError, UnicodeError) as cause:
+    except HeadroomError as cause:
         sys.exit(str(cause))
     except KeyboardInterrupt:
         pass

@@ -4,11 +4,10 @@
 Each underlying is scanned by itself, with its options, and the worst losses are added up:
 
     [risk]
-    model = "limit"
+    model = "groups"
     command = "python3 main.py"
 
-Or the whole portfolio is scanned as one commodity. That suits a book of one family of products,
-and it can give slack, which lets a full account sell and hedge:
+Or the whole portfolio is scanned as one commodity. That suits a book of one family of products:
 
     model = "slack"
     command = "python3 main.py --together"
@@ -58,18 +57,27 @@ def scanning_risk(holdings: list[Holding]) -> float:
     return max(0, *(loss(holdings, scenario) for scenario in SCENARIOS))
 
 
+def slack_of(holdings: list[Holding], margin: float) -> list[float]:
+    """It is what lets a full account sell and hedge."""
+    return [max(0, margin - loss(holdings, cell)) for cell in CELLS]
+
+
 def run_apart(question: dict[str, Any]) -> dict[str, Any]:
     commodities = defaultdict(list)
     for holding in question["holdings"]:
         commodities[holding["underlying"]].append(holding)
-    return {"limit": question["equity"] - sum(map(scanning_risk, commodities.values()))}
+    margins = {name: scanning_risk(holdings) for name, holdings in commodities.items()}
+    groups = [
+        {"underlyings": [name], "slack": slack_of(holdings, margins[name])}
+        for name, holdings in commodities.items()
+    ]
+    return {"limit": question["equity"] - sum(margins.values()), "groups": groups}
 
 
 def run_together(question: dict[str, Any]) -> dict[str, Any]:
     holdings = question["holdings"]
     margin = scanning_risk(holdings)
-    slack = [max(0, margin - loss(holdings, cell)) for cell in CELLS]
-    return {"limit": question["equity"] - margin, "slack": slack}
+    return {"limit": question["equity"] - margin, "slack": slack_of(holdings, margin)}
 
 
 def main() -> None:

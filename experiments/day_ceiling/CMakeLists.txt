@@ -1,2 +1,2 @@
-add_executable(experiment_day_ceiling main.cpp)
+add_executable(experiment_day_ceiling floor.cpp main.cpp)
 target_link_libraries(experiment_day_ceiling PRIVATE hr_workload)

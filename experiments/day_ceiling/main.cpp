@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/parallel.h"
+#include "floor.h"
 #include "model/run.h"
 #include "venue/script.h"
 #include "workload/generator.h"
@@ -18,6 +19,10 @@ using workload::LossTable;
 using workload::ScheduledOrder;
 
 constexpr std::int64_t slices = 200;
+
+struct Arrival : ScheduledOrder {
+    std::uint32_t gateway = 0;
+};
 
 // The market at the start of a slice.
 struct Marks {
@@ -43,13 +48,13 @@ public:
         }
     }
 
-    std::vector<ScheduledOrder> orders;
-    std::uint64_t approved = 0;
+    std::vector<Arrival> orders;
+    std::vector<Passed> approved;
 
     void play_until(std::int64_t end_us, const Marks& marks) {
         revalue(marks);
         for (; next_ < orders.size() && orders[next_].time_us < end_us; ++next_) {
-            const ScheduledOrder& order = orders[next_];
+            const Arrival& order = orders[next_];
             end_orders(order.time_us, marks);
             const double before = losses_.worst();
             open(order, marks, 1);
@@ -57,7 +62,9 @@ public:
                 open(order, marks, -1);
                 continue;
             }
-            ++approved;
+            approved.push_back({order.time_us, order.gateway,
+                                static_cast<float>(std::max(0.0, losses_.worst() - before)),
+                                static_cast<float>(std::max(0.0, equity_ - before))});
             ends_.emplace(order.time_us + venue::unpack(order.venue_data).life_us, next_);
         }
         end_orders(end_us, marks);
@@ -107,7 +114,19 @@ private:
     std::size_t next_ = 0;
 };
 
-void report(const workload::Recipe& recipe) {
+void print_floor(std::span<const Checker> checkers, std::uint32_t gateways, double approved,
+                 std::int64_t round_trip_us) {
+    Floor sum;
+    for (const Checker& checker : checkers) {
+        const Floor floor = floor_of(checker.approved, gateways, round_trip_us);
+        sum.denied += floor.denied;
+        sum.forwarded += floor.forwarded;
+    }
+    fmt::print("At {} us, per million: a split denies {:.0f}, or an owner is forwarded {:.0f}\n",
+               round_trip_us, 1e6 * sum.denied / approved, 1e6 * sum.forwarded / approved);
+}
+
+void report(const workload::Recipe& recipe, std::span<const std::int64_t> round_trips_us) {
     const workload::Generator generator(recipe);
     const Reference& reference = generator.reference();
     std::vector<Checker> checkers;
@@ -116,7 +135,7 @@ void report(const workload::Recipe& recipe) {
     double fills = 0;
     for (std::uint32_t gateway = 0; gateway < recipe.gateways; ++gateway) {
         generator.orders(gateway, [&](std::uint32_t /*gateway*/, const ScheduledOrder& order) {
-            checkers[raw(order.account)].orders.push_back(order);
+            checkers[raw(order.account)].orders.push_back({order, gateway});
             ++orders;
             fills += venue::unpack(order.venue_data).fill_quantity > 0 ? 1 : 0;
         });
@@ -146,7 +165,8 @@ void report(const workload::Recipe& recipe) {
         });
     }
     double approved = 0;
-    for (const Checker& checker : checkers) approved += static_cast<double>(checker.approved);
+    for (const Checker& checker : checkers)
+        approved += static_cast<double>(checker.approved.size());
     std::array<int, 2> beyond{};
     for (std::size_t id = 0; id < prices.size(); ++id) {
         beyond[0] += std::abs(move_of(id)) > 0.1 ? 1 : 0;
@@ -155,6 +175,8 @@ void report(const workload::Recipe& recipe) {
     fmt::print("| {} | {:.1f}% | {:+.1f}% | {} | {} | {:.1f}% | {:.2f}% |\n", recipe.seed,
                100 * low, 100 * move_of(0), beyond[0], beyond[1], 100 * fills / orders,
                100 * approved / orders);
+    for (const std::int64_t round_trip_us : round_trips_us)
+        print_floor(checkers, recipe.gateways, approved, round_trip_us);
     std::fflush(stdout);
 }
 
@@ -166,18 +188,23 @@ int main(int argc, char** argv) try {
     workload::Recipe recipe{.orders_per_s = 300'000, .gateways = 12};
     std::string name = "day";
     std::uint64_t seeds = 1;
+    std::vector<std::int64_t> round_trips_us;
     CLI::App app("The share of a workload's orders that an ideal checker approves");
     app.add_option("workload", name)->check(CLI::IsMember(workload::kinds_by_name()));
     app.add_option("--seed", recipe.seed, "The first");
     app.add_option("--seeds", seeds, "How many");
     app.add_option("--rate", recipe.orders_per_s);
     app.add_option("--gateways", recipe.gateways);
+    app.add_option("--accounts", recipe.accounts);
+    app.add_option("--seconds", recipe.seconds);
+    app.add_option("--round-trip-us", round_trips_us, "Also prints the floor for each")
+        ->check(CLI::PositiveNumber);
     app.add_flag("--life-speed", recipe.life_speed);
     CLI11_PARSE(app, argc, argv);
     recipe.kind = workload::kinds_by_name().at(name);
     if (const auto valid = validate(recipe); !valid) throw std::invalid_argument(valid.error());
     fmt::print("| Seed | Index's low | Close | Names beyond 10% | 32% | Fills | Approved |\n");
-    for (; seeds > 0; --seeds, ++recipe.seed) report(recipe);
+    for (; seeds > 0; --seeds, ++recipe.seed) report(recipe, round_trips_us);
     return 0;
 } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

@@ -83,7 +83,7 @@ void time_journal(const Orders& orders) {
 }
 
 // The prices of a whole shock, taken once in each turn of one of 60 gateways.
-void time_quotes(const workload::Generator& generator) {
+void time_ticks(const workload::Generator& generator) {
     constexpr std::int64_t turn_us = 1200;
     std::vector<std::vector<workload::ScheduledTick>> turns(100'000 / turn_us + 1);
     generator.ticks([&](const workload::ScheduledTick& tick) {
@@ -106,7 +106,7 @@ void time_quotes(const workload::Generator& generator) {
             changed.clear();
         }
     });
-    fmt::print("the opening's and a shock's quotes: {:.1f} ms\n", ns / 1e6);
+    fmt::print("the opening's and a shock's ticks: {:.1f} ms\n", ns / 1e6);
 }
 
 // Every open order after a fall of 5%, and again after the rise back.
@@ -120,10 +120,9 @@ void time_remarking(const Reference& reference, const Orders& orders) {
     OpenOrders open(purses, closings, guard, orders.size());
     for (const auto& order : orders) {
         if (order.price == market_price) continue;
-        guard.requote(order.instrument);
-        const Money unit = model::unit_charge(guard.quoted(order.instrument).quote.of(order.side),
-                                              reference.contract(order.instrument).multiplier,
-                                              order.side, order.price);
+        const Contract& contract = reference.contract(order.instrument);
+        const Money unit =
+            model::unit_charge(contract, contract.opening_price, order.side, order.price);
         open.add(open.size() + 1, {.price = order.price,
                                    .unit_charge = unit,
                                    .charge = unit,
@@ -140,11 +139,10 @@ void time_remarking(const Reference& reference, const Orders& orders) {
     }
     const double ns = time_of([&] {
         for (const auto& moved : {fallen, prices}) {
-            guard.on_prices(moved, ids, {});
-            open.claims().on_prices(ids);
+            open.claims().on_prices(guard.on_prices(moved, ids, {}));
         }
     });
-    fmt::print("re-marking: {:.1f} ns an order\n", ns / 2 / static_cast<double>(open.size()));
+    fmt::print("a sweep: {:.1f} ns an order\n", ns / 2 / static_cast<double>(open.size()));
 }
 
 }  // namespace
@@ -157,7 +155,7 @@ int main() {
     gateway::Orders orders;
     generator.orders(0, [&](std::uint32_t, const auto& order) { orders.push_back(order); });
     gateway::time_journal(orders);
-    gateway::time_quotes(generator);
+    gateway::time_ticks(generator);
     gateway::time_remarking(generator.reference(), orders);
 
     const gateway::Endings endings = gateway::draw_endings();

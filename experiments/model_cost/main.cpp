@@ -5,7 +5,7 @@
 
 #include "base/wire.h"
 #include "model/cell_values.h"
-#include "model/charge.h"
+#include "model/lot.h"
 #include "model/market.h"
 #include "model/model.h"
 
@@ -66,26 +66,29 @@ void time_values(Market& market, bool options) {
 void time_quotes(Market& market, bool options) {
     std::vector<Contract> contracts(1000);
     for (Contract& contract : contracts) contract = market.contract(options);
-    const double seconds = cpu_seconds([&] {
-        for (int round = 0; round < 1000; ++round) {
-            for (const Contract& each : contracts) quote_for(each, each.opening_price);
-        }
-    });
-    // The charge at the market against the margin of one lot alone.
+    const std::vector<Specification> specifications(contracts.begin(), contracts.end());
     for (const Side side : {Side::buy, Side::sell}) {
+        RiskArray risks;
+        const double seconds = cpu_seconds([&] {
+            for (int round = 0; round < 1000; ++round) {
+                for (std::size_t id = 0; id < contracts.size(); ++id) {
+                    const Mark mark = Mark::of(contracts[id], contracts[id].opening_price);
+                    quote_of(specifications[id], mark, side, risks);
+                }
+            }
+        });
+        // The charge at the market against the margin of one lot alone.
         double charges = 0;
         double margins = 0;
         for (const Contract& each : contracts) {
             const Price price = each.opening_price;
-            const Quote quote = quote_for(each, price);
-            const Money charge = unit_charge(side == Side::buy ? quote.buy : quote.sell, 1, side,
-                                             price_near(value_of(each, price)));
+            const Money charge = unit_charge(each, price, side, price_near(value_of(each, price)));
             const Outcome alone = run_from_tables(
                 {{}, {{each.underlying, 0, signed_quantity(side, 1), price, each}}});
-            charges += to_double(charge) / to_double(price);
+            charges += to_double(charge) / each.multiplier / to_double(price);
             margins += to_double(alone.equity - alone.limit) / each.multiplier / to_double(price);
         }
-        fmt::print("{} {}: quote_for {:.0f} ns, charge / margin {:.3f}\n",
+        fmt::print("{} {}: quote_of {:.0f} ns, charge / margin {:.3f}\n",
                    side == Side::buy ? "buy" : "sell", options ? "option" : "stock or future",
                    seconds * 1e3, charges / margins);
     }

@@ -1,10 +1,10 @@
 #include "day.h"
 
 #include "base/parallel.h"
-#include "model/charge.h"
 #include "model/run.h"
 #include "venue/script.h"
 #include "workload/generator.h"
+#include "workload/rough_charge.h"
 
 namespace headroom::redis {
 namespace {
@@ -13,10 +13,10 @@ Money opening_limit(const Reference& reference, const Account& account) {
     return model::limit_from_tables(model::opening_portfolio(reference, account));
 }
 
-Trade trade_of(const Contract& contract, model::SideQuote quote,
+Trade trade_of(const Contract& contract, workload::RoughSide quote,
                const workload::ScheduledOrder& order) {
     const Price price = order.price == market_price ? price_near(quote.mark) : order.price;
-    const Money unit = model::unit_charge(quote, contract.multiplier, order.side, price);
+    const Money unit = workload::rough_charge(quote, contract.multiplier, order.side, price);
     const venue::Script script = venue::unpack(order.venue_data);
     const Quantity unfilled =
         std::max<Quantity>(0, Quantity{order.quantity} - script.fill_quantity);
@@ -32,10 +32,10 @@ Trade trade_of(const Contract& contract, model::SideQuote quote,
 Day generate(const workload::Recipe& recipe) {
     const workload::Generator generator(recipe);
     const Reference& reference = generator.reference();
-    std::vector<model::Quote> quotes;
+    std::vector<workload::RoughQuote> quotes;
     for (std::uint32_t id = 0; id < reference.instruments().size(); ++id) {
         const Contract& contract = reference.contract(InstrumentId{id});
-        quotes.push_back(model::quote_for(contract, contract.opening_price));
+        quotes.push_back(workload::rough_quote(contract, contract.opening_price));
     }
 
     Day day;
@@ -46,7 +46,7 @@ Day generate(const workload::Recipe& recipe) {
     day.trades.resize(recipe.gateways);
     on_all_cores(recipe.gateways, [&](std::size_t gateway) {
         generator.orders(gateway, [&](std::uint32_t, const workload::ScheduledOrder& order) {
-            const model::SideQuote quote = quotes[raw(order.instrument)].of(order.side);
+            const workload::RoughSide quote = quotes[raw(order.instrument)].of(order.side);
             day.trades[gateway].push_back(
                 trade_of(reference.contract(order.instrument), quote, order));
         });

@@ -201,7 +201,8 @@ int main(int count, char** words) {
         return place < count ? words[place] : otherwise;
     };
     const std::map<std::string, decltype(ledger::Policies::split)> splits{
-        {"shipped", ledger::level_by_demand},
+        {"shipped", ledger::stock_by_demand},
+        {"fit", level_by_fit},
         {"equal", split_equally},
         {"ask", ask_when_low},
         {"proportion", level_in_proportion},
@@ -211,7 +212,7 @@ int main(int count, char** words) {
     if (traffic.arrivals.empty() || split == splits.end()) {
         fmt::print(stderr,
                    "usage: experiment_splitting hot|cold|full|tenth|peak "
-                   "[shipped|equal|ask|proportion|home [ROUND_TRIP_US|busy [SEED]]]\n");
+                   "[shipped|fit|equal|ask|proportion|home [ROUND_TRIP_US|busy [SEED]]]\n");
         return 2;
     }
     ledger::Policies policies = ledger::best_policies;

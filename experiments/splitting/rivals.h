@@ -12,6 +12,8 @@ void split_equally(const ledger::Pot& pot, std::span<ledger::Share> shares);
 void ask_when_low(const ledger::Pot& pot, std::span<ledger::Share> shares);
 // Free budget in proportion to recent orders.
 void level_in_proportion(const ledger::Pot& pot, std::span<ledger::Share> shares);
+// Gives the last unit of budget the same chance of being needed on every gateway.
+void level_by_fit(const ledger::Pot& pot, std::span<ledger::Share> shares);
 // The busiest gateway holds all but a few orders' worth for each of the others.
 void keep_at_home(const ledger::Pot& pot, std::span<ledger::Share> shares);
 

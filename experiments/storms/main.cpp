@@ -57,6 +57,16 @@ void print_work(const Observed& observed) {
         millis(std::accumulate(turns.begin(), turns.end(), Duration{}).count()) / 3);
 }
 
+void print_chatter(const Chatter& chatter, double seconds) {
+    const auto rate = [&](std::uint64_t count) { return static_cast<double>(count) / seconds; };
+    fmt::print(
+        "a second: messages in {:.0f} out {:.0f}  usages {:.0f}  budgets {:.0f}  recalls {:.0f}  "
+        "slacks {:.0f}  terms {:.0f}  ledger_cores {:.2f}\n",
+        rate(chatter.messages_in), rate(chatter.messages_out), rate(chatter.usages),
+        rate(chatter.budgets), rate(chatter.recalls), rate(chatter.slacks), rate(chatter.terms),
+        seconds_in(chatter.ledger_time) / seconds);
+}
+
 void print_timeline(const audit::Findings& found) {
     fmt::print("yield by 100 ms:");
     for (const audit::Flow& window : found.timeline)
@@ -87,6 +97,7 @@ int run(int count, char** words) {
 
     CLI::App app("Plays a workload through the shipped nodes on simulated time");
     app.add_option("--workload", kind)->check(CLI::IsMember(workload::kinds_by_name()));
+    app.add_option("--folder", trial.folder, "A workload folder, in place of a generated one");
     app.add_option("--shape", shape)->check(CLI::IsMember(workload::shock_shapes_by_name()));
     app.add_option("--schedule", schedule)->check(CLI::IsMember(schedules));
     app.add_option("--fall", trial.recipe.shock_fall);
@@ -100,6 +111,7 @@ int run(int count, char** words) {
     app.add_option("--risk-cores", trial.risk_cores)->check(CLI::Range(1, 1024));
     app.add_option("--round-trip-us", round_trip_us)->check(CLI::PositiveNumber);
     app.add_option("--loan-round-trip-us", loan_round_trip_us, "0 for no lenders");
+    app.add_option("--lenders-spin", trial.lenders_spin);
     app.add_option("--hot-limit", trial.recipe.hot_limit_orders);
     app.add_option("--tick-us", tick_us)->check(CLI::PositiveNumber);
     app.add_option("--ledger-stall-ms", ledger_stall_ms)->check(CLI::Range(0, 90));
@@ -126,6 +138,7 @@ int run(int count, char** words) {
     print_yields(observed->findings);
     print_safety(observed->findings);
     print_work(*observed);
+    print_chatter(observed->chatter, trial.recipe.seconds);
     if (timeline) print_timeline(observed->findings);
     return 0;
 }

@@ -2,7 +2,9 @@
 
 #include <ctime>
 
+#include "csv/reference_files.h"
 #include "simulation/cluster.h"
+#include "workload/folder.h"
 #include "workload/generator.h"
 
 namespace headroom::storms {
@@ -17,6 +19,7 @@ Duration thread_cpu() {
 struct Stopwatch {
     bool running = false;
     std::vector<Duration> turns;
+    Duration spent{};  // In all handlers, by the wall clock.
 };
 
 class TimedNode final : public Node {
@@ -25,13 +28,16 @@ public:
         : inner_(std::move(inner)), stopwatch_(stopwatch) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
+        const auto began = std::chrono::steady_clock::now();
         inner_->on_message(now, from, frame);
+        stopwatch_.spent += std::chrono::steady_clock::now() - began;
     }
     Instant on_tick(Instant now) override {
-        if (!stopwatch_.running) return inner_->on_tick(now);
-        const Duration began = thread_cpu();
+        const auto began = std::chrono::steady_clock::now();
+        const Duration cpu = stopwatch_.running ? thread_cpu() : Duration{};
         const Instant next = inner_->on_tick(now);
-        stopwatch_.turns.push_back(thread_cpu() - began);
+        if (stopwatch_.running) stopwatch_.turns.push_back(thread_cpu() - cpu);
+        stopwatch_.spent += std::chrono::steady_clock::now() - began;
         return next;
     }
 
@@ -57,12 +63,32 @@ sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatc
     if (trial.loan_round_trip > Duration{}) {
         blueprint.post = {trial.loan_round_trip * 4 / 10, trial.loan_round_trip * 6 / 10};
     }
+    blueprint.lenders_spin = trial.lenders_spin;
     blueprint.settings.ring_records = 1U << 17;
     blueprint.settings.connections_max = 4;
     blueprint.wrap_ledger = [&stopwatch](std::unique_ptr<Node> node) {
         return std::make_unique<TimedNode>(std::move(node), stopwatch);
     };
     return blueprint;
+}
+
+void count_chatter(sim::World& world, Chatter& chatter) {
+    world.on_send = [&](NodeId from, NodeId to, Frame frame) {
+        chatter.messages_out += from.role == Role::ledger && to.role == Role::gateway;
+        chatter.messages_in += from.role == Role::gateway && to.role == Role::ledger;
+        Host& host = world.host(to);
+        host.dispatch<BudgetReport>(
+            frame, [&](const BudgetReport& report) { chatter.usages += report.usage.size(); });
+        host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
+            chatter.terms += update.terms.size() + update.sheets.size();
+            chatter.slacks += update.slacks.size();
+            chatter.budgets += update.budgets.size();
+            for (const Budget& budget : update.budgets) {
+                chatter.recalls += budget.keep >= 0 || budget.weight_keep != whole_weight;
+            }
+        });
+        return true;
+    };
 }
 
 void plan_faults(sim::Cluster& cluster, Duration shock) {
@@ -99,18 +125,45 @@ void plan_stalls(sim::Cluster& cluster, const Trial& trial) {
     }
 }
 
-std::vector<workload::ScheduledTick> ticks_for(const Trial& trial,
-                                               const workload::Generator& generator) {
-    sim::Random random(trial.recipe.seed);
-    std::vector<double> factors(generator.reference().instruments().size(), 1);
+struct Script {
+    Reference firm;
     std::vector<workload::ScheduledTick> ticks;
-    generator.ticks([&](workload::ScheduledTick tick) {
+    std::vector<std::vector<workload::ScheduledOrder>> orders;  // By gateway.
+};
+
+Result<Script> script_for(const Trial& trial) {
+    Script script{.firm = {},
+                  .ticks = {},
+                  .orders = {trial.recipe.gateways, std::vector<workload::ScheduledOrder>{}}};
+    const auto add_tick = [&](const auto& tick) { script.ticks.push_back(tick); };
+    const auto add_order = [&](std::uint32_t gateway, const auto& order) {
+        script.orders[gateway % script.orders.size()].push_back(order);
+    };
+    if (trial.folder.empty()) {
+        const workload::Generator generator(trial.recipe);
+        script.firm = generator.reference();
+        generator.ticks(add_tick);
+        for (std::uint32_t index = 0; index < trial.recipe.gateways; ++index)
+            generator.orders(index, add_order);
+        return script;
+    }
+    return csv::load_reference(trial.folder)
+        .and_then([&](Reference firm) {
+            script.firm = std::move(firm);
+            return workload::read_ticks(trial.folder, script.firm, add_tick);
+        })
+        .and_then([&] { return workload::read_orders(trial.folder, script.firm, add_order); })
+        .map([&](const std::string& /*remark*/) { return std::move(script); });
+}
+
+void add_jitter(const Trial& trial, Script& script) {
+    sim::Random random(trial.recipe.seed);
+    std::vector<double> factors(script.firm.instruments().size(), 1);
+    for (workload::ScheduledTick& tick : script.ticks) {
         double& factor = factors[raw(tick.underlying)];
         factor *= 1 + trial.jitter * random.between(-1.0, 1.0);
         tick.price = price_near(to_double(tick.price) * factor);
-        ticks.push_back(tick);
-    });
-    return ticks;
+    }
 }
 
 template <class Row>
@@ -126,18 +179,19 @@ std::span<const Row> take_due(std::span<const Row>& rows, std::int64_t time_us) 
 
 Result<Observed> play(const Trial& trial) {
     const workload::Recipe& recipe = trial.recipe;
-    const workload::Generator generator(recipe);
-    const std::vector<workload::ScheduledTick> ticks = ticks_for(trial, generator);
-    std::vector<std::vector<workload::ScheduledOrder>> orders(recipe.gateways);
-    for (std::uint32_t index = 0; index < recipe.gateways; ++index) {
-        generator.orders(index, [&](auto, const auto& order) { orders[index].push_back(order); });
-    }
+    Result<Script> script = script_for(trial);
+    if (!script) return tl::unexpected(script.error());
+    add_jitter(trial, *script);
+    const auto& [firm, ticks, orders] = *script;
 
     Stopwatch stopwatch;
-    sim::Cluster cluster(recipe.seed, blueprint_for(trial, generator.reference(), stopwatch));
+    Chatter chatter;
+    sim::Cluster cluster(recipe.seed, blueprint_for(trial, firm, stopwatch));
     if (const auto ready = cluster.wait_until_ready(); !ready) return tl::unexpected(ready.error());
     if (trial.faults) plan_faults(cluster, recipe.shock_us() * 1us);
     plan_stalls(cluster, trial);
+    count_chatter(cluster.world(), chatter);
+    stopwatch.spent = {};
 
     std::span<const workload::ScheduledTick> ticks_left(ticks);
     std::vector<std::span<const workload::ScheduledOrder>> left(orders.begin(), orders.end());
@@ -159,12 +213,14 @@ Result<Observed> play(const Trial& trial) {
             }
         }
     }
+    cluster.world().on_send = nullptr;
+    chatter.ledger_time = stopwatch.spent;
     // With hundreds of cores some run is always completing, and the books would never be at rest.
     for (std::uint32_t index = 0; index < trial.risk_cores; ++index)
         cluster.world().kill({Role::risk, index});
     std::sort(stopwatch.turns.begin(), stopwatch.turns.end());
     return cluster.finish().map([&](audit::Findings findings) {
-        return Observed{std::move(findings), std::move(stopwatch.turns)};
+        return Observed{std::move(findings), std::move(stopwatch.turns), chatter};
     });
 }
 

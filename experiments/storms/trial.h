@@ -1,6 +1,8 @@
 // Plays a generated workload through the shipped nodes on simulated time, and audits it.
 #pragma once
 
+#include <filesystem>
+
 #include "audit/findings.h"
 #include "ledger/policies.h"
 #include "workload/recipe.h"
@@ -9,14 +11,16 @@ namespace headroom::storms {
 
 struct Trial {
     workload::Recipe recipe;
+    std::filesystem::path folder;  // If set, it is played for the recipe's length.
     ledger::Policies policies = ledger::best_policies;
     std::uint32_t risk_cores = 8;
     Duration round_trip = 400us;  // Of the network alone.
     Duration tick = Settings{}.tick;
-    double jitter = 0;  // Each tick also moves its name by up to this fraction, for good.
-    // Cuts a gateway off 50 ms before the shock, and kills a leader 50 ms into it, each for 2 s.
+    double jitter = 0;           // Each tick also moves its name by up to this fraction, for good.
     Duration loan_round_trip{};  // With zero there are no lenders.
-    Duration step = 10us;        // Orders and ticks come in batches this far apart.
+    bool lenders_spin = true;
+    Duration step = 10us;  // Orders and ticks come in batches this far apart.
+    // Cuts a gateway off 50 ms before the shock, and kills a leader 50 ms into it, each for 2 s.
     bool faults = false;
     // Each ledger node, or each gateway's agent, is held up for this long about every 100 ms.
     Duration ledger_stall{};
@@ -24,10 +28,23 @@ struct Trial {
     Duration price_grace = Settings{}.price_grace;
 };
 
+// Between ledgers and gateways, while the workload plays.
+struct Chatter {
+    std::uint64_t messages_in = 0;
+    std::uint64_t messages_out = 0;
+    std::uint64_t usages = 0;  // These are entries in those messages.
+    std::uint64_t budgets = 0;
+    std::uint64_t recalls = 0;
+    std::uint64_t slacks = 0;
+    std::uint64_t terms = 0;  // And sheets.
+    Duration ledger_time{};   // Real time in all ledger nodes, standbys too.
+};
+
 struct Observed {
     audit::Findings findings;
     // The CPU time of a ledger node's turns in the 100 ms of the fall, ascending.
     std::vector<Duration> storm_turns;
+    Chatter chatter;
 };
 
 Result<Observed> play(const Trial& trial);

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "headroom/labels.h"
 #include "headroom/types.h"
 
 namespace headroom::adapter {
@@ -46,34 +47,55 @@ struct Request {
     bool is_market = false;  // The price is then its collar, which may lie between two ticks.
     Handling handling;
     std::uint64_t venue_data = 0;
+    bool closes = false;  // It is reduce-only.
+    Labels labels;        // Of the order, or of its last amend that had any.
 };
 
 enum class News : std::uint8_t {
-    accepted,   // The order or amend is in force.
+    accepted,   // The order or amend is in force, perhaps on terms that the venue has changed.
     rejected,   // The order or amend is not, and never will be.
     ended,      // No more of the order can trade.
-    day_ended,  // The same, unless it is good till cancelled.
+    day_ended,  // The same, unless it outlives the day.
     fill,
     bust,        // Undoes the trade `undoes`.
     correction,  // Undoes it, and puts this one in its place.
+    unreadable,  // It may be a trade. It is held, and its account stopped.
+    unknown,     // A cancel found no such open order. The second of these ends it.
+    rumour,      // The order may have changed, and is to be asked about.
 };
 
-// Any event may be reported more than once.
+constexpr bool is_trade(News news) { return news >= News::fill && news <= News::unreadable; }
+
+// A spread is booked by its legs. Its summary is held until one of them has come.
+enum class Part : std::uint8_t { whole, leg, summary };
+
+// Any event may be reported more than once. Zero or empty means that the venue doesn't say.
 struct Event {
     News news = News::fill;
     std::string id;  // Of any request about the order. For a trade of no such order, anything else.
     std::string venue_id;
-    // For a trade. For an end, all that has filled: the order stays open until those fills are in.
+    // For a trade. Otherwise all that has filled: an order stays open until those fills are in.
     Quantity quantity = 0;
-    Price price;
+    Price price;         // For `accepted`, the order's limit.
     std::string trade;   // Tells this fill, bust or correction from every other, on any day.
-    std::string undoes;  // The `trade` of an earlier event.
+    std::string undoes;  // The `trade` of an earlier event. Also for the state that follows.
     // These three count only if `id` and `undoes` name nothing that is remembered. A bust gives the
     // side of the trade that it undoes.
     std::string account;
     Security security;  // Its symbol, or else a derivative's terms.
     Side side = Side::buy;
-    Quantity open = 0;  // For a bust or correction: what the venue says is now left of the order.
+    Quantity open = 0;  // For `accepted`, a bust or a correction: what is now left of the order.
+
+    // The link passes on the venue's words unchecked, and always gives `side`. The order is then
+    // also looked for by `replaces` and `venue_id`, `trade` need only be unique within its day, and
+    // a trade that contradicts what is known is held. `trade` may begin with `venue_id` and "/".
+    bool is_verbatim = false;
+    Part part = Part::whole;
+    std::string replaces;     // The id that was in force before `id`.
+    Quantity filled = 0;      // For a trade: all that the order has filled with it.
+    std::int32_t day = 0;     // Of a trade, such as 20270319.
+    std::int64_t time_s = 0;  // Of a trade, since 1970.
+    std::string cause;        // Why it is unreadable.
 };
 
 enum class State : std::uint8_t {

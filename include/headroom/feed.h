@@ -35,14 +35,14 @@ public:
     // Nothing trades until every stock and future has had one. A stock's must be above 0.
     // An option's is taken as the volatility that it implies, at its underlying's last price.
     [[nodiscard]] FeedResult publish_price(std::string_view symbol, Price price);
-    // Of an option: 0.3 is 30% a year. Volatilities take effect in batches.
+    // Of an option: 0.3 is 30% a year. It takes effect as a price does.
     [[nodiscard]] FeedResult publish_volatility(std::string_view symbol, double volatility);
 
     // Says that your source is alive and all its prices are published, as a stock's or a future's
     // price does. Call it every 50 ms in a quiet market: `price_age_max` after the last, all stops.
     void heartbeat();
 
-    // Those that have neither taken effect nor been found too near the ones in force.
+    // Those that have yet to go out, which they do with the next `tick`.
     [[nodiscard]] std::size_t volatilities_waiting() const;
 
 private:

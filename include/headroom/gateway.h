@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "headroom/labels.h"
 #include "headroom/types.h"
 
 namespace headroom {
@@ -55,8 +56,9 @@ public:
     [[nodiscard]] bool wait_until_ready(Duration timeout) const;
     [[nodiscard]] Incarnation incarnation() const;
 
+    // An id never comes to mean another account or instrument. A name that comes back gets a new
+    // one.
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
-    // An id never comes to mean another instrument. A symbol that is listed again gets a new one.
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
     // Empty for an unknown account. Valid until the next of these look-ups.
     [[nodiscard]] std::string_view desk_of(AccountId account);
@@ -65,10 +67,20 @@ public:
     // The options with this strike that still trade, on a stock or a future. An option stands for
     // itself alone. The first call after a change of contracts takes a pass over all of them.
     [[nodiscard]] std::vector<ListedOption> find_options(InstrumentId underlying, Price strike);
+    // Empty until the cluster has been given one.
+    [[nodiscard]] std::optional<std::chrono::sys_days> business_date();
 
     // Allocates, so call it ahead of the orders. Empty if all connections are in use.
     [[nodiscard]] std::optional<Connection> open_connection();
     void close_connection(Connection connection);
+
+    // Call these just before the check or the cancel that the labels belong to. They allocate, and
+    // are false if the gateway's queue is full. An id with a sequence of zero names the client of
+    // all of its connection's orders.
+    [[nodiscard]] bool label(const OrderId& id, const Labels& labels);
+    [[nodiscard]] bool label_cancel(const Token& token, const Labels& labels);
+    [[nodiscard]] bool label_cancel_all(AccountId account, InstrumentId instrument,
+                                        const Labels& labels);
 
     // Checks a new order or an amend, with no lock or allocation. If its budget is elsewhere, it
     // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the
@@ -79,6 +91,10 @@ public:
     // If it returns nothing, as any order that asks for a loan does, the answer comes through
     // Listener::on_answer.
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience = {});
+
+    // A hint, for a caller that has more orders waiting: name the next before you check this one,
+    // and its memory is fetched meanwhile. It changes no answer, and the order need never come.
+    void expect(const Order& order) const;
 
     // For an order that has just been blocked as no_headroom or deficit, and needed
     // `answer.charge`: the most that its account has left, on all gateways, where that order loses.

@@ -26,14 +26,18 @@ enum {
     HEADROOM_AMENDED,
     HEADROOM_AMEND_REJECTED,
     HEADROOM_CANCEL_REJECTED,
-    HEADROOM_MASS_CANCELLED
+    HEADROOM_MASS_CANCELLED,
+    HEADROOM_BUSTED,
+    HEADROOM_CORRECTED
 };
 enum {
     HEADROOM_DAY,
     HEADROOM_GOOD_TILL_CANCELLED,
     HEADROOM_IMMEDIATE_OR_CANCEL,
     HEADROOM_FILL_OR_KILL,
-    HEADROOM_AT_THE_CLOSE
+    HEADROOM_AT_THE_CLOSE,
+    HEADROOM_GOOD_TILL_DATE,
+    HEADROOM_AT_THE_OPEN
 };
 enum { HEADROOM_ON_ANSWER, HEADROOM_ON_ACKNOWLEDGED, HEADROOM_ON_REPORT, HEADROOM_ON_RESTART };
 // Flags for headroom_open.
@@ -74,6 +78,7 @@ typedef struct {
     bool is_stop;
     bool post_only;
     bool cancel_on_disconnect;
+    uint32_t last_day;  // In days since 1970. It is read only for HEADROOM_GOOD_TILL_DATE.
 } headroom_handling;
 
 typedef struct {

@@ -24,6 +24,28 @@ const char* headroom_feed_volatility(headroom_feed* feed, const char* symbol, do
 void headroom_feed_heartbeat(headroom_feed* feed);
 size_t headroom_feed_volatilities_waiting(const headroom_feed* feed);
 
+// Reads a table with the columns seconds, symbol, and price, volatility or both, in any form that
+// the cluster's own files may have. One thread at a time may use it.
+typedef struct headroom_price_file headroom_price_file;
+
+// Its texts are good until the next call.
+typedef struct headroom_price_row {
+    const char* error;  // If set, it names the file, the line and the cause, and the rest is void.
+    const char* symbol;
+    uint64_t line;
+    double seconds;
+    int64_t price;
+    double volatility;
+    int has_price;
+    int has_volatility;
+} headroom_price_row;
+
+// A failure to open shows in the first row.
+headroom_price_file* headroom_price_file_open(const char* path);
+void headroom_price_file_close(headroom_price_file* file);
+// 1 for a row, good or bad, 0 at the end, and -1 for an error that ends the reading.
+int headroom_price_file_next(headroom_price_file* file, headroom_price_row* row);
+
 #ifdef __cplusplus
 }
 #endif

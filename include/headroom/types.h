@@ -32,13 +32,26 @@ struct Price {
     friend constexpr auto operator<=>(Price, Price) = default;
 };
 
+// Treasuries tick in 128ths and 256ths, which have up to eight decimals. From 1 up, the millionth
+// that is nearest to a 256th stands for it, and is shown and sent to a venue as that 256th.
+constexpr Price price_of_256ths(std::int64_t count) {
+    return {(count * 15'625 + (count < 0 ? -2 : 2)) / 4};
+}
+// How many 256ths the price stands for. Empty if its millionths are exact.
+constexpr std::optional<std::int64_t> as_256ths(Price price) {
+    constexpr std::int64_t one = 1'000'000;
+    if (price.micros / one == 0 || price.micros / one / one / one != 0) return std::nullopt;
+    const std::int64_t count = (4 * price.micros + (price.micros < 0 ? -2 : 2)) / 15'625;
+    return count % 4 != 0 && price_of_256ths(count) == price ? std::optional(count) : std::nullopt;
+}
+
 // The price of an order that has no limit.
 inline constexpr Price market_price{INT64_MIN};
 
 using Quantity = std::int64_t;
 inline constexpr Quantity order_quantity_max = 1'000'000'000;
 
-// Positions in the reference data. Look names up once, ahead of the orders.
+// They are not consecutive. Look names up once, ahead of the orders.
 enum class AccountId : std::uint32_t {};
 enum class InstrumentId : std::uint32_t {};
 inline constexpr AccountId any_account{UINT32_MAX};
@@ -99,6 +112,8 @@ enum class TimeInForce : std::uint8_t {
     immediate_or_cancel,
     fill_or_kill,
     at_the_close,
+    good_till_date,  // It outlives every close before that of Handling::last_day.
+    at_the_open,
 };
 
 inline constexpr Price no_stop{INT64_MIN};
@@ -106,6 +121,8 @@ inline constexpr Price no_stop{INT64_MIN};
 // How the exchange is to work an order. Whatever it says, the order is charged as if all of it
 // could trade now at Answer::worst_price. An amend repeats it, and may change only the two numbers.
 struct Handling {
+    static constexpr std::uint16_t last_day_max = 32'767;  // In September 2059.
+
     // The order waits until the market reaches this. With no limit, its worst price is the market
     // collar beyond the stop, or beyond the market if that has passed the stop already.
     Price stop_price = no_stop;
@@ -113,9 +130,16 @@ struct Handling {
     TimeInForce time_in_force = TimeInForce::day;
     bool post_only = false;  // The exchange rejects it if it would trade at once.
     // It is cancelled when its gateway's incarnation ends, or its client leaves a standalone one.
-    bool cancel_on_disconnect = false;
-    std::uint8_t padding = 0;
+    bool cancel_on_disconnect : 1 = false;
+    std::uint16_t last_day : 15 = 0;  // In days since 1970, and only for good till date.
 
+    [[nodiscard]] constexpr bool outlives_the_day() const {
+        return time_in_force == TimeInForce::good_till_cancelled ||
+               time_in_force == TimeInForce::good_till_date;
+    }
+    [[nodiscard]] constexpr bool may_rest() const {
+        return time_in_force == TimeInForce::day || outlives_the_day();
+    }
     [[nodiscard]] constexpr bool is_stop() const { return stop_price != no_stop; }
     [[nodiscard]] constexpr bool is_plain() const {
         using Words = std::array<std::uint64_t, 2>;
@@ -125,8 +149,7 @@ struct Handling {
     friend constexpr bool operator==(const Handling&, const Handling&) = default;
 };
 
-// The tag tells its symbols from those of programs that were built with a shorter Order.
-struct [[gnu::abi_tag("handling")]] Order {
+struct Order {
     OrderId id;
     AccountId account{};
     InstrumentId instrument{};
@@ -140,8 +163,7 @@ struct [[gnu::abi_tag("handling")]] Order {
     // right to close takes a round trip to fetch, so give Gateway::submit some patience. An amend
     // with this mark may not grow, and must be of an order that has it.
     bool closes : 1 = false;
-    // Only for Side::sell. An amend must repeat its order's mark. It shares a byte with `closes`,
-    // as a program that was built without it leaves any padding undefined.
+    // Only for Side::sell. An amend must repeat its order's mark.
     ShortSale short_sale : 7 = ShortSale::none;
     Handling handling{};
 };
@@ -192,7 +214,8 @@ constexpr Verdict verdict_of(Reason reason) {
 
 std::string_view name_of(Verdict verdict);
 std::string_view name_of(Reason reason);
-std::string_view name_of(TimeInForce time_in_force);  // "day", "gtc", "ioc", "fok" or "close".
+// "day", "gtc", "ioc", "fok", "close", "gtd" or "open".
+std::string_view name_of(TimeInForce time_in_force);
 
 struct Answer {
     Verdict verdict = Verdict::refuse_unavailable;
@@ -214,7 +237,29 @@ enum class ReportKind : std::uint8_t {
     amend_rejected,   // The amend with this token did not; the old order stands, if it is open.
     cancel_rejected,  // Only for another incarnation's token: no such order is open.
     mass_cancelled,   // The answer to cancel_all. `quantity` is how many orders it found.
+    // An earlier fill of `quantity` at `price` is undone. The order may have ended long ago. What
+    // is left of it stays the same: the undone lots don't trade again.
+    busted,
+    corrected,  // Follows a `busted`: `quantity` at `price` takes the place of that fill.
 };
+
+// Why an order was cancelled. The numbers are stored and sent, so they never change.
+enum class CancelCause : std::uint8_t {
+    exchange,  // Nobody here asked: the exchange ended it, or its time in force did.
+    request,
+    mass_request,
+    gateway_lost,  // It had `cancel_on_disconnect`.
+    deficit,
+    kill_switch,  // Or its account was closed.
+    day_closed,
+    date_passed,
+    contract_changed,  // By an expiry, a split, a delisting or a load.
+    position_closed,   // It was reduce-only, and other fills left too little.
+    exchange_control,
+    unrecorded,  // Only in the records of earlier releases.
+};
+
+std::string_view name_of(CancelCause cause);
 
 // What an exchange says about an order, under the token that was in force at the exchange.
 struct Report {
@@ -222,7 +267,19 @@ struct Report {
     Price price;
     std::int32_t quantity = 0;
     ReportKind kind = ReportKind::fill;
-    std::uint8_t padding[3]{};
+    // It is part of a correction, whose `corrected` is still to come. Lots that a correction adds
+    // are a `fill` in between, as they use up what is left of the order.
+    std::uint8_t continues = 0;
+    std::uint16_t cause_number : 4 = 0;  // These two are only for `cancelled`.
+    std::uint16_t asker : 12 = 0;        // The gateway that a request came through.
+
+    [[nodiscard]] constexpr CancelCause cause() const {
+        return static_cast<CancelCause>(cause_number);
+    }
+    // These three kinds may follow the end of their order.
+    [[nodiscard]] constexpr bool is_trade() const {
+        return kind == ReportKind::fill || kind >= ReportKind::busted;
+    }
 };
 
 }  // namespace headroom

@@ -2,6 +2,7 @@
 
 from .feed import Feed
 from .gateway import Gateway, HeadroomError
+from .price_file import PriceRow, read_prices
 from .values import (
     Acknowledged,
     Answer,
@@ -23,6 +24,8 @@ __all__ = [
     "Answered",
     "Event",
     "Feed",
+    "PriceRow",
+    "read_prices",
     "Gateway",
     "HeadroomError",
     "Order",

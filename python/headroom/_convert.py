@@ -5,10 +5,11 @@ number from the caller is checked here.
 """
 
 import functools
+from datetime import date
 from decimal import Decimal
 
 from . import _native
-from .values import Answer, Order, Report, ReportKind, Token, Verdict
+from .values import Answer, Order, Report, ReportKind, TimeInForce, Token, Verdict
 
 
 def within(value: int, bits: int, name: str, signed: bool = True) -> int:
@@ -35,6 +36,23 @@ def decimal(millionths: int) -> Decimal:
     return Decimal(f"{millionths}e-6")
 
 
+def price_from_c(millionths: int) -> Decimal:
+    """From 1 up, the millionth that is nearest to a 256th stands for it, as in headroom/types.h."""
+    count = (4 * abs(millionths) + 2) // 15_625
+    if count < 256 or count % 4 == 0 or (count * 15_625 + 2) // 4 != abs(millionths):
+        return decimal(millionths)
+    return Decimal(f"{'-' if millionths < 0 else ''}{count * 390_625}e-8")
+
+
+def price_to_c(price: Decimal, name: str) -> int:
+    if isinstance(price, Decimal) and price.is_finite():
+        numerator, denominator = price.as_integer_ratio()
+        if denominator in (128, 256) and abs(numerator) > denominator:
+            size = (abs(numerator) * 2_000_000 // denominator + 1) // 2
+            return within(size if numerator > 0 else -size, 64, name)
+    return micros(price, name)
+
+
 def token_to_c(token: Token) -> _native.Token:
     return _native.Token(
         within(token.incarnation, 64, "incarnation", signed=False),
@@ -48,13 +66,16 @@ def token_from_c(token: _native.Token) -> Token:
 
 
 def handling_to_c(order: Order) -> _native.Handling:
+    if (order.last_day is None) == (order.time_in_force is TimeInForce.GOOD_TILL_DATE):
+        raise ValueError("last_day goes with GOOD_TILL_DATE")
     return _native.Handling(
-        0 if order.stop_price is None else micros(order.stop_price, "stop_price"),
+        0 if order.stop_price is None else price_to_c(order.stop_price, "stop_price"),
         within(order.display_quantity, 32, "display_quantity"),
         order.time_in_force.value,
         order.stop_price is not None,
         order.post_only,
         order.cancel_on_disconnect,
+        0 if order.last_day is None else max(0, (order.last_day - date(1970, 1, 1)).days),
     )
 
 
@@ -70,7 +91,7 @@ def answer_from_c(answer: _native.Answer, room: int | None) -> Answer:
         reason_name(answer.reason),
         decimal(answer.charge),
         token_from_c(answer.token) if verdict is Verdict.APPROVE else None,
-        decimal(answer.worst_price),
+        price_from_c(answer.worst_price),
         answer.retry_after_us,
         None if room is None else decimal(room),
     )
@@ -79,7 +100,7 @@ def answer_from_c(answer: _native.Answer, room: int | None) -> Answer:
 def report_to_c(report: Report) -> _native.Report:
     return _native.Report(
         token_to_c(report.token),
-        micros(report.price, "price"),
+        price_to_c(report.price, "price"),
         within(report.quantity, 32, "quantity"),
         report.kind.value,
     )
@@ -87,5 +108,8 @@ def report_to_c(report: Report) -> _native.Report:
 
 def report_from_c(report: _native.Report) -> Report:
     return Report(
-        token_from_c(report.token), ReportKind(report.kind), report.quantity, decimal(report.price)
+        token_from_c(report.token),
+        ReportKind(report.kind),
+        report.quantity,
+        price_from_c(report.price),
     )

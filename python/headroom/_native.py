@@ -43,6 +43,7 @@ class Handling(c.Structure):
         ("is_stop", c.c_bool),
         ("post_only", c.c_bool),
         ("cancel_on_disconnect", c.c_bool),
+        ("last_day", c.c_uint32),
     ]
 
 
@@ -80,7 +81,7 @@ class Event(c.Structure):
 @functools.cache
 def library() -> c.CDLL:
     """Loads the library from HEADROOM_LIBRARY or, if that is not set, from the usual places."""
-    loaded = c.CDLL(os.environ.get("HEADROOM_LIBRARY", "libheadroom.so.0"))
+    loaded = c.CDLL(os.environ.get("HEADROOM_LIBRARY", "libheadroom.so.1"))
     if loaded.headroom_abi_version() != ABI_VERSION:
         raise OSError(f"this package needs version {ABI_VERSION} of libheadroom's C interface")
 

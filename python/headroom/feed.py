@@ -37,7 +37,8 @@ class Feed:
 
     def publish_price(self, symbol: str, price: Decimal) -> None:
         """An option's price is taken as the volatility that it implies."""
-        self._publish(self._library.headroom_feed_price, symbol, _convert.micros(price, "price"))
+        millionths = _convert.price_to_c(price, "price")
+        self._publish(self._library.headroom_feed_price, symbol, millionths)
 
     def publish_volatility(self, symbol: str, volatility: float) -> None:
         """Of an option: 0.3 is 30% a year."""

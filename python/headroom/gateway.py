@@ -159,7 +159,11 @@ class Gateway:
             # Not kept, as a symbol that is listed again has a new id.
             self._find({}, self._library.headroom_find_instrument, order.symbol),
             _convert.within(order.quantity, 64, "quantity"),
-            _native.MARKET_PRICE if order.price is None else _convert.micros(order.price, "price"),
+            (
+                _native.MARKET_PRICE
+                if order.price is None
+                else _convert.price_to_c(order.price, "price")
+            ),
             _convert.within(order.venue_data, 64, "venue_data", signed=False),
             side=order.side.value,
             closes=order.closes,

@@ -1,6 +1,7 @@
 """The values that cross the gateway's interface. Money and prices are exact decimals."""
 
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
 from enum import Enum
 
@@ -18,6 +19,8 @@ class TimeInForce(Enum):
     IMMEDIATE_OR_CANCEL = 2
     FILL_OR_KILL = 3
     AT_THE_CLOSE = 4
+    GOOD_TILL_DATE = 5
+    AT_THE_OPEN = 6
 
 
 class Verdict(Enum):
@@ -34,6 +37,8 @@ class ReportKind(Enum):
     AMEND_REJECTED = 4
     CANCEL_REJECTED = 5
     MASS_CANCELLED = 6  # The answer to `cancel_all`. Its quantity is the number of orders.
+    BUSTED = 7  # An earlier fill of this quantity and price is undone.
+    CORRECTED = 8  # Follows a BUSTED: this quantity and price take the place of that fill.
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +73,7 @@ class Order:
     display_quantity: int = 0  # For an iceberg.
     post_only: bool = False
     cancel_on_disconnect: bool = False  # It is cancelled if this gateway stops or dies.
+    last_day: date | None = None  # For GOOD_TILL_DATE.
 
 
 @dataclass(frozen=True, slots=True)

@@ -106,6 +106,16 @@ class GatewayTest(unittest.TestCase):
             with self.assertRaises(ValueError):
                 self.gateway.check(Order("A001", "ACME", Side.BUY, quantity, Decimal(price)))
 
+    def test_a_256th_comes_back_exactly(self) -> None:
+        for price in map(Decimal, ["99.9921875", "99.00390625", "99.99609375"]):
+            answer = self.gateway.check(Order("A001", "ACME", Side.BUY, 1, price))
+            self.assertEqual(answer.worst_price, price)
+
+    def test_the_millionth_nearest_to_a_256th_stands_for_it(self) -> None:
+        for given, meant in [("99.992188", "99.9921875"), ("99.992187", "99.992187")]:
+            answer = self.gateway.check(Order("A001", "ACME", Side.BUY, 1, Decimal(given)))
+            self.assertEqual((answer.approved, answer.worst_price), (True, Decimal(meant)))
+
     def test_a_failed_start_names_the_cause(self) -> None:
         with self.assertRaisesRegex(HeadroomError, "missing.toml"):
             Gateway("missing.toml", 2)

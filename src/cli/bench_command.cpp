@@ -19,7 +19,7 @@ CLI::Option* add_choice(CLI::App& command, const std::string& flag, Target& targ
         ->check(CLI::IsMember(names));
 }
 
-constexpr std::string_view workload_names = "peak, tight, fragmentation, shock, chaos, day";
+constexpr std::string_view workload_names = "peak, tight, fragmentation, shock, chaos, day, full";
 
 // The flags that say which workload.
 class SourceFlags {
@@ -53,9 +53,10 @@ public:
     [[nodiscard]] Result<bench::Source> source() const {
         bench::Source source = source_;
         const auto kind = workload::kinds_by_name().find(source.name);
-        // These two are likely names for a folder of one's own, which then comes first.
-        const bool is_own = (source.name == "day" || source.name == "tight") &&
-                            std::filesystem::is_directory(source.name);
+        // These are likely names for a folder of one's own, which then comes first.
+        const bool is_own =
+            (source.name == "day" || source.name == "tight" || source.name == "full") &&
+            std::filesystem::is_directory(source.name);
         if (kind != workload::kinds_by_name().end() && !is_own) {
             workload::Recipe& recipe = source.recipe.emplace(recipe_);
             recipe.kind = kind->second;
@@ -96,16 +97,37 @@ struct Flags {
 int exit_code(bool clean) { return clean ? 0 : 3; }
 int success() { return 0; }
 
+void add_host_flags(CLI::App& command, bench::HostOptions& options) {
+    CLI::Option* hosts =
+        command.add_option("--hosts", options.names, "Spread the run over these machines: a,b,c")
+            ->delimiter(',')
+            ->allow_extra_args(false)
+            ->excludes("--live");
+    const auto add = [&](const char* flag, auto& value, const char* help) {
+        return command.add_option(flag, value, help)->needs(hosts);
+    };
+    hosts->needs(add("--me", options.me, "This machine's place among them, from 0"));
+    hosts->needs(
+        add("--secret", options.secret, "A file of 64 hexadecimal digits, the same on all"));
+    add("--port", options.port, "The first of the ports that they use")
+        ->check(CLI::Range(1024, 60'000))
+        ->capture_default_str();
+    add("--centre-hosts", options.centre, "So many of the first have every role but the gateways");
+    add("--audit-one-in", options.audit_one_in, "Audit only one account in so many")
+        ->check(CLI::Range(1, 1'000'000));
+}
+
 void add_bench(Commands& commands) {
     auto flags = std::make_shared<Flags<bench::RunOptions>>();
     CLI::App& command =
-        commands.add("bench", "Play a workload on a local cluster, and audit it",
+        commands.add("bench", "Play a workload on a cluster of its own, and audit it",
                      [=] { return flags->parsed().and_then(bench::run).map(exit_code); });
     flags->source.add_to(command);
     flags->source.add_gateways_to(command);
     bench::RunOptions& options = flags->options;
     command.add_option("--report", options.report, "Write the report, as JSON, to this file");
     command.add_option("--history", options.history, "Keep the history in this folder");
+    command.add_option("--logs", options.logs, "Keep the nodes' logs in this folder");
     command.add_option("--config", options.config, "Take the settings from this cluster.toml");
     command.add_option("--faults", options.source.faults_file, "Use this faults.csv");
     command.add_option("--scratch", options.scratch, "Where the nodes keep their disks");
@@ -115,6 +137,11 @@ void add_bench(Commands& commands) {
         ->check(CLI::Range(1U, exchanges_max));
     command.add_option("--risk-cores", options.cores.risk_cores, "Cores for risk runs");
     command.add_option("--check-cores", options.cores.check_cores, "Cores for check threads");
+    command.add_option("--agent-cores", options.cores.agent_cores,
+                       "Cores for agent threads and risk runs; check threads get what is left");
+    command.add_option("--exchange-cores", options.cores.exchange_cores, "Cores for the exchanges");
+    command.add_option("--centre-cores", options.cores.centre_cores,
+                       "Cores for ledgers, keepers, relays and the feed");
     command.add_option("--round-trip-ms", options.round_trip_ms, "Added between any two nodes")
         ->check(CLI::Range(0.0, 1000.0));
     command
@@ -133,6 +160,7 @@ void add_bench(Commands& commands) {
                "How safe an approval is when it is answered");
     command.add_flag("--archive", options.archives, "Archive and trim the journals during the run");
     command.add_flag("--live", options.live, "Start the console, and print a line each second");
+    add_host_flags(command, options.hosts);
 }
 
 Result<int> run_demo(double seconds) {

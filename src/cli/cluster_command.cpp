@@ -88,8 +88,21 @@ Result<int> run_up(const Arguments& arguments) {
         });
 }
 
+// A slip in the file must not keep its nodes running: their locks are in the data folder.
+Result<config::ClusterFile> load_to_stop(const Arguments& arguments) {
+    auto file = config::load(arguments.path());
+    if (file || !std::filesystem::exists(arguments.path())) return file;
+    if (!arguments.selection.host.empty()) {
+        return failure("{}; nothing was stopped: mend that, or leave out --host", file.error());
+    }
+    auto found = config::load_data_folder(arguments.path());
+    if (!found) return failure("{}; nothing was stopped, as {}", file.error(), found.error());
+    fmt::print(stderr, "warning: {}\n", file.error());
+    return found;
+}
+
 Result<int> run_down(const Arguments& arguments) {
-    return config::load(arguments.path())
+    return load_to_stop(arguments)
         .and_then([&](const auto& file) { return cluster::down(file, arguments.selection); })
         .map([](std::size_t count) {
             fmt::print("down: stopped {} processes\n", count);

@@ -43,5 +43,6 @@ void add_order_command(Commands& commands);
 void add_operate_commands(Commands& commands);
 void add_revise_commands(Commands& commands);
 void add_prices_command(Commands& commands);
+void add_venue_commands(Commands& commands);
 
 }  // namespace headroom::cli

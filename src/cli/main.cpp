@@ -42,6 +42,7 @@ Result<int> run(int count, char** arguments) {
     add_operate_commands(commands);
     add_revise_commands(commands);
     add_prices_command(commands);
+    add_venue_commands(commands);
     try {
         program.parse(count, arguments);
     } catch (const CLI::ParseError& error) {

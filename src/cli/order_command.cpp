@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "base/date.h"
 #include "cli/command.h"
 #include "client/names.h"
 #include "frontend/local_client.h"
@@ -32,6 +33,8 @@ struct Arguments {
     bool short_exempt = false;
     std::string stop;
     std::string time_in_force = "day";
+    std::string last_day;
+    bool cancel_on_disconnect = false;
     Handling handling;
     std::uint32_t patience_ms = 100;
     std::uint32_t fill = 0;
@@ -63,9 +66,12 @@ public:
     }
     void on_report(const Report& report) override {
         if (report.kind == ReportKind::fill) {
-            fmt::print("filled        {} at {}\n", report.quantity,
-                       decimal_of(report.price.micros));
+            fmt::print("filled        {} at {}\n", report.quantity, decimal_of(report.price));
             filled += report.quantity;
+        } else if (report.is_trade()) {
+            fmt::print("{:14}{} at {}\n",
+                       report.kind == ReportKind::busted ? "busted" : "corrected to",
+                       report.quantity, decimal_of(report.price));
         } else if (report.kind == ReportKind::mass_cancelled) {
             fmt::print("cancelled     {} order{}\n", report.quantity,
                        report.quantity == 1 ? "" : "s");
@@ -135,12 +141,9 @@ struct Errand {
 
 Result<> read_price(std::string_view option, const std::string& text, Price& price) {
     if (text.empty()) return {};
-    const auto micros = client::parse_decimal(text);
-    if (!micros || Price{*micros} == market_price) {
-        return failure("{} {}: expected a number such as 99.5, with at most six decimals", option,
-                       text);
-    }
-    price = {*micros};
+    const auto parsed = client::parse_price(text);
+    if (!parsed) return failure("{} {} {}", option, text, parsed.error());
+    price = *parsed;
     return {};
 }
 
@@ -148,18 +151,25 @@ Result<> read_handling(const Arguments& arguments, Order& order) {
     order.handling = arguments.handling;
     TimeInForce& life = order.handling.time_in_force;
     while (name_of(life) != arguments.time_in_force) {
-        if (life == TimeInForce::at_the_close) {
-            return failure("--time-in-force {}: expected day, gtc, ioc, fok or close",
+        if (life == TimeInForce::at_the_open) {
+            return failure("--time-in-force {}: expected day, gtc, gtd, ioc, fok, open or close",
                            arguments.time_in_force);
         }
         life = static_cast<TimeInForce>(raw(life) + 1);
     }
+    const std::int32_t last_day = parse_date(arguments.last_day).value_or(Date{}) - Date{};
+    if (life == TimeInForce::good_till_date ? last_day == 0 || last_day > Handling::last_day_max
+                                            : !arguments.last_day.empty()) {
+        return failure("--time-in-force gtd goes with --last-day, a date such as 2027-03-19");
+    }
+    order.handling.last_day = last_day;
+    order.handling.cancel_on_disconnect = arguments.cancel_on_disconnect;
     if (auto read = read_price("--stop", arguments.stop, order.handling.stop_price); !read)
         return read;
     if (can_be_worked(order)) return {};
     return failure(
         "--display and --post-only need a limit order that may rest, and a stop can't be post-only "
-        "or at the close");
+        "or in an auction");
 }
 
 Result<int> send_order(const Errand& errand, Side side) {
@@ -187,7 +197,8 @@ Result<int> send_order(const Errand& errand, Side side) {
     const Handling& handling = order.handling;
     const TimeInForce life = handling.time_in_force;
     const bool ends_now = !handling.is_stop() && life != TimeInForce::at_the_close &&
-                          (arguments.fill != 0 || life > TimeInForce::good_till_cancelled);
+                          (arguments.fill != 0 || life == TimeInForce::immediate_or_cancel ||
+                           life == TimeInForce::fill_or_kill);
     if (narrator.status == 0 && (ends_now || handling.cancel_on_disconnect)) {
         std::fflush(stdout);
         errand.wait_until([&] { return narrator.ended || narrator.filled >= order.quantity; });
@@ -263,12 +274,14 @@ Result<int> run(const Arguments& arguments, const Task& task) {
 
 void add_handling_options(CLI::App& send, Arguments& arguments) {
     Handling& handling = arguments.handling;
-    send.add_option("--time-in-force", arguments.time_in_force, "day, gtc, ioc, fok or close");
+    send.add_option("--time-in-force", arguments.time_in_force,
+                    "day, gtc, gtd, ioc, fok, open or close");
+    send.add_option("--last-day", arguments.last_day, "For gtd, such as 2027-03-19");
     send.add_option("--stop", arguments.stop, "It waits until the market reaches this price");
     send.add_option("--display", handling.display_quantity, "An iceberg, which shows this many")
         ->check(CLI::Range(Quantity{1}, order_quantity_max));
     send.add_flag("--post-only", handling.post_only, "It is rejected if it would trade at once");
-    send.add_flag("--cancel-on-disconnect", handling.cancel_on_disconnect,
+    send.add_flag("--cancel-on-disconnect", arguments.cancel_on_disconnect,
                   "It lives only while this command follows it, up to --timeout");
 }
 

@@ -12,6 +12,7 @@ inline Result<int> report(const operate::Receipt& receipt) {
     constexpr int exit_not_in_force = 3;
     constexpr int exit_unknown = 4;
     if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);
+    for (const std::string& note : receipt.notes) fmt::print("{}\n", note);
     fmt::print("{}\n", operate::describe(receipt));
     if (!receipt.state) return exit_unknown;
     return receipt.state == CommandState::in_force ? 0 : exit_not_in_force;

@@ -4,46 +4,23 @@
 #include "cli/command.h"
 #include "cli/receipt.h"
 #include "cli/signature.h"
-#include "client/names.h"
 #include "config/terms.h"
 #include "csv/reference_files.h"
+#include "operate/changes.h"
 #include "operate/plans.h"
-#include "operate/request.h"
-#include "operate/words.h"
 
 namespace headroom::cli {
 namespace {
 
-using operate::Plan;
 using operate::Planner;
 using operate::Session;
 
 struct Arguments {
     std::string cluster;
     int timeout_s = 10;
-    std::string who, why, id;
-    std::string path, date, account, seller, symbol, ratio, price;
-    Quantity lots = 0;
-    bool applies = true;
+    operate::Request request;
+    std::string path;  // Of a snapshot.
 };
-
-struct Change {
-    std::string words;  // For the record. A repeat must have the same.
-    std::function<Result<Plan>(Planner&)> plan;
-    std::string once_a_night;  // If set, no other change that night may have words that start so.
-};
-
-Result<> check_once_a_night(const Session& session, const Change& change) {
-    const Command* earlier = nullptr;
-    for (const Command* each : session.actions()) {
-        if (each->kind == CommandKind::open_day) earlier = nullptr;
-        if (each->kind == CommandKind::revise && each->desk.starts_with(change.once_a_night)) {
-            earlier = each;
-        }
-    }
-    if (change.once_a_night.empty() || earlier == nullptr) return {};
-    return failure("'{}' has been done since the day was closed", earlier->desk);
-}
 
 Result<Session> connect(const Arguments& arguments) {
     auto session = config::load(arguments.cluster).and_then([](const config::ClusterFile& file) {
@@ -55,115 +32,22 @@ Result<Session> connect(const Arguments& arguments) {
     });
 }
 
-Result<int> carry_out(const Arguments& arguments, const Change& change) {
-    const Duration timeout = arguments.timeout_s * 1s;
+Result<int> carry_out(Arguments arguments) {
+    using Stage = operate::ChangeReport::Stage;
     auto session = connect(arguments);
     if (!session) return tl::unexpected(session.error());
-    // It has the fields that every action has, and no others.
-    operate::Request notes{
-        "close-day", {{"who", signature(session->file(), arguments.who)}, {"why", arguments.why}}};
-    if (!arguments.id.empty()) notes.fields["id"] = arguments.id;
-    auto command = operate::command_of(*session, notes, timeout);
-    if (!command) return tl::unexpected(command.error());
-    command->kind = CommandKind::revise;
-    command->desk = change.words;
-
-    if (!arguments.id.empty() || !change.once_a_night.empty()) {
-        if (auto known = session->refresh_every_shard(timeout); !known) {
-            return tl::unexpected(known.error());
-        }
+    std::string& who = arguments.request.fields["who"];
+    who = signature(session->file(), who);
+    const auto done = perform_change(*session, arguments.request, arguments.timeout_s * 1s);
+    if (!done) return tl::unexpected(done.error());
+    for (const std::string& line : done->lines) fmt::print("{}\n", line);
+    std::fflush(stdout);
+    if (done->stage == Stage::unconfirmed) {
+        return failure("nothing was changed; if each line marked CHECK is right, add --confirm");
     }
-    const auto is_same = [&](const Command* each) { return each->id == command->id; };
-    if (std::ranges::none_of(session->actions(), is_same)) {
-        Planner planner(*session, timeout);
-        auto plan =
-            check_once_a_night(*session, change).and_then([&] { return change.plan(planner); });
-        if (!plan) return tl::unexpected(plan.error());
-        for (const std::string& line : plan->differences) fmt::print("{}\n", line);
-        if (plan->differences.empty()) fmt::print("no differences\n");
-        if (plan->differences.empty() && plan->revision.starts_day == 0) return 0;
-        const auto ended =
-            arguments.applies ? planner.end_outdated_orders(plan->revision) : Result<>{};
-        if (!ended) return tl::unexpected(ended.error());
-        command->revision = {std::move(plan->revision)};
-    }
-    if (!arguments.applies) {
-        fmt::print("nothing was changed; add --apply to load it\n");
-        return 0;
-    }
-    return report(
-        session->submit({.command = std::move(*command)}, timeout, !arguments.id.empty()));
-}
-
-Result<Price> price_in(const Arguments& arguments) {
-    const auto micros = client::parse_decimal(arguments.price);
-    if (!micros || std::abs(to_double(Price{*micros})) > 1e9) {
-        return failure("a price is within 1e9, with at most six decimals, not '{}'",
-                       arguments.price);
-    }
-    return Price{*micros};
-}
-
-Result<Change> load(const Arguments& given) {
-    const auto date = parse_date(given.date);
-    if (!date) return failure("a date is written like 2027-03-19, not '{}'", given.date);
-    return Change{"load the start of " + given.date,
-                  [=](Planner& planner) { return planner.load(given.path, *date); }};
-}
-
-Result<Change> risk_terms(const Arguments& given) {
-    return Change{"set scan ranges and volatilities",
-                  [=](Planner& planner) { return planner.risk_terms(given.path); }};
-}
-
-Result<Change> split(const Arguments& given) {
-    const std::string_view ratio = given.ratio;
-    const std::size_t colon = ratio.find(':');
-    const auto after = parse_number<std::uint32_t>(ratio.substr(0, colon));
-    const auto before = parse_number<std::uint32_t>(ratio.substr(colon + 1));
-    if (colon == std::string_view::npos || !after || !before) {
-        return failure("a ratio is NEW:OLD, such as 2:1, not '{}'", ratio);
-    }
-    return price_in(given).map([&](Price price) {
-        return Change{
-            fmt::format("split {} {} at {}", given.symbol, ratio, given.price),
-            [=](Planner& planner) { return planner.split(given.symbol, *after, *before, price); },
-            fmt::format("split {} ", given.symbol)};
-    });
-}
-
-Result<Change> delist(const Arguments& given) {
-    return price_in(given).map([&](Price price) {
-        return Change{fmt::format("delist {} at {}", given.symbol, given.price),
-                      [=](Planner& planner) { return planner.delist(given.symbol, price); }};
-    });
-}
-
-Result<Change> correct(const Arguments& given) {
-    return price_in(given).map([&](Price price) {
-        return Change{fmt::format("correct {} by {:+} {} at {}", given.account, given.lots,
-                                  given.symbol, given.price),
-                      [=](Planner& planner) {
-                          return planner.trade(given.account, {}, given.symbol, given.lots, price);
-                      }};
-    });
-}
-
-Result<Change> move_position(const Arguments& given) {
-    return price_in(given).map([&](Price price) {
-        return Change{fmt::format("move {} {} from {} to {} at {}", given.lots, given.symbol,
-                                  given.seller, given.account, given.price),
-                      [=](Planner& planner) {
-                          return planner.trade(given.account, given.seller, given.symbol,
-                                               given.lots, price);
-                      }};
-    });
-}
-
-template <bool Closed>
-Result<Change> set_closed(const Arguments& given) {
-    return Change{fmt::format("{} the account {}", Closed ? "close" : "reopen", given.account),
-                  [=](Planner& planner) { return planner.set_closed(given.account, Closed); }};
+    if (done->stage == Stage::unseconded) return failure("{}", operate::unseconded_refusal);
+    if (done->stage == Stage::shown) fmt::print("nothing was changed; add --apply to load it\n");
+    return done->stage == Stage::sent ? report(done->receipt) : 0;
 }
 
 Result<int> write_snapshot(const Arguments& arguments) {
@@ -191,55 +75,69 @@ CLI::App& add_connected(Commands& commands, Arguments& given, const char* name, 
     return command;
 }
 
-struct Adder {
-    Commands& commands;
-
-    // Gives the subcommand, and where its arguments go.
-    std::pair<CLI::App&, Arguments&> operator()(const char* name, const char* help,
-                                                Result<Change> (*change)(const Arguments&)) const {
-        const auto given = std::make_shared<Arguments>();
-        CLI::App& command = add_connected(commands, *given, name, help, [=] {
-            return change(*given).and_then(
-                [&](const Change& each) { return carry_out(*given, each); });
-        });
-        command.add_option("--why", given->why, "The reason, for the record")->required();
-        command.add_option("--who", given->who, "Who decided it; by default, your login name");
-        command.add_option("--id", given->id,
-                           "Repeat the command with this id; it takes effect once");
-        return {command, *given};
+// The subcommand that is the operate::Request of the same name. Its options are the fields.
+class Subcommand {
+public:
+    Subcommand(Commands& commands, const char* name, const char* help)
+        : command_(add_connected(commands, *given_, name, help,
+                                 [given = given_] { return carry_out(*given); })) {
+        given_->request.action = name;
+        needs("--why", "The reason, for the record");
+        option("--who", "Who decided it; by default, your login name");
+        option("--id", "Repeat the command with this id; it takes effect once");
+        flag("--confirm", "Go ahead despite the lines marked CHECK");
     }
+
+    Subcommand& needs(const std::string& name, const char* help = "") {
+        option(name, help)->required();
+        return *this;
+    }
+
+    Subcommand& reads(const std::string& name, const char* help) {
+        const auto set = [given = given_, name](const std::string& path) {
+            given->request.paths[name] = path;
+        };
+        command_.add_option_function<std::string>(name, set, help)->required();
+        return *this;
+    }
+
+    Subcommand& flag(const std::string& name, const char* help) {
+        command_.add_flag_callback(
+            name, [given = given_, name] { given->request.fields[field_of(name)] = "true"; }, help);
+        return *this;
+    }
+
+    void trades() {
+        needs("symbol").needs("quantity", "In lots; negative for a short");
+        needs("--price", "What is paid for a unit; may be 0");
+    }
+
+private:
+    static std::string field_of(const std::string& name) {
+        return name.substr(name.find_first_not_of('-'));
+    }
+
+    CLI::Option* option(const std::string& name, const char* help) {
+        const auto set = [given = given_, name](const std::string& value) {
+            given->request.fields[field_of(name)] = value;
+        };
+        return command_.add_option_function<std::string>(name, set, help);
+    }
+
+    std::shared_ptr<Arguments> given_ = std::make_shared<Arguments>();
+    CLI::App& command_;
 };
-
-void add_trade_options(CLI::App& command, Arguments& given) {
-    command.add_option("symbol", given.symbol)->required();
-    command.add_option("quantity", given.lots, "In lots; negative for a short")->required();
-    command.add_option("--price", given.price, "What is paid for a unit; may be 0")->required();
-}
-
-void add_position_commands(const Adder& add) {
-    auto [correction, corrected] = add("correct", "Add lots to a position, or take some", correct);
-    correction.add_option("account", corrected.account)->required();
-    add_trade_options(correction, corrected);
-    auto [move, moved] = add("move-position", "Move lots between two accounts", move_position);
-    move.add_option("from", moved.seller)->required();
-    move.add_option("to", moved.account)->required();
-    add_trade_options(move, moved);
-    auto [closing, closed] =
-        add("close-account", "Stop an account that has no positions for good", set_closed<true>);
-    closing.add_option("account", closed.account)->required();
-    auto [reopening, reopened] = add("reopen-account", "Undo close-account", set_closed<false>);
-    reopening.add_option("account", reopened.account)->required();
-}
 
 }  // namespace
 
 void add_revise_commands(Commands& commands) {
-    const Adder add{commands};
-    auto [loading, loaded] = add("load", "Compare or load a clearer's start-of-day files", load);
-    loading.add_option("folder", loaded.path, "With the three reference files")->required();
-    loading.add_option("--date", loaded.date, "The day that they start: 2027-03-19")->required();
-    loaded.applies = false;
-    loading.add_flag("--apply", loaded.applies, "Without it, the differences are only shown");
+    const auto add = [&](const char* name, const char* help) {
+        return Subcommand(commands, name, help);
+    };
+    add("load", "Compare or load a clearer's start-of-day files")
+        .reads("folder", "With the three reference files")
+        .needs("--date", "The day that they start: 2027-03-19")
+        .flag("--apply", "Without it, the differences are only shown");
 
     const auto snapshot = std::make_shared<Arguments>();
     add_connected(commands, *snapshot, "snapshot",
@@ -248,18 +146,24 @@ void add_revise_commands(Commands& commands) {
         .add_option("folder", snapshot->path, "A new or empty one")
         ->required();
 
-    auto [terms, termed] = add("risk-terms", "Set scan ranges and volatilities", risk_terms);
-    terms.add_option("file", termed.path, "CSV: symbol, scan_range, volatility")->required();
-
-    auto [splitting, halved] = add("split", "Split a stock, and adjust its options", split);
-    splitting.add_option("symbol", halved.symbol)->required();
-    splitting.add_option("ratio", halved.ratio, "NEW:OLD, such as 2:1 or 1:10")->required();
-    splitting.add_option("--price", halved.price, "Its last price before the split")->required();
-
-    auto [delisting, delisted] = add("delist", "End a stock or future, and its options", delist);
-    delisting.add_option("symbol", delisted.symbol)->required();
-    delisting.add_option("--price", delisted.price, "Positions are paid out at it")->required();
-    add_position_commands(add);
+    add("risk-terms", "Set scan ranges and volatilities")
+        .reads("file", "CSV: symbol, scan_range, volatility");
+    add("split", "Split a stock, and adjust its options")
+        .needs("symbol")
+        .needs("ratio", "NEW:OLD, such as 2:1 or 1:10")
+        .needs("--price", "Its last price before the split");
+    add("rename", "Give an instrument a new symbol").needs("symbol").needs("new_symbol");
+    add("delist", "End a stock or future, and its options")
+        .needs("symbol")
+        .needs("--price", "Positions are paid out at it");
+    add("correct", "Add lots to a position, or take some").needs("account").trades();
+    add("move-position", "Move lots between two accounts").needs("from").needs("to").trades();
+    add("exercise", "Book an option's early exercise")
+        .needs("account")
+        .needs("symbol")
+        .needs("quantity", "Negative for an assignment");
+    add("close-account", "Stop an account that has no positions for good").needs("account");
+    add("reopen-account", "Undo close-account").needs("account");
 }
 
 }  // namespace headroom::cli

@@ -227,6 +227,28 @@ TEST_F(Archiving, AnOrderWhosePackIsMissingOrDamagedIsNotCalledAbsent) {
     EXPECT_EQ(look_up(id).fate, Fate::approved);
 }
 
+TEST_F(Archiving, PacksThatWereAllMovedAwayLoseNothingWhenTheyArePutBack) {
+    start();
+    journal::MemoryDisk::Snapshot away;
+    for (int round = 0; round < 3; ++round) {
+        trade(3s);
+        world().kill(archiver);
+        for (const auto& file : cluster().disk(archiver).snapshot()) {
+            EXPECT_TRUE(away.insert(file).second) << file.first << " was used before";
+        }
+        cluster().disk(archiver).rollback(round < 2 ? journal::MemoryDisk::Snapshot{} : away);
+        world().start(archiver);
+    }
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    for (const Fault fault : {Fault::wipe, Fault::start}) {
+        for (std::uint32_t index = 0; index < 3; ++index)
+            cluster().apply(fault, {Role::ledger, index});
+    }
+    world().run_for(5s);
+    EXPECT_EQ(position(roomy), held);
+}
+
 TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {
     blueprint.settings.archivers = 2;
     start();

@@ -57,6 +57,16 @@ TEST(Catalog, SiftsToTheRightStretchButNeverPastAGapOrTheNewestBlock) {
     EXPECT_EQ(catalog.sift(8011, {about_commands()}), 9991);
 }
 
+TEST(Catalog, KeepsTheStartOfABlockThatALaterOneOverlaps) {
+    Catalog catalog;
+    catalog.add({{{.first = 1, .count = 100, .pack = 0}}});
+    catalog.add({{{.first = 60, .count = 100, .pack = 1}}});
+    const Block early = catalog.block_from(59).value_or(Block{});
+    EXPECT_EQ(early.first, 1);
+    EXPECT_EQ(early.end(), 60);
+    EXPECT_EQ(catalog.block_from(60).value_or(Block{}).pack, 1);
+}
+
 TEST(Catalog, AGapThatTheKeepersCanStillFillIsArchivedAgain) {
     Catalog catalog;
     for (const Index first : {1, 11, 31}) catalog.add(share_from(first));

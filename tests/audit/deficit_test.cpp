@@ -22,14 +22,14 @@ Counts violations_with(double time_ms, Quantity quantity) {
 
 const Counts both_tests{{"overspend", 1}, {"stale_approval", 1}};
 
-TEST(EasedDeficit, WithinALeaseAnOrderMayEndAsDeepAsItWasAndNoDeeper) {
-    EXPECT_EQ(violations_with(3100, 800), Counts{});
-    EXPECT_EQ(violations_with(3100, 801), both_tests);
+TEST(EasedDeficit, Within50MsAnOrderMayEndAsDeepAsItWasAndNoDeeper) {
+    EXPECT_EQ(violations_with(3060, 800), Counts{});
+    EXPECT_EQ(violations_with(3060, 801), both_tests);
 }
 
-TEST(EasedDeficit, AfterALeaseOnlyItsNewDepthCounts) {
-    EXPECT_EQ(violations_with(4200, 400), Counts{});
-    EXPECT_EQ(violations_with(4200, 401), both_tests);
+TEST(EasedDeficit, AfterThatOnlyItsNewDepthCounts) {
+    EXPECT_EQ(violations_with(3065, 400), Counts{});
+    EXPECT_EQ(violations_with(3065, 401), both_tests);
 }
 
 TEST(EasedDeficit, AMoveAfterThePositionWasClosedExcusesNothing) {
@@ -37,10 +37,10 @@ TEST(EasedDeficit, AMoveAfterThePositionWasClosedExcusesNothing) {
     const Twist sale{.instrument = Scene::other_stock, .side = Side::sell};
     scene.fill(20, scene.order(10, 600, sale), 600);
     scene.fill(3010, scene.order(3000, 600, {.instrument = Scene::other_stock}), 600);
-    scene.tick(3050, 150, Scene::other_stock);
+    scene.tick(3020, 150, Scene::other_stock);
     Twist dearer = sale;
     dearer.unit_charge = dollars(15);
-    scene.order(3100, 3000, dearer);
+    scene.order(3040, 3000, dearer);
     EXPECT_TRUE(violations_in(scene.audit()).contains("overspend"));
 }
 

@@ -88,6 +88,7 @@ TEST(FirstRelease, ItsHistoryIsJudgedByScenario) {
     const support::TemporaryFolder folder;
     const history::History old = history::load(V1_FOLDER).value();
     EXPECT_FALSE(old.setup.counts_by_scenario);
+    EXPECT_FALSE(old.setup.scales_threshold);
     EXPECT_EQ(old.setup.settings.topology.ledgers, 6U);
     EXPECT_EQ(old.setup.settings.price_threshold, 0.02);
     EXPECT_EQ(old.setup.settings.run_age_max, 600s);

@@ -153,7 +153,13 @@ TEST_P(Overspend, AReclaimDoesNotFreeRestingOrders) {
     scene.order(1300, pick(100, 101), {.gateway = 1});
 }
 
-TEST_P(Overspend, AFillWithNoTokenBindsWithinALease) {
+TEST_P(Overspend, AFillWithNoTokenBindsWithin50Ms) {
+    scene.fill(10, {.order = {.price = price_near(100)}}, 500);
+    scene.order(pick(61, 63), 1000);
+}
+
+TEST_P(Overspend, DuringAFaultItBindsWithinALease) {
+    scene.fault(5, FaultAction::cut, FaultTarget::gateway, 0);
     scene.fill(10, {.order = {.price = price_near(100)}}, 500);
     scene.order(pick(1000, 1100), 1000);
 }
@@ -244,16 +250,16 @@ TEST_P(Overspend, InADeficitASaleMayLockInNoLossWhereTheDeficitIs) {
                 {.side = Side::sell, .through = pick(10.0, 10.1), .unit_charge = dollars(21)});
 }
 
-TEST_P(Overspend, AFillThatEasesADeficitIsKnownWithinALease) {
+TEST_P(Overspend, AFillThatEasesADeficitIsKnownWithin50Ms) {
     scene.saved(100, scene.start_capped_run(50, dollars(500)));
     scene.fill(120, scene.order(110, 100, sale), 100);
-    scene.order(pick(1100, 1200), 100, sale);
+    scene.order(pick(171, 173), 100, sale);
 }
 
-TEST_P(Overspend, ABustTakesBackACreditWithinALease) {
+TEST_P(Overspend, ABustTakesBackACreditWithin50Ms) {
     scene.fill(20, scene.order(10, 100, sale), 100);
     scene.fill(30, {.order = {.price = price_near(100)}}, 100);
-    scene.order(pick(1000, 1100), 1100);
+    scene.order(pick(81, 83), 1100);
 }
 
 TEST_P(Overspend, AFillWithNoTokenGivesItsCreditAtOnce) {
@@ -261,11 +267,11 @@ TEST_P(Overspend, AFillWithNoTokenGivesItsCreditAtOnce) {
     scene.order(40, pick(1100, 1101));
 }
 
-TEST_P(Overspend, AFillAfterACancelBindsWithinALeaseOfItsBooking) {
+TEST_P(Overspend, AFillAfterACancelBindsWithin50MsOfItsBooking) {
     const Placed first = scene.order(10, 500);
     scene.cancel(20, first);
     scene.fill(30, first, 500, 1, 500);
-    scene.order(pick(1500, 1600), 1000);
+    scene.order(pick(579, 581), 1000);
 }
 
 TEST_P(Overspend, AFillAtTheInstantOfItsCancelIsLateIfTheCancelLeftItNoPlace) {
@@ -277,48 +283,64 @@ TEST_P(Overspend, AFillAtTheInstantOfItsCancelIsLateIfTheCancelLeftItNoPlace) {
     scene.order(30, 700);
 }
 
-TEST_P(Overspend, OnlyTheExcessOfAnOverfillWaitsForALease) {
+TEST_P(Overspend, OnlyTheExcessOfAnOverfillWaits) {
     scene.fill(20, scene.order(10, 200), 500);
     scene.order(30, pick(800, 801));
 }
 
-TEST_P(Overspend, AnOverfillBindsWithinALease) {
+TEST_P(Overspend, AnOverfillBindsWithin50Ms) {
     scene.fill(20, scene.order(10, 200), 500);
-    scene.order(pick(1000, 1100), 800);
+    scene.order(pick(71, 73), 800);
 }
 
 // Only the other stock moves, and the account holds none of it, so the true test never applies.
 constexpr Twist other{.instrument = Scene::other_stock, .unit_charge = dollars(12)};
 
-TEST_P(Overspend, AnOrderMayBeValuedAtAPriceUpToALeaseOld) {
+TEST_P(Overspend, AnOrderMayBeValuedAtAPriceUpTo50MsOld) {
     scene.tick(10, 80, Scene::other_stock);
     scene.tick(1000, 100, Scene::other_stock);
     Twist passive = other;
     passive.through = -20;
-    scene.order(pick(1990, 2010), 1250, passive);
+    scene.order(pick(1049, 1051), 1250, passive);
 }
 
-TEST_P(Overspend, AnOrderMayBeValuedAtThePricesOfItsApproval) {
-    scene.tick(10, 80, Scene::other_stock);
-    scene.order(20, 1000, other);
-    scene.tick(30, 100, Scene::other_stock);
-    scene.order(3000, pick(200, 201));
-}
-
-TEST_P(Overspend, AnOrderMayBeValuedAtTheRunsPrice) {
+TEST_P(Overspend, AnOrderIsNotValuedAtTheRunsPrice) {
     scene.tick(10, 110, Scene::other_stock);
     Twist passive = other;
     passive.through = -10;
-    scene.order(3000, pick(1000, 1001), passive);
+    scene.order(3000, pick(909, 910), passive);
 }
 
-TEST_P(Overspend, AFillIsMarkedToTheMarketWithinALease) {
-    scene.tick(10, 80, Scene::other_stock);
+// At 105 the purchase would have gained 5 a lot, whether that is the last price or the run's.
+TEST_P(Overspend, AFillGainsNothingFromAPriceBeforeItTraded) {
+    scene.tick(10, 105, Scene::other_stock);
     scene.saved(100, scene.start_run(50));
-    scene.tick(110, 100, Scene::other_stock);
-    scene.fill(210, scene.order(200, 100, other), 100);
-    scene.tick(1000, 99.8, Scene::other_stock);  // Inside the threshold. The fill now loses 1,018.
-    scene.order(pick(1990, 2010), 900);
+    scene.tick(1000, 100, Scene::other_stock);
+    scene.fill(1002, scene.order(1001, 900, other), 900);
+    scene.order(1010, pick(100, 101));
+}
+
+TEST_P(Overspend, NorDoesASaleAfterARise) {
+    Twist short_sale = other;
+    short_sale.side = Side::sell;
+    scene.tick(1300, 95, Scene::other_stock);
+    scene.tick(2000, 100, Scene::other_stock);
+    scene.fill(2002, scene.order(2001, 900, short_sale), 900);
+    scene.order(2010, pick(145, 146));  // As an order at 95, it loses 9.50 a lot.
+}
+
+TEST_P(Overspend, ANewFillTakesNoPricesFromAnOlderOne) {
+    scene.fill(20, scene.order(10, 500, other), 500);
+    scene.tick(1000, 95, Scene::other_stock);
+    scene.fill(1002, scene.order(1001, 100, other), 100);
+    scene.order(1010, pick(405, 406));
+}
+
+TEST_P(Overspend, AnOrderThatAFallHasJustFilledMayStillCountAsItDid) {
+    const Placed resting = scene.order(10, 900, other);
+    scene.tick(1000, 92, Scene::other_stock);
+    scene.fill(1001, resting, 900);
+    scene.order(1040, pick(100, 101));
 }
 
 TEST_P(Overspend, AnUnknownAccountHasNoLimit) {

@@ -123,7 +123,8 @@ private:
     Prices run_prices_{price_near(100), price_near(100)};
 };
 
-// Plays one account. Each answer rests on prices up to `lag_steps` old.
+// Plays one account. Each answer rests on prices up to `lag_steps` old, but on none from before
+// the latest fill.
 class Day {
 public:
     Day(std::uint64_t seed, int lag_steps, bool is_checked)
@@ -168,6 +169,7 @@ private:
         if (between(0, 1) < 0.3) {
             scene_.fill(ms, placed, placed.order.quantity);
             checker_.fill(trade, tape_.back());
+            filled_at_ = tape_.size();
         } else {
             scene_.cancel(ms, placed);
         }
@@ -192,7 +194,7 @@ private:
                           static_cast<double>(signed_quantity(twist.side, quantity)),
                           to_double(scene_.price_for(twist))};
         const std::size_t lag =
-            std::min<std::size_t>(random_() % (lag_steps_ + 1), tape_.size() - 1);
+            std::min<std::size_t>(random_() % (lag_steps_ + 1), tape_.size() - filled_at_);
         const bool fits = checker_.fits(trade, tape_[tape_.size() - 1 - lag], 1e-6);
         had_room += fits ? 1 : 0;
         had_room_roughly += fits || checker_.fits(trade, tape_.back(), 1e-4) ? 1 : 0;
@@ -209,6 +211,7 @@ private:
     Scene scene_;
     PlainChecker checker_{scene_};
     std::vector<Prices> tape_{{price_near(100), price_near(100)}};
+    std::size_t filled_at_ = 1;  // The tape's size then.
     std::vector<Placed> placed_;
 };
 
@@ -226,10 +229,18 @@ TEST(RandomDays, HadRoomIsWhatAPlainCheckerSays) {
     }
 }
 
-TEST(RandomDays, ACheckerWhosePricesAreUpToALeaseOldBreaksNoPromise) {
+TEST(RandomDays, ACheckerWhosePricesAreUpTo50MsOldBreaksNoPromise) {
     for (std::uint64_t seed = 0; seed < seeds; ++seed) {
-        EXPECT_EQ(Day(seed, 99, true).play().examples, std::vector<std::string>{}) << seed;
+        EXPECT_EQ(Day(seed, 5, true).play().examples, std::vector<std::string>{}) << seed;
     }
+}
+
+TEST(RandomDays, ACheckerWhosePricesAreOlderIsFound) {
+    std::uint64_t found = 0;
+    for (std::uint64_t seed = 0; seed < seeds / 4; ++seed) {
+        found += Day(seed, 20, true).play().count(Violation::stale_approval);
+    }
+    EXPECT_GT(found, 0U);
 }
 
 TEST(RandomDays, NoCheckAtAllIsAlwaysFound) {

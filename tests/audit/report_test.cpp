@@ -17,10 +17,12 @@ protected:
         history.facts = facts;
         const Findings findings = audit(history).value();
         EXPECT_THAT(findings.examples, testing::IsEmpty());
+        printed = summary(history, findings);
         return nlohmann::json::parse(report_json(history, findings));
     }
 
     Scene scene;
+    std::string printed;
 };
 
 TEST_F(Report, HasEveryKeyAndNullWhereOneDoesNotApply) {
@@ -127,6 +129,27 @@ TEST_F(Report, AnOrderThatCannotDeepenADeficitHadRoom) {
     EXPECT_EQ(report()["had_room"], 1);
 }
 
+TEST(WaitingForARun, TheTrueLimitSaysWhichOrdersHadRoom) {
+    Scene scene({}, 0, 1000);
+    const Twist denied{.reason = Reason::recalled, .script = {1000, 0}};
+    scene.order(10, 1000, denied);
+    scene.order(20, 1001, denied);
+    scene.tick(30, 99);  // The true limit is 9,910, and a lot loses 9.90.
+    scene.order(40, 1001, denied);
+    scene.order(50, 1002, denied);
+    const Findings findings = scene.audit();
+    EXPECT_EQ(findings.total().had_room, 2U);
+    EXPECT_EQ(findings.total().denied_valid, 2U);
+    EXPECT_EQ(findings.total().ideal, 2U);
+    EXPECT_EQ(violations_in(findings), Counts{});
+}
+
+TEST(WaitingForARun, AnApprovalRestsOnNoLimit) {
+    Scene scene({}, 0, 1000);
+    scene.order(10, 1);
+    EXPECT_EQ(violations_in(scene.audit()), (Counts{{"overspend", 1}}));
+}
+
 TEST_F(Report, TheIdealCheckerNetsItsFills) {
     scene.order(10, 1000, {.reason = Reason::gateway_down, .script = {1000, 1000}});
     scene.order(20, 1000,
@@ -144,10 +167,24 @@ TEST_F(Report, TheFloorIsWhatAReleaseOneTripLateCosts) {
     EXPECT_NEAR(report()["floor_denied_ppm"].get<double>(), 1e6 / 3, 1e-3);
 }
 
+TEST_F(Report, TheFloorsTripIsThatOfTheRunsLinks) {
+    const Twist denied{.reason = Reason::budget_elsewhere, .script = {1000, 0}};
+    for (const double ms : {10.0, 11.5, 12.9, 13.1}) scene.order(ms, 1000, denied);
+    EXPECT_EQ(report(R"({"links": {"floor_trip_us": 2000}})")["floor_denied_ppm"], 500'000);
+}
+
 TEST_F(Report, CountsOrdersThatAskedAnotherNode) {
     scene.gateways_ask = true;
     for (const bool asked : {false, true, false, false}) scene.order(10, 1, {.asked = asked});
     EXPECT_EQ(report()["asked_ppm"], 250'000);
+}
+
+TEST_F(Report, TimesApartTheChecksThatWaitedForNoOtherNode) {
+    scene.order(10, 1);
+    scene.order(20, 1, {.asked = true, .call_ms = 0.03});
+    const auto json = report();
+    EXPECT_EQ(json["check_ns"]["max"], 30'100);
+    EXPECT_EQ(json["local_check_ns"]["max"], 100);
 }
 
 class Causes : public Report, public testing::WithParamInterface<bool> {
@@ -226,6 +263,7 @@ TEST_F(Report, PastTheThresholdRoomMeansTheTrueLimit) {
     EXPECT_EQ(json["shock_at_s"], 1);
     EXPECT_EQ(json["shock_yield_1s"], 0.5);
     EXPECT_EQ(json["shock_reaction_ms"], 0);
+    EXPECT_THAT(printed, testing::HasSubstr("second, no approval over the true limit"));
     EXPECT_TRUE(json["shock_recompute_s"].is_null());
 }
 
@@ -234,15 +272,52 @@ TEST_F(Report, ReactionRunsFromTheTickThatMadeAnApprovalUnsound) {
     scene.tick(1050, 95);  // Then it is 9,550, and the bid loses 10.50.
     scene.cancel(1058, scene.order(1057, 950, {.through = 1, .unit_charge = dollars(11)}));
     scene.fault(1060, FaultAction::cut, FaultTarget::gateway, 1);
-    scene.order(1200, 1010, {.gateway = 1});
+    scene.order(1090, 1010, {.gateway = 1});
     scene.saved(1500, scene.start_run(1300));
     scene.saved(2500, scene.start_run(1300, {}, AccountId{1}));
     const auto json = report();
     EXPECT_NEAR(json["shock_reaction_ms"].get<double>(), 7, 1e-6);
+    EXPECT_THAT(printed, testing::HasSubstr("reaction 7.00 ms"));
     EXPECT_EQ(json["shock_reaction_slowest"], "=first on gateway 0 at 1.057000 s");
     EXPECT_EQ(json["approved_over_true_limit"], 2);
     EXPECT_EQ(json["approved_over_true_limit_after_reaction"], 1);
     EXPECT_EQ(json["shock_recompute_s"], 1.5);
+}
+
+double reaction_ms(Scene& scene) {
+    return static_cast<double>(scene.audit().reaction_ns.max()) * 1e-6;
+}
+
+TEST(Reaction, NeitherARunNorAStrayPrintStartsItAgain) {
+    Scene scene;
+    const auto run = scene.start_run(900);
+    scene.tick(1000, 95);
+    scene.saved(2000, run);
+    for (int ms = 1010; ms < 3000; ms += 10) {
+        scene.tick(ms, 100);
+        scene.tick(ms + 1, 95);
+    }
+    scene.order(2999, 1020);
+    EXPECT_NEAR(reaction_ms(scene), 1999, 0.1);
+}
+
+// At the opening price this sale would have locked in a loss of 20 a lot.
+TEST(Reaction, GoesBackToNoPriceFromBeforeAFillTraded) {
+    Scene scene;
+    scene.tick(500, 80, Scene::other_stock);
+    scene.fill(610, scene.order(600, 1200, {.instrument = Scene::other_stock, .side = Side::sell}),
+               1200);
+    scene.tick(1000, 95);
+    scene.order(1004, 10);
+    EXPECT_NEAR(reaction_ms(scene), 4, 0.1);
+}
+
+TEST(Reaction, RunsFromTheBookingOfAFillThatNobodyExpected) {
+    Scene scene;
+    scene.tick(500, 97);
+    scene.fill(2000, {.order = {.price = price_near(97)}}, 500);
+    scene.order(2005, 1000);
+    EXPECT_NEAR(reaction_ms(scene), 3, 0.1);
 }
 
 // The account has been in deficit for a second. Until the first sale fills, the second fits too.

@@ -1,7 +1,7 @@
 // Each test plays one history twice: as a correct system would, and with one bug planted.
 #include <gtest/gtest.h>
 
-#include "audit/scene.h"
+#include "audit/twice.h"
 
 namespace headroom::audit {
 namespace {
@@ -9,21 +9,7 @@ namespace {
 using history::FaultAction;
 using history::FaultTarget;
 
-class Rule : public testing::TestWithParam<bool> {
-protected:
-    template <class Value>
-    static Value pick(Value correct, Value planted) {
-        return GetParam() ? planted : correct;
-    }
-    Findings expect_if_planted(std::string_view violation) {
-        Findings findings = scene.audit();
-        EXPECT_EQ(violations_in(findings), pick(Counts{}, Counts{{violation, 1}}));
-        EXPECT_EQ(findings.examples.size(), pick(0U, 1U));
-        return findings;
-    }
-
-    Scene scene;
-};
+class Rule : public Twice {};
 INSTANTIATE_TEST_SUITE_P(Planted, Rule, testing::Bool());
 
 TEST_P(Rule, ALeaseRunsFromTheRequestNotTheRenewal) {
@@ -37,9 +23,10 @@ TEST_P(Rule, ALeaseCannotBeUsedBeforeItIsGranted) {
     expect_if_planted("stale_approval");
 }
 
-TEST_P(Rule, ABudgetIsCutWithinALeaseOfAShock) {
+TEST_P(Rule, ABudgetIsCutWithin50MsOfAShockWhateverTheFaults) {
+    scene.fault(900, FaultAction::cut, FaultTarget::gateway, 0);
     scene.tick(1000, 95);
-    scene.order(pick(1990, 2010), 1000, {.through = 0.5, .unit_charge = dollars(11)});
+    scene.order(pick(1049.9, 1050.1), 1000, {.through = 0.5, .unit_charge = dollars(11)});
     EXPECT_EQ(expect_if_planted("stale_approval").count(Count::over_true_limit), 1U);
 }
 
@@ -56,19 +43,71 @@ TEST_P(Rule, ARestingOrderIsMarkedAgainAfterAShock) {
     expect_if_planted("stale_approval");
 }
 
-TEST_P(Rule, AFillAloneCanPassTheThreshold) {
-    scene.fill(20, scene.order(10, 500, {.instrument = Scene::other_stock}), 500);
-    scene.tick(1000, pick(98.1, 97.9), Scene::other_stock);
+// Only the other stock moves, and the run holds none of it.
+constexpr Twist other{.instrument = Scene::other_stock};
+
+TEST_P(Rule, AFillIsMarkedToTheMarketHoweverSmallTheMove) {
+    scene.fill(20, scene.order(10, 500, other), 500);
+    scene.tick(1000, 99.8, Scene::other_stock);
+    scene.order(pick(1049, 1051), 500);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, OnlyOlderRelaysMayKeepBackAMove) {
+    scene.scales_threshold = pick(false, true);
+    scene.fill(20, scene.order(10, 500, other), 500);
+    scene.tick(1000, 99.99, Scene::other_stock);
     scene.order(3000, 500);
     expect_if_planted("stale_approval");
 }
 
-TEST_P(Rule, APriceThatCameBackWithinTheLeaseExcusesAnApproval) {
+TEST_P(Rule, AndThenOnlyATinyOne) {
+    scene.scales_threshold = false;
+    scene.fill(20, scene.order(10, 500, other), 500);
+    scene.tick(1000, 99.98, Scene::other_stock);
+    scene.tick(1100, pick(99.97, 99.95), Scene::other_stock);
+    scene.order(3000, 500);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, AnOrderAloneCanPassTheThreshold) {
+    scene.order(10, 500, other);
+    scene.tick(1000, pick(98.1, 97.9), Scene::other_stock);
+    scene.order(3000, 500, {.gateway = 1});
+    EXPECT_EQ(expect_if_planted("stale_approval").count(Count::over_true_limit), 1U);
+}
+
+// The scan range is 10%, so the setting's 2.4% comes to 2%.
+TEST_P(Rule, TheThresholdShrinksWithTheScanRangeExceptInOlderHistories) {
+    scene.scales_threshold = pick(false, true);
+    scene.tick(1000, 97.8);
+    scene.order(3000, 1010);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, APriceThatCameBackWithin50MsExcusesAnApproval) {
     scene.order(10, 500);
     scene.tick(1000, 95);
-    scene.tick(pick(2500, 1500), 100);
-    scene.tick(pick(2501, 1501), 95);
-    scene.order(3000, 500);
+    scene.tick(2500, 100);
+    scene.tick(2510, 95);
+    scene.order(pick(2559, 2561), 500);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, AStrayPrintExcusesOnly5Ms) {
+    scene.order(10, 500);
+    scene.tick(1000, 95);
+    scene.tick(2500, 100);
+    scene.tick(2501, 95);
+    scene.order(pick(2505, 2507), 500);
+    expect_if_planted("stale_approval");
+}
+
+TEST_P(Rule, ARunThatMissedTheFallDoesNotStartTheClockAgain) {
+    const auto run = scene.start_run(900);
+    scene.tick(1000, 95);
+    scene.saved(1040, run);
+    scene.order(pick(1049, 1051), 1020);
     expect_if_planted("stale_approval");
 }
 

@@ -1,5 +1,7 @@
 #include "audit/scene.h"
 
+#include "model/underlyings.h"
+
 namespace headroom::audit {
 
 using namespace history;
@@ -16,7 +18,7 @@ std::int64_t number_of(std::uint32_t gateway) {
 
 }  // namespace
 
-Scene::Scene(Recorder recorder, double skew_ms)
+Scene::Scene(Recorder recorder, double skew_ms, double opened_ms)
     : recorder_(std::move(recorder)),
       skew_ms_(skew_ms),
       events_(on(venue).open<OrderEvent>({Role::exchange, 0})),
@@ -25,7 +27,7 @@ Scene::Scene(Recorder recorder, double skew_ms)
       faults_(on(driver).open<FaultRecord>({})),
       approvals_(on(driver).open<ApprovalRecord>({})) {
     setup_.settings.topology.shards = 1;
-    setup_.settings.price_threshold = threshold;
+    setup_.settings.price_threshold = threshold * 1.2;  // For a scan range of 12%.
     setup_.start_ns = ns(0, driver);
     setup_.end_ns = ns(length_ms, driver);
     const Contract share{.scan_range = 0.1, .opening_price = prices_[0]};
@@ -53,7 +55,8 @@ Scene::Scene(Recorder recorder, double skew_ms)
         replicas_.push_back(on(ledger).open<TraceRecord>({Role::ledger, i}));
     }
     leader(-900, {TraceKind::leading, 0, {0}});
-    for (std::uint32_t i = 0; i < accounts; ++i) saved(-700, start_run(-800, {}, AccountId{i}));
+    for (std::uint32_t i = 0; i < accounts; ++i)
+        saved(opened_ms, start_run(-800, {}, AccountId{i}));
 }
 
 // Elapsed clocks are seconds apart, and wall clocks are wrong by a multiple of the skew.
@@ -69,7 +72,8 @@ Recorder& Scene::on(std::uint32_t machine) {
 
 model::Holding Scene::holding(InstrumentId instrument, Quantity quantity) const {
     const Price price = prices_.at(raw(contract(instrument).underlying));
-    return {instrument, 0, quantity, price, contract(instrument)};
+    return {instrument, 0, quantity, price,
+            model::at_tick(contract(instrument), prices_.at(raw(instrument)))};
 }
 
 Price Scene::price_for(const Twist& twist) const {
@@ -105,7 +109,9 @@ Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
     const Timing timing{ns(ms - twist.call_ms - twist.late_ms, machine),
                         ns(ms - twist.call_ms, machine), ns(ms, machine) + 100};
     placed.answer.asked = twist.asked;
-    clients_[twist.gateway].answered(placed.order, placed.answer, timing, twist.script);
+    Order as_sent = placed.order;
+    if (twist.at_market) as_sent.price = market_price;
+    clients_[twist.gateway].answered(as_sent, placed.answer, timing, twist.script);
     ++setup_.orders_scheduled;
     if (!is_approved) return placed;
 
@@ -196,6 +202,9 @@ std::vector<Trace> Scene::start_run(double ms, Money error, AccountId account) {
         events.push_back(make_trace(TraceKind::run_price, account, run, underlying,
                                     prices_.at(raw(underlying)).micros));
     }
+    if (const Price volatility = prices_.at(raw(put)); volatility != Price{}) {
+        events.push_back(make_trace(TraceKind::run_price, account, run, put, volatility.micros));
+    }
     // The model rounds against the account, and the tests' round numbers must stay round.
     const Money limit{
         price_near(std::round(to_double(model::limit_from_tables(portfolio)) * 1e4) / 1e4).micros};
@@ -233,6 +242,7 @@ History Scene::finish() {
     setup_.orders_scheduled += orders_dropped;
     setup_.counts_by_scenario = counts_by_scenario;
     setup_.gateways_ask = gateways_ask;
+    setup_.scales_threshold = scales_threshold;
     on(driver).write(setup_);
     if (held) {
         Books books{.asked_ns = ns(length_ms + 1000, driver)};

@@ -30,6 +30,7 @@ struct Twist {
     double through = 0;  // How much worse than the market its price is.
     Money unit_charge = dollars(10);
     Reason reason = Reason::none;
+    bool at_market = false;  // Its price is then only the gateway's worst price.
     bool sent = true;
     bool recorded = true;
     bool acknowledged = true;
@@ -51,8 +52,9 @@ public:
     static constexpr InstrumentId other_stock{1};
     static constexpr InstrumentId put{2};
 
-    // With a skew, each role has a machine and a clock of its own.
-    explicit Scene(history::Recorder recorder = {}, double skew_ms = 0);
+    // With a skew, each role has a machine and a clock of its own. The opening runs complete at
+    // `opened_ms`.
+    explicit Scene(history::Recorder recorder = {}, double skew_ms = 0, double opened_ms = -700);
 
     Placed order(double ms, Quantity quantity, const Twist& twist = {});
     void repeat(double ms, const Placed& placed);
@@ -61,6 +63,7 @@ public:
     // The exchange fills it, and the ledger books it so many times, `lag_ms` later.
     void fill(double ms, const Placed& placed, Quantity quantity, int bookings = 1,
               double lag_ms = 2);
+    // The put's tick is its volatility.
     void tick(double ms, double price, InstrumentId underlying = stock);
     void fault(double ms, history::FaultAction action, history::FaultTarget target,
                std::uint32_t index);
@@ -90,6 +93,7 @@ public:
     Money budget = dollars(500);  // What those give the first gateway, which has 500 free.
     bool counts_by_scenario = true;
     bool gateways_ask = false;
+    bool scales_threshold = true;
     Quantity position_error = 0;
     std::uint64_t orders_dropped = 0;
 
@@ -117,7 +121,7 @@ private:
         std::int64_t run = 0;
     };
     std::array<Book, accounts> books_;
-    std::array<Price, 2> prices_{price_near(100), price_near(100)};
+    std::array<Price, 3> prices_{price_near(100), price_near(100)};
     std::map<std::uint64_t, Quantity> filled_;  // By serial.
     std::uint64_t serial_ = 0;
     std::uint64_t fill_id_ = 0;

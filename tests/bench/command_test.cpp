@@ -14,6 +14,12 @@ TEST_F(Bench, PlaysANamedWorkloadAndKeepsAHistoryThatAuditsAgain) {
     EXPECT_EQ(report.at("settings").at("round_trip_min_us"), 10);
     EXPECT_EQ(report.at("settings").at("links"), "shared memory");
     EXPECT_TRUE(report.at("failover_ms_max").is_null());
+    const auto& cores = report.at("cores_used");
+    for (const char* role : {"agents", "checks", "leaders", "keepers", "relays", "exchanges"}) {
+        EXPECT_GT(cores.at(role), 0) << role;
+        EXPECT_LT(cores.at(role), 3.1) << role;
+    }
+    EXPECT_EQ(report.at("risk_cores"), cores.at("risk").get<double>());
     EXPECT_EQ(shell("headroom audit kept"), 0) << text_of("output");
 }
 
@@ -41,7 +47,7 @@ TEST_F(Bench, ReplaysAFolderWithBadOrdersRetriesAndADeadGateway) {
         "400000,0,ann,ACME,buy,500,,1000,0,\n"
         "2000000,1,ann,ACME,buy,1,100,1000,0,\n");
     write("day/faults.csv", "time_us,action,node\n0,kill,gateway:1\n2500000,start,gateway:3\n");
-    const auto report = bench("day --gateways 2");
+    const auto report = bench("day --gateways 2 --config tiny.toml");
     EXPECT_EQ(report.at("orders"), 6);
     EXPECT_EQ(report.at("fills"), 1);
     EXPECT_EQ(report.at("reasons").at("unknown_account"), 1);
@@ -56,9 +62,15 @@ TEST_F(Bench, ReplaysAnAmendInPlaceOfItsOrder) {
           "100000,0,ann,ACME,buy,1,100,2000000,1,7,\n"
           "200000,0,ann,ACME,buy,2,100,2000000,2,7,1\n"
           "3000000,0,ann,ACME,buy,1,100,1000,0,,\n");
-    const auto report = bench("day");
+    const auto report = bench("day --config tiny.toml");
     EXPECT_EQ(report.at("approved"), 3);
     EXPECT_EQ(report.at("fills"), 1);
+}
+
+TEST_F(Bench, WritesTheAmendsOfFullToItsFolder) {
+    ASSERT_EQ(shell(fmt::format("headroom generate full day {} --seconds 1", small)), 0);
+    EXPECT_THAT(text_of("day/orders.csv"), HasSubstr("fill_quantity,handle,amend\n"));
+    EXPECT_THAT(text_of("day/orders.csv"), HasSubstr(",1,1\n"));
 }
 
 TEST_F(Bench, RefusesABadFolderBeforeStartingAnything) {

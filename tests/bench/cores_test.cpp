@@ -11,12 +11,12 @@ namespace {
 using testing::Contains;
 using testing::Not;
 
-CorePlan plan_for(int cores, std::size_t gateways) {
+CorePlan plan_for(int cores, std::size_t gateways, CoreWishes wishes = {}) {
     std::vector<int> cpus(cores);
     std::iota(cpus.begin(), cpus.end(), 100);
     std::vector<std::uint64_t> orders(gateways);
     std::iota(orders.begin(), orders.end(), 1000);
-    return plan_cores(cpus, orders);
+    return plan_cores(cpus, orders, wishes);
 }
 
 TEST(Cores, AFewGatewaysGetACoreEachThatNothingElseUses) {
@@ -37,6 +37,16 @@ TEST(Cores, ManyGatewaysShareCoresEvenlyAndYield) {
         EXPECT_NEAR(std::ranges::count(plan.check_cpu, cpu), 60.0 / plan.check_cores, 1);
         EXPECT_THAT(plan.service_cpus, Not(Contains(cpu)));
     }
+}
+
+TEST(Cores, CheckThreadsGetWhatTheAgentsAndExchangesGiveUp) {
+    CorePlan plan = plan_for(
+        32, 60, {.agent_cores = 5, .exchange_cores = 2, .centre_cores = 8, .lender_cores = 1});
+    EXPECT_EQ(plan.check_cores, 15);
+    for (const std::uint32_t count : {2, 1, 8})
+        EXPECT_EQ(set_aside_cores(plan, count).size(), count);
+    EXPECT_EQ(plan.service_cpus.size(), 5);
+    EXPECT_EQ(plan.risk_cpus, plan.service_cpus);
 }
 
 TEST(Cores, TheFloorHasACoreThatNothingElseUses) {

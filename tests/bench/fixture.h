@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/result.h"
+#include "support/stalls.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::bench {
@@ -50,6 +51,8 @@ protected:
         write("day/accounts.csv", "account,desk,kind,equity\nann,one,client,1000\n");
         write("day/positions.csv", "account,symbol,quantity\n");
         write("day/ticks.csv", "time_us,symbol,price\n0,ACME,100\n");
+        write("tiny.toml",
+              fmt::format("[settings]\nblind_max = '{}ms'\n", support::stall_max.count()));
     }
     void write_orders(const std::string& rows) {
         write("day/orders.csv",

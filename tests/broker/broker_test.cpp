@@ -1,65 +1,8 @@
-// The races between a venue and the cluster. The books are saved and restored after every step.
-#include "broker/broker.h"
-
-#include "protocol/operator.h"
-#include "venue/exchange_fixture.h"
+// The races between a venue and the cluster.
+#include "broker/broker_fixture.h"
 
 namespace headroom::broker {
 namespace {
-
-using adapter::Event;
-using adapter::News;
-using adapter::State;
-using venue::amend;
-using venue::cancel;
-using venue::Lines;
-using venue::order;
-
-constexpr NodeId self{Role::exchange, 0};
-
-class BrokerTest : public venue::ExchangeTest, Outlet {
-protected:
-    BrokerTest() {
-        EXPECT_TRUE(reference_.add(Account{"A", "desk"}));
-        exchange_ = make_broker(*this, settings_, self, reference_, *this);
-        link(StateChanged{State::up});
-    }
-
-    void step(Duration time = 5ms) {
-        run_for(time);
-        const Buffer books = exchange_->save(now_);
-        exchange_ = make_broker(*this, settings_, self, reference_, *this);
-        ASSERT_TRUE(exchange_->restore(now_, books));
-        tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
-    }
-    void ask(const OrderRequest& one) { request({one}), step(); }
-    template <class Message>
-    void link(const Message& message) {
-        tell(self, message), step();
-    }
-    void hear(Event event) {
-        event.id = books_ + event.id;
-        link(Reported{event});
-    }
-    void fill(const std::string& id, const std::string& trade, Quantity quantity) {
-        hear({.news = News::fill, .id = id, .quantity = quantity, .trade = trade});
-    }
-    void close_login() { tell(venue::ledger, CloseLogin{0, venue::login, 100}), step(); }
-    Lines new_requests() { return std::exchange(requests_, {}); }
-
-    void send(adapter::Request request, std::uint32_t /*expires*/) override {
-        constexpr std::array asks{"order", "amend", "cancel", "status"};
-        books_ = request.id.substr(0, 7);
-        const std::string replaces =
-            request.replaces.empty() ? "" : " " + request.replaces.substr(7);
-        requests_.push_back(asks.at(raw(request.ask)) + (" " + request.id.substr(7)) + replaces);
-    }
-    void on_books_lost(std::uint32_t /*shard*/) override { ++losses_; }
-
-    std::string books_;
-    Lines requests_;
-    int losses_ = 0;
-};
 
 TEST_F(BrokerTest, NothingIsReleasedOnAGuess) {
     ask(order(1, 10));
@@ -130,12 +73,12 @@ TEST_F(BrokerTest, WhatTheVenueTakesAfterItWasGivenUpIsCancelled) {
     ask(order(1, 10));
     ask(amend(2, 1, 20));
     fill("1", "a", 10);
-    hear({News::accepted, "1-1"});
     ask(order(3, 10));
+    hear({News::accepted, "1-1"});
     hear({News::rejected, "2"});
     hear({News::accepted, "2"});
     EXPECT_EQ(new_requests(),
-              (Lines{"order 1", "amend 1-1 1", "cancel 1-2 1-1", "order 2", "cancel 2-1 2"}));
+              (Lines{"order 1", "amend 1-1 1", "order 2", "cancel 1-2 1-1", "cancel 2-1 2"}));
     EXPECT_EQ(new_reports(), (Lines{"fill 1 x10", "amend_rejected 2 x20", "rejected 3 x10"}));
     EXPECT_EQ(control().drop_backlog, 2);
     hear({News::ended, "1-2", "", 10});
@@ -169,12 +112,59 @@ TEST_F(BrokerTest, BustsAndCorrectionsCountOnceInAnyOrder) {
     for (const char* trade : {"d", "d", "e"}) {
         hear({.news = News::bust, .id = "1", .trade = trade, .undoes = "a"});
     }
-    EXPECT_EQ(new_drops(), (Lines{"fill 1 x10", "fill 0 x10", "fill 0 x7", "fill 0 x7", "fill 0 x6",
-                                  "fill 0 x6"}));
+    EXPECT_EQ(new_drops(), (Lines{"doubted 0 x0", "fill 1 x10", "fill 0 x10", "fill 0 x7",
+                                  "cleared 0 x0", "fill 0 x7", "fill 0 x6", "fill 0 x6"}));
     EXPECT_TRUE(control().net_fills.empty());
-    for (std::size_t place = 0; place < drops_[0].size(); ++place) {
-        EXPECT_EQ(drops_[0][place].id, place + 1);
+    std::uint64_t fills = 0;
+    for (const DropEvent& event : drops_[0]) {
+        EXPECT_EQ(event.id, event.kind == DropKind::fill ? ++fills : 0);
     }
+}
+
+TEST_F(BrokerTest, AnAccountsSuccessorGetsNeitherItsNameNorItsLateReports) {
+    ask(order(1, 10));
+    fill("1", "a", 10);
+    OrderRequest successors = order(2, 10);
+    successors.flags = OrderRequest::flags_for(1);
+    new_requests();
+    ask(successors);
+    EXPECT_EQ(new_requests(), Lines{});
+
+    link(successor());
+    new_drops();
+    hear({.news = News::bust, .id = "1", .trade = "b", .undoes = "a"});
+    hear({.id = "1",
+          .quantity = 1,
+          .trade = "c",
+          .account = "A",
+          .security = {listed_.instruments().front().symbol}});
+    EXPECT_EQ(new_drops(), Lines{});
+    EXPECT_EQ(alerts_, 2);
+    successors.serial = 3;
+    ask(successors);
+    EXPECT_EQ(new_requests(), Lines{"order 2"});
+}
+
+TEST_F(BrokerTest, EachFillSaysWhichHolderOfThePlaceItIsFor) {
+    ask(order(1, 10));
+    fill("1", "a", 10);
+    hear({.news = News::bust, .id = "1", .trade = "b", .undoes = "a"});
+    ASSERT_EQ(drops_[0].size(), 2);
+    EXPECT_EQ(drops_[0].back().generation(), 0);
+    link(successor());
+    link(Reported{{.quantity = 1,
+                   .trade = "c",
+                   .account = "B",
+                   .security = {listed_.instruments().front().symbol}}});
+    EXPECT_EQ(drops_[0].back().generation(), 1);
+}
+
+TEST_F(BrokerTest, AFillOfAnOrderThatHasOutlastedItsAccountIsHeld) {
+    ask(order(1, 10));
+    link(successor());
+    fill("1", "a", 10);
+    EXPECT_EQ(new_drops(), Lines{});
+    EXPECT_EQ(alerts_, 1);
 }
 
 TEST_F(BrokerTest, ATradeOfAnUnknownNameWaitsForItsImport) {
@@ -182,13 +172,10 @@ TEST_F(BrokerTest, ATradeOfAnUnknownNameWaitsForItsImport) {
     hear(trade);
     hear(trade);
     EXPECT_EQ(alerts_, 1);
-    Reference later = reference_;
-    ASSERT_TRUE(later.add({"NEW", "all", {.scan_range = 0.1}}));
-    tell(venue::ledger, ShardView{.additions = later.since(reference_.extent())});
-    step();
+    list({"NEW", "all", {.scan_range = 0.1}});
     hear(trade);
-    EXPECT_EQ(new_drops(), Lines{"fill 0 x3"});
-    EXPECT_EQ(drops_[0].at(0).instrument, InstrumentId{2});
+    EXPECT_EQ(new_drops(), (Lines{"doubted 0 x0", "fill 0 x3", "cleared 0 x0"}));
+    EXPECT_EQ(drops_[0].at(1).instrument, InstrumentId{2});
 }
 
 TEST_F(BrokerTest, ItSeesThatALedgerIsAheadOfItsBooks) {

@@ -1,9 +1,10 @@
 // The venue file, and FIX's words for requests and events.
 #include <gmock/gmock.h>
 
-#include "broker/securities.h"
+#include "broker/security_index.h"
 #include "config/files.h"
-#include "fix_venue/translate.h"
+#include "fix_venue/reports.h"
+#include "fix_venue/requests.h"
 #include "fix_venue/venue_file.h"
 #include "support/results.h"
 #include "support/temporary_folder.h"
@@ -22,7 +23,7 @@ std::string text_of(const adapter::Request& request) {
     return text;
 }
 
-Result<std::vector<adapter::Event>> read(const std::string& fields) {
+std::vector<adapter::Event> read(const std::string& fields) {
     std::string text = "8=FIX.4.4|9=0|35=8|11=X|37=V|17=E|" + fields;
     std::ranges::replace(text, '|', fix::separator);
     return events_in(fix::parse(text).value());
@@ -30,7 +31,7 @@ Result<std::vector<adapter::Event>> read(const std::string& fields) {
 
 std::vector<News> news_in(const std::string& fields) {
     std::vector<News> news;
-    for (const adapter::Event& event : must(read(fields))) news.push_back(event.news);
+    for (const adapter::Event& event : read(fields)) news.push_back(event.news);
     return news;
 }
 
@@ -57,14 +58,18 @@ TEST(Translate, AnOptionGoesAndComesByItsTerms) {
     EXPECT_THAT(text_of({.security = broker::security_of(reference, put)}),
                 testing::ContainsRegex("55=S.*167=OPT.200=202703.201=0.202=92.5.*541=20270319"));
     const auto found = [&](const std::string& terms) {
-        const auto events = must(read("150=F|32=1|31=2|54=1|" + terms));
-        return broker::find_security(reference, events.at(0).security);
+        const auto events = read("150=F|32=1|31=2|54=1|" + terms);
+        return broker::SecurityIndex(reference).find(events.at(0).security);
     };
     EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.50|541=20270319|"), put);
     EXPECT_EQ(found("55=S|461=OPASPS|202=92.5|541=20270319|"), put);
     EXPECT_EQ(found("55=put|167=OPT|"), put);
     EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.5|541=20270320|"), std::nullopt);
+    EXPECT_EQ(found("55=S|167=OPT|202=92.5|541=20270319|"), std::nullopt);
     // Never as its underlying.
+    for (const char* other : {"167=WAR|", "167=MLEG|", "65=B|", "200=202703|", "461=DBXXXX|"}) {
+        EXPECT_EQ(found(std::string("55=S|") + other), std::nullopt) << other;
+    }
     EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.5|"), std::nullopt);
     EXPECT_EQ(found("55=S|167=FUT|200=202703|"), std::nullopt);
 }
@@ -82,8 +87,8 @@ TEST(Translate, AFutureGoesAndComesByItsRootAndMonth) {
         const std::string naming = fields;
         EXPECT_THAT(sent, HasSubstr(naming.substr(0, naming.find('|') + 1)));
         EXPECT_THAT(sent, HasSubstr("167=FUT|" + naming.substr(naming.find('|') + 1)));
-        const auto events = must(read("150=F|32=1|31=2|54=1|167=FUT|" + naming));
-        EXPECT_EQ(broker::find_security(reference, events.at(0).security), id);
+        const auto events = read("150=F|32=1|31=2|54=1|167=FUT|" + naming);
+        EXPECT_EQ(broker::SecurityIndex(reference).find(events.at(0).security), id);
     }
 }
 
@@ -95,9 +100,9 @@ TEST(Translate, OnlyWhatTheVenueHasSettledIsNews) {
     EXPECT_EQ(news_in("150=I|39=1|"), std::vector{News::accepted});
     EXPECT_EQ(news_in("150=3|39=3|"), std::vector{News::day_ended});
     EXPECT_EQ(news_in("150=2|39=2|32=1|31=2|54=1|"), (std::vector{News::fill, News::ended}));
-    EXPECT_THAT(error_of(read("150=F|32=1.5|31=2|54=1|")), HasSubstr("tag 32"));
-    EXPECT_THAT(error_of(read("150=F|32=1|54=1|")), HasSubstr("LastPx"));
-    EXPECT_THAT(error_of(read("150=F|31=2|54=1|")), HasSubstr("LastQty"));
+    EXPECT_THAT(read("150=F|32=1.5|31=2|54=1|").at(0).cause, HasSubstr("tag 32"));
+    EXPECT_THAT(read("150=F|32=1|54=1|").at(0).cause, HasSubstr("LastPx"));
+    EXPECT_THAT(read("150=F|31=2|54=1|").at(0).cause, HasSubstr("LastQty"));
 }
 
 TEST(VenueFile, TlsIsTheDefaultBeyondLoopbackAndMistakesAreNamed) {
@@ -114,7 +119,16 @@ TEST(VenueFile, TlsIsTheDefaultBeyondLoopbackAndMistakesAreNamed) {
     const VenueFile file = must(load("reset_at = '22:30'"));
     EXPECT_TRUE(file.orders.tls);
     EXPECT_FALSE(file.drop_copy.tls);
-    EXPECT_EQ(file.orders.reset_at, std::chrono::minutes(1350));
+    const auto times_of_day = [](const VenueFile& each) {
+        std::set<std::int64_t> minutes;
+        for (const std::int64_t moment : each.orders.resets_s) minutes.insert(moment / 60 % 1440);
+        return minutes;
+    };
+    EXPECT_THAT(times_of_day(file), testing::ElementsAre(22 * 60 + 30));
+    EXPECT_THAT(times_of_day(must(load("reset_at = '17:00'\ntime_zone = 'America/New_York'"))),
+                testing::ElementsAre(21 * 60, 22 * 60));
+    EXPECT_THAT(error_of(load("reset_at = '17:00'\ntime_zone = 'America'")),
+                HasSubstr(":10: time_zone must be a zone"));
     EXPECT_FALSE(must(load("tls = false")).orders.tls);
     EXPECT_THAT(error_of(load("pasword = 'x'")), HasSubstr(":9: unknown key \"pasword\""));
     EXPECT_THAT(error_of(load("tls = 0")), HasSubstr(":9: tls must be true or false"));

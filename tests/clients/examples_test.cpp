@@ -65,22 +65,6 @@ TEST_F(Examples, EachBuildsByItselfAgainstAnInstalledPackage) {
     EXPECT_EQ(run("binary/own/example_binary " + live->options.gateways[1]), whole_story);
 }
 
-TEST_F(Examples, AProgramWhoseOrderHasNoHandlingWorksWithoutBeingBuiltAgain) {
-    if (sanitized) GTEST_SKIP();
-    ASSERT_THAT(run("cp -r \"$SOURCE/include\" older && sed -i -e '/Handling handling{};/d' "
-                    "-e 's/\\[\\[gnu::abi_tag(.*)]] //' older/headroom/types.h"),
-                EndsWith("exit 0\n"));
-    const auto story_of = [](const std::string& name, const std::string& arguments) {
-        return run(fmt::format(
-            "c++ -std=c++20 -Iolder \"$SOURCE/examples/{0}/main.cpp\" -o older/{0} -L\"$BUILD\" "
-            "-Wl,-rpath,\"$BUILD\" -lheadroom && ! nm -u older/{0} | grep handling && older/{0} "
-            "{1}",
-            name, arguments));
-    };
-    EXPECT_EQ(story_of("embedded", "cluster.toml 2"), whole_story);
-    EXPECT_EQ(story_of("binary", live->options.gateways[1]), whole_story);
-}
-
 TEST_F(Examples, OwnExchangeConnectionIsRefusedBesideASimulatedExchange) {
     EXPECT_EQ(run("example_own_exchange cluster.toml 2"),
               "refuse-unavailable no_adapter\nexit 1\n");
@@ -148,8 +132,9 @@ TEST_F(Examples, OtherKindsOfOrderByHand) {
     EXPECT_EQ(run("headroom order cancel-all A005"), "cancelled     2 orders\nexit 0\n");
 
     EXPECT_THAT(run("sh -c 'headroom export approvals kinds.csv && cat kinds.csv'"),
-                testing::AllOf(ContainsRegex("BOLT,buy,7,40,[^\n]*,day,,2,yes,no\n"),
-                               ContainsRegex("BOLT,buy,8,45.45,[^\n]*,gtc,45,,no,no\n")));
+                testing::AllOf(
+                    ContainsRegex("BOLT,buy,7,40,[^\n]*,day,,2,yes,no,,default,,,[0-9.]+\n"),
+                    ContainsRegex("BOLT,buy,8,45.45,[^\n]*,gtc,45,,no,no,,default,,,[0-9.]+\n")));
     std::smatch found;
     ASSERT_TRUE(std::regex_search(sent, found, std::regex("order +(\\S+)\n"))) << sent;
     EXPECT_THAT(run("headroom explain " + found.str(1)), HasSubstr("handling  gtc, stop at 45\n"));

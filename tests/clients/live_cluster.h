@@ -8,6 +8,7 @@
 #include "csv/reference_files.h"
 #include "frontend/local_client.h"
 #include "support/results.h"
+#include "support/stalls.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::frontend {
@@ -31,7 +32,7 @@ public:
         file.consoles = 0;
         std::filesystem::create_directories(folder.path() / file.reference_folder);
         must(csv::write_reference(reference, folder.path() / file.reference_folder));
-        nodes = must(cluster::LocalCluster::create(std::move(file), folder.path()));
+        nodes = support::create_cluster(std::move(file), folder.path());
         must(nodes->start_all({"gateway"}));
         must(nodes->wait_opened(60s));
         options = must(local_client(nodes->file()));

@@ -60,6 +60,25 @@ TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     EXPECT_THAT(run("up"), succeeds());
 }
 
+TEST_F(Commands, DownStopsTheNodesOfAFileThatHasGoneBad) {
+    ASSERT_THAT(run_shell(R"("$0" init; mv data books; sed -i 's/"data"/"books"/' cluster.toml;)"
+                          R"("$0" up; cp cluster.toml good.toml)"),
+                succeeds());
+    const config::ClusterFile good = file();
+    const auto down_after = [&](const std::string& edit, const std::string& options) {
+        return run_shell(
+            fmt::format(R"(sed '{}' good.toml >bad.toml; "$0" down bad.toml {})", edit, options));
+    };
+    EXPECT_THAT(down_after("s/books\"/books/", ""),
+                testing::AllOf(HasSubstr("nothing was stopped"), testing::EndsWith("status 1")));
+    EXPECT_THAT(down_after("s/^shards = .*/shards = 0/", "--only risk:1"),
+                testing::AllOf(HasSubstr("warning: "), HasSubstr("stopped 1 processes")));
+    EXPECT_THAT(down_after("s/^.cluster.$/[cluster/", ""), succeeds());
+    for (const std::string& name : good.process_names()) {
+        EXPECT_FALSE(LockHolder::find(good.lock_file(name))) << name;
+    }
+}
+
 TEST_F(Commands, TheReadmesFirstClusterWorksAsPrinted) {
     const std::string readme = must(config::read_file(SOURCE_FOLDER "/README.md"));
     const std::size_t start = readme.find("```\n", readme.find("## Your own firm"));
@@ -79,6 +98,10 @@ TEST_F(Commands, TheReadmesFirstClusterWorksAsPrinted) {
 }
 
 TEST_F(Commands, AClosingOrderPassesAtTheFirstTryAndOnlyOnce) {
+    ASSERT_THAT(run("init"), succeeds());
+    config::ClusterFile edited = file();
+    edited.settings.blind_max = support::stall_max;
+    must(config::save(edited, home_ / "cluster.toml"));
     ASSERT_THAT(run("up"), succeeds());
     ASSERT_THAT(run("order buy A001 EMBR 5 --fill 5"), succeeds());
     EXPECT_THAT(run("order sell A001 EMBR 5 --closes --patience-ms 0"), succeeds());

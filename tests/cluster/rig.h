@@ -9,6 +9,7 @@
 #include "csv/reference_files.h"
 #include "runtime/ping.h"
 #include "support/results.h"
+#include "support/stalls.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::cluster {
@@ -24,7 +25,7 @@ protected:
         std::signal(SIGPIPE, SIG_IGN);
         std::filesystem::create_directory(folder_ / "reference");
         must(csv::write_reference(sample_reference(), folder_ / "reference"));
-        cluster_ = must(LocalCluster::create(file, folder_.path()));
+        cluster_ = support::create_cluster(file, folder_.path());
     }
     void start(std::initializer_list<const char*> names) {
         for (const char* name : names) must(cluster_->start(name));

@@ -68,6 +68,10 @@ TEST(ClusterFile, TheLargestTopologyHasNoTwoNodesOnOnePort) {
               parsed("cluster.base_port = 7000").address({Role::risk, 1}));
 }
 
+TEST(ClusterFile, KeysOfAnOlderReleaseStillLoad) {
+    EXPECT_TRUE(parse("[feed]\nvolatility_step = 0.05\nvolatility_interval = '10s'", "firm.toml"));
+}
+
 TEST(ClusterFile, ErrorsNameTheLineAndTheCause) {
     const std::pair<const char*, const char*> cases[] = {
         {"[settings]\nlease_trem = '1s'", ":2: unknown key \"lease_trem\""},

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "config/fault_hooks.h"
 #include "config/files.h"
 #include "config/secrets.h"
 #include "config/terms.h"
@@ -71,6 +72,21 @@ TEST_F(Founding, RemembersItsPortsAndItsSecret) {
     EXPECT_NE(must(loop_options(other, {})).secret, must(loop_options(file, {})).secret);
     EXPECT_EQ(fs::status(file.secret_path()).permissions(), fs::perms{0600});
     EXPECT_EQ(fs::status(file.data_folder).permissions(), fs::perms{0700});
+}
+
+TEST_F(Founding, FaultHooksBeyondLoopbackOrWithAVenueNeedLeaveFromTheEnvironment) {
+    ClusterFile file = loaded("testing.fault_hooks = true");
+    must(found(file));
+    const NodeId keeper{Role::keeper, 0};
+    EXPECT_FALSE(must(loop_options(file, keeper)).fault_file.empty());
+    ClusterFile trading = file;
+    trading.placements["exchange:0"].venue_file = "venue.toml";
+    EXPECT_THAT(error_of(loop_options(trading, keeper)), HasSubstr("has a venue"));
+    file.placements["gateway:0"].host = "edge-0";
+    EXPECT_THAT(error_of(loop_options(file, keeper)), HasSubstr("HEADROOM_FAULT_HOOKS=1"));
+    setenv(fault_hooks_variable, "1", 1);
+    EXPECT_FALSE(must(loop_options(file, keeper)).fault_file.empty());
+    unsetenv(fault_hooks_variable);
 }
 
 TEST_F(Founding, AStoppedClusterKeepsItsPorts) {

@@ -71,7 +71,7 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: page, desk: a}
-            exp_annotations: {summary: "Fills of desk a wait for an import"}
+            exp_annotations: {summary: "Fills of desk a are held"}
   - interval: 30s
     input_series:
       - {series: 'headroom_answers_total{verdict="approve"}', values: 0+1000x20}
@@ -159,3 +159,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "Over a tenth of the accounts still await a run after a price move"}
+  - interval: 1m
+    input_series:
+      - {series: 'headroom_runs_failing{shard="1"}', values: 0 0 2x5}
+      - {series: 'headroom_certificate_end_seconds{node="gateway:0"}', values: 2592120x7}
+    alert_rule_test:
+      - {alertname: RunsFailing, eval_time: 1m}
+      - alertname: RunsFailing
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page, shard: 1}
+            exp_annotations: {summary: "The model fails for 2 accounts of shard 1"}
+      - {alertname: CertificateExpiring, eval_time: 1m}
+      - alertname: CertificateExpiring
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: "gateway:0"}
+            exp_annotations: {summary: "gateway:0's certificate has under 30 days left"}

@@ -13,6 +13,7 @@
 #include "csv/reference_files.h"
 #include "runtime/socket.h"
 #include "support/results.h"
+#include "support/stalls.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::console {
@@ -32,7 +33,7 @@ protected:
             .name = "<img src=x onerror=alert(1)>/é", .desk = R"(<b>"a\)", .equity = {1'000'000}}));
         must(csv::write_reference(reference, folder_ / "reference"));
         file.settings.tick = 2ms;
-        cluster_ = must(cluster::LocalCluster::create(file, folder_.path()));
+        cluster_ = support::create_cluster(file, folder_.path());
         must(cluster_->start_all());
         must(cluster_->wait_opened(60s));
         ASSERT_TRUE(eventually([&] { return get("/health/ready", Access::none).status == 200; }));
@@ -73,9 +74,9 @@ protected:
         text.resize(std::max<ssize_t>(0, recv(socket.get(), text.data(), text.size(), flags)));
         return text;
     }
-    int run(const std::string& arguments) {
-        return std::system(fmt::format("'{}' {} --cluster '{}'", PROGRAM, arguments,
-                                       cluster_->file().path.string())
+    int run(const std::string& arguments, const char* then = "") {
+        return std::system(fmt::format("'{}' {} --cluster '{}' {}", PROGRAM, arguments,
+                                       cluster_->file().path.string(), then)
                                .c_str());
     }
 
@@ -211,8 +212,10 @@ TEST_F(Console, ShowsFaultsAndFinishesAHalfSentCommand) {
     EXPECT_THAT(read("overview")["held"].dump(), HasSubstr("waiting for every exchange"));
     const std::string rules = must(config::read_file(SOURCE_FOLDER "/packaging/alerts.yml"));
     const std::regex name("headroom_[a-z_]+");
-    for (std::sregex_iterator each(rules.begin(), rules.end(), name), end; each != end; ++each)
+    for (std::sregex_iterator each(rules.begin(), rules.end(), name), end; each != end; ++each) {
+        if (each->str() == "headroom_certificate_end_seconds") continue;  // Loopback needs none.
         EXPECT_THAT(metrics, HasSubstr("\n" + each->str() + "{"));
+    }
 
     for (const char* ledger : {"ledger:0", "ledger:1", "ledger:2"}) must(cluster_->kill(ledger));
     EXPECT_TRUE(eventually([&] { return get("/health/ready").status == 503; }));
@@ -253,13 +256,7 @@ TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
 }
 
 TEST_F(Console, WorksInABrowserWithTwelveThousandAccounts) {
-    config::ClusterFile file{.etcd_members = 0};
-#ifdef __SANITIZE_THREAD__
-    // A leader reviews all its accounts in the turn that takes a desk's kill. This sanitizer makes
-    // that over ten times as long, and standbys would take it for a death.
-    file.settings.leader_timeout *= 10;
-#endif
-    start(12'000, file);
+    start(12'000);
     ASSERT_EQ(browse("look_and_kill"), 0);
     const json actions = read("actions")["actions"];
     ASSERT_EQ(actions.size(), 2U);
@@ -271,6 +268,35 @@ TEST_F(Console, ThePageRepeatsAKillUntilItIsInForce) {
     start(25);
     ASSERT_EQ(browse("kill_through_an_outage"), 0);
     EXPECT_EQ(read("actions")["actions"].size(), 1U);
+    ASSERT_EQ(browse("kill_and_move_on"), 0);
+    const json actions = read("actions")["actions"];
+    ASSERT_EQ(actions.size(), 2U) << "the deposit is not repeated unasked";
+    EXPECT_EQ(actions[0]["what"], "kill the firm");
+}
+
+TEST_F(Console, ADoubleClickApprovesOneProposal) {
+    start(25, {.etcd_members = 0, .second_operator = true});
+    ASSERT_EQ(browse("approve_with_a_double_click"), 0);
+    EXPECT_EQ(read("actions")["actions"].size(), 1U);
+}
+
+TEST_F(Console, ListsTheOrdersOfAGatewayThatHasRestarted) {
+    start(25);
+    ASSERT_TRUE(eventually(
+        [&] { return run("order buy A001 ACME 50 --price 90.015625 --patience-ms 1000") == 0; }));
+    must(cluster_->kill("gateway:0"));
+    must(cluster_->start("gateway:0"));
+    ASSERT_EQ(browse("see_an_ended_gateways_order"), 0);
+    const json account = read("accounts/A001");
+    const json now = read("what-if?account=A001&move=0")["now"];
+    EXPECT_NEAR(double{now["equity"]} - double{now["margin"]} - double{now["room"]},
+                account["exposure"], 10);
+}
+
+TEST_F(Console, KeepsFiguresLiveUnderThePointerAndSetsControls) {
+    start(80);
+    ASSERT_EQ(browse("point_through_a_crash"), 0);
+    ASSERT_EQ(browse("set_controls_and_revive"), 0);
 }
 
 TEST_F(Console, FollowsALiveBenchInABrowser) { ASSERT_EQ(browse("watch_a_bench"), 0); }
@@ -329,6 +355,65 @@ TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
     EXPECT_EQ(call("/api/v1/overview", "bob" + ann.substr(3), "").status, 401);
     std::filesystem::remove(cluster_->file().secrets_folder() / "operators/ann.token");
     EXPECT_EQ(call("/api/v1/overview", ann, "").status, 401);
+}
+
+TEST_F(Console, TwoOperatorsLoadAStatementInABrowser) {
+    start(25, {.etcd_members = 0, .second_operator = true});
+    ASSERT_EQ(browse("load_a_statement"), 0);
+    EXPECT_EQ(read("accounts/A001")["positions"][0]["quantity"], 1001);
+    EXPECT_TRUE(is_empty(cluster_->file().data_folder / "uploads"));
+
+    const std::string ann = must(token_of_login(cluster_->file(), "ann"));
+    const auto open_day = [&](const char* date) {
+        return call("/api/v1/commands/open-day", ann, json{{"date", date}, {"why", "a"}}.dump());
+    };
+    EXPECT_THAT(open_day("2027-06-15").body, HasSubstr("proposed"));
+    EXPECT_THAT(open_day("2027-01-15").body, HasSubstr("in_force"));
+}
+
+TEST_F(Console, NoChangeOfTheBooksIsMadeByOneOperator) {
+    start(25, {.etcd_members = 0, .second_operator = true});
+    const std::string ann = must(token_of_login(cluster_->file(), "ann"));
+    const std::string bob = must(token_of_login(cluster_->file(), "bob"));
+    const std::string accounts = "account,desk,kind,equity\nNEW,d,client,1000000\n";
+    const config::Path terms = folder_ / "terms.csv", added = folder_ / "added.csv";
+    must(config::replace_file(terms, "symbol,scan_range\nACME,0.01\n", config::Readers::owner));
+    must(config::replace_file(added, accounts, config::Readers::owner));
+    for (const std::string& command :
+         {std::string("correct A001 ACME 10000 --price 0 --confirm"),
+          std::string("move-position A001 A002 ACME 5 --price 100"), std::string("unrestrict ACME"),
+          std::string("venue end X1"), "risk-terms " + terms.string(),
+          "import --accounts " + added.string()}) {
+        EXPECT_EQ(run(command + " --why test", "2>&1 | grep -q 'second operator'"), 0) << command;
+    }
+    EXPECT_TRUE(read("actions")["actions"].empty());
+
+    const auto upload = [&](const std::string& token, const std::string& text) {
+        httplib::Client client("127.0.0.1", cluster_->file().console_address().port);
+        client.set_bearer_token_auth(token);
+        const auto result = client.Post(
+            "/api/v1/commands/import",
+            httplib::MultipartFormDataItems{{"why", "new"}, {"accounts", text, "../a.csv"}});
+        return result ? *result : httplib::Response{};
+    };
+    EXPECT_EQ(upload(token(Access::operate), accounts).status, 403);
+    EXPECT_THAT(upload(ann, accounts + "BAD,d,client,much\n").body,
+                HasSubstr("\"accounts.csv, line 3"));
+    const json named{{"why", "a path"}, {"file", terms.string()}};
+    EXPECT_EQ(call("/api/v1/commands/risk-terms", ann, named.dump()).status, 400);
+    std::string many = accounts;
+    for (int number = 0; number < 900; ++number) many += fmt::format("NEW{},d,client,1\n", number);
+    ASSERT_GT(many.size(), body_bytes_max);
+    const std::string id = json::parse(upload(ann, many).body)["id"];
+    EXPECT_EQ(read("proposals/" + id)["lines"][0],
+              "new account NEW, with 1,000,000.00 of equity and 0 positions");
+    EXPECT_EQ(get("/api/v1/accounts/NEW").status, 404);
+    EXPECT_EQ(call("/api/v1/proposals/" + id + "/approve", bob, "{}").status, 200);
+    EXPECT_EQ(get("/api/v1/accounts/NEW").status, 200);
+
+    const json end{{"order", "X1"}, {"why", "unknown there"}, {"id", "e1"}};
+    EXPECT_EQ(call("/api/v1/commands/venue-end", ann, end.dump()).status, 202);
+    EXPECT_THAT(call("/api/v1/proposals/e1/approve", bob, "{}").body, HasSubstr("no adapter"));
 }
 
 TEST_F(Console, PagesThroughEveryAction) {

@@ -1,10 +1,12 @@
 """Uses the console in headless Chromium. Takes a story's name, the program and a cluster file."""
 
 import os
+import random
 import re
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
@@ -62,6 +64,25 @@ class Page:
     def matches(self, selector, pattern):
         self.wait(lambda: re.search(pattern, self.text(selector)), f"{selector} lacked {pattern}")
 
+    def is_in_sight(self, selector):
+        return self.browser.execute_script(
+            "scrollTo(0, 0);"
+            "const part = document.querySelector(arguments[0]), box = part.getBoundingClientRect();"
+            "return part.contains(document.elementFromPoint(box.x + 9, box.y + box.height / 2))",
+            selector)
+
+    def point_at(self, selector, offset=0):
+        moves = ActionChains(self.browser, duration=0)
+        moves.move_to_element_with_offset(self.find(selector), offset, 0).perform()
+
+    def act(self, action, **fields):
+        self.click("#act")
+        Select(self.find("#action")).select_by_value(action)
+        self.enter("#command-form", **fields)
+
+    def close(self, dialog):
+        self.click(f"#{dialog}-dialog [data-closes]")
+
     def click(self, selector):
         """The page's parts are fetched apart, and a refresh may replace one under the pointer."""
         self.wait(lambda: self.find(selector).click() is None, f"{selector} was never there")
@@ -114,7 +135,7 @@ def use_kill_switch(page):
     Select(page.find("#flag")).select_by_value("killed")
     page.shows("#range", "of 4,000")
     page.shows("#notices", "Kill switch on for desk futures, cancelling its orders")
-    page.click("#notices button")
+    page.click("#kills button")
     page.find("[name=why]").send_keys("drill over\n")
     page.shows("#accounts caption:not([hidden])", "No account matches")
 
@@ -156,7 +177,7 @@ def deposit_with_two_operators(page):
     page.click("#sign-out")
     page.wait(lambda: page.find("#sign-in").is_displayed(), "still signed in")
     page.open("--login bob")
-    page.click("#notices button")
+    page.click("#proposals button")
     page.shows("#actions", "approved by bob")
     page.shows("#notices", "No alerts")
 
@@ -195,20 +216,141 @@ def watch_and_act(page):
     for number in range(10, 20):
         page.run(f"kill account A0{number} --why test")
     page.run("kill firm --why test")
-    page.shows("#notices > :first-child", "Kill switch on for the whole firmRevive")
+    page.shows("#kills", "11 killsKill switch on for the whole firmRevive")
     page.shows("#notices", "account A019Revive")
     page.shows("#gateways tbody tr", "killed")
+    page.shows("#risks", "in deficit")
+    assert page.is_in_sight("#risks .notice")
 
 
-def kill_through_an_outage(page):
+def kill_while_offline(page):
     page.open("--operator")
     page.click("#kill")
     page.browser.set_network_conditions(offline=True, latency=0, throughput=0)
     page.enter("#command-form", who="tester", why="a drill\n")
     page.shows("#command-result", "Still trying")
+
+
+def kill_through_an_outage(page):
+    kill_while_offline(page)
     page.browser.delete_network_conditions()
     page.shows("#command-result", "in force everywhere")
     page.browser.get_log("browser")
+
+
+def kill_and_move_on(page):
+    kill_while_offline(page)
+    page.close("command")
+    page.act("deposit", account="A001", amount="5", why="a wire\n")
+    page.shows("#command-result", "Still trying")
+    page.close("command")
+    page.matches("#unsettled", "Stop the whole firm: .*Still trying.*Deposit A001 5: .*Try again")
+    page.browser.delete_network_conditions()
+    page.shows("#unsettled", "Stop the whole firm: It is in force everywhere")
+    page.browser.get_log("browser")
+
+
+def approve_with_a_double_click(page):
+    page.run("console --login bob")
+    page.open("--login ann")
+    for account in ["A001", "A002"]:
+        page.act("deposit", account=account, amount="5", why="a wire\n")
+        page.shows("#command-result", "waits for a second operator")
+        page.close("command")
+    page.open("--login bob")
+    page.shows("#proposals", "A002")
+    approve = page.find("#proposals button")
+    clicks = ActionChains(page.browser, duration=0).move_to_element(approve)
+    clicks.click().pause(0.2).click().pause(0.3).click().perform()
+    page.shows("#settled", "A001: in force everywhere")
+    page.wait(lambda: page.find("#proposals button").is_enabled(), "it stayed paused")
+    page.shows("#proposals", "A002")
+
+
+def see_an_ended_gateways_order(page):
+    page.open("")
+    page.find("#search").send_keys("A001")
+    page.shows("#range", "1–1 of 1")
+    page.click("#accounts tbody tr")
+    page.shows("#orders tbody", "buy 50 ACME at 90.015625–ended")
+    page.matches("#account-tiles", r"Exposure(\d+)\1 open, 0 from fills")
+    page.close("account")
+
+
+def point_through_a_crash(page):
+    """The account under the pointer leaves the list's first page."""
+    page.open("")
+    page.click("#accounts th[data-key=limit] button")
+    page.shows("#accounts th[aria-sort]", "Limit")
+    first = page.text("#accounts tbody td")
+    page.point_at("#accounts tbody tr")
+    page.shows("#accounts-note", "Rows keep their places")
+    page.run(f"withdraw {first} 90000000 --why test")
+
+    def shows_deficit():
+        page.point_at("#accounts tbody tr", random.randrange(50))
+        return "deficit" in page.text("#accounts tbody tr")
+    page.wait(shows_deficit, "its figures froze")
+    assert page.text("#accounts tbody td") == first
+    page.click("#accounts tbody tr")
+    page.shows("#account-tiles", "it has no equity")
+    page.close("account")
+    page.point_at("#accounts tbody tr")
+    page.wait(lambda: first not in page.text("#accounts tbody"), "a resting pointer held it")
+    page.point_at("#accounts tbody tr", 9)
+    page.shows("#accounts-note", "Rows keep their places")
+    page.run("kill gateway 1 --why test")
+    page.shows("#kills", "gateway 1")
+    assert page.is_in_sight("#kills .notice")
+
+
+def set_controls_and_revive(page):
+    page.open("--login ann")
+    page.click("#set-controls")
+    page.enter("#command-form", price_collar="0.0005", why="a test\n")
+    page.shows("#command-result", "in force everywhere")
+    page.close("command")
+    page.shows("#controls", "Controls: price collar 0.0005")
+    page.run("kill account A003 --why test")
+    page.find("#search").send_keys("A003")
+    page.shows("#accounts tbody tr", "killed")
+    page.click("#accounts tbody tr")
+    page.matches("#account-tiles", r"Limit[1-9][\d,]+equity less margin")
+    page.click("[data-action=controls]")
+    page.enter("#command-form", position_max="1500", why="a mandate\n")
+    page.shows("#controls", "For account A003: position max 1,500")
+    page.close("command")
+    page.click("#revive")
+    page.enter("#command-form", why="mended\n")
+    page.shows("#actions", "revive account A003")
+    page.wait(lambda: not page.find("#revive").is_displayed(), "it still offers to revive")
+
+
+def load_a_statement(page):
+    """Ann loads a statement in which A001 has gained a share, and Bob approves it."""
+    folder = Path(page.cluster).parent / "statement"
+    page.run("console --login bob")
+    page.open("--login ann")
+    page.act("close-day", why="evening\n")
+    page.shows("#command-result", "in force everywhere")
+    page.close("command")
+    page.run(f"snapshot {folder}")
+    positions = folder / "positions.csv"
+    positions.write_text(positions.read_text().replace("A001,ACME,1000", "A001,ACME,1001"))
+    files = {name: f"{folder}/{name}.csv" for name in ["instruments", "accounts", "positions"]}
+    page.act("load", date="2027-01-15", why="the clearer's", **files)
+    page.click("#compare")
+    page.shows("#command-result", "Nothing was changed")
+    page.matches("#command-lines", "A001.*ACME")
+    page.click("[name=confirm]")
+    page.click("#command-submit")
+    page.shows("#command-result", "waits for a second operator")
+    page.open("--login bob")
+    page.click("#proposals button")
+    page.matches("#changes", "A001.*ACME")
+    page.close("changes")
+    page.click("#proposals button + button")
+    page.shows("#actions", "approved by bobload the start of 2027-01-15")
 
 
 def see_no_ledger(page):
@@ -217,6 +359,11 @@ def see_no_ledger(page):
     page.shows("#tiles", "Accounts in deficitUnknown")
     page.shows("#notices", "the whole firm, when last heard")
     page.shows("#desks tbody tr", "unknown")
+    page.matches("#gateways tbody tr", "unknownunknown$")
+    page.find("#search").send_keys("A001")
+    page.shows("#accounts caption", "Unknown: 1 account on a silent shard may match")
+    page.find("#search").send_keys("x")
+    page.shows("#accounts caption", "No account matches")
     page.browser.set_network_conditions(offline=True, latency=0, throughput=0)
     page.shows("#state", "Unknown: no contact")
     page.browser.get("about:blank")
@@ -247,7 +394,10 @@ def watch_a_bench(page):
 
 
 def main(story, program, cluster):
-    told = [look_and_kill, watch_and_act, kill_through_an_outage, see_no_ledger, watch_a_bench]
+    told = [look_and_kill, watch_and_act, kill_through_an_outage, kill_and_move_on,
+            approve_with_a_double_click, see_an_ended_gateways_order,
+            point_through_a_crash, set_controls_and_revive, load_a_statement,
+            see_no_ledger, watch_a_bench]
     stories = {each.__name__: each for each in told}
     with open_browser() as browser:
         stories[story](Page(browser, program, cluster))

@@ -52,6 +52,11 @@ TEST_F(Table, APriceThatSixDecimalsCantHoldIsRefused) {
     }
 }
 
+TEST_F(Table, A256thIsReadAsItsNearestMillionth) {
+    EXPECT_EQ(read("name,unit_price\nA,119.9921875\nB,-1.00390625\n"), "A=119992188 B=-1003906 ");
+    EXPECT_THAT(read("name,unit_price\nA,119.001953125"), HasSubstr("more than six decimals"));
+}
+
 TEST_F(Table, TheNoiseOfFloatingPointIsNoDecimal) {
     EXPECT_EQ(read("name,unit_price\nA,0.30000000000000004\nB,-99.99999999999997\n"
                    "C,0.299999999999997\nD,1.2500000000000002E-4\n"),

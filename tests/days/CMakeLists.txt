@@ -1,4 +1,4 @@
-headroom_test(days hr_operate hr_library hr_venue)
+headroom_test(days hr_operate hr_library hr_venue hr_publish hr_broker)
 target_sources(test_days PRIVATE ${PROJECT_SOURCE_DIR}/tests/operate/floor.cpp)
 target_compile_definitions(test_days PRIVATE PROGRAM="$<TARGET_FILE:headroom>")
 add_dependencies(test_days headroom)

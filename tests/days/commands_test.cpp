@@ -178,8 +178,19 @@ TEST_F(Days, ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed) {
     order("split ACME 1:3 --price 50");
     EXPECT_EQ(positions("A001"), (Lots{{"ACME", 666}, {"ACME-C100", 20}, {"BOLT", -300}}));
     EXPECT_NEAR(cash("A001") - before, 100, 1e-5);
-    EXPECT_NEAR(contract("ACME-C100").multiplier, 100.0 / 3, 1e-9);
-    EXPECT_EQ(contract("ACME-C100").strike, 150);
+    EXPECT_EQ(contract("ACME-C100").strike, 50);
+    EXPECT_NEAR(in_delivered_units(contract("ACME-C100")).multiplier, 100.0 / 3, 1e-9);
+    EXPECT_EQ(in_delivered_units(contract("ACME-C100")).strike, 150);
+    EXPECT_EQ(session_->reference()->root_of(id_of("ACME-C100")), "ACME1");
+    EXPECT_THAT(entrances_[0].gateway->find_options(id_of("ACME"), price_near(50)),
+                testing::IsEmpty());
+    act("open-day");
+    ASSERT_EQ(run("move-prices 3 ACME").exit_code, 0);
+    // A put on a third of the shares at 150 risks what one on all of them did at 50.
+    const Ticket put{
+        .account = "A002", .symbol = "ACME-P100", .quantity = 1, .price = 2, .side = Side::sell};
+    ASSERT_TRUE(eventually([&] { return reason(put) == "none"; }));
+    EXPECT_NEAR(to_double(send(put).charge), 460, 80);
 }
 
 TEST_F(Days, OptionsThatExpireOnTheNightOfASplitAreSettledInNewShares) {
@@ -219,11 +230,99 @@ TEST_F(Days, AStockThatTheFeedHasNotQuotedTakesItsPriceFromTheSplit) {
     }
 }
 
+TEST_F(Days, AGiftOrASecondSplitNeedsConfirming) {
+    EXPECT_THAT(refusal("correct A001 BOLT 10000 --price 0"), HasSubstr("CHECK A001"));
+    EXPECT_THAT(refusal("correct A001 BOLT 1 --price -1 --confirm"), HasSubstr("be negative"));
+    EXPECT_EQ(positions("A001").at("BOLT"), -300);
+    order("correct A001 BOLT 10000 --price 0 --confirm");
+    EXPECT_THAT(run("actions").output, HasSubstr("confirmed against a check"));
+
+    order("correct A002 ACME-P100 -3 --price 4");
+    EXPECT_THAT(refusal("exercise A002 ACME-P100 2"), HasSubstr("doesn't hold"));
+    const double before = cash("A002");
+    order("exercise A002 ACME-P100 -2");
+    EXPECT_EQ(positions("A002"),
+              (Lots{{"ACME", 200}, {"ACME-P100", -1}, {"BOLT", 1000}, {"CHIP", -300}}));
+    EXPECT_NEAR(cash("A002"), before - 20'000, 1e-5);
+
+    act("close-day");
+    EXPECT_THAT(refusal("split ACME 2:1 --price 200"), HasSubstr("the new shares already?"));
+}
+
+// Only a stock's first few prices of the day are watched, so the feed must not use them up.
+class QuietMorning : public Days {
+protected:
+    QuietMorning() : Days(3, 1, [](config::ClusterFile& file) { file.ticks_per_s = 1; }) {}
+};
+
+TEST_F(QuietMorning, ASplitThatNobodyEnteredStopsItsHoldersUntilItIs) {
+    const double before = limit("A001");
+    act("close-day");
+    act("open-day");
+    ASSERT_EQ(run("move-prices 0.75 DATA").exit_code, 0);
+    ASSERT_EQ(run("move-prices 10 ACME").exit_code, 0);
+    const Ticket buy{.account = "A002", .quantity = 1, .price = 900};
+    ASSERT_TRUE(eventually([&] { return reason(buy) == "restricted"; }));
+    EXPECT_EQ(account("A001").row.limit_pending, 1);
+    EXPECT_NEAR(to_double(account("A001").row.limit), before, 5000);
+    EXPECT_EQ(reason({.account = "A004", .symbol = "DATA", .price = 50}), "none");
+
+    act("close-day");
+    order("split ACME 1:10 --price 100");
+    act("open-day");
+    EXPECT_NEAR(limit("A001"), before, 5000);
+    EXPECT_EQ(positions("A001").at("ACME"), 100);
+    EXPECT_EQ(reason(buy), "none");
+}
+
+TEST_F(Days, OptionsExpireAtTheCloseWhateverTheFeedDoesInTheNight) {
+    write(
+        "new.csv",
+        "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,volatility\n"
+        "C90,ACME,,call,100,,,90,0,0.3\n");
+    order("import --instruments new.csv");
+    order("correct A002 C90 1 --price 10");
+    act("close-day");
+    ASSERT_TRUE(eventually([&] {
+        return must(session_->look({.brief = 1, .with_market = 1}, 30s)).message.has_closes != 0;
+    }));
+    ASSERT_EQ(run("move-prices 0.8 ACME").exit_code, 0);
+    act("open-day");
+    EXPECT_EQ(positions("A002").at("ACME"), 100);
+}
+
+TEST_F(Days, RenamesAndMovesKeepRulesAndOrdersAndTakeTheNewDesksControls) {
+    const Handling lasting{.time_in_force = TimeInForce::good_till_cancelled};
+    ASSERT_EQ(reason({.handling = lasting}), "none");
+    act("restrict", {{"symbol", "DATA"}});
+    act("controls", {{"desk", "options"}, {"quantity_max", "5"}});
+    order("rename DATA BYTE");
+    EXPECT_THAT(refusal("rename BYTE ACME"), HasSubstr("exists already"));
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    edit("files/accounts.csv", "A001,equities", "A001,options");
+    edit("files/accounts.csv", "A003,options", "A003,equities");
+    edit("files/instruments.csv", "ACME,ACME,industry", "ACME,ACME,energy");
+    act("close-day");
+    order("load files --date 2027-03-19 --apply");
+    act("open-day");
+    for (int life = 0; life < 2; ++life) {
+        EXPECT_EQ(reason({.account = "A002", .symbol = "BYTE", .price = 70}), "restricted");
+        EXPECT_NE(reason({}), "none");
+        EXPECT_EQ(reason({.account = "A003"}), "none");
+        EXPECT_EQ(contract("ACME-C100").sector, contract("EMBR").sector);
+        if (life != 0) break;
+        EXPECT_TRUE(open_orders_become(2));
+        restart();
+    }
+}
+
 TEST_F(Days, ADelistingPaysOutAndAnEmptyAccountCanBeClosed) {
     order("correct A001 ACME-P100 2 --price 0");
     const double before = cash("A001");
     act("close-day");
-    order("delist ACME --price 30");
+    EXPECT_THAT(refusal("delist ACME --price -30 --confirm"), HasSubstr("can't be negative"));
+    EXPECT_THAT(refusal("delist ACME --price 30"), HasSubstr("CHECK A001: equity would go from"));
+    order("delist ACME --price 30 --confirm");
     act("open-day");
     EXPECT_EQ(positions("A001"), (Lots{{"BOLT", -300}}));
     EXPECT_NEAR(cash("A001") - before, 1000 * 30 + 200 * 70, 1e-5);

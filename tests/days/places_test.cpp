@@ -41,6 +41,24 @@ protected:
         const venue::MovePrices move{.id = ++trades_, .set = {{id, 0, price_near(price)}}};
         ASSERT_TRUE(cluster_->client().ask<venue::PricesMoved>({{Role::feed, 0}}, move, 30s));
     }
+    void expect_held_until_revived(const Lots& lots) {
+        EXPECT_EQ(account("A001").row.held_fills, 1);
+        EXPECT_TRUE(eventually([&] { return account("A001").row.stop == Reason::recalled; }));
+        EXPECT_EQ(positions("A001"), lots);
+        EXPECT_TRUE(eventually(
+            [&] { return reason({.symbol = "BOLT", .quantity = 1, .price = 42}) == "recalled"; }));
+        const Money cash = account("A001").row.cash;
+        order("revive account A001");
+        EXPECT_EQ(account("A001").row.held_fills, 0);
+        EXPECT_EQ(account("A001").row.cash, cash);
+        EXPECT_EQ(reason({.symbol = "BOLT", .quantity = 1, .price = 42}), "none");
+        EXPECT_EQ(positions("A001"), lots);
+    }
+    void split_acme() {
+        order("split ACME 2:1 --price 100");
+        set_price(id_of("ACME"), 50);
+        act("open-day");
+    }
     double charge(const Ticket& ticket) { return to_double(send(ticket).charge); }
 
     std::uint64_t trades_ = 0;
@@ -68,7 +86,7 @@ TEST_F(Places, AnExpiredOptionsPlaceGoesToANewOneAndItsIdToNobody) {
             EXPECT_NEAR(charge({.symbol = "NEW", .price = 8, .gateway = gateway}), 560, 70);
         }
         trade_outside(old);
-        EXPECT_EQ(positions("A001"), (Lots{{"ACME", 1000}, {"BOLT", -300}}));
+        expect_held_until_revived({{"ACME", 1000}, {"BOLT", -300}});
         EXPECT_THAT(run("explain " + old_order).output, HasSubstr("buy 3 OLD at"));
         EXPECT_THAT(run("actions").output, HasSubstr("restrict OLD"));
         EXPECT_THAT(run("rules").output, Not(HasSubstr("#")));
@@ -116,12 +134,91 @@ TEST_F(Places, ADelistedStocksPricesAreNotItsSuccessors) {
     EXPECT_EQ(positions("A002").at("ACME-P20"), 10);
 }
 
-TEST_F(Places, WhatALateFillHasLeftKeepsItsPlaceUntilItIsMended) {
-    order(listing("OLD,ACME,,call,100,,,500,0,0.3"));
+TEST_F(Places, AFillThatComesAfterItsExpiryIsExercisedLikeTheOthers) {
+    order(listing("OLD,ACME,,call,100,,,50,0,0.3"));
     pass_days(1);
     trade_outside(id_of("OLD"));
+    EXPECT_TRUE(eventually([&] {
+        return positions("A001") == Lots{{"ACME", 1100}, {"BOLT", -300}};
+    }));
+}
+
+TEST_F(Places, SoIsOneThatComesADayLaterStillAndAtTheSamePrice) {
+    order(listing("OLD,ACME,,call,100,,,90,0,0.3"));
+    pass_days(1);
+    set_price(id_of("ACME"), 80);
+    pass_days(1);
+    trade_outside(id_of("OLD"));
+    EXPECT_TRUE(eventually([&] {
+        return positions("A001") == Lots{{"ACME", 1100}, {"BOLT", -300}};
+    }));
+}
+
+TEST_F(Places, AFillThatComesAfterADelistingIsPaidOut) {
+    const InstrumentId old = id_of("ACME");
+    act("close-day");
+    order("delist ACME --price 101");
+    act("open-day");
+    const Money before = account("A001").row.cash;
+    trade_outside(old);
+    EXPECT_TRUE(
+        eventually([&] { return account("A001").row.cash == before + Money{100'000'000}; }));
+    EXPECT_EQ(positions("A001"), (Lots{{"BOLT", -300}}));
+}
+
+TEST_F(Places, AFillInAnOptionThatExpiredBeforeASplitIsHeld) {
+    order(listing("OLD,ACME,,put,100,,,90,0,0.3"));
+    pass_days(1);
+    act("close-day");
+    split_acme();
+    trade_outside(id_of("OLD"));
+    expect_held_until_revived({{"ACME", 2000}, {"BOLT", -300}});
+}
+
+TEST_F(Places, SoIsOneInAStockOrItsOptionThatComesAfterTheirSplit) {
+    order(listing("LIVE,ACME,,call,100,,,100,30,0.3"));
+    act("close-day");
+    order("split ACME 2:1 --price 100");
+    trade_outside(id_of("ACME"));
+    set_price(id_of("ACME"), 50);
+    restart();
+    trade_outside(id_of("LIVE"));
+    trade_outside(id_of("BOLT"));
+    EXPECT_EQ(account("A001").row.held_fills, 2);
+    EXPECT_EQ(positions("A001"), (Lots{{"ACME", 2000}, {"BOLT", -299}}));
+}
+
+TEST_F(Places, ASplitStocksFillsAreHeldOnlyUntilItCanTradeAgain) {
+    act("close-day");
+    order("split ACME 2:1 --price 100");
+    act("open-day");
+    trade_outside(id_of("ACME"));
+    set_price(id_of("ACME"), 50);
+    ASSERT_TRUE(eventually(
+        [&] { return reason({.account = "A002", .quantity = 1, .price = 40}) == "none"; }));
+    expect_held_until_revived({{"ACME", 2000}, {"BOLT", -300}});
+    trade_outside(id_of("ACME"));
+    EXPECT_EQ(positions("A001").at("ACME"), 2001);
+}
+
+TEST_F(Places, AnExpiredOptionsFillInTheNightOfTheSplitDeliversSharesToBeSplit) {
+    order(listing("OLD,ACME,,call,100,,,50,0,0.3"));
+    pass_days(1);
+    act("close-day");
+    trade_outside(id_of("OLD"));
+    split_acme();
+    EXPECT_EQ(positions("A001"), (Lots{{"ACME", 2200}, {"BOLT", -300}}));
+}
+
+TEST_F(Places, AnExpiredOptionKeepsItsPlaceForAsLongAsItIsHeld) {
+    order(listing("OLD,ACME,,call,100,,,500,0,0.3"));
+    pass_days(1);
+    act("close-day");
+    split_acme();
+    order("correct A001 OLD 1 --price 0");
     pass_days(3);
     EXPECT_EQ(positions("A001").at("OLD"), 1);
+    EXPECT_THAT(refusal(listing("NEW,BOLT,,put,10,,,50,90,0.3")), HasSubstr("additions_max"));
     order("correct A001 OLD -1 --price 0");
     pass_days(1);
     order(listing("OLD,BOLT,,put,10,,,50,90,0.3"));

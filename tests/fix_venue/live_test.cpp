@@ -28,6 +28,7 @@ TEST_F(VenueTest, OrdersFillAmendEndAndAreUndone) {
 
     venue("undo 2");
     venue("undo 0");
+    expect_story(second, "amended fill5 cancelled busted5 corrected2 busted2");
     venue("outside 7 1=A002|55=BOLT|54=2|44=42.1234567");
     expect_agreement();
     EXPECT_EQ(booked(), "A001,EMBR,7;A002,BOLT,-7;");
@@ -36,7 +37,7 @@ TEST_F(VenueTest, OrdersFillAmendEndAndAreUndone) {
     const Token busted = placed(buy(10));
     venue("fill 6");
     venue("undo 0");
-    expect_story(busted, "fill6 cancelled");
+    expect_story(busted, "fill6 busted6 cancelled");
     expect_agreement();
 }
 
@@ -166,6 +167,32 @@ TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
         EXPECT_THAT(support::error_of(children), HasSubstr("is new or out of date"));
         must(live.nodes->kill("exchange:0"));
     }
+}
+
+TEST_F(VenueTest, AnOrderThatTheBooksLackIsFoundAtTheStartAndCancelled) {
+    must(live.nodes->stop("exchange:0"));
+    venue("rest 5 11=BACKUP-7|1=A002|55=BOLT|54=1|44=42");
+    EXPECT_EQ(venue("open"), "1");
+    must(live.nodes->start("exchange:0"));
+    EXPECT_TRUE(venue_says("open", "0"));
+    expect_agreement();
+}
+
+TEST_F(VenueTest, AHeldReportStopsItsAccountUntilAnOperatorDismissesIt) {
+    const auto held = [&] { return must(session.details(0, {first_account}, 30s)).at(0).row; };
+    const auto command = [&](const char* words) {
+        const std::string line =
+            fmt::format("'{}/headroom' venue {} --cluster '{}' >/dev/null 2>&1", BUILD_FOLDER,
+                        words, live.nodes->file().path.string());
+        return std::system(line.c_str()) == 0;
+    };
+    venue("outside 7 1=A001|55=BOLT|167=WAR|54=1|44=2");
+    EXPECT_TRUE(wait([&] { return held().held_fills == 1 && held().stop == Reason::recalled; }));
+    EXPECT_TRUE(command("list"));
+    EXPECT_FALSE(command("dismiss 2 --why warrants"));
+    EXPECT_TRUE(command("dismiss 1 --why warrants"));
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    EXPECT_TRUE(wait([&] { return booked() == "A001,EMBR,2;"; }));
 }
 
 TEST_F(VenueTest, TlsTakesOnlyACertificateThatNamesTheVenue) {

@@ -201,11 +201,12 @@ protected:
         answers[order.id] = answer;
     }
     void on_report(const Report& report) override {
-        constexpr std::array kinds{"fill",           "cancelled",       "rejected",      "amended",
-                                   "amend_rejected", "cancel_rejected", "mass_cancelled"};
+        constexpr std::array kinds{"fill",           "cancelled",      "rejected",
+                                   "amended",        "amend_rejected", "cancel_rejected",
+                                   "mass_cancelled", "busted",         "corrected"};
         std::string& told = stories[report.token];
         told += fmt::format("{}{}", told.empty() ? "" : " ", kinds.at(raw(report.kind)));
-        if (report.kind == ReportKind::fill) told += std::to_string(report.quantity);
+        if (report.is_trade()) told += std::to_string(report.quantity);
     }
 
     TestVenue venue;

@@ -20,17 +20,17 @@ using testing::IsEmpty;
 struct Site {
     explicit Site(std::uint64_t incarnation) : backend(incarnation) {
         for (const Credentials& client : test_clients) permits.emplace_back(client, backend);
-        service = make_binary_service(router, permits);
+        service = make_binary_service(switchboard, permits);
         listen();
     }
     // Breaks every connection, as a network would. The gateway behind them lives on.
     void listen() {
-        server.emplace(router);
+        server.emplace(switchboard);
         address.port = server->listen(address, *service).value();
     }
 
     ScriptedBackend backend;
-    Router router{backend, test_clients.size()};
+    Switchboard switchboard{backend, test_clients.size()};
     std::vector<Permit> permits;
     std::unique_ptr<Service> service;
     std::optional<Server> server;

@@ -37,19 +37,11 @@ TEST_F(FixFields, AnOptionNamedByItsRootIsNotTradedAsTheStock) {
 
 TEST_F(FixFields, AFieldThatIsNotHonouredIsRefusedOnEveryKindOfRequest) {
     open_order("a");
-    for (const std::string field : {"15=EUR",         "19=x",
-                                    "21=3",           "48=US0378331005",
-                                    "63=1",           "65=PR",
-                                    "78=2|79=x|79=y", "140=4",
-                                    "100=XLON",       "107=ESH7",
-                                    "110=5",          "210=1",
-                                    "114=Y",          "126=20270115-13:00:00",
-                                    "152=100",        "168=20270115-13:00:00",
-                                    "207=XLON",       "211=1",
-                                    "231=10",         "423=9",
-                                    "432=20270319",   "847=1",
-                                    "854=0",          "1138=1",
-                                    "5700=x",         "20004=1"}) {
+    for (const std::string field :
+         {"19=x", "21=3", "63=1", "65=PR", "78=2|79=x|79=y", "140=4", "107=ESH7", "110=5", "210=1",
+
+          "152=100", "168=20270115-13:00:00", "211=1", "231=10", "423=9", "847=1", "854=0",
+          "1138=1", "5700=x", "20004=1"}) {
         const std::string named = field.starts_with("78=")
                                       ? "unsupported tags 78, 79"
                                       : "unsupported tag " + field.substr(0, field.find('='));

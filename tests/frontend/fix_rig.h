@@ -40,10 +40,10 @@ public:
     void start(std::uint64_t incarnation) {
         stop();
         backend.emplace(incarnation);
-        router_.emplace(*backend, test_clients.size());
+        switchboard_.emplace(*backend, test_clients.size());
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
         service = fix::make_service(
-            *router_, permits_,
+            *switchboard_, permits_,
             fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_},
                              {now, wall_us * 1000})
                 .value(),
@@ -86,7 +86,7 @@ public:
         run();
     }
     void run() {
-        router_->poll();
+        switchboard_->poll();
         while (service->on_turn()) continue;
         service->on_tick(now);
     }
@@ -129,7 +129,7 @@ public:
 
 private:
     bool rebooted_ = false;
-    std::optional<Router> router_;
+    std::optional<Switchboard> switchboard_;
     std::vector<Permit> permits_;
 
 public:

@@ -263,10 +263,11 @@ TEST_F(FixSession, AStaleOrMisaddressedMessageEndsTheSession) {  // 2f, 2i, 2k, 
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
-TEST_F(FixSession, AStaleMessageIsRejectedInFixsWordsAndTheLogoutSaysHowStale) {  // 2o
+TEST_F(FixSession, AStaleMessageIsRejectedInFixsWordsAndOnlyTheLogSaysHowStale) {  // 2o
     feed(fix_text('0', 2, "firm", "", wall_us + 121'000'000));
-    EXPECT_THAT(replies({58}), ElementsAre("3 SendingTime accuracy problem",
-                                           testing::HasSubstr("5 SendingTime is 121 s ahead")));
+    EXPECT_THAT(replies({58}), ElementsAre("3 SendingTime accuracy problem", "5"));
+    pass(3s);
+    EXPECT_THAT(session->complaint, testing::HasSubstr("SendingTime is 121 s ahead"));
 }
 
 TEST_F(FixSession, ALogoutBeyondAGapDoesNotSkipWhatIsMissing) {  // 13

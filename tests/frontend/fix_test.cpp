@@ -143,6 +143,22 @@ TEST_F(Fix, AFillAfterTheOrdersEndIsReportedEvenIfTheClientHasLeft) {
     EXPECT_THAT(replies({11, 150, 39, 14, 151}), ElementsAre("A", "8 a F 4 3 0"));
 }
 
+TEST_F(Fix, ABustOrCorrectionNamesItsFillEvenAfterTheOrdersEnd) {
+    open_order("a", 10);
+    backend->report(1, ReportKind::fill, 4);
+    EXPECT_THAT(replies({150}), ElementsAre("8 F"));
+    const std::string first = last[17];
+    backend->report({backend->token(1), price_near(100), 4, ReportKind::busted, 1});
+    backend->report({backend->token(1), price_near(101), 2, ReportKind::fill, 1});
+    backend->report({backend->token(1), price_near(101), 4, ReportKind::corrected});
+    EXPECT_THAT(replies({150, 19, 32, 6, 14, 151}), ElementsAre("8 G " + first + " 6 101 6 4"));
+    const std::string second = last[17];
+    backend->report(1, ReportKind::fill, 4);
+    EXPECT_THAT(replies({150, 39, 14}), ElementsAre("8 F 2 10"));
+    backend->report({backend->token(1), price_near(101), 6, ReportKind::busted});
+    EXPECT_THAT(replies({150, 19, 39, 6, 14, 151}), ElementsAre("8 H " + second + " 4 100 4 0"));
+}
+
 TEST_F(Fix, ARepeatedClOrdIdIsNeverCheckedAgain) {
     open_order("a", 10);
     order("a", 10);

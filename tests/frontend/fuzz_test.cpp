@@ -91,9 +91,9 @@ Buffer binary_requests(const ScriptedBackend& backend) {
 TEST_F(Fuzz, TheBinaryProtocolNeverLetsAClientPastItsAccounts) {
     using namespace client;
     ScriptedBackend backend(101);
-    Router router(backend, 1);
+    Switchboard switchboard(backend, 1);
     std::vector<Permit> permits{{test_clients[1], backend}};
-    const auto service = make_binary_service(router, permits);
+    const auto service = make_binary_service(switchboard, permits);
     for (int round = 0; round < rounds; ++round) {
         const auto session = service->accept({});
         Bytes in = session->output;
@@ -114,7 +114,7 @@ TEST_F(Fuzz, TheBinaryProtocolNeverLetsAClientPastItsAccounts) {
         }
         backend.answer_waiting();
         backend.acknowledge();
-        router.poll();
+        switchboard.poll();
         service->on_tick({});
     }
     EXPECT_GT(backend.checked.size(), rounds / 10);

@@ -26,7 +26,7 @@ public:
     [[nodiscard]] bool holds_answers() const override { return is_strict; }
     std::optional<AccountId> find_account(std::string_view name) override {
         for (std::uint32_t id = 0; id < desks_.size(); ++id) {
-            if (name == "A" + std::to_string(id)) return AccountId{id};
+            if (name == "A" + std::to_string(id)) return full_id(AccountId{id}, generation);
         }
         return std::nullopt;
     }
@@ -44,6 +44,19 @@ public:
     }
     std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
         return options[{underlying, strike}];
+    }
+    [[nodiscard]] const Listings& listings() const override { return listed; }
+    std::optional<std::chrono::sys_days> business_date() override { return today; }
+    bool label(const OrderId& id, const Labels& given) override {
+        (id.sequence == 0 ? client_labels : labels).push_back(given);
+        return has_room;
+    }
+    void label_cancel(const Token& /*token*/, const Labels& given) override {
+        cancel_labels.push_back(given);
+    }
+    void label_cancel_all(AccountId /*account*/, InstrumentId /*instrument*/,
+                          const Labels& given) override {
+        cancel_labels.push_back(given);
     }
     [[nodiscard]] std::size_t connections_max() const override { return 8; }
     std::optional<Connection> open_connection() override {
@@ -103,6 +116,13 @@ public:
     Incarnation life;
     bool is_ready = true;
     bool is_strict = false;
+    bool has_room = true;
+    Listings listed;
+    std::uint8_t generation = 0;  // Of every account.
+    std::optional<std::chrono::sys_days> today;
+    std::vector<Labels> client_labels;
+    std::vector<Labels> labels;
+    std::vector<Labels> cancel_labels;
     std::vector<std::pair<std::string, std::string_view>> instruments{{"XYZ", "stock"}};
     std::map<std::pair<InstrumentId, Price>, std::vector<ListedOption>> options;
     std::vector<std::pair<AccountId, InstrumentId>> mass_cancels;

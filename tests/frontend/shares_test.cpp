@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "frontend/binary_service.h"
+#include "frontend/conversation.h"
 #include "frontend/scripted_backend.h"
-#include "frontend/seat.h"
 
 namespace headroom::frontend {
 namespace {
@@ -31,9 +31,9 @@ protected:
     }
 
     ScriptedBackend backend{101};
-    Router router{backend, test_clients.size()};
+    Switchboard switchboard{backend, test_clients.size()};
     std::vector<Permit> permits{{test_clients[0], backend}, {test_clients[1], backend}};
-    std::unique_ptr<Service> service = make_binary_service(router, permits);
+    std::unique_ptr<Service> service = make_binary_service(switchboard, permits);
 };
 
 TEST_F(Sharing, AClientThatTakesAllItCanLeavesConnectionsForAnother) {
@@ -43,34 +43,35 @@ TEST_F(Sharing, AClientThatTakesAllItCanLeavesConnectionsForAnother) {
 }
 
 TEST_F(Sharing, AGatewaysOnlyClientMayHaveThemAll) {
-    Router own(backend, 1);
+    Switchboard own(backend, 1);
     Listener trader;
     std::size_t joined = 0;
     while (own.join(trader, permits[0])) ++joined;
     EXPECT_EQ(joined, backend.connections_max());
 }
 
-TEST_F(Sharing, IdleSeatsMakeWayForAnyProtocolAndTheBiggestHolderLosesFirst) {
+TEST_F(Sharing, IdleConversationsMakeWayForAnyProtocolAndTheBiggestHolderLosesFirst) {
     log_in(1);
     const Connection resumable = *backend.open.begin();
     for (int count = 0; count < 100; ++count) ASSERT_TRUE(log_in(0));
     Listener fix_session;
-    EXPECT_TRUE(router.join(fix_session, permits[0]));
+    EXPECT_TRUE(switchboard.join(fix_session, permits[0]));
     EXPECT_TRUE(backend.open.contains(resumable));
 }
 
 TEST_F(Sharing, AFloodOfMadeUpTokensHoldsUpNoOtherCancel) {
-    Seat seat(router, permits[1]);
-    ASSERT_TRUE(seat.join());
-    seat.submit({.id = {seat.connection(), 1}, .quantity = 1}, {});
+    Conversation conversation(switchboard, permits[1]);
+    ASSERT_TRUE(conversation.join());
+    conversation.submit({.id = {conversation.connection(), 1}, .quantity = 1}, {});
     const auto cancel_foreign = [&](Permit& permit, std::uint64_t serial) {
-        return router.cancel_foreign(permit, {Incarnation{7}, serial}, AccountId{0}, std::nullopt);
+        return switchboard.cancel_foreign(permit, {Incarnation{7}, serial}, AccountId{0},
+                                          std::nullopt);
     };
     std::uint64_t serial = 0;
     while (cancel_foreign(permits[0], ++serial) == Reason::none) continue;
     EXPECT_EQ(cancel_foreign(permits[1], serial), Reason::none);
-    EXPECT_EQ(router.cancel(permits[1], backend.token(1)), Reason::none);
-    router.poll();
+    EXPECT_EQ(switchboard.cancel(permits[1], backend.token(1)), Reason::none);
+    switchboard.poll();
     EXPECT_EQ(backend.cancelled.front(), backend.token(1));
 }
 

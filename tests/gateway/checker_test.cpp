@@ -121,7 +121,7 @@ TEST(Check, AFeedThatQuotesAnOptionStopsNothing) {
     desk.fund(5000);
     const InstrumentId option = desk.list_call();
     desk.guard.on_prices(std::array{price_near(100), price_near(3)}, std::array{option}, {1, 1});
-    desk.wait(Desk::grace);
+    desk.wait(Desk::blind_max);
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::none);
 }
 

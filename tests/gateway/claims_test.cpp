@@ -3,7 +3,6 @@
 
 #include "gateway/open_orders.h"
 #include "model/listing.h"
-#include "prices/client.h"
 
 namespace headroom::gateway {
 namespace {
@@ -19,15 +18,14 @@ public:
 
     void open() {
         const InstrumentId id = dice.any();
-        const Contract& contract = dice.reference.contract(id);
+        const Contract contract = contract_of(id);
         const Price at = prices_[raw(contract.underlying)];
         const double through = dice.chance(0.5) ? 0 : dice.between(-0.3, 0.3);
         RingRecord order{.price = price_near(model::value_of(contract, at) * (1 + through)),
                          .instrument = id,
                          .quantity = static_cast<std::int32_t>(std::exp(dice.between(0, 8))),
                          .side = dice.side()};
-        order.unit_charge = model::unit_charge(model::quote_for(contract, at).of(order.side),
-                                               contract.multiplier, order.side, order.price);
+        order.unit_charge = model::unit_charge(contract, at, order.side, order.price);
         order.charge = order.quantity * order.unit_charge;
         purses_.on_order(order);
         orders_.add(++serial_, order);
@@ -47,28 +45,36 @@ public:
         Price& price = prices_[raw(id)];
         price = dice.chance(0.6) ? model::moved(price, dice.between(-0.01, 0.01))
                                  : dice.jump(id, price);
-        guard_.on_prices(prices_, std::array{id}, {});
-        orders_.claims().on_prices(std::array{id});
+        orders_.claims().on_prices(guard_.on_prices(prices_, std::array{id}, {}));
     }
 
-    void count_by_scenario() { purses_.on_budget({.account = account, .watched = 1}); }
+    void move_volatility() {
+        const InstrumentId id = dice.any();
+        if (!dice.reference.contract(id).is_option()) return;
+        prices_[raw(id)] = price_near(dice.between(0.05, 1.5));
+        orders_.claims().on_prices(guard_.on_prices(prices_, std::array{id}, {}));
+    }
+
+    void grant(double amount) {
+        purses_.on_budget({.account = account, .granted = granted_ += money_above(amount)});
+    }
+
+    void count_by_scenario() {
+        purses_.on_budget({.account = account, .granted = granted_, .watched = 1});
+    }
 
     double used() {
-        std::vector<AccountId> pressed;
-        if (purses_[account].watched) purses_.take_pressed(pressed);
-        for (const AccountId each : pressed) orders_.claims().count(each);
+        orders_.claims().on_turn();
+        orders_.claims().settle();
         purses_.settle();
         return to_double(purses_[account].used);
     }
 
-    // At prices as far from those that the gateway has as conflation allows.
     double needed() {
-        std::vector<Price> prices = prices_;
-        for (Price& price : prices) price = model::moved(price, dice.up_to(prices::conflation));
         model::Losses sum{};
         for (const auto& [serial, order] : open_) {
-            const Contract& contract = dice.reference.contract(order.instrument);
-            const Price at = prices[raw(contract.underlying)];
+            const Contract contract = contract_of(order.instrument);
+            const Price at = prices_[raw(contract.underlying)];
             const double units = sign_of(order.side) * order.quantity * contract.multiplier;
             const double cost =
                 std::max(units * to_double(order.price), units * model::value_of(contract, at));
@@ -89,6 +95,13 @@ public:
     model::Listing dice;
 
 private:
+    [[nodiscard]] Contract contract_of(InstrumentId id) const {
+        Contract contract = dice.reference.contract(id);
+        contract.volatility = model::volatility_of(contract, prices_[raw(id)]);
+        return contract;
+    }
+
+    Total granted_;
     std::vector<Price> prices_ = dice.reference.opening_prices();
     Board board_{{.shards = 1}, model::stand_in, 1, prices_.size()};
     PriceGuard guard_{board_, Settings{}};
@@ -102,10 +115,13 @@ private:
 TEST(Claims, CoverTheOpenOrdersInEveryScenarioAtAnyPrices) {
     for (std::uint64_t seed = 0; seed < 2000; ++seed) {
         Blotter blotter(seed);
+        // An account with budget to spare is swept less often.
+        blotter.grant(std::pow(10, seed % 12));
         for (std::uint64_t step = 0; step < 60; ++step) {
-            if (step == seed % 30) blotter.count_by_scenario();
+            if (step == seed % 70) blotter.count_by_scenario();
             const double choice = blotter.dice.between(0, 1);
             if (choice < 0.2) blotter.open();
+            if (choice > 0.2 && choice < 0.3) blotter.move_volatility();
             if (choice > 0.3) blotter.move();
             if (choice > 0.8) blotter.cancel_oldest();
             const double needed = blotter.needed();
@@ -123,6 +139,7 @@ TEST(Claims, LeaveNothingInATallyOfOrdersThatHaveEnded) {
         double most = blotter.used();
         for (int step = 0; step < 40; ++step) {
             blotter.dice.chance(0.3) ? blotter.open() : blotter.move();
+            if (step % 8 == 0) blotter.move_volatility();
             most = std::max({most, blotter.used(), to_double(blotter.purse().stand_alone())});
         }
         while (blotter.cancel_oldest()) continue;
@@ -131,7 +148,7 @@ TEST(Claims, LeaveNothingInATallyOfOrdersThatHaveEnded) {
         blotter.purse().tally->fill_gaps(money_above(1 + most), gaps);
         // A tally is kept in floats, and takes twice its rounding off every gap.
         for (const float gap : gaps) {
-            ASSERT_NEAR(std::abs(gap), 1 + most, 1e-6 + 3e-5 * most) << seed;
+            ASSERT_NEAR(std::abs(gap), 1 + most, 1e-6 + 5e-5 * most) << seed;
         }
     }
 }

@@ -50,7 +50,7 @@ TEST_P(OptionCollar, AMarketOrderMayTradeOnePercentThroughTheValue) {
         for (const Side side : {Side::buy, Side::sell}) {
             const Answer answer = desk.check(order(side, market_price));
             EXPECT_EQ(answer.reason, Reason::none);
-            EXPECT_EQ(answer.worst_price, price_near(value + 0.01 * value * sign_of(side)));
+            EXPECT_NEAR(to_double(answer.worst_price), value * (1 + 0.01 * sign_of(side)), 1e-4);
         }
     }
 }

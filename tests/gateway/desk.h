@@ -33,7 +33,7 @@ struct Desk : Listener {
     static constexpr AccountId account{0};
     static constexpr InstrumentId stock{0};
     static constexpr Incarnation life{7};
-    static constexpr Duration grace = Settings{}.price_grace;
+    static constexpr Duration blind_max = Settings{}.blind_max;
 
     explicit Desk(AnswerWhen when = AnswerWhen::recorded, std::uint32_t ring_records = 1024)
         : settings{.topology = {.shards = 1}, .answer_when = when, .answers_remembered = 8},
@@ -46,7 +46,7 @@ struct Desk : Listener {
         board.account_count = 1;
         board.incarnation = life;
         board.instruments[0].restricted = 0;
-        board.moves.watched_until = board.moves.heard_until = now + 1s;
+        board.moves.watched_until = now + 1s;
         board.prices_until = board.shards[0].lease_until = now + 1s;
         line().terms.publish(Terms{.stop = Reason::none});
         checker = std::make_unique<Checker>(
@@ -84,20 +84,23 @@ struct Desk : Listener {
     void hold(float shares, double allowance, double unlisted = 0) {
         const float against = 1.1F * std::abs(shares);
         const float with = -0.9F * std::abs(shares);
-        board.sheets.set(
+        guard.set_sheet(
             {account, 1, {{0, shares > 0 ? against : with, shares > 0 ? with : against}}});
         line().terms.publish({.allowance = Coarse::below(allowance),
                               .gross = Coarse::above(against * guard.underlyings().stride(0)),
                               .unlisted = Coarse::above(unlisted),
                               .stop = Reason::none});
     }
-    void move_to(double price) {
+    PriceGuard::Moved move_to(double price) {
         ++place.sequence;
-        guard.on_prices(std::array{price_near(price)}, std::array{stock}, place);
+        return guard.on_prices(std::array{price_near(price)}, std::array{stock}, place);
     }
     // The agent has its turn each millisecond.
     void wait(Duration time) {
-        for (const Instant end = now + time; now < end;) guard.on_tick(now += 1ms);
+        for (const Instant end = now + time; now < end;) {
+            now += 1ms;
+            guard.on_tick(now, now);
+        }
     }
     // The ledger's word that the whole account has no more room than this.
     void advise(float room) {

@@ -70,14 +70,15 @@ TEST_F(Handled, StopsAtDifferentPricesAreNoDuplicates) {
 
 TEST_F(Handled, WhatNoExchangeCouldWorkIsInvalid) {
     for (const Handling& handling :
-         std::vector<Handling>{{.time_in_force = TimeInForce{5}},
+         std::vector<Handling>{{.time_in_force = TimeInForce{7}},
                                {.display_quantity = -1},
                                {.display_quantity = 1, .time_in_force = fill_or_kill},
                                {.time_in_force = immediate_or_cancel, .post_only = true},
                                {.stop_price = price_near(101), .time_in_force = at_the_close},
                                {.stop_price = price_near(101), .post_only = true},
                                {.stop_price = Price{INT64_MAX}},
-                               {.padding = 1}}) {
+                               {.last_day = 1},
+                               {.time_in_force = TimeInForce::good_till_date}}) {
         EXPECT_EQ(send(handling).reason, Reason::invalid_order);
     }
     EXPECT_EQ(send({.display_quantity = 1}, {}).reason, Reason::invalid_order);

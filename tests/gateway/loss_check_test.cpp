@@ -14,7 +14,7 @@ class OwnGuard : public testing::Test {
 protected:
     OwnGuard() { desk.fund(100); }
 
-    Reason reason_at(double price, Duration wait = 1ms) {
+    Reason reason_at(double price, Duration wait = 3ms) {
         desk.move_to(price);
         desk.wait(wait);
         return reason_now(price);
@@ -26,7 +26,7 @@ protected:
         return answer.reason;
     }
     void vouch(FeedPlace place) {
-        desk.guard.moments().on_guarded(0, place);
+        desk.guard.moments().on_word(0, {place, place});
         desk.wait(1ms);
     }
 
@@ -43,7 +43,7 @@ TEST_F(OwnGuard, ALossBeyondTheAllowanceAndWhatIsFreeStopsAtOnce) {
 
 TEST_F(OwnGuard, AGainStopsNothingHoweverLongTheShardIsSilent) {
     desk.hold(-1000, 0);
-    EXPECT_EQ(reason_at(80, 10 * Desk::grace), Reason::none);
+    EXPECT_EQ(reason_at(80, 4 * Desk::blind_max), Reason::none);
     EXPECT_EQ(reason_at(100.2), Reason::price_move);
 }
 
@@ -64,11 +64,79 @@ TEST_F(OwnGuard, WithNoSheetEverythingIsTakenToBeInTheWorstMover) {
 
 TEST_F(OwnGuard, OpenOrdersElsewhereAreTakenToRiseOnceTheWordIsOverdue) {
     desk.hold(0, 1024, 4096);
-    EXPECT_EQ(reason_at(95, Desk::grace - 1ms), Reason::none);
+    EXPECT_EQ(reason_at(95, Desk::blind_max - 2ms), Reason::none);
     desk.wait(3ms);
     EXPECT_EQ(reason_now(95), Reason::price_move);
     desk.hold(0, 2560, 4096);
     EXPECT_EQ(reason_now(95), Reason::none);
+}
+
+TEST_F(OwnGuard, AWordIsAsOldAsTheBatchOfPricesThatItNamesThoughTheAgentWasHeldUp) {
+    desk.hold(0, 1024, 4096);
+    desk.wait(3ms);
+    desk.now += 20ms;
+    desk.move_to(100.01);
+    const FeedPlace settled = desk.place;
+    desk.guard.moments().on_complete(settled, desk.now - 1ms);
+    desk.move_to(95);
+    desk.guard.moments().on_complete(desk.place, desk.now);
+    vouch(settled);
+    desk.wait(Desk::blind_max - 3ms);
+    EXPECT_EQ(reason_now(95), Reason::none);
+    desk.wait(1ms);
+    EXPECT_EQ(reason_now(95), Reason::price_move);
+}
+
+TEST_F(OwnGuard, AHintOfAnOrderChangesNoAnswerWhateverItNames) {
+    desk.checker->expect(
+        {.account = AccountId{UINT32_MAX}, .instrument = InstrumentId{UINT32_MAX}});
+    desk.checker->expect(desk.order(9));
+    EXPECT_EQ(desk.free(), dollars(100));
+    EXPECT_EQ(desk.reason_for(desk.order(9)), Reason::none);
+}
+
+TEST_F(OwnGuard, OpenOrdersElsewhereRiseUntilTheShardHasSettledThem) {
+    desk.hold(0, 1024, 4096);
+    desk.move_to(95);
+    desk.guard.moments().on_word(0, {.guarded = desk.place});
+    desk.wait(Desk::blind_max + 1ms);
+    EXPECT_EQ(reason_now(95), Reason::price_move);
+    vouch(desk.place);
+    EXPECT_EQ(reason_now(95), Reason::none);
+}
+
+TEST_F(OwnGuard, TheShardHasTwoMillisecondsToStopTheAccountItselfButAfterAGap) {
+    desk.hold(1000, 1024);
+    EXPECT_EQ(reason_at(98, 2ms), Reason::none);
+    desk.wait(1ms);
+    EXPECT_EQ(reason_now(98), Reason::price_move);
+    vouch(desk.place);
+    EXPECT_EQ(reason_at(95, 1ms), Reason::price_move);
+}
+
+// The first row gains what the others lose, so only the worst mover's bound would refuse.
+TEST_F(OwnGuard, TheAgentKeepsTheLossOfALargeSheetWhileItsAccountTrades) {
+    desk.hold(1000, 0);
+    Sheet sheet{Desk::account, 2001, std::vector<Sensitivity>(2001, {0, 1, -1})};
+    sheet.rows[0] = {0, -1990, 1990};
+    desk.guard.set_sheet(sheet);
+    EXPECT_EQ(reason_at(95), Reason::price_move);
+    desk.guard.on_order(Desk::account);
+    EXPECT_EQ(reason_at(96), Reason::none);
+    EXPECT_EQ(reason_at(90), Reason::price_move);
+}
+
+TEST_F(OwnGuard, AVolatilityCostsWhatTheTermsSayWhileTheShardIsLate) {
+    const InstrumentId call = desk.list_call();
+    desk.line().terms.publish({.vega = Coarse::above(64), .stop = Reason::none});
+    const auto reason_at_volatility = [&](double volatility) {
+        desk.guard.on_prices(std::array{price_near(100), price_near(volatility)}, std::array{call},
+                             {1, ++desk.place.sequence});
+        desk.wait(3ms);
+        return reason_now(100);
+    };
+    EXPECT_EQ(reason_at_volatility(0.32), Reason::none);
+    EXPECT_EQ(reason_at_volatility(0.6), Reason::price_move);
 }
 
 TEST_F(OwnGuard, TheShardsWordLiftsIt) {
@@ -86,7 +154,7 @@ TEST_F(OwnGuard, AWordFromAnotherLifeOfTheFeedOrAboutAnEarlierPriceLiftsNothing)
     desk.move_to(95);
     for (const FeedPlace word : {FeedPlace{2, 100}, FeedPlace{1, 1}}) {
         vouch(word);
-        desk.wait(Desk::grace);
+        desk.wait(Desk::blind_max);
         EXPECT_EQ(reason_now(95), Reason::price_move);
     }
 }
@@ -109,8 +177,9 @@ TEST_F(OwnGuard, AShardThatLagsIsChargedAboutItsLagAndNeverLess) {
     for (const std::uint64_t lag : {50, 110}) {
         for (std::uint64_t step = 0; step < 600; ++step) {
             const std::uint64_t sequence = desk.place.sequence;
-            if (sequence > lag) desk.guard.moments().on_later_guarded(0, {1, sequence - lag});
-            const Reason reason = reason_at(price -= 0.01);
+            const FeedPlace word{1, sequence - lag};
+            if (sequence > lag) desk.guard.moments().on_word(0, {word, word});
+            const Reason reason = reason_at(price -= 0.01, 1ms);
             if (step < 120) continue;
             ASSERT_EQ(reason, lag < 100 ? Reason::none : Reason::price_move) << lag << " " << step;
         }
@@ -144,7 +213,7 @@ TEST_F(OwnGuard, WhileTheMarketSlidesThatBeginsOnceItHasMissedATurn) {
 TEST_F(OwnGuard, OldTermsAreNeverJudgedByANewWord) {
     desk.hold(1000, 0);
     ASSERT_EQ(reason_at(95), Reason::price_move);
-    auto& look = desk.board.moves.looks[0];
+    auto& look = desk.board.moves.shards[0].look;
     const std::jthread agent([&, behind = look.load()](const std::stop_token& stop) {
         for (const Terms terms = desk.line().terms.load(); !stop.stop_requested();) {
             desk.line().terms.publish(terms);

@@ -12,6 +12,7 @@ namespace {
 struct Books : testing::Test {
     Books() {
         purses.on_budget({.account = Desk::account, .granted = granted()});
+        orders.claims().settle();
         purses.settle();
     }
     static Total granted() { return Total{} += dollars(100'000); }
@@ -37,6 +38,7 @@ struct Books : testing::Test {
     }
     // By open orders and fills.
     std::int64_t used() {
+        orders.claims().settle();
         purses.settle();
         return (dollars(100'000) - purses[Desk::account].free()).micros;
     }
@@ -93,8 +95,11 @@ TEST_F(Books, AFillBeyondTheOpenQuantityIsChargedInFullDespiteAPendingAmend) {
 // After the fall a lot at the old price can lose 28, and one at the new price 8.
 TEST_F(Books, TheLotsThatAnAmendAddsAreMarkedAtItsOwnPrice) {
     const auto move_to = [&](double price) {
-        desk.move_to(price);
-        orders.claims().on_prices(std::array{Desk::stock});
+        // Only an account that is short of budget has its orders marked exactly.
+        Purse& purse = purses.touch(Desk::account);
+        purse.is_pressed = purse.is_short = true;
+        orders.claims().on_prices(desk.move_to(price));
+        orders.claims().settle();
     };
     const Token old = approve(desk.order(7, 100));
     move_to(80);
@@ -138,8 +143,7 @@ TEST_F(Books, TheRisesOfAMillionOrdersAddUp) {
     const Token token = approve(desk.order(1));
     for (std::uint64_t serial = 2; serial <= count; ++serial) orders.add(serial, desk.ring.at(0));
     for (const double price : {98.8, 101.5}) {
-        desk.move_to(price);
-        orders.claims().on_prices(std::array{Desk::stock});
+        orders.claims().on_prices(desk.move_to(price));
         const double needed = std::max(to_double(token.unit_charge), 100 - 0.9 * price);
         EXPECT_GE(used(), count * needed * 1e6);
         EXPECT_LE(used(), count * (needed + 0.13 * 10) * 1e6);
@@ -177,6 +181,7 @@ TEST_F(Books, FillsFarBeyondTheirOrdersNeverWrapIntoFreeBudget) {
     for (Token& token : tokens) token = approve(desk.order(1, 1000));
     for (const Token& token : tokens) {
         report(token, ReportKind::fill, INT32_MAX);
+        orders.claims().settle();
         purses.settle();
         ASSERT_LT(desk.free(), Money{});
     }

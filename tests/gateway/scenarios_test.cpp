@@ -62,8 +62,7 @@ struct Counter : Desk {
     }
     // As the ledger has it after this turn.
     const Usage& settle() {
-        purses.take_pressed(pressed);
-        for (const AccountId each : pressed) orders.claims().count(each);
+        orders.claims().settle();
         purses.settle();
         BudgetReport report;
         purses.take_usage(0, report);
@@ -82,7 +81,6 @@ struct Counter : Desk {
     OpenOrders orders{purses, closings, guard, 1024};
     Budget budget{.room = {1e9, 1e9, 1e9, 1e9}};
     Usage usage;
-    std::vector<AccountId> pressed;
     std::uint64_t position = 0;
     std::deque<Open> open;
     std::array<Quantity, 2> lots{};  // Open, by side.
@@ -129,7 +127,7 @@ TEST_F(Holder, ARecallLeavesTheWeightThatOrdersRestOn) {
     EXPECT_EQ(desk.reason_for(desk.sale(100)), Reason::none);
     desk.turn();
     desk.recall(0, 0);
-    EXPECT_NEAR(part_of(desk.turn().weight), 0.245, 0.005);
+    EXPECT_NEAR(part_of(desk.turn().weight), 0.238, 0.001);
     EXPECT_EQ(desk.usage.used, Money{});
     EXPECT_EQ(desk.reason_for(desk.sale(1)), Reason::budget_elsewhere);
 }

@@ -1,2 +1,2 @@
 headroom_test(ledger hr_ledger hr_gateway)
-target_compile_definitions(test_ledger PRIVATE V1_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}/v1")
+target_compile_definitions(test_ledger PRIVATE STORED_FOLDER="${CMAKE_CURRENT_SOURCE_DIR}")

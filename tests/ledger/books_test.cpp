@@ -60,6 +60,51 @@ TEST_F(Shard, AFillCountsOnceInWhateverOrderItComes) {
     EXPECT_TRUE(books.cursor(0).fills_ahead.empty());
 }
 
+struct Successor : Shard {
+    void hand_over() {
+        const Revision revision{.extent = books.reference().extent(),
+                                .reassignments = {{.account = {.name = "B", .desk = "D"}}}};
+        books.apply(Command{.id = 1, .kind = CommandKind::revise, .revision = {revision}});
+    }
+    void fill_for(std::uint8_t generation, InstrumentId instrument = {}) {
+        DropEvent fill{.token = token,
+                       .price = price_near(100),
+                       .id = ++fills,
+                       .instrument = instrument,
+                       .quantity = 5};
+        fill.set_generation(generation);
+        books.apply(Dropped{0, {fill}});
+    }
+
+    std::uint64_t fills = 0;
+};
+
+TEST_F(Successor, GetsNoFillFromAnAdapterThatHasYetToHearOfIt) {
+    hand_over();
+    books.apply(FillsReported{account, 0, 0, Money{50}});
+    fill_for(0);
+    EXPECT_TRUE(book().positions().empty());
+    EXPECT_EQ(book().cash, Money{});
+    EXPECT_TRUE(books.held_counts().empty());
+    EXPECT_TRUE(book().in_transit == 0);
+}
+
+TEST_F(Successor, KeepsAFillFromAnAdapterThatHeardOfItBeforeItsShard) {
+    fill_for(1);
+    hand_over();
+    books.apply(HeldFillsBooked{{Money{10}}});
+    EXPECT_EQ(book().position_in({}), 5);
+    EXPECT_TRUE(books.held_counts().empty());
+}
+
+TEST_F(Successor, GetsNoFillThatWasHeldForTheFormerHolder) {
+    fill_for(0, InstrumentId{1});
+    ASSERT_FALSE(books.held_counts().empty());
+    hand_over();
+    EXPECT_TRUE(books.held_fills().empty());
+    EXPECT_TRUE(books.held_counts().empty());
+}
+
 TEST_F(Shard, ARunAbsorbsOnlyTheFillsThatItSaw) {
     drop(DropKind::fill, 5, 1);
     books.apply(RunStarted{account});
@@ -86,6 +131,22 @@ TEST_F(Shard, AFillIsClaimedUntilItIsBothReportedAndBooked) {
     EXPECT_EQ(claimed(), Money{550});
     report_five_lots(0);
     EXPECT_EQ(claimed(), Money{500});
+}
+
+TEST_F(Shard, WhatAFillHadRisenIsClaimedOnlyUntilItIsBooked) {
+    const auto report_five_lots = [&] {
+        books.apply(FillsReported{account, 0, 0, Money{50}});
+        books.apply(FillsRisen{account, 0, 0, Money{30}});
+        books.apply(Reported{account, 0, Money{80}});
+    };
+    report_five_lots();
+    EXPECT_EQ(claimed(), Money{600});
+    drop(DropKind::fill, 5, 1);
+    EXPECT_EQ(claimed(), Money{520});
+    drop(DropKind::fill, 5, 2);
+    report_five_lots();
+    EXPECT_EQ(claimed(), Money{440});
+    EXPECT_EQ(book().fills_of(0, 0).risen, Total{60});
 }
 
 TEST_F(Shard, DeadBudgetIsHeldUntilEveryExchangeHasAnswered) {

@@ -56,12 +56,12 @@ TEST(Outcomes, OneTooLargeForARecordLosesItsLimit) {
         portfolio.holdings.push_back({.contract = {.underlying = InstrumentId{id}}});
     }
     records::RunCompleted run{.outcome = {.limit = Money{5}}};
-    EXPECT_FALSE(add_prices(portfolio, run));
+    EXPECT_FALSE(add_prices({}, portfolio, run));
     EXPECT_EQ(run.outcome.limit, Money{} - money_max);
 
     portfolio.holdings.back() = portfolio.holdings.front();
     run = {.outcome = {.limit = Money{5}}};
-    EXPECT_TRUE(add_prices(portfolio, run));
+    EXPECT_TRUE(add_prices({}, portfolio, run));
     EXPECT_EQ(run.outcome.limit, Money{5});
     EXPECT_LE(wire::encode(run).size(), journal::entry_bytes_max);
 }

@@ -1,7 +1,7 @@
 // A room, and the bound on how far it has drifted, against new runs of the full model.
 #include <gtest/gtest.h>
 
-#include "gateway/move_table.h"
+#include "gateway/sheet_table.h"
 #include "ledger/limits/outcomes.h"
 #include "ledger/prices/sheets.h"
 #include "model/listing.h"
@@ -43,7 +43,7 @@ public:
         books_.apply(records::RunStarted{});
         records::RunCompleted run{.run = book().run_started,
                                   .outcome = model_.opening_run(portfolio())};
-        EXPECT_TRUE(add_prices(portfolio(), run));
+        EXPECT_TRUE(add_prices(dice.reference, portfolio(), run));
         books_.apply(run);
     }
     void transfer(Money amount) {
@@ -53,6 +53,13 @@ public:
     void move() {
         const double common = dice.between(-0.1, 0.1);
         const double kind = dice.between(0, 1);
+        for (int count = volatilities_tick ? 4 : 0; count > 0; --count) {
+            const InstrumentId id = dice.any();
+            const Contract contract = holding(id, 0).contract;
+            const double factor = std::exp(dice.between(-1.5, 1.5) / (dice.chance(0.5) ? 1 : 500));
+            if (!contract.is_option()) continue;
+            valuer_.set(id, price_near(std::clamp(contract.volatility * factor, 0.01, 10.0)));
+        }
         for (std::uint32_t each = 0; each < underlyings; ++each) {
             const InstrumentId id{each};
             const Price from = valuer_.prices()[each];
@@ -89,6 +96,11 @@ public:
         room.value({dice.reference, book(), nullptr, threshold}, valuer_.marks);
     }
     void add(const DropEvent& fill) { room.add_fill(dice.reference, fill, valuer_.marks); }
+    void believe_every_price() {
+        for (std::uint32_t each = 0; each < underlyings; ++each) {
+            valuer_.marks.beliefs.confirm(InstrumentId{each}, dice.reference, valuer_.prices());
+        }
+    }
     void look() { room.look(valuer_.marks); }
 
     // What a new run would leave, with every adopted order filled wherever it loses.
@@ -141,6 +153,7 @@ public:
 
     model::Listing dice;
     Room room;
+    bool volatilities_tick = false;
 
 private:
     static Losses room_of(const model::Outcome& outcome, Money cap = money_max,
@@ -175,7 +188,8 @@ private:
 
     [[nodiscard]] model::Holding holding(InstrumentId id, Quantity quantity) const {
         const Contract& contract = dice.reference.contract(id);
-        return {id, 0, quantity, valuer_.prices()[raw(contract.underlying)], contract};
+        return {id, 0, quantity, valuer_.prices()[raw(contract.underlying)],
+                model::at_tick(contract, valuer_.prices()[raw(id)])};
     }
     [[nodiscard]] model::Portfolio portfolio() const {
         model::Portfolio made{book().cash};
@@ -211,8 +225,9 @@ void trade_and_move(Story& story) {
 class Rooms : public testing::TestWithParam<const model::Model*> {};
 
 TEST_P(Rooms, AreNeverAboveTheTrueRoomOrTheRunsInAnyScenario) {
-    for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+    for (std::uint64_t seed = 0; seed < 9000; ++seed) {
         Story story(seed, *GetParam());
+        story.volatilities_tick = seed >= 6000;
         if (seed % 4 == 0) story.adopt(6);
         for (int round = 0; round < 3; ++round) {
             trade_and_move(story);
@@ -227,8 +242,9 @@ TEST_P(Rooms, AreNeverAboveTheTrueRoomOrTheRunsInAnyScenario) {
 
 // Inside the threshold a room rests on its run alone, but then any further move counts in full.
 TEST_P(Rooms, LessTheirDriftAreSoundAfterAnyMovesAndFills) {
-    for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+    for (std::uint64_t seed = 0; seed < 9000; ++seed) {
         Story story(seed, *GetParam());
+        story.volatilities_tick = seed >= 6000;
         if (seed % 4 == 0) story.adopt(6);
         trade_and_move(story);
         story.value(seed % 2 == 0 ? 0 : Settings{}.price_threshold);
@@ -257,7 +273,7 @@ double cost_by(const Sheet& sheet, const Story& story, const model::Underlyings:
     }
     gateway::SheetTable table(1, underlyings);
     table.set(sheet);
-    return table.cost({}, moves.copy(0), {moves.copy(1), moves.copy(1)}, false).value_or(NAN);
+    return table.loss({}, moves, {.before = 1, .after = 1}, false).value_or(NAN);
 }
 
 TEST_P(Rooms, LoseNoMoreToAnyMoveThanAnOldSheetSaysWithHowFarItIsOff) {
@@ -303,7 +319,9 @@ TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
     int checked = 0;
     for (std::uint64_t seed = 0; seed < 6000; ++seed) {
         Story story(seed);
+        story.volatilities_tick = seed % 3 == 0;
         trade_and_move(story);
+        story.believe_every_price();
         story.value();
         if (story.room.is_cut() || story.book().cap != money_max) continue;
         Losses wanted = story.true_room();
@@ -314,6 +332,24 @@ TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
         ++checked;
     }
     EXPECT_GT(checked, 2000);
+}
+
+TEST(Marks, TellANewFeedOfALoadsVolatilityAndNotOfYesterdaysTick) {
+    Story story(2);
+    const Reference& before = story.dice.reference;
+    InstrumentId option = story.dice.any();
+    while (!before.contract(option).is_option()) option = story.dice.any();
+    const Books books(Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, before);
+    Valuer valuer(books);
+    valuer.set(option, price_near(2));
+    Revision load{.extent = before.extent(), .edition = before.edition()};
+    load.contracts.push_back({.instrument = option, .contract = before.contract(option)});
+    load.contracts[0].contract.volatility = 3;
+    const Reference after = revise(before, load).value();
+    valuer.marks.revise(after);
+    EXPECT_EQ(valuer.marks.ticked_volatilities(after).at(0).price, price_near(3));
+    valuer.set(option, price_near(4));
+    EXPECT_EQ(valuer.marks.ticked_volatilities(after).at(0).price, price_near(4));
 }
 
 TEST(Room, IsTheSameOnEitherWidthOfVector) {

@@ -23,15 +23,25 @@ std::int64_t lent(Till& till, const LoanAsk& ask) {
     return till.lend(ask).value_or(LoanReply{.amount = {-1}}).amount.micros;
 }
 
-TEST(Till, LendsAllOfANeedOrNothingAndLittleMoreWhenItRunsLow) {
+TEST(Till, LendsAllOfANeedOrNothingAndAtMostHalfOfTheRest) {
     Till till(2, 8);
     till.open(5);
     till.put(account, {1000});
     EXPECT_EQ(lent(till, ask_for(1, 1001, 2000)), 0);
     EXPECT_EQ(lent(till, ask_for(2, 10, 40)), 40);
-    EXPECT_EQ(lent(till, ask_for(3, 160, 2000)), 360);
-    EXPECT_EQ(lent(till, ask_for(4, 200, 2000)), 200);
-    EXPECT_EQ(till.take(account, {1000}), Money{400});
+    EXPECT_EQ(lent(till, ask_for(3, 160, 2000)), 560);
+    EXPECT_EQ(lent(till, ask_for(4, 200, 2000)), 300);
+    EXPECT_EQ(till.take(account, {1000}), Money{100});
+}
+
+TEST(Till, ARefillGetsAtMostHalfOfWhatIsLeftAndAPingNothing) {
+    Till till(2, 8);
+    till.open(5);
+    till.put(account, {1000});
+    EXPECT_EQ(lent(till, ask_for(1, 0, 0)), 0);
+    EXPECT_EQ(lent(till, ask_for(2, 0, 200)), 200);
+    EXPECT_EQ(lent(till, ask_for(3, 0, 2000)), 400);
+    EXPECT_EQ(lent(till, ask_for(4, 0, 9000)), 200);
 }
 
 TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {

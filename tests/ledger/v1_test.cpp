@@ -1,18 +1,12 @@
 #include <gtest/gtest.h>
 
-#include <fstream>
-
 #include "checkpoint.h"
+#include "stored.h"
 #include "v1/story.h"
 #include "valuer.h"
 
 namespace headroom::ledger {
 namespace {
-
-Buffer stored(const std::string& name) {
-    std::ifstream file(V1_FOLDER "/" + name, std::ios::binary);
-    return {std::istreambuf_iterator<char>(file), {}};
-}
 
 Books told_today() {
     Books books = story::new_books();
@@ -31,19 +25,19 @@ Buffer without_stakes(const AccountBook& book) {
 }
 
 TEST(Version1, AnEntryGivesTheRecordsThatWereWritten) {
-    ASSERT_EQ(stored("entry.bin").at(0), 1);
+    ASSERT_EQ(stored("v1/entry.bin").at(0), 1);
     Buffer read;
     Buffer written;
     ASSERT_TRUE(records::for_each_record(
-        stored("entry.bin"), [&](const auto& record) { records::put_record(read, record); }));
+        stored("v1/entry.bin"), [&](const auto& record) { records::put_record(read, record); }));
     story::tell([&](const auto& record) { records::put_record(written, record); });
     EXPECT_EQ(read, written);
 }
 
 TEST(Version1, ACheckpointGivesTheBooksThatWereWritten) {
-    ASSERT_EQ(stored("checkpoint.bin").at(0), 1);
+    ASSERT_EQ(stored("v1/checkpoint.bin").at(0), 1);
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
     // Version 1 kept what a seat holds, where today's books keep the totals behind that.
     const Books expected = told_today();
     ASSERT_EQ(books.size(), expected.size());
@@ -67,7 +61,7 @@ TEST(Version1, ACheckpointGivesTheBooksThatWereWritten) {
 
 TEST(Version1, ACheckpointGivesEachSeatWhatItHeld) {
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
     const Books expected = told_today();
     for (const AccountId id : {AccountId{0}, AccountId{1}}) {
         for (Seat seat = 0; seat < 2; ++seat) {
@@ -81,7 +75,7 @@ TEST(Version1, ACheckpointGivesEachSeatWhatItHeld) {
 
 TEST(Version1, ACheckpointGivesTheRulesAndTheReferenceData) {
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
     const Books expected = told_today();
     const Standing& standing = books.standing();
     EXPECT_EQ(wire::encode(standing.controls), wire::encode(expected.standing().controls));
@@ -105,7 +99,7 @@ TEST(Version1, ACheckpointGivesTheRulesAndTheReferenceData) {
 // It kept no quantities for its runs, so they are worked out from the fills since, closing or not.
 TEST(Version1, ACheckpointGivesWhatEachRunSawAndTheSameRoom) {
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("checkpoint.bin")));
+    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
     const AccountBook& book = books.account({});
     ASSERT_EQ(book.holdings.size(), 1U);
     EXPECT_EQ(book.holdings[0].in_run, 20);
@@ -127,8 +121,8 @@ TEST(Version1, ACheckpointGivesWhatEachRunSawAndTheSameRoom) {
 }
 
 TEST(Version1, WhatIsCutShortOrFromALaterReleaseIsRefused) {
-    Buffer entry = stored("entry.bin");
-    Buffer checkpoint = stored("checkpoint.bin");
+    Buffer entry = stored("v1/entry.bin");
+    Buffer checkpoint = stored("v1/checkpoint.bin");
     entry.pop_back();
     checkpoint.pop_back();
     EXPECT_FALSE(records::for_each_record(entry, [](const auto&) {}));

@@ -137,6 +137,14 @@ TEST_F(Wanting, ALargeOrderWaitsForASlowCallerUntilAnotherGatewayIsShort) {
     EXPECT_FALSE(served(0));
 }
 
+TEST_F(Wanting, ALongHoldFromAStallGivesWayToAnOrderThatWaits) {
+    wants.on_refusal(now, {.seat = 0, .cost = 9, .charge = 9}, true, flow, 10, 5s);
+    refuse({1, 8, true});
+    EXPECT_TRUE(served(0));
+    now += 200ms;
+    EXPECT_FALSE(served(0));
+}
+
 TEST_F(Wanting, ASmallRefusalDoesNotDisplaceALargeOne) {
     ASSERT_TRUE(refuse({0, 9}));
     refuse({0, 1});

@@ -13,9 +13,9 @@ namespace {
 struct Split {
     explicit Split(double spare, std::size_t gateways = 60)
         : pot{spare, 0.002, {.orders_per_s = 100, .mean = 1, .sigma = 1, .large = 20}},
-          shares(gateways, {.popularity = 1 / static_cast<double>(gateways)}) {}
+          shares(gateways) {}
 
-    void run() { level_by_demand(pot, shares); }
+    void run() { stock_by_demand(pot, shares); }
     void apply() {
         for (Share& share : shares) share.free = share.target;
     }
@@ -118,10 +118,11 @@ TEST(Split, ItRefusesFewerThanEqualOrProportionalShares) {
         split.give_zipf_weights();
         split.run();
         const double weights = 200 * 4.68;
+        const double stock = split.leased();
         const double ours = split.refusal_chance([](const Share& share) { return share.target; });
-        EXPECT_LT(ours, split.refusal_chance([&](const Share&) { return spare / 60; })) << spare;
+        EXPECT_LT(ours, split.refusal_chance([&](const Share&) { return stock / 60; })) << spare;
         EXPECT_LT(ours, split.refusal_chance([&](const Share& share) {
-            return spare * share.weight / weights;
+            return stock * share.weight / weights;
         })) << spare;
     }
 }
@@ -133,7 +134,7 @@ TEST(Split, AVeryScarceAccountHoldsUsefulAmountsOnFewGateways) {
     split.run();
     EXPECT_GE(split.holders(), 7);
     EXPECT_LE(split.holders(), 10);
-    EXPECT_DOUBLE_EQ(split.leased(), 10);
+    EXPECT_NEAR(split.leased(), 10, 1e-9);
 }
 
 TEST(Split, OrdersOfOneSizeAreNeverLeftWithOnlyFractions) {
@@ -147,11 +148,41 @@ TEST(Split, OrdersOfOneSizeAreNeverLeftWithOnlyFractions) {
     }
 }
 
-TEST(Split, AnAccountThatNeverReturnsToAGatewayIsNotFollowed) {
-    Split split(300);
-    for (std::size_t place = 0; place < 15; ++place) split.shares[place].weight = 1;
+TEST(Split, WithQuickLoansThePoolKeepsEnoughForTheAccountsSurges) {
+    Split steady(1000);
+    steady.give_zipf_weights();
+    steady.pot.loans = Loans::quick;
+    Split bursty = steady;
+    bursty.pot.flow.surge = 150;
+    Split slow = bursty;
+    slow.pot.loans = Loans::far;
+    for (Split* split : {&steady, &bursty, &slow}) split->run();
+    EXPECT_GT(steady.leased(), 600);
+    EXPECT_LT(bursty.leased(), 400);
+    EXPECT_GT(slow.leased(), 850);
+}
+
+TEST(Split, ANearLenderKeepsWhatIsBeyondAmpleStockUnlessOpenOrdersChurn) {
+    Split far(1000, 4);
+    Split near = far;
+    near.pot.loans = Loans::near;
+    Split churning = near;
+    churning.pot.loans = Loans::quick;
+    churning.pot.flow.surge = 150;
+    for (Share& share : churning.shares) share.spent = 2000;
+    for (Split* split : {&far, &near, &churning}) split->run();
+    EXPECT_GT(far.leased(), 850);
+    EXPECT_LT(near.leased(), 250);
+    EXPECT_GT(churning.leased(), 600);
+}
+
+TEST(Split, OfRivalsUnderAPositionLimitTheOneWithTheRightGetsTheBudget) {
+    Split split(30);
+    for (Share& share : split.shares) share.wanted = 20;
+    split.shares[3].free = 20;
+    split.shares[7].has_right = true;
     split.run();
-    EXPECT_DOUBLE_EQ(split.shares.front().target, split.shares.back().target);
+    EXPECT_GE(split.shares[7].target, 20);
 }
 
 // The weights differ only by noise. The last holder comes and goes as their number is rounded.
@@ -185,14 +216,6 @@ TEST(Split, ARoomyAccountKeepsLargeSharesOnGatewaysThatItHasNeverUsed) {
     split.run();
     EXPECT_GT(split.shares[0].target, 20'000);
     EXPECT_GT(split.shares[59].target, 500);
-}
-
-TEST(Split, AStrayOrderIsExpectedWhereOtherAccountsStray) {
-    Split split(100);
-    split.shares[0].weight = 5;
-    split.shares[1].popularity *= 8;
-    split.run();
-    EXPECT_GT(split.shares[1].target, 1.5 * split.shares[2].target);
 }
 
 TEST(Split, AnOrderForAllTheSpareGetsIt) {

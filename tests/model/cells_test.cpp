@@ -2,10 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "model/cell_values.h"
-#include "model/charge.h"
 #include "model/listing.h"
+#include "model/lot.h"
 #include "model/underlyings.h"
-#include "prices/client.h"
 
 namespace headroom::model {
 namespace {
@@ -18,13 +17,18 @@ struct Charged {
         if (listing.chance(0.7)) quoted_at = listing.jump(contract.underlying, quoted_at);
         const double through = listing.chance(0.5) ? 0 : listing.between(-0.1, 0.1);
         price = price_near(value_of(contract, quoted_at) * (1 + through));
-        charge =
-            unit_charge(quote_for(contract, quoted_at).of(side), contract.multiplier, side, price);
+        charge = unit_charge(contract, quoted_at, side, price);
     }
 
-    Price true_price() {
-        const Price seen = moved(quoted_at, listing.up_to(quote_band(contract)));
-        return moved(seen, listing.up_to(prices::conflation));
+    [[nodiscard]] RoughCells losses() const {
+        RiskArray risks;
+        quote_of(Specification(contract), Mark::of(contract, quoted_at), side, risks);
+        return losses_of(risks, contract.multiplier, charge, 1);
+    }
+    // A passive order fills only once the market has come to it, so it locks in no gain.
+    [[nodiscard]] double open_loss_in(int cell, Price underlying) const {
+        return loss_in(cell, underlying, price) +
+               std::max(0.0, -loss_in(cell_of({}), underlying, price));
     }
     [[nodiscard]] double loss_in(int cell, Price underlying, Price filled_at) const {
         const double value = Pricer(contract, underlying, shock_of(cell)).at().value;
@@ -47,38 +51,52 @@ struct Charged {
     Money charge;
 };
 
-TEST(Reliefs, LeaveEnoughInEveryCellAnywhereInTheBand) {
+TEST(RiskArray, LeavesEnoughInEveryCellAndLittleMore) {
     for (std::uint64_t seed = 0; seed < 60'000; ++seed) {
-        Charged order(seed);
-        const Price centre = moved(order.quoted_at, order.listing.between(-0.011, 0.011));
-        Reliefs reliefs = reliefs_for(order.contract, centre, order.side);
-        if (!reliefs.go_with(order.quoted_at)) {
-            reliefs = reliefs_for(order.contract, order.quoted_at, order.side);
-        }
-        CellLosses losses;
-        reliefs.losses(order.charge, 1, losses);
-        ASSERT_EQ(losses[worst_cell], to_double(order.charge)) << seed;
-
-        // A passive order fills only once the market has come to it, so it locks in no gain.
-        const Price now = order.true_price();
+        const Charged order(seed);
+        const RoughCells losses = order.losses();
+        ASSERT_GE(losses[worst_cell], to_double(order.charge)) << seed;
+        const double size = std::abs(to_double(order.quoted_at)) + order.contract.strike +
+                            std::abs(to_double(order.contract.opening_price));
+        const double padding =
+            order.contract.is_option() ? 3e-5 : 1e-5 + least_loss_part * order.contract.scan_range;
         for (int cell = 0; cell < cell_count; ++cell) {
-            const double locked_gain = std::max(0.0, -order.loss_in(cell_of({}), now, order.price));
-            ASSERT_LE(order.loss_in(cell, now, order.price) + locked_gain, losses[cell] + rounding)
+            const double loss = std::max(0.0, order.open_loss_in(cell, order.quoted_at));
+            ASSERT_LE(loss, losses[cell] + rounding) << seed << " in cell " << cell;
+            ASSERT_LE(losses[cell], loss + padding * size * order.contract.multiplier + rounding)
                 << seed << " in cell " << cell;
         }
     }
 }
 
-TEST(Reliefs, AStockLosesNextToNothingWhereItGains) {
+TEST(RiskArray, AStockLosesNothingWhereItGains) {
     const Contract stock{.scan_range = 0.12, .opening_price = price_near(100)};
     for (const Side side : {Side::buy, Side::sell}) {
         const Price price = stock.opening_price;
-        const Money charge = unit_charge(quote_for(stock, price).of(side), 1, side, price);
-        CellLosses losses;
-        reliefs_for(stock, price, side).losses(charge, 1, losses);
+        RiskArray risks;
+        quote_of(Specification(stock), Mark::of(stock, price), side, risks);
+        const RoughCells losses = losses_of(risks, 1, unit_charge(stock, price, side, price), 1);
         for (int cell = 0; cell < cell_count; ++cell) {
             const double loss = -3.0 * sign_of(side) * shock_of(cell).price_level;
-            EXPECT_NEAR(losses[cell], std::max(loss, 0.0), loss < 0 ? 0 : 0.5);
+            EXPECT_NEAR(losses[cell], std::max(loss, 0.0), loss < 0 ? 0 : 0.001);
+        }
+    }
+}
+
+TEST(Rise, CoversEveryCellAfterAnyMove) {
+    for (std::uint64_t seed = 0; seed < 60'000; ++seed) {
+        Charged order(seed);
+        const RoughCells losses = order.losses();
+        const Rise rise = rise_of(Specification(order.contract),
+                                  Mark::of(order.contract, order.quoted_at).underlying, order.side,
+                                  order.price, order.contract.multiplier);
+        const Price now = order.listing.chance(0.5)
+                              ? moved(order.quoted_at, order.listing.up_to(0.02))
+                              : order.listing.jump(order.contract.underlying, order.quoted_at);
+        const double risen = rise.to(Mark::of(order.contract, now).underlying) * (1 + 1e-5);
+        for (int cell = 0; cell < cell_count; ++cell) {
+            ASSERT_LE(order.open_loss_in(cell, now), losses[cell] + risen + rounding)
+                << seed << " in cell " << cell;
         }
     }
 }
@@ -88,7 +106,7 @@ TEST(Stretch, BoundsTheRiseOfAnyOrderInAnyMove) {
         Charged order(seed);
         const InstrumentId underlying = order.contract.underlying;
         std::vector<Price> prices = order.listing.reference.opening_prices();
-        prices[raw(underlying)] = order.true_price();
+        prices[raw(underlying)] = order.quoted_at;
         Underlyings underlyings(stand_in);
         underlyings.extend(order.listing.reference, prices);
         const Underlyings::Snapshot before = underlyings.snapshot();

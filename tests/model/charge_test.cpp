@@ -1,9 +1,8 @@
-#include "model/charge.h"
-
 #include <gtest/gtest.h>
 
+#include "model/lot.h"
 #include "model/market.h"
-#include "prices/client.h"
+#include "protocol/closing.h"
 
 namespace headroom::model {
 namespace {
@@ -12,9 +11,7 @@ namespace {
 constexpr double rounding = 4e-6;
 
 double charge_of(const Contract& contract, Price quoted_at, Side side, Price price) {
-    const Quote quote = quote_for(contract, quoted_at);
-    return to_double(
-        unit_charge(side == Side::buy ? quote.buy : quote.sell, contract.multiplier, side, price));
+    return to_double(unit_charge(contract, quoted_at, side, price));
 }
 
 void book(Portfolio& portfolio, const Holding& fill, Price price) {
@@ -31,23 +28,18 @@ double worst_loss(const Contract& contract, Price underlying_price, Side side, P
     return -to_double(limit_from_tables(portfolio));
 }
 
-Price true_price(Market& market, const Contract& contract) {
-    const Price seen = moved(contract.opening_price, market.up_to(quote_band(contract)));
-    return moved(seen, market.up_to(prices::conflation));
-}
-
 Price order_price(Market& market, const Contract& contract) {
     const double value = value_of(contract, contract.opening_price);
     return price_near(value * (1 + (market.chance(0.5) ? 0 : market.between(-0.1, 0.1))));
 }
 
-TEST(Charge, CoversMarginPlusLockedLossAnywhereInTheBand) {
+TEST(Charge, CoversMarginPlusLockedLoss) {
     Market market(1, 2000, true);
     for (int trial = 0; trial < 100'000; ++trial) {
         const Contract contract = market.contract(market.chance(0.7));
         const Side side = market.chance(0.5) ? Side::buy : Side::sell;
         const Price price = order_price(market, contract);
-        const Price now = true_price(market, contract);
+        const Price now = contract.opening_price;
         const double sign = side == Side::buy ? 1 : -1;
         const double locked_gain =
             sign * (value_of(contract, now) - to_double(price)) * contract.multiplier;
@@ -86,26 +78,34 @@ TEST(Charge, GoesStaleNoFasterThanStated) {
         const Contract contract = market.contract(market.chance(0.7));
         const Side side = market.chance(0.5) ? Side::buy : Side::sell;
         const Price price = order_price(market, contract);
-        const Price then = true_price(market, contract);
+        const Price then = contract.opening_price;
         const Price now = moved(then, market.up_to(market.between(0, 1) * staleness_move_max));
         const double charge = charge_of(contract, contract.opening_price, side, price);
-        ASSERT_LE(worst_loss(contract, now, side, price),
-                  charge * (1 + staleness(contract) * move_between(then, now)) + rounding)
+        ASSERT_LE(
+            worst_loss(contract, now, side, price),
+            charge * (1 + staleness(contract.scan_range) * move_between(then, now)) + rounding)
             << trial;
     }
 }
 
-TEST(Charge, IsAboutTheScanRangeForAStockAtTheMarket) {
+TEST(Charge, IsTheScanRangeForAStockAtTheMarket) {
     const Price quoted_at = price_near(80);
     for (const double scan_range : {0.03, 0.05, 0.12, 0.3, 1.0}) {
         const Contract contract{.scan_range = scan_range, .opening_price = quoted_at};
         for (const Side side : {Side::buy, Side::sell}) {
-            for (const double move : {-quote_band(contract), 0.0, quote_band(contract)}) {
-                const Price price = moved(quoted_at, move);
-                const double product = to_double(price) * scan_range;
-                EXPECT_NEAR(charge_of(contract, quoted_at, side, price) / product, 1.017, 0.017);
-            }
+            const double product = to_double(quoted_at) * scan_range;
+            EXPECT_NEAR(charge_of(contract, quoted_at, side, quoted_at) / product, 1.0001, 0.0001);
         }
+    }
+}
+
+TEST(Charge, OfATinyLotIsNotThatOfAnOrderWithCover) {
+    Contract contract = Market(1, 10, false).contract(false);
+    contract.multiplier = 0.001;
+    contract.opening_price = price_near(0.001);
+    for (const Side side : {Side::buy, Side::sell}) {
+        EXPECT_GT(unit_charge(contract, contract.opening_price, side, contract.opening_price),
+                  covered_charge);
     }
 }
 
@@ -116,9 +116,11 @@ TEST(Charge, IsPositiveAtAnyPrice) {
     for (int trial = 0; trial < 500; ++trial) {
         const Contract contract = market.contract(market.chance(0.5));
         for (const Price underlying : edges) {
-            const Quote quote = quote_for(contract, underlying);
-            for (const SideQuote each : {quote.buy, quote.sell}) {
-                ASSERT_TRUE(std::isfinite(each.mark) && std::isfinite(each.loss)) << trial;
+            for (const Side side : {Side::buy, Side::sell}) {
+                RiskArray risks;
+                const LotQuote each =
+                    quote_of(Specification(contract), Mark::of(contract, underlying), side, risks);
+                ASSERT_TRUE(std::isfinite(each.value) && std::isfinite(each.loss)) << trial;
                 ASSERT_GT(each.loss, 0) << trial;
             }
             for (const Price price : edges) {

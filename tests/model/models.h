@@ -36,6 +36,26 @@ inline Outcome run_by_squares(const Portfolio& portfolio) {
 
 inline constexpr Model by_squares{all_in_worst_cell, {}, run_by_squares};
 
+// As a firm's program that adds up each underlying's worst loss.
+template <Source source>
+Outcome run_apart(const Portfolio& portfolio) {
+    std::map<std::string, Portfolio> parts;
+    RunNames names;
+    for (const Holding& each : portfolio.holdings) {
+        names.holdings.push_back({.underlying = std::to_string(raw(each.contract.underlying))});
+        parts[names.holdings.back().underlying].holdings.push_back(each);
+    }
+    Figures figures{to_double(equity_of(portfolio).value_or(Money{}))};
+    for (const auto& [name, part] : parts) {
+        figures.limit -= std::ranges::max(losses_by_cell(part));
+        figures.groups->push_back({{name}, std::vector<double>(cell_count, 1e300)});
+    }
+    return outcome_from(figures, portfolio, source, names).value();
+}
+
+inline constexpr Model by_groups{all_in_worst_cell, {}, run_apart<Source::groups>, Source::groups};
+inline constexpr Model by_limit{all_in_worst_cell, {}, run_apart<Source::limit>, Source::limit};
+
 // As a firm's program that scans the whole portfolio in 16 of the cells, and gives slack.
 inline Outcome run_together(const Portfolio& portfolio) {
     const ByCell losses = losses_by_cell(portfolio);

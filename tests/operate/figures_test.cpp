@@ -63,6 +63,28 @@ TEST_F(Floor, AFallShowsAsLostRoomAndAStopWhileNoRunCanTellOfIt) {
                                ContainsRegex("ACME at [67].*, -[23][0-9].*% since")));
 }
 
+TEST_F(Floor, ABlockedClientIsToldTheRoomThatOpenOrdersOnAnyGatewayHaveLeft) {
+    ASSERT_EQ(reason({.quantity = 1}), "none");
+    Gateway& gateway = *entrances_[0].gateway;
+    const Order order{.account = gateway.find_account("A001").value_or(AccountId{}),
+                      .instrument = gateway.find_instrument("ACME").value_or(InstrumentId{})};
+    const double limit = to_double(account("A001").row.limit);
+    double charged = 0;
+    for (const std::uint32_t through : {0, 1}) {
+        const Answer resting = send({.quantity = 25'000, .gateway = through});
+        ASSERT_EQ(resting.reason, Reason::none);
+        charged += to_double(resting.charge);
+        ASSERT_TRUE(
+            eventually([&] { return to_double(account("A001").row.exposure) > 0.99 * charged; }));
+        std::this_thread::sleep_for(1s);
+        const Answer denied = send({.quantity = 200'000});
+        const double told = to_double(gateway.room_left(order, denied).value_or(money_max));
+        EXPECT_LT(told, 1.01 * limit - charged);
+        // Open orders also hold an allowance for prices, which comes and goes.
+        EXPECT_GT(told, limit - 1.25 * charged);
+    }
+}
+
 TEST_F(Floor, AnAccountListsItsOpenOrdersAndWhatEachDenialLacked) {
     ASSERT_EQ(reason({.quantity = 7, .gateway = 1}), "none");
     const Answer denied = send({.quantity = 200'000});
@@ -86,8 +108,9 @@ TEST_F(Floor, AnAccountListsItsOpenOrdersAndWhatEachDenialLacked) {
     EXPECT_EQ(report.activity.orders[0].second.open, 7);
     const DenialRow& denial = report.activity.denials.front();
     EXPECT_EQ(denial.charge, denied.charge);
-    EXPECT_GE(denial.room, report.detail.row.room) << "it is an upper bound";
-    EXPECT_GE(told, report.detail.row.room);
+    const double room = to_double(report.detail.row.room);
+    EXPECT_NEAR(to_double(denial.room), room, 0.02 * room);
+    EXPECT_NEAR(to_double(told), room, 0.02 * room);
     EXPECT_LT(denial.room, denial.charge) << "and it explains the block";
     EXPECT_TRUE(eventually([&] {
         return run("explain " + client::text_of(last_id_)).output.find(describe(denial)) !=

@@ -3,6 +3,7 @@
 #include "cluster/sample.h"
 #include "config/files.h"
 #include "operate/words.h"
+#include "support/stalls.h"
 
 namespace headroom::operate {
 
@@ -15,7 +16,7 @@ Floor::Floor(std::uint32_t ledgers, std::uint32_t archivers,
     file.settings.ring_records = 1 << 14;
     if (adjust) adjust(file);
     must(csv::write_reference(cluster::sample_reference(), folder_ / "reference"));
-    cluster_ = must(cluster::LocalCluster::create(file, folder_.path()));
+    cluster_ = support::create_cluster(file, folder_.path());
     session_ = must(Session::open(cluster_->file()));
     start();
 }
@@ -48,7 +49,8 @@ Answer Floor::send(const Ticket& ticket) {
             last_id_ = {entrance.connection, last_id_.sequence + 1};
             answer = gateway.check(
                 {.id = last_id_,
-                 .account = gateway.find_account(ticket.account).value_or(AccountId{UINT32_MAX}),
+                 .account = ticket.account_id.value_or(
+                     gateway.find_account(ticket.account).value_or(any_account)),
                  .instrument = ticket.instrument.value_or(
                      gateway.find_instrument(ticket.symbol).value_or(InstrumentId{UINT32_MAX})),
                  .side = ticket.side,

@@ -30,6 +30,7 @@ struct Ticket {
     Handling handling;
     std::optional<InstrumentId> instrument;  // In place of the symbol's.
     Duration patience = 30s;
+    std::optional<AccountId> account_id;  // In place of the name's.
 };
 
 struct Ran {

@@ -1,4 +1,4 @@
-headroom_test(own_parts hr_node hr_publish)
+headroom_test(own_parts hr_node hr_publish hr_fix quickfix_initiator)
 target_compile_definitions(test_own_parts PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}")
 add_dependencies(test_own_parts headroom)
 headroom_live(own_parts)

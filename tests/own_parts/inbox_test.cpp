@@ -1,9 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/sample.h"
-#include "journal/journal.h"
 #include "model/run.h"
-#include "publish/reviser.h"
+#include "publish/inbox.h"
 
 namespace headroom::publish {
 namespace {
@@ -12,6 +11,12 @@ class Published : public testing::Test {
 protected:
     FeedResult price(std::string_view symbol, double amount) {
         return inbox.put_price(now += 1ms, symbol, price_near(amount));
+    }
+    // Zero if it has none.
+    double take_tick(InstrumentId id) {
+        inbox.take_ticks(ticks);
+        const auto found = std::ranges::find(ticks, id, &prices::Tick::underlying);
+        return found == ticks.end() ? 0 : to_double(found->price);
     }
 
     const Reference firm = cluster::sample_reference();
@@ -57,8 +62,23 @@ TEST_F(Published, AnOptionsPriceBecomesItsVolatility) {
     Contract dear = firm.contract(put);
     dear.volatility = 0.6;
     ASSERT_EQ(price("ACME-P100", model::value_of(dear, price_near(95))), FeedResult::taken);
-    EXPECT_EQ(inbox.take_volatilities(), (Volatilities{{put, 0.6}}));
     EXPECT_EQ(inbox.volatilities_waiting(), 1U);
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.6);
+    EXPECT_EQ(inbox.volatilities_waiting(), 0U);
+}
+
+TEST_F(Published, AnOptionHasTimeValueOnItsLastDay) {
+    Contract last = firm.contract(call);
+    last.expiry_days = 0;
+    EXPECT_NEAR(model::value_of(last, price_near(100)), 0.443, 1e-3);
+    auto next = std::make_shared<Reference>(firm);
+    const InstrumentId id = next->add(Instrument{"TODAY", "industry", last}).value();
+    inbox.follow(next);
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    ASSERT_EQ(price("TODAY", 0.6), FeedResult::taken);
+    EXPECT_NEAR(take_tick(id), 0.406, 1e-3);
+    last.retired = 1;
+    EXPECT_EQ(model::value_of(last, price_near(101)), 1);
 }
 
 TEST_F(Published, NothingPassesToTheNextInstrumentInAPlace) {
@@ -77,33 +97,32 @@ TEST_F(Published, NothingPassesToTheNextInstrumentInAPlace) {
     inbox.take_ticks(ticks);
     ASSERT_EQ(ticks.size(), 1U);
     EXPECT_EQ(ticks[0].underlying, gas);
-    Volatilities wanted{{put, 0.9}};
-    EXPECT_TRUE(revision_for(wanted, *next, 0.05).contracts.empty());
+    inbox.inherit(std::array{UnderlyingPrice{put, 0, price_near(0.9)}});
+    EXPECT_EQ(inbox.volatilities_waiting(), 0U);
 }
 
-TEST_F(Published, ASmallMoveOfAVolatilityMakesNoRevision) {
-    Volatilities wanted{{call, 0.31}, {put, 0.32}};
-    const Revision revision = revision_for(wanted, firm, 0.05);
-    EXPECT_EQ(wanted, (Volatilities{{put, 0.32}}));
-    const Reference after = revise(firm, revision).value();
-    EXPECT_EQ(after.contract(put).volatility, 0.32);
-    EXPECT_EQ(after.contract(call), firm.contract(call));
-    EXPECT_TRUE(revision_for(wanted, after, 0.05).contracts.empty());
+TEST_F(Published, AnOperatorsVolatilityReplacesTheFeedsUntilItsNext) {
+    ASSERT_EQ(inbox.put_volatility("ACME-P100", 0.301), FeedResult::taken);
+    ASSERT_EQ(inbox.put_volatility("ACME-C100", 0.4), FeedResult::taken);
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.301);
+    Revision revision{.extent = firm.extent(), .edition = firm.edition()};
+    for (const InstrumentId id : {call, put})
+        revision.contracts.push_back({id, 0, firm.contract(id)});
+    revision.contracts[0].contract.scan_range = 0.2;
+    revision.contracts[1].contract.volatility = 0.5;
+    inbox.follow(std::make_shared<Reference>(revise(firm, revision).value()));
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.5);
+    EXPECT_EQ(ticks.size(), 1U);
+    ASSERT_EQ(inbox.put_volatility("ACME-P100", 0.301), FeedResult::taken);
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.301);
 }
 
-TEST_F(Published, OfTooManyVolatilitiesTheLargestMovesGoFirst) {
-    Reference many = firm;
-    Volatilities wanted;
-    for (std::size_t count = 0; count <= revised_at_once_max; ++count) {
-        const auto id =
-            many.add(Instrument{fmt::format("P{}", count), "industry", firm.contract(put)});
-        wanted[id.value()] = count == 7 ? 0.4 : 0.5;
-    }
-    const Revision first = revision_for(wanted, many, 0.05);
-    EXPECT_LT(wire::encode(first).size(), journal::entry_bytes_max / 2 - 4096);
-    const Revision second = revision_for(wanted, revise(many, first).value(), 0.05);
-    ASSERT_EQ(second.contracts.size(), 1U);
-    EXPECT_EQ(second.contracts[0].contract.volatility, 0.4);
+TEST_F(Published, AnEarlierFeedsVolatilityStandsOnlyWhereThereIsNoOther) {
+    ASSERT_EQ(inbox.put_volatility("ACME-C100", 0.4), FeedResult::taken);
+    inbox.inherit(std::array{UnderlyingPrice{call, 0, price_near(0.9)},
+                             UnderlyingPrice{put, 0, price_near(0.8)}});
+    EXPECT_DOUBLE_EQ(take_tick(call), 0.4);
+    EXPECT_EQ(ticks.back().price, price_near(0.8));
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ def setUpModule():
     subprocess.run(["cmake", "--install", BUILD, "--prefix", PREFIX], check=True,
                    stdout=subprocess.DEVNULL)
     EXAMPLES = PREFIX / "share/doc/headroom/examples"
-    os.environ["HEADROOM_LIBRARY"] = str(next(PREFIX.rglob("libheadroom.so.0")))
+    os.environ["HEADROOM_LIBRARY"] = str(next(PREFIX.rglob("libheadroom.so.1")))
     os.environ["PYTHONPATH"] = str(PREFIX / "lib/python3/dist-packages")
     sys.path.insert(0, os.environ["PYTHONPATH"])
     import headroom
@@ -37,10 +37,11 @@ class Installed(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="headroom-")))
         self.cluster = Cluster(PREFIX / "bin/headroom", self.folder)
         self.cluster.run("init")
+        self.cluster.allow_stalls()
         self.addCleanup(self.cluster.run, "down")
         shutil.copy(EXAMPLES / "span_model/main.py", self.folder / "span.py")
         self.configure(feeds=0, etcd_members=0, archivers=0, ring_folder='"rings"',
-                       model='"limit"', command='"python3 span.py"', volatility_interval='"1s"')
+                       model='"limit"', command='"python3 span.py"')
         self.filled = Counter()
 
     def configure(self, **values):
@@ -55,11 +56,11 @@ class Installed(unittest.TestCase):
         """Gateway 1 is left for this process."""
         return self.cluster.start("--except gateway:1")
 
-    def play(self, rows):
+    def play(self, rows, stderr=None):
         (self.folder / "prices.csv").write_text("".join(rows))
         feed = subprocess.Popen(
             [sys.executable, "-B", EXAMPLES / "csv_feed/main.py", "cluster.toml", "prices.csv"],
-            cwd=self.folder, stdout=subprocess.PIPE, text=True)
+            cwd=self.folder, stdout=subprocess.PIPE, stderr=stderr, text=True)
         self.enterContext(feed)
         self.addCleanup(feed.kill)
         return feed
@@ -190,16 +191,18 @@ class Installed(unittest.TestCase):
         self.assertFalse(self.trade("A004", "DATA", 1000, "75").approved)
         self.insist("A004", "DATA", -10_000, "75")
 
-    def test_the_example_feed_names_a_bad_row(self):
+    def test_the_example_feed_names_a_bad_row_and_plays_on(self):
         self.up()
-        for row, cause in (("0,NOPE,1", "'NOPE': unknown_symbol"), ("0,ACME,0", "bad_price"),
-                           ("0,ACME,x", "'x' is not a price"), ("0,ACME", "a field for each"),
-                           ("0,ACME,1,5", "a field for each"), ("nan,ACME,1", "not a time")):
-            (self.folder / "bad.csv").write_text(f"seconds,symbol,price\n0,BOLT,42\n{row}\n")
-            done = subprocess.run(
-                [sys.executable, "-B", EXAMPLES / "csv_feed/main.py", "cluster.toml", "bad.csv"],
-                cwd=self.folder, stderr=subprocess.PIPE, text=True, timeout=60)
-            self.assertRegex(done.stderr, f"bad.csv:3: .*{cause}")
+        causes = {"0;NOPE;1": "'NOPE': unknown_symbol", "0;ACME;0": "bad_price",
+                  "0;ACME;#N/A": "column price", "0;ACME": "a price or a volatility",
+                  "0;ACME;1;5": "4 fields, not 3", "nan;ACME;1": "column seconds",
+                  "0;BOLT;42,5": None, "0;ACME-C100;1": "no_underlying_price"}
+        rows = ["Prices\n", "Seconds;Symbol;Price\n", *(f"{row}\r\n" for row in causes), ";;\n"]
+        feed = self.play(rows, stderr=subprocess.STDOUT)
+        for line, cause in enumerate(causes.values(), 3):
+            if cause:
+                self.assertRegex(feed.stdout.readline(), f"prices.csv, line {line}.*{cause}")
+        self.assertEqual(feed.stdout.readline(), "played\n")
 
 
 if __name__ == "__main__":

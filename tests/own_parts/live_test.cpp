@@ -87,28 +87,32 @@ TEST_F(OwnParts, PricesCountOnlyWhileAllAreGivenAndTheSourceLives) {
     EXPECT_TRUE(trades("A001"));
 }
 
-TEST_F(OwnParts, VolatilitiesTakeEffectThroughAFailoverAndNoMoreOftenThanAllowed) {
-    begin({.feeds = 0, .volatility_interval = 1h});
+TEST_F(OwnParts, AVolatilityOutlastsAFailoverAndItsFeedWithNoRevision) {
+    begin({.feeds = 0});
+    const InstrumentId put = gateway_->find_instrument("ACME-P100").value_or(InstrumentId{});
+    const auto put_is_at = [&](double volatility) {
+        return eventually([&] {
+            const operate::Prices prices =
+                must(operate::value_account(*session_, "A001", 30s)).prices;
+            const Contract live = prices.live(put, session_->reference()->contract(put));
+            return std::abs(live.volatility - volatility) < 1e-9;
+        });
+    };
+    {
+        Feed feed(cluster_->file().path);
+        const std::jthread beating = beat(feed);
+        publish_all_but(feed, "");
+        ASSERT_TRUE(trades("A001"));
+        must(cluster_->kill("ledger:leader"));
+        ASSERT_EQ(feed.publish_volatility("ACME-P100", 0.4), FeedResult::taken);
+        EXPECT_TRUE(put_is_at(0.4));
+    }
     Feed feed(cluster_->file().path);
     const std::jthread beating = beat(feed);
     publish_all_but(feed, "");
-    ASSERT_TRUE(trades("A001"));
-    must(cluster_->kill("ledger:leader"));
-    ASSERT_EQ(feed.publish_volatility("ACME-P100", 0.6), FeedResult::taken);
-    ASSERT_TRUE(eventually([&] { return feed.volatilities_waiting() == 0; }));
-    EXPECT_EQ(revisions(), 1U);
-    const InstrumentId put = gateway_->find_instrument("ACME-P100").value_or(InstrumentId{});
-    EXPECT_EQ(session_->reference()->contract(put).volatility, 0.6);
-    EXPECT_TRUE(trades("A001"));
-    EXPECT_TRUE(trades("A002"));
-
-    // Once the small move has been dropped, the large one has been looked at too.
-    ASSERT_EQ(feed.publish_volatility("ACME-P100", 0.9), FeedResult::taken);
-    for (int turn = 0; turn < 2; ++turn) {
-        ASSERT_EQ(feed.publish_volatility("ACME-C100", 0.301), FeedResult::taken);
-        ASSERT_TRUE(eventually([&] { return feed.volatilities_waiting() == 1; }));
-    }
-    EXPECT_EQ(revisions(), 1U);
+    EXPECT_TRUE(trades("A005"));
+    EXPECT_TRUE(put_is_at(0.4));
+    EXPECT_EQ(revisions(), 0U);
 }
 
 TEST_F(OwnParts, AFeedIsRefusedBesideTheSimulatedOne) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/sample.h"
+#include "model/groups.h"
 #include "model/own.h"
 #include "node/model_program.h"
 #include "support/results.h"
@@ -39,7 +40,9 @@ protected:
                 [&] { return !(finished = executor_->take_finished(runtime::now())).empty(); })) {
             throw std::runtime_error("the run never ended");
         }
-        return finished.front().outcome;
+        auto& [ticket, cpu, outcome, unheld] = finished.front();
+        if (outcome) model::add_members(unheld, firm_, *outcome);
+        return outcome;
     }
 
     void hold(const std::string& symbol, Quantity lots) {
@@ -120,6 +123,35 @@ TEST_F(Program, NonsenseIsRefusedWithItsCause) {
     }
 }
 
+TEST_F(Program, GroupsAreCheckedAndCutToWhatTheirHoldingsLeave) {
+    const auto group = [](std::string_view names, double slack = 1e300) {
+        return fmt::format(R"({{"underlyings":[{}],"slack":[{}]}})", names,
+                           fmt::join(std::vector(27, slack), ","));
+    };
+    const auto run_with = [&](const std::string& groups) {
+        use_answer(fmt::format(R"({{"id":1,"limit":5,"groups":{}}})", groups),
+                   model::Source::groups);
+        return run();
+    };
+    for (const auto& [groups, cause] : std::vector<std::pair<std::string, std::string>>{
+             {"null", "no list of groups"},
+             {"[7]", "group 0 needs a list of underlyings"},
+             {"[" + group("") + "]", "group 0 needs a list of underlyings"},
+             {R"([{"underlyings":["ACME"],"slack":[1]}])", "in group 0, it has slack for 1 scen"},
+             {"[" + group(R"("ACME")", -1) + "]", "in group 0, slack 0 is negative"},
+             {"[" + group(R"("ACME")") + "," + group(R"("ACME")") + "]",
+              R"(names "ACME" twice)"}}) {
+        EXPECT_THAT(error_of(run_with(groups)), HasSubstr(cause)) << groups;
+    }
+    const auto groups = must(model::groups_of(
+        must(run_with("[" + group(R"("INDEX","ACME","NOPE","ACME-P100","BOLT")") + "]"))));
+    ASSERT_EQ(groups.size(), 1U);
+    EXPECT_THAT(groups[0].members,
+                testing::ElementsAre(InstrumentId{0}, InstrumentId{1}, InstrumentId{6}));
+    EXPECT_EQ(groups[0].slack[model::cell_of({-4, 0})], 0);
+    EXPECT_NEAR(groups[0].slack[model::cell_of({4, 0})], 20'220, 0.01);
+}
+
 TEST_F(Program, NoAnswerGivesMoreThanThePortfolioHas) {
     use_answer(fmt::format(R"({{"id":1,"limit":980000,"slack":[{}]}})",
                            fmt::join(std::vector(27, 1e300), ",")),
@@ -142,7 +174,7 @@ TEST_F(Program, OneThatEndsOrBabblesIsReplaced) {
              {"exit 3", "it exited with status 3"},
              {"kill -9 $$", "it died of signal 9"},
              {"exec ./missing", "it exited with status 127"},
-             {"exec cat /dev/zero", "over 65536 bytes long"},
+             {"exec cat /dev/zero", "over 8388608 bytes long"},
              {"exec yes", "not a JSON object"}}) {
         std::filesystem::remove(folder_ / "tried");
         use(fmt::format("test -e tried && exec {}; touch tried; {}", span, fault));
@@ -154,6 +186,27 @@ TEST_F(Program, OneThatEndsOrBabblesIsReplaced) {
 TEST_F(Program, OneThatHangsIsGivenUp) {
     use("sleep 1000", model::Source::limit, 100ms);
     EXPECT_THAT(error_of(run()), HasSubstr("no answer in 100ms"));
+}
+
+// On the executor's own clock, so that the test doesn't wait.
+TEST(HungProgram, GivesUpItsSlotAndIsEndedOnlyWhenTooManyOthersHang) {
+    const auto executor = make_program_executor({.path = "./cluster.toml",
+                                                 .risk_slots = 1,
+                                                 .risk_model = model::Source::limit,
+                                                 .risk_command = "exec sleep 1000"});
+    Instant now;
+    for (std::uint32_t hung = 0; hung < 9; ++hung) {
+        executor->start(now, hung, {});
+        EXPECT_TRUE(executor->take_finished(now += 1900ms).empty());
+        EXPECT_EQ(executor->slots(), hung + 1);
+        EXPECT_TRUE(executor->take_finished(now += 200ms).empty());
+        ASSERT_EQ(executor->slots(), hung + 2);
+    }
+    executor->start(now, 9, {.is_suspect = true});
+    const auto finished = executor->take_finished(now += 10ms);
+    ASSERT_EQ(finished.size(), 1U);
+    EXPECT_EQ(finished[0].ticket, 0U);
+    EXPECT_THAT(error_of(finished[0].outcome), HasSubstr("too many other runs hang"));
 }
 
 }  // namespace

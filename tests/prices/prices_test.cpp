@@ -41,6 +41,7 @@ protected:
         }
         world_.add(feed, [this](Host& host) {
             first_name_.push_back({world_.now(), 100});
+            played_.clear();
             auto source = walking_ ? venue::make_random_walk(reference_, 1, 20'000) : nullptr;
             return venue::make_feed(host, settings_, reference_, std::move(source), this);
         });
@@ -56,6 +57,7 @@ protected:
     }
 
     void on_played(Instant /*now*/, std::span<const Tick> ticks) override {
+        played_.insert(played_.end(), ticks.begin(), ticks.end());
         for (const Tick& tick : ticks) {
             if (raw(tick.underlying) != 0) continue;
             first_name_.push_back({world_.now(), to_double(tick.price)});
@@ -79,10 +81,28 @@ protected:
         restart(feed);
         world_.run_for(200ms);
     }
-    // Whether the feed showed about the client's price at some time since `start`.
+    // How many messages each relay sends the subscriber in that time.
+    std::array<int, 2> messages_in(Duration time) {
+        std::array<int, 2> counts{};
+        world_.on_send = [&](NodeId from, NodeId to, Frame) {
+            if (to == subscriber) ++counts.at(from.index);
+            return true;
+        };
+        world_.run_for(time);
+        world_.on_send = nullptr;
+        return counts;
+    }
+    NodeId streaming_relay() {
+        for (int step = 0; step < 10; ++step) {
+            world_.after(step * 1ms, [this, step] { set(50 + step, names - 1); });
+        }
+        const auto counts = messages_in(16ms);
+        return counts[0] > counts[1] ? relay_a : relay_b;
+    }
+    // Whether the feed showed the client's price at some time since `start`.
     bool feed_agreed_since(Duration start) {
         for (auto played = first_name_.rbegin(); played != first_name_.rend(); ++played) {
-            if (std::abs(price() / played->price - 1) <= conflation) return true;
+            if (price() == played->price) return true;
             if (played->time <= start) break;
         }
         return false;
@@ -92,6 +112,7 @@ protected:
     Reference reference_;
     bool walking_ = false;
     std::vector<Played> first_name_;
+    std::vector<Tick> played_;  // By this life of the feed, after its opening.
     std::uint64_t move_id_ = 0;
     sim::World world_;
 };
@@ -112,19 +133,15 @@ TEST_F(Prices, ADeadFeedGoesStaleWithinTheAgeLimit) {
     EXPECT_FALSE(world_.run_until([&] { return fresh(); }, 1s));
 }
 
-TEST_F(Prices, ALargeMoveGoesAtOnceASmallOneWaitsAndATinyOneStays) {
+TEST_F(Prices, AnyMoveGoesAtOnceAndTheNextWithinATick) {
     world_.set_network({.delay_min = 10us, .delay_max = 10us});
     set(95);
     world_.run_for(100us);
     EXPECT_EQ(price(), 95);
-    set(95.05);
-    world_.run_for(small_move_wait - 1ms);
-    EXPECT_EQ(price(), 95);
-    world_.run_for(2ms);
-    EXPECT_EQ(price(), 95.05);
-    set(95.06);
+    set(95.000001);
+    world_.run_for(settings_.tick);
+    EXPECT_EQ(price(), 95.000001);
     world_.run_for(1s);
-    EXPECT_EQ(price(), 95.05);
     set(90);
     world_.run_for(100us);
     set(80);
@@ -155,6 +172,78 @@ TEST_F(Prices, LosingOneRelayCostsNothing) {
     }
 }
 
+TEST_F(Prices, OneRelayStreamsAndTheOtherOnlyAnswersPings) {
+    start_walking();
+    const auto counts = messages_in(1s);
+    EXPECT_LE(std::ranges::min(counts), 1s / ping_interval + 1);
+    EXPECT_GT(std::ranges::max(counts), 1s / settings_.tick / 2);
+}
+
+TEST_F(Prices, LosingTheStreamingRelayDelaysMovesByAPingUntilTheOtherStreams) {
+    world_.set_network({.delay_min = 10us, .delay_max = 10us});
+    const NodeId first = streaming_relay();
+    world_.pause(first);
+    for (int step = 1; step <= 30; ++step) {
+        set(100 - step);
+        const Duration allowed = step < 4 ? ping_interval + 100us : settings_.tick + 100us;
+        ASSERT_TRUE(world_.run_until([&] { return price() == 100 - step; }, allowed)) << step;
+    }
+    world_.resume(first);
+    world_.run_for(100ms);
+    EXPECT_EQ(streaming_relay(), first);
+}
+
+TEST_F(Prices, ASlowLinkGetsFewerMessagesAndStaysFresh) {
+    start_walking();
+    world_.set_network({.delay_min = 5ms, .delay_max = 5ms});
+    world_.run_for(200ms);
+    const auto counts = messages_in(1s);
+    EXPECT_LT(counts[0] + counts[1], 500);
+    EXPECT_FALSE(world_.run_until([&] { return !feed_agreed_since(world_.now() - 17ms); }, 1s));
+}
+
+TEST_F(Prices, NothingIsSentToASubscriberThatHasGoneSilent) {
+    start_walking();
+    world_.pause(subscriber);
+    world_.run_for(subscription_term + 1ms);
+    EXPECT_THAT(messages_in(1s), testing::Each(0));
+    world_.resume(subscriber);
+    EXPECT_TRUE(world_.run_until([&] { return fresh(); }, 5ms));
+}
+
+TEST_F(Prices, AMoveThatOnlyOneRelaySawIsTakenBackThroughTheOther) {
+    const NodeId first = streaming_relay();
+    const NodeId second{Role::prices, 1 - first.index};
+    world_.cut(feed, second);
+    set(90);
+    world_.run_for(10ms);
+    ASSERT_EQ(price(), 90);
+    world_.kill(first);
+    set(100);
+    world_.run_for(1ms);
+    world_.heal_all();
+    world_.run_for(50ms);
+    EXPECT_EQ(price(), 100);
+}
+
+TEST_F(Prices, PricesOfEverySizeAndLaterGenerationsArriveExactly) {
+    constexpr std::int64_t edge = std::int64_t{1} << 43;
+    const std::vector<Tick> ticks{
+        {InstrumentId{0}, 0, Price{edge - 1}}, {InstrumentId{1}, 0, Price{edge}},
+        {InstrumentId{2}, 0, Price{-edge}},    {InstrumentId{3}, 0, Price{-edge - 1}},
+        {InstrumentId{4}, 0, Price{0}},        {instrument_id(5, 511), 0, Price{7}},
+        {InstrumentId{6}, 0, Price{-1}}};
+    world_.host(tool).send(feed, venue::MovePrices{.id = 1, .set = ticks});
+    world_.run_for(10ms);
+    world_.host(tool).send(feed,
+                           venue::MovePrices{.id = 2, .set = {{InstrumentId{5}, 0, Price{8}}}});
+    world_.run_for(10ms);
+    for (const Tick& tick : ticks) {
+        EXPECT_EQ(client().id_at(index_of(tick.underlying)), tick.underlying);
+        EXPECT_EQ(client().prices()[index_of(tick.underlying)], tick.price);
+    }
+}
+
 TEST_F(Prices, ASlowRelayCannotBringBackAnOlderPrice) {
     world_.stall(relay_a, subscriber, 100ms);
     set(90);
@@ -179,10 +268,11 @@ TEST_F(Prices, ARelayThatMissedATickCannotOverrideOneThatSawIt) {
     EXPECT_EQ(price(), 90);
 }
 
-TEST_F(Prices, AMissedMessageStopsFreshnessUntilASnapshotComes) {
+TEST_F(Prices, AMissedMessageStopsFreshnessUntilItsPricesCome) {
     world_.on_send = [](NodeId, NodeId to, Frame frame) {
         if (to != subscriber) return true;
-        return frame.type == Echo::type && wire::decode<Echo>(frame.body)->snapshot.empty();
+        return frame.type == Echo::type &&
+               wire::decode<Echo>(frame.body)->moves.changes.short_ticks.empty();
     };
     set(90);
     world_.run_for(settings_.price_age_max + 1ms);
@@ -198,6 +288,22 @@ TEST_F(Prices, EchoesThatSatInAQueueProveNothing) {
     world_.run_for(500ms);
     world_.kill(feed);
     EXPECT_FALSE(world_.run_until([&] { return fresh(); }, 2s));
+}
+
+TEST_F(Prices, AClockThatOnceStoodStillKeepsNoPriceFreshForLonger) {
+    start_walking();
+    for (const NodeId frozen : {subscriber, relay_a}) {
+        world_.freeze(frozen);
+        world_.run_for(2s);
+        world_.resume(frozen);
+        world_.run_for(100ms);
+        EXPECT_TRUE(fresh());
+        world_.isolate(feed);
+        world_.run_for(settings_.price_age_max);
+        EXPECT_FALSE(world_.run_until([&] { return fresh(); }, 3s));
+        world_.heal_all();
+        world_.run_for(100ms);
+    }
 }
 
 TEST_F(Prices, ANewSubscriberIsStaleUntilItHasEveryPrice) {
@@ -272,11 +378,33 @@ TEST_P(PricesInChaos, AFreshPriceIsNeverOlderThanTheAgeLimit) {
         world_.run_for(1ms);
         if (!fresh()) continue;
         ++fresh_steps;
-        const Instant promised = client().fresh_until() - settings_.price_age_max;
-        const Duration age = world_.clock(subscriber) - promised;
+        const Duration age = world_.clock(subscriber) - client().complete_at();
+        ASSERT_LE(age, settings_.price_age_max);
         ASSERT_TRUE(feed_agreed_since(world_.now() - age)) << step;
     }
     EXPECT_GT(fresh_steps, 15'000);
+}
+
+// A leader vouches for its place, and gateways compare theirs with it.
+TEST_P(PricesInChaos, EveryPriceIsTheFeedsAtTheClientsPlace) {
+    start_walking();
+    world_.set_network({.delay_max = 3ms, .loss_chance = 0.02, .loss_time_max = 30ms});
+    std::vector<Price> expected = reference_.opening_prices();
+    std::uint64_t sequence = 1;
+    for (int step = 0; step < 10'000; ++step) {
+        const NodeId relay{Role::prices,
+                           static_cast<std::uint32_t>(world_.host(tool).random() % 2)};
+        if (step % 3 == 0) set(99 + step % 2, step % names);
+        if (step % 301 == 0) restart(relay);
+        if (step % 53 == 0) world_.stall(relay, subscriber, 20ms);
+        if (step % 71 == 0) world_.stall(feed, relay, 20ms);
+        world_.run_for(1ms);
+        for (; sequence < client().place().sequence; ++sequence) {
+            expected[raw(played_.at(sequence - 1).underlying)] = played_[sequence - 1].price;
+        }
+        ASSERT_TRUE(std::ranges::equal(expected, client().prices().first(names))) << step;
+    }
+    EXPECT_GT(sequence, played_.size() * 9 / 10);
 }
 
 }  // namespace

@@ -1,23 +1,36 @@
 """The firm under test. It is simple enough that its limits can be worked out by hand.
 
-Every account trades one stock, and one also trades a put on it. Both stocks have the same price,
-which changes only in a few gaps. Money is in millionths, and times are in seconds.
+Every account trades one stock, and some also trade a put on it. Both stocks have the same price,
+which changes only in gaps, as does the put's volatility. Two more, which nobody trades, tick all
+the time, so that the market is never still. Money is in millionths, and times are in seconds.
 """
 
 from dataclasses import dataclass
 from decimal import Decimal
+from typing import NamedTuple
 
 UNIT = 1_000_000
 STOCKS = ("AAA", "BBB")
+RESTLESS = ("CCC", "DDD")
 PUT = "AAA-PUT"  # Its id puts it on its stock's exchange.
-SYMBOLS = (*STOCKS, PUT)
+SYMBOLS = (*STOCKS, *RESTLESS, PUT)
 OPENING_PRICE = 20_000 * UNIT
-SHOCKED_PRICE = 19_000 * UNIT
-RISEN_PRICE = 21_000 * UNIT
 SCAN_RANGE_PERCENT = 10
 PUT_STRIKE = 20_000 * UNIT
-PUT_VOLATILITY = 0.3
 PUT_EXPIRY_DAYS = 90
+
+
+class Market(NamedTuple):
+    price: int
+    volatility: float = 0.3
+
+
+OPENING = Market(OPENING_PRICE)
+FALLEN = Market(19_000 * UNIT)
+RISEN = Market(21_000 * UNIT)
+NERVOUS = Market(OPENING_PRICE, 0.42)
+# Each step is past `price_threshold`, so no move here is let pass.
+FALL = (Market(19_700 * UNIT), Market(19_400 * UNIT), FALLEN)
 
 GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 
@@ -25,7 +38,7 @@ GATEWAYS = ("gateway:0", "gateway:1", "gateway:2")
 LEASE_TERM_S = 1.0
 LEASE_MARGIN_S = 0.05
 LEASE_RENEWAL_S = 0.1
-PRICE_AGE_MAX_S = 0.25
+TICK_DEADLINE_S = 0.05
 FILL_DEADLINE_S = 2.0
 ORDER_EXPIRY_S = LEASE_TERM_S / 2
 RECLAIM_DEADLINE_S = LEASE_TERM_S + 1
@@ -61,8 +74,13 @@ class Account:
         return self.kind in ("deficit", "halted")
 
     @property
-    def opening_cash(self):
-        return self.equity - self.position * OPENING_PRICE
+    def holding(self):
+        """What its opening position is in."""
+        return PUT if self.kind == "writer" else self.symbol
+
+    @property
+    def trades_puts(self):
+        return self.kind in ("hedged", "writer")
 
 
 def _accounts(kind, count, equity, position=0):
@@ -84,6 +102,10 @@ ACCOUNTS = {
         + _accounts("flipping", 2, 250_000, 60)  # Tight and often filled, from long to short.
         + _accounts("hedged", 1, 250_000, 100)  # The same, in a stock and its put.
         + _accounts("sunk", 1, -100_000, 60)  # Always in deficit, and its orders carry no flag.
+        # These have ample room, until a gap against them takes it all. One is on each shard.
+        + _accounts("geared", 3, 50_000_000, 20_000)
+        + _accounts("short", 3, 50_000_000, -20_000)
+        + _accounts("writer", 1, 35_000_000, -20_000)
     )
 }
 NAMES_BY_ID = sorted(ACCOUNTS)  # As docs/data-files.md numbers them.
@@ -99,6 +121,12 @@ def margin_of_lot(price):
 
 def tag_of(price):
     return price % TAG_SPAN
+
+
+def stands_for_a_256th(price):
+    """No order can have such a price to the millionth (docs/orders.md)."""
+    nearest = round(price % UNIT * 256 / UNIT)
+    return nearest % 4 != 0 and abs(nearest * UNIT / 256 - price % UNIT) <= 0.5
 
 
 def micros(amount):

@@ -27,9 +27,9 @@ def parse_options():
     add("--build", type=path, default=Path(__file__).resolve().parents[2] / "build",
         help="holds headroom, libheadroom.so and overtrade")
     add("--folder", type=path, help="a new folder for the cluster and the record; it is kept")
-    add("--form", choices=("short", "long", "outside"), default="short",
-        help="which faults; with outside, they are yours to apply")
-    add("--rounds", type=int, default=1, help="times through the long form's faults")
+    add("--form", choices=("short", "long", "prices", "outside"), default="short",
+        help="which faults; prices has the long form's gaps and races; outside's are yours")
+    add("--rounds", type=int, default=1, help="times through the long or prices form's faults")
     add("--seconds", type=float, default=120,
         help="length of the outside form, unless you create FOLDER/mended sooner")
     add("--shock-at", type=float, help="when prices fall in the outside form; by default, halfway")

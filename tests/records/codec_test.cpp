@@ -66,8 +66,8 @@ TEST(Codec, NumbersOfEveryLengthTakeSevenBitsToAByte) {
 TEST(Codec, ACutOrNewerEntryIsRefused) {
     Buffer entry = entry_of(samples());
     EXPECT_FALSE(read_entry(Bytes(entry).first(entry.size() - 1)));
-    entry[0] = 3;
-    EXPECT_NE(read_entry(entry).error().find("format 3"), std::string::npos);
+    entry[0] = 4;
+    EXPECT_NE(read_entry(entry).error().find("format 4"), std::string::npos);
 }
 
 TEST(Codec, AShortMarkStaysWithItsOwnRecord) {
@@ -79,12 +79,44 @@ TEST(Codec, AShortMarkStaysWithItsOwnRecord) {
 
 TEST(Codec, AHandlingStaysWithItsOwnRecord) {
     std::vector<Record> all = samples();
+    all[0].market = all[0].price;
     const std::size_t plain_size = entry_of(all).size();
     all[0].handling.time_in_force = TimeInForce::immediate_or_cancel;
     EXPECT_EQ(entry_of(all).size(), plain_size + 6);
     all[2].short_sale = ShortSale::exempt;
     all[2].handling = {Price{-1}, INT32_MIN, TimeInForce{255}, true, true};
     EXPECT_EQ(read_entry(entry_of(all)).value(), all);
+}
+
+TEST(Codec, TheTrailStaysWithItsOwnRecord) {
+    std::vector<Record> all = samples();
+    all[0].market = Price{100'000'000};
+    all[0].labels = std::string(600, 'x');
+    all[0].handling = {.time_in_force = TimeInForce::good_till_date, .last_day = 32'767};
+    all[2].market = Price{-5};
+    all.push_back({.kind = Kind::cancel_request,
+                   .token = {ours},
+                   .account = AccountId{4},
+                   .instrument = any_instrument,
+                   .labels = {"a\0b", 3}});
+    all.push_back({.kind = Kind::report,
+                   .report = ReportKind::cancelled,
+                   .token = {ours, 41},
+                   .cause = CancelCause::mass_request,
+                   .asker = 1023});
+    all.push_back({.kind = Kind::report, .report = ReportKind::cancelled, .token = {ours, 42}});
+    EXPECT_EQ(read_entry(entry_of(all)).value(), all);
+    const std::vector<Record> corrected{
+        {.kind = Kind::report, .report = ReportKind::corrected, .quantity = 3, .price = Price{7}}};
+    EXPECT_EQ(read_entry(entry_of(corrected)).value(), corrected);
+    const Buffer labelled = entry_of({all[0]});
+    EXPECT_FALSE(read_entry(Bytes(labelled).first(labelled.size() - 1)));
+}
+
+TEST(Codec, ACancelOfVersion2HasNoKnownCause) {
+    Buffer entry = entry_of({{.kind = Kind::report, .report = ReportKind::cancelled}});
+    entry[0] = 2;
+    EXPECT_EQ(read_entry(entry)->front().cause, CancelCause::unrecorded);
 }
 
 TEST(Codec, AnEntryOfVersion1IsReadWhole) {

@@ -169,7 +169,7 @@ TEST_F(Budget, AShardRefusesAnIdThatItMayHaveForgotten) {
               ledger::command_ids_max + 1);
 }
 
-TEST_F(Budget, ALargeAccountIsOpenedByAWorkerAndTradesOnlyThen) {
+TEST_F(Budget, ALargeAccountTradesAsSoonAsTheClusterIsReady) {
     std::vector<Position> positions;
     for (int number = 0; number < 2001; ++number) {
         Instrument option = blueprint.firm.instruments()[4];
@@ -179,9 +179,8 @@ TEST_F(Budget, ALargeAccountIsOpenedByAWorkerAndTradesOnlyThen) {
     const AccountId large = add_account(blueprint.firm, 1e6, positions);
     blueprint.run_time_per_holding = 1ms;
     start();
-    EXPECT_NE(reason(0, order(large, 1)), Reason::none);
+    EXPECT_EQ(reason(0, order(large, 1)), Reason::none);
     EXPECT_EQ(reason(0, order(roomy_too, 1)), Reason::none);
-    EXPECT_TRUE(insist(0, order(large, 1), 4s));
 }
 
 TEST_F(Budget, AKillSwitchInForceStopsEveryGatewayAndOutlivesAFailover) {

@@ -139,6 +139,77 @@ TEST_F(NewDeficit, LendsNoDepthThatRestsOnAnAdoptedOrder) {
     cluster().apply(Fault::start, gateway_node(0));
 }
 
+class StaleBid : public Scenario {
+protected:
+    // Of ten shares at 95, once the stock has fallen to 66 and the account is in deficit.
+    std::optional<ReportKind> fate_beside(std::vector<Position> positions) {
+        const AccountId account = add_account(blueprint.firm, 3000, std::move(positions));
+        start();
+        Order bid = order(account, 10);
+        bid.price = price_near(95);
+        const Ticket& ticket = ask(0, bid, 100ms);
+        EXPECT_TRUE(ticket.approved());
+        cluster().market().set(alfa, price_near(66));
+        world().run_for(5s);
+        command(
+            {.kind = CommandKind::transfer, .target = raw(account), .amount = money_below(-9000)});
+        world().run_for(10s);
+        EXPECT_EQ(detail(account).row.deficit, 1);
+        return ticket.last_report;
+    }
+};
+
+TEST_F(StaleBid, IsCancelledBesideALongHolding) {
+    EXPECT_EQ(fate_beside({{alfa, 0, 1000}}), ReportKind::cancelled);
+}
+
+TEST_F(StaleBid, IsCancelledThoughItClosesAShortOne) {
+    EXPECT_EQ(fate_beside({{alfa, 0, -100}}), ReportKind::cancelled);
+}
+
+TEST_F(StaleBid, IsCancelledWhereTheWorstScenarioIsNoProbe) {
+    EXPECT_EQ(fate_beside({{alfa, 0, 1000}, {delta, 0, -1000}}), ReportKind::cancelled);
+}
+
+// A gateway's holds are at the prices of their last marking, and never below their tokens' charges.
+class NearlyFull : public Scenario,
+                   public testing::WithParamInterface<std::tuple<Side, double, bool>> {};
+
+TEST_P(NearlyFull, IsNeitherBlockedNorCancelled) {
+    const auto [side, factor, comes_back] = GetParam();
+    const AccountId account = add_account(blueprint.firm, 12'000, {});
+    // A run that came while the orders truly needed too much would rightly cancel some.
+    blueprint.run_time = 10s;
+    start();
+    world().run_for(1s);
+    const auto trade = [&, side = side](Quantity lots) {
+        Order made = order(account, lots);
+        made.side = side;
+        return made;
+    };
+    std::vector<const Ticket*> resting;
+    for (std::uint32_t each = 0; each < 97; ++each)
+        resting.push_back(&ask(each % 3, trade(10), 100ms));
+    cluster().market().move({alfa}, factor, 100ms);
+    if (comes_back) cluster().market().move({alfa}, 1 / factor, 100ms, 130ms);
+    world().run_for(300ms);
+    command({.kind = CommandKind::transfer, .target = raw(account), .amount = money_below(1)});
+    world().run_for(3s);
+    EXPECT_NE(ask(0, trade(20), 100ms).answer.value_or(Answer{}).verdict, Verdict::block);
+    for (const Ticket* each : resting) {
+        ASSERT_TRUE(each->approved());
+        EXPECT_EQ(each->last_report, std::nullopt);
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , NearlyFull,
+    testing::Values(std::tuple(Side::buy, 0.998, true), std::tuple(Side::buy, 1.02, true),
+                    std::tuple(Side::sell, 1.002, true), std::tuple(Side::sell, 0.9, true),
+                    std::tuple(Side::sell, 0.95, false), std::tuple(Side::sell, 0.9, false),
+                    std::tuple(Side::buy, 1.05, true), std::tuple(Side::buy, 0.97, true),
+                    std::tuple(Side::sell, 1.03, true)));
+
 TEST_F(NewDeficit, CancelsTheSaleOfAHedge) {
     const AccountId hedged =
         add_account(blueprint.firm, 9000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});
@@ -148,6 +219,24 @@ TEST_F(NewDeficit, CancelsTheSaleOfAHedge) {
     command({.kind = CommandKind::transfer, .target = raw(hedged), .amount = money_below(-8500)});
     world().run_for(1s);
     EXPECT_EQ(unhedging.last_report, ReportKind::cancelled);
+}
+
+// The account is worst off where ALFA falls and DELTA rises. The purchase loses in only two probes.
+TEST_F(NewDeficit, CancelsWhatDeepensItInAScenarioThatIsNoProbe) {
+    const AccountId paired =
+        add_account(blueprint.firm, 3000, {{alfa, 0, 1000}, {delta, 0, -1000}});
+    start();
+    const Ticket& purchase = ask(1, order(paired, 20), 100ms);
+    ASSERT_TRUE(purchase.approved());
+    command({.kind = CommandKind::transfer, .target = raw(paired), .amount = money_below(-4000)});
+    world().run_for(2s);
+    EXPECT_EQ(detail(paired).row.deficit, 1);
+    EXPECT_EQ(purchase.last_report, ReportKind::cancelled);
+
+    const Ticket& later = ask(1, order(paired, 10, alfa_put), 100ms);
+    ASSERT_TRUE(later.approved());
+    world().run_for(2s);
+    EXPECT_EQ(later.last_report, std::nullopt);
 }
 
 }  // namespace

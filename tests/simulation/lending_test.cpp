@@ -8,7 +8,7 @@ class Lending : public Scenario {
 protected:
     Lending() { blueprint.post.emplace(); }
 
-    // The tight account has room for about 107 lots.
+    // The tight account has room for 108 lots.
     static constexpr Quantity most = 100;
 
     void expect_in_time(const Ticket& ticket) {
@@ -23,6 +23,15 @@ protected:
         }
         world().run_for(50us);
         return tickets;
+    }
+    // 300 orders in 1 ms, which take 60% of a limit of 600,000 and are then cancelled.
+    std::ptrdiff_t denied_of_basket(std::uint32_t gateway, AccountId account) {
+        std::vector<const Ticket*> legs;
+        for (; legs.size() < 300; world().run_for(3us))
+            legs.push_back(&cluster().gateway(gateway).send(order(account, 100)));
+        world().run_for(100ms);
+        cluster().gateway(gateway).cancel_all(account, any_instrument);
+        return std::ssize(legs) - std::ranges::count_if(legs, &Ticket::approved);
     }
     static bool asked(const Ticket* ticket) { return ticket->answer.value_or(Answer{}).asked; }
 };
@@ -52,6 +61,41 @@ TEST_F(Lending, ABurstPassesAndFewOfItsOrdersWait) {
     const auto tickets = burst(1, 60, 10us);
     for (const Ticket* ticket : tickets) expect_in_time(*ticket);
     EXPECT_LT(std::ranges::count_if(tickets, asked), 20);
+}
+
+TEST_F(Lending, AGatewayRefillsBeforeItRunsOutSoNoOrderWaits) {
+    start();
+    const auto tickets = burst(1, 45, 50us);
+    for (const Ticket* ticket : tickets) expect_in_time(*ticket);
+    EXPECT_EQ(std::ranges::count_if(tickets, asked), 0);
+}
+
+TEST_F(Lending, BasketsThatTakeMostOfTheRoomPassAtEachGatewayInTurn) {
+    const AccountId fund = add_account(blueprint.firm, 600'000);
+    start();
+    for (std::uint32_t turn = 0; turn < 6; ++turn, world().run_for(300ms))
+        EXPECT_EQ(denied_of_basket(turn % 3, fund), 0) << turn;
+}
+
+TEST_F(Lending, AnAccountsFirstBasketPassesThoughItsLenderSleeps) {
+    const AccountId fund = add_account(blueprint.firm, 600'000);
+    blueprint.lenders_spin = false;
+    blueprint.network = {10us, 30us};
+    start();
+    for (std::uint32_t turn = 0; turn < 10; ++turn, world().run_for(300ms))
+        ASSERT_TRUE(ask(turn % 3, order(fund, 100)).approved());
+    EXPECT_EQ(denied_of_basket(1, fund), 0);
+}
+
+TEST_F(Lending, ABusyAccountsBasketIsRememberedUntilItsNext) {
+    const AccountId fund = add_account(blueprint.firm, 600'000);
+    start();
+    ASSERT_EQ(denied_of_basket(0, fund), 0);
+    for (std::uint32_t turn = 0; turn < 2000; ++turn, world().run_for(5ms)) {
+        const Ticket& small = ask(turn % 3, order(fund, 1));
+        cluster().gateway(turn % 3).cancel(small.answer.value_or(Answer{}).token);
+    }
+    EXPECT_EQ(denied_of_basket(1, fund), 0);
 }
 
 TEST_F(Lending, RivalsShareOneLimit) {

@@ -33,6 +33,26 @@ TEST_F(ReduceOnly, IsBlockedBeyondThePositionAndPassesWithinIt) {
     EXPECT_LT(world().now() - began, 100ms);
 }
 
+TEST_F(ReduceOnly, BuysBackAWorthlessOptionForAFewCentsWithinTheCollar) {
+    Contract worthless = blueprint.firm.contract(alfa_call);
+    worthless.strike = 150;
+    worthless.expiry_days = 0;
+    const InstrumentId call = blueprint.firm.add(Instrument{"C150", "metals", worthless}).value();
+    Order back = {.account = add_account(blueprint.firm, 1000, {{call, 0, -10}}),
+                  .instrument = call,
+                  .quantity = 1,
+                  .price = price_near(0.05)};
+    blueprint.settings.controls.price_collar = 0.2;
+    start();
+    EXPECT_EQ(reason(0, back, 100ms), Reason::price_collar);
+    back.closes = true;
+    EXPECT_EQ(reason(0, back, 100ms), Reason::none);
+    back.price = price_near(0.1);
+    EXPECT_EQ(reason(0, back, 100ms), Reason::price_collar);
+    back.price = market_price;
+    EXPECT_EQ(ask(0, back, 100ms).answer.value_or(Answer{}).worst_price, price_near(0.0505));
+}
+
 TEST_F(ReduceOnly, WithNoPatienceItsRetryPasses) {
     start();
     const Answer first = ask(0, closing(investor, 1000)).answer.value_or(Answer{});

@@ -53,6 +53,23 @@ TEST_F(Revising, ARunOnOldContractsDoesNotCount) {
     EXPECT_TRUE(insist(0, order(investor, 1), 50ms));
 }
 
+TEST_F(Revising, AccountsTakeTurnsWhenChangesComeFasterThanRuns) {
+    std::vector<AccountId> holders;
+    while (holders.size() < 12) holders.push_back(add_account(blueprint.firm, 1e4, {{alfa, 0, 1}}));
+    start();
+    const Duration began = world().now();
+    for (int turn = 0; turn < 40; ++turn) {
+        command(change(alfa, &Contract::scan_range, 0.13 + 0.001 * turn));
+        world().run_for(100ms);
+    }
+    const std::vector<Traced> runs = traced(TraceKind::run_started, began + 100ms);
+    for (const AccountId id : holders) {
+        EXPECT_NE(
+            std::ranges::count(runs, raw(id), [](const Traced& run) { return run.trace.subject; }),
+            0);
+    }
+}
+
 TEST_F(Revising, OpenOrdersAreChargedByTheNewContractsAndFreeItAll) {
     start();
     ASSERT_TRUE(insist(0, order(patient, 80), 200ms));

@@ -30,6 +30,20 @@ protected:
             ask(gateway, order(tight, quantity));
         world().run_for(100ms);
     }
+
+    // What a client is told of the roomy account's room, when it sends an order that can never fit.
+    double room_told(std::uint32_t gateway) {
+        const Ticket& blocked = ask(gateway, order(roomy, 100'000'000));
+        return to_double(cluster().gateway(gateway).room_left(blocked).value_or(money_max));
+    }
+    void keep_busy(Duration time) {
+        for (const Duration end = world().now() + time; world().now() < end;) {
+            const Ticket& ticket = ask(1, order(roomy, 1));
+            world().run_for(10ms);
+            cluster().gateway(1).cancel(ticket.answer.value_or(Answer{}).token);
+        }
+    }
+    double room() { return to_double(detail(roomy).row.room); }
 };
 
 TEST_F(Splitting, AnExhaustedAccountIsBlockedWithoutAStormOfRequests) {
@@ -43,6 +57,14 @@ TEST_F(Splitting, AnExhaustedAccountIsBlockedWithoutAStormOfRequests) {
         }
     });
     EXPECT_LT(entries, 60U);
+}
+
+TEST_F(Splitting, SmallOrdersLeaveARichAccountBudgetForALargeOne) {
+    start();
+    ASSERT_EQ(denials_during(2s), 0U);
+    for (std::uint32_t gateway = 0; gateway < 3; ++gateway) {
+        EXPECT_EQ(reason(gateway, order(roomy, 200'000)), Reason::none) << gateway;
+    }
 }
 
 TEST_F(Splitting, ASmallReleaseElsewhereLiftsTheBlock) {
@@ -101,6 +123,32 @@ TEST_F(Splitting, ARetryMayComeASecondLater) {
     ASSERT_EQ(reason(1, order(tight, 95)), Reason::budget_elsewhere);
     world().run_for(1s);
     EXPECT_EQ(reason(1, order(tight, 95)), Reason::none);
+}
+
+TEST_F(Splitting, AGatewayThatWasSilentDuringAnOrderElsewhereLearnsTheRoom) {
+    start();
+    for (const std::uint32_t gateway : {0, 1})
+        ASSERT_TRUE(ask(gateway, order(roomy, 2'000'000), 50ms).approved());
+    world().run_for(1s);
+    world().pause(gateway_node(0));
+    world().run_for(350ms);
+    ASSERT_TRUE(ask(1, order(roomy, 2'000'000), 50ms).approved());
+    world().run_for(60ms);
+    world().resume(gateway_node(0));
+    world().run_for(1s);
+    EXPECT_NEAR(room_told(0), room(), 1e7);
+}
+
+TEST_F(Splitting, OneOfManyGatewaysLearnsTheRoomOnceItHasBlockedAnOrder) {
+    blueprint.settings.topology.gateways = 10;
+    start();
+    ASSERT_TRUE(ask(1, order(roomy, 2'000'000), 50ms).approved());
+    ASSERT_TRUE(ask(0, order(roomy, 1)).approved());
+    keep_busy(2s);
+    ASSERT_TRUE(ask(1, order(roomy, 2'000'000), 50ms).approved());
+    ASSERT_GT(room_told(0), 0);
+    keep_busy(1s);
+    EXPECT_NEAR(room_told(0), room(), 1e7);
 }
 
 TEST_F(Splitting, BudgetStandsStillWhenOrdersStop) {

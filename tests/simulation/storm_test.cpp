@@ -90,6 +90,7 @@ TEST_F(Storm, AGatewayThatHasLostTheLedgerStopsByItself) {
 TEST_F(Storm, WhileEveryLedgerIsHeldUpAMoveStopsJustThoseThatItHasCost) {
     const AccountId seller = add_account(blueprint.firm, 13'000, {{alfa, 0, -1000}});
     const AccountId buyer = add_account(blueprint.firm, 13'000);
+    const AccountId bystander = add_account(blueprint.firm, 100'000, {{delta, 0, 1000}});
     start();
     Order purchase = order(buyer, 1000);
     purchase.venue_data = venue::fill_after(0, 1000);
@@ -100,14 +101,22 @@ TEST_F(Storm, WhileEveryLedgerIsHeldUpAMoveStopsJustThoseThatItHasCost) {
     ASSERT_TRUE(cancelled.approved());
     cluster().gateway(1).cancel(cancelled.answer.value_or(Answer{}).token);
     world().run_for(5ms);
-    ASSERT_EQ(reason(1, order(buyer, 1, delta)), Reason::none);
+    ASSERT_EQ(reason(1, order(buyer, 1, delta), 100ms), Reason::none);
+    // Its orders are small, so most of its room is leased to nobody.
+    ASSERT_EQ(reason(1, order(bystander, 1, delta)), Reason::none);
+    world().run_for(1s);
     for (std::uint32_t index = 0; index < 3; ++index) world().pause({Role::ledger, index});
     move_as_far_as_gateways(alfa, 0.95);
     for (int step = 0; step < 21; ++step, world().run_for(5ms)) {
         EXPECT_EQ(reason(1, order(geared, 1)), Reason::price_move) << step;
         EXPECT_EQ(reason(1, order(buyer, 1, delta)), Reason::price_move) << step;
-        EXPECT_EQ(reason(1, order(seller, 1, delta)), Reason::none) << step;
-        EXPECT_EQ(reason(1, order(farmer, 1, delta)), Reason::none) << step;
+        // These lose nothing, but other gateways may have spent all their room on the faller.
+        for (const AccountId leased : {seller, farmer}) {
+            const Reason unheard = reason(1, order(leased, 1, delta));
+            EXPECT_TRUE(step > 6 || unheard == Reason::none) << step;
+            EXPECT_TRUE(step < 9 || unheard == Reason::price_move) << step;
+        }
+        EXPECT_EQ(reason(1, order(bystander, 1, delta)), Reason::none) << step;
     }
     for (std::uint32_t index = 0; index < 3; ++index) world().resume({Role::ledger, index});
 }
@@ -145,7 +154,7 @@ TEST_F(Storm, AQuietFeedIsNotADeadOne) {
 TEST_F(Storm, ADeadFeedStopsApprovals) {
     start();
     cluster().apply(Fault::pause, Market::feed);
-    world().run_for(blueprint.settings.price_age_max + 1ms);
+    world().run_for(blueprint.settings.blind_max + 1ms);
     EXPECT_EQ(reason(0, order(roomy, 1)), Reason::prices_stale);
     cluster().apply(Fault::resume, Market::feed);
     EXPECT_TRUE(insist(0, order(roomy, 1), 200ms));
@@ -156,7 +165,7 @@ TEST_F(Storm, AStuckAgentStopsApprovals) {
     cluster().gateway(0).set_agent_only_pause(true);
     cluster().apply(Fault::pause, gateway_node(0));
     EXPECT_EQ(reason(0, order(roomy, 1)), Reason::none);
-    world().run_for(blueprint.settings.price_age_max + 1ms);
+    world().run_for(blueprint.settings.blind_max + 1ms);
     EXPECT_EQ(reason(0, order(roomy, 1)), Reason::prices_stale);
     cluster().apply(Fault::resume, gateway_node(0));
 }
@@ -349,9 +358,26 @@ TEST_F(FaultInAFall, AGatewayThatIsCutOffStopsInTimeAndTheOthersTradeOn) {
 
 TEST_F(FaultInAFall, ALeaderThatIsKilledLetsNothingThroughAndStopsNobodySound) {
     start();
+    // Until an account's first order all its room is leased, and could be in any name.
+    ASSERT_TRUE(ask(1, order(investor, 1)).approved());
+    world().run_for(1s);
     const NodeId leader = cluster().leader(0);
     world().after(100ms, [&] { cluster().apply(Fault::kill, leader); });
     EXPECT_EQ(trade_through_the_fall(), 0U);
+    EXPECT_EQ(reason(1, sale(geared, 1000), 100ms), Reason::none);
+    cluster().apply(Fault::start, leader);
+}
+
+// The count depends on where the kill falls among the feed's batches and the pings.
+class FaultInAFallAtAnyPhase : public FaultInAFall, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FaultInAFallAtAnyPhase, testing::Range(0, 8));
+
+TEST_P(FaultInAFallAtAnyPhase, ALeaderThatIsKilledStopsAnAccountWithNoOrderYetOnlyBriefly) {
+    start();
+    world().run_for(GetParam() * 1ms);
+    const NodeId leader = cluster().leader(0);
+    world().after(100ms, [&] { cluster().apply(Fault::kill, leader); });
+    EXPECT_LE(trade_through_the_fall(), 12U);
     EXPECT_EQ(reason(1, sale(geared, 1000), 100ms), Reason::none);
     cluster().apply(Fault::start, leader);
 }

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import tomllib
 import unittest
 from pathlib import Path
@@ -30,6 +31,7 @@ host = "{HERE}"
 ring_folder = "rings"
 [topology]
 gateways = 1
+[settings]
 [nodes]
 "gateway:0" = {{ host = "{THERE}", fix_port = {FIX_PORT}, binary_port = {BINARY_PORT} }}
 "console:0" = {{ host = "{THERE}", http_port = {HTTP_PORT} }}
@@ -89,6 +91,7 @@ class TwoMachines(unittest.TestCase):
         for machine in (cls.here, cls.there):
             shutil.copytree(cls.folder / "reference", machine.folder / "reference")
             (machine.folder / "cluster.toml").write_text(CLUSTER_FILE)
+            machine.allow_stalls()
         cls.start(cls.here, HERE)
         cls.secrets, cls.far_secrets = (m.folder / "data/secrets" for m in (cls.here, cls.there))
         cls.far_secrets.mkdir(0o700, parents=True)
@@ -187,6 +190,14 @@ class TwoMachines(unittest.TestCase):
             self.assert_logged("it did not set up TLS")
         self.assertIn("use https", run("curl", "-sS", "--noproxy", "*",
                                        f"http://{THERE}:{HTTP_PORT}/health/ready").stdout)
+
+    def test_the_console_knows_when_each_certificate_ends(self):
+        def ends():
+            text = self.curl(f"https://{THERE}:{HTTP_PORT}/metrics")
+            found = re.findall(r'certificate_end_seconds{node="(.*)"} (.*)', text)
+            return {node: (float(end) - time.time()) / 86400 for node, end in found}
+        wait_for("the metrics", lambda: {"console:0", "gateway:0"} <= ends().keys())
+        self.assertAlmostEqual(ends()["gateway:0"], 790, delta=1)
 
     def test_too_many_silent_callers_do_not_keep_a_client_out(self):
         """It runs last, as it uses up the gateway's ration of log lines."""

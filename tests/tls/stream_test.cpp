@@ -110,6 +110,15 @@ TEST_F(TlsStream, RefusesAnotherKeyEvenIfTheServerHasACertificate) {
     EXPECT_EQ(refusal(), "it does not know this name and secret");
 }
 
+TEST_F(TlsStream, KnowsWhenTheFirstLinkOfItsOwnChainEnds) {
+    TlsCertificate own = certificate({.until_s = 2'000'000'000});
+    must(TlsContext::server(own));
+    EXPECT_EQ(own_certificate_end_s(), 2'000'000'000);
+    own.chain += issue_certificate(authority(), authority(), {.until_s = 1'900'000'000});
+    must(TlsContext::client("", own));
+    EXPECT_EQ(own_certificate_end_s(), 1'900'000'000);
+}
+
 TEST_F(TlsStream, SaysWhatIsWrongWithACertificate) {
     const TlsContext accepting = must(TlsContext::server(certificate()));
     const TlsContext dialling = must(TlsContext::client(trusting(authority())));

@@ -37,6 +37,12 @@ class Cluster:
             raise RuntimeError(f"`{line}` exited with {done.returncode}: {done.stdout}")
         return done.stdout
 
+    def allow_stalls(self):
+        """As tests/support/stalls.h does, and for its reason."""
+        path = self.folder / "cluster.toml"
+        text = re.sub(r"(?m)^blind_max = .*\n", "", path.read_text())
+        path.write_text(text.replace("[settings]\n", '[settings]\nblind_max = "250ms"\n'))
+
     def start(self, options=""):
         self._banner = self.run(f"up {options}")
         return self._banner

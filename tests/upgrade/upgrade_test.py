@@ -48,6 +48,7 @@ class Release4b40c14(unittest.TestCase):
         pins = self.folder / "data/founding.toml"
         pins.write_text(re.sub(r"base_port = \d+\n", "", pins.read_text()))
         self.cluster = Cluster(PROGRAM, self.folder)
+        self.cluster.allow_stalls()
         self.addCleanup(self.cluster.attempt, "down")
 
     def test_from_checkpoints_and_the_entries_after_them(self):

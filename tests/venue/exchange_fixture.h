@@ -88,13 +88,15 @@ protected:
 
     // These two return what has arrived since their last call, as "kind serial xquantity".
     Lines new_reports() {
-        constexpr std::array kinds{"fill",    "cancelled",      "rejected",
-                                   "amended", "amend_rejected", "cancel_rejected"};
+        constexpr std::array kinds{"fill",           "cancelled",      "rejected",
+                                   "amended",        "amend_rejected", "cancel_rejected",
+                                   "mass_cancelled", "busted",         "corrected"};
         return describe(reports_, reports_seen_, kinds);
     }
     Lines new_drops(std::uint32_t shard = 0) {
-        constexpr std::array kinds{"fill",     "unsaved",     "resting",   "login_closed",
-                                   "released", "resting_sum", "sums_ended"};
+        constexpr std::array kinds{"fill",         "unsaved",  "resting",
+                                   "login_closed", "released", "resting_sum",
+                                   "sums_ended",   "doubted",  "cleared"};
         return describe(drops_[shard], drops_seen_[shard], kinds);
     }
 
@@ -107,6 +109,7 @@ protected:
     std::vector<Event> events_;
     std::vector<ReportBatch> report_batches_;
     std::vector<std::pair<NodeId, DropBatch>> drop_batches_;
+    Buffer tool_got_;  // The latest message.
     std::uint64_t requests_sent_ = 0;
     int rejected_frames_ = 0;
     int alerts_ = 0;
@@ -130,6 +133,7 @@ private:
     }
 
     void send_frame(NodeId to, Frame frame) override {
+        if (to.role == Role::tool) tool_got_.assign(frame.body.begin(), frame.body.end());
         dispatch<ExchangeView>(frame, [&](const ExchangeView& view) { view_ = view; });
         dispatch<ReportBatch>(frame, [&](const ReportBatch& batch) {
             report_batches_.push_back(batch);

@@ -5,18 +5,18 @@
 #include <queue>
 #include <set>
 
-#include "model/charge.h"
 #include "rows.h"
 #include "venue/script.h"
 #include "workload/need.h"
+#include "workload/rough_charge.h"
 
 namespace headroom::workload {
 namespace {
 
 double charge_of(const Reference& reference, const Row& row) {
     const Contract& contract = reference.contract(row.instrument);
-    const model::Quote both = model::quote_for(contract, contract.opening_price);
-    const model::SideQuote quote = row.side == Side::buy ? both.buy : both.sell;
+    const RoughQuote both = rough_quote(contract, contract.opening_price);
+    const RoughSide quote = both.of(row.side);
     return quote.loss * contract.multiplier * row.quantity;
 }
 

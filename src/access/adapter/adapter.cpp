@@ -61,6 +61,7 @@ public:
         }));
         requests_.clear();  // The replay's. They may have been sent, so they are only asked about.
         tell(broker::StateChanged{State::down});
+        tell(broker::Restarted{});
         if (signals_) loop().watch(signals_.get(), [this] { loop().stop(); });
         loop().watch(watched_.get(), [] {});
         loop().log(Severity::info, "listening on " + file_.address(self_).text());
@@ -104,7 +105,8 @@ public:
         const auto on_view = [&](const ShardView& view) {
             const Reference& known = broker_->reference();
             if (view.extent == known.extent() && view.edition.number <= known.edition()) return;
-            if (view.query == reference_query()) take(now, from, frame);
+            if (view.query == reference_query())
+                tell(broker::Learned{view.additions, view.edition, view.restated});
         };
         if (!dispatch<ExchangePing>(frame, on_ping) && !dispatch<ShardView>(frame, on_view)) {
             take(now, from, frame);

@@ -1,7 +1,7 @@
 # libheadroom.so: the embedded gateway, the binary protocol's client, the adapter and the C API.
 # Nothing in it calls the public classes, so their objects are named here to keep the linker from
 # dropping them.
-add_library(headroom_shared SHARED capi.cpp short_orders.cpp
+add_library(headroom_shared SHARED capi.cpp
             $<TARGET_OBJECTS:hr_library> $<TARGET_OBJECTS:hr_client>
             $<TARGET_OBJECTS:hr_adapter>)
 add_library(headroom::headroom ALIAS headroom_shared)
@@ -14,6 +14,6 @@ set_target_properties(headroom_shared PROPERTIES
     OUTPUT_NAME headroom
     EXPORT_NAME headroom
     VERSION ${PROJECT_VERSION}
-    SOVERSION 0
+    SOVERSION 1
     LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
     LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

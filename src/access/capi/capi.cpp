@@ -13,14 +13,14 @@ static_assert(HEADROOM_SELL == raw(Side::sell));
 static_assert(HEADROOM_SELL_SHORT == HEADROOM_SELL + raw(ShortSale::short_sale));
 static_assert(HEADROOM_SELL_SHORT_EXEMPT == HEADROOM_SELL + raw(ShortSale::exempt));
 static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
-static_assert(HEADROOM_MASS_CANCELLED == raw(ReportKind::mass_cancelled));
-static_assert(HEADROOM_AT_THE_CLOSE == raw(TimeInForce::at_the_close));
+static_assert(HEADROOM_CORRECTED == raw(ReportKind::corrected));
+static_assert(HEADROOM_AT_THE_OPEN == raw(TimeInForce::at_the_open));
 static_assert(HEADROOM_ANY_INSTRUMENT == raw(any_instrument));
 static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
 // python/headroom/_native.py repeats these layouts.
 static_assert(sizeof(headroom_order) == 96 && sizeof(headroom_answer) == 48);
 static_assert(sizeof(headroom_report) == 40 && sizeof(headroom_event) == 200);
-static_assert(sizeof(headroom_handling) == 16);
+static_assert(sizeof(headroom_handling) == 24);
 
 Token from_c(const headroom_token& token) {
     return {Incarnation{token.incarnation}, token.serial, Money{token.unit_charge}};
@@ -49,13 +49,18 @@ Order from_c(const headroom_order& order) {
 // A stop price without `is_stop`, or the reverse, must not trade at once. It is made invalid.
 Order from_c(const headroom_order& order, const headroom_handling& handling) {
     const bool has_price = handling.stop_price != (handling.is_stop ? no_stop.micros : 0);
+    const bool is_dated = handling.time_in_force == HEADROOM_GOOD_TILL_DATE &&
+                          handling.last_day <= Handling::last_day_max;
+    constexpr TimeInForce invalid{UINT8_MAX};
     Order whole = from_c(order);
     whole.handling = {.stop_price = handling.is_stop ? Price{handling.stop_price} : no_stop,
                       .display_quantity = handling.display_quantity,
-                      .time_in_force = TimeInForce{handling.time_in_force},
+                      .time_in_force = has_price == handling.is_stop
+                                           ? TimeInForce{handling.time_in_force}
+                                           : invalid,
                       .post_only = handling.post_only,
                       .cancel_on_disconnect = handling.cancel_on_disconnect,
-                      .padding = has_price != handling.is_stop};
+                      .last_day = static_cast<std::uint16_t>(is_dated ? handling.last_day : 0)};
     return whole;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "csv/number.h"
+#include "csv/price.h"
 
 namespace headroom::client {
 namespace {
@@ -22,6 +23,11 @@ std::optional<std::array<std::uint64_t, 3>> parse_triple(std::string_view text) 
         text.remove_prefix(end - text.data());
     }
     return text.empty() ? std::optional(parts) : std::nullopt;
+}
+
+Result<std::string> plain_decimal(std::string_view text) {
+    const bool is_bare = text.find_first_not_of("-.0123456789") == std::string_view::npos;
+    return csv::plain_number(is_bare ? text : "", csv::DecimalMark::point);
 }
 
 }  // namespace
@@ -56,13 +62,27 @@ std::string decimal_of(std::int64_t micros) {
     return text;
 }
 
+std::string decimal_of(Price price) {
+    std::string text;
+    csv::append_price(text, price);
+    return text;
+}
+
 std::optional<std::int64_t> parse_decimal(std::string_view text) {
-    if (text.find_first_not_of("-.0123456789") != std::string_view::npos) return std::nullopt;
     const auto scaled =
-        csv::plain_number(text, csv::DecimalMark::point).and_then([](const std::string& plain) {
-            return csv::scale(plain, 6);
-        });
+        plain_decimal(text).and_then([](const std::string& plain) { return csv::scale(plain, 6); });
     return scaled && scaled->exact ? std::optional(scaled->value) : std::nullopt;
+}
+
+Result<Price> parse_price(std::string_view text) {
+    const auto plain = plain_decimal(text);
+    if (!plain) return failure("is no number such as 99.5");
+    const auto scaled = csv::scale(*plain, 6);
+    if (!scaled || Price{scaled->value} == market_price) return failure("is too large");
+    const Price price{scaled->value};
+    if (scaled->exact ? !as_256ths(price) : csv::price_in_256ths(*plain).has_value()) return price;
+    if (scaled->exact) return failure("would be taken for {}; write that", decimal_of(price));
+    return failure("has more than 6 decimals, and is never rounded");
 }
 
 }  // namespace headroom::client

@@ -39,12 +39,12 @@ Handled to_wire(const Amend& request, const Handling& handling) {
             handling.time_in_force,
             handling.post_only,
             handling.cancel_on_disconnect,
-            handling.padding};
+            handling.last_day};
 }
 
 Handling from_wire(const Handled& message) {
     return {message.stop_price,     message.display_quantity,          message.time_in_force,
-            message.post_only != 0, message.cancel_on_disconnect != 0, message.padding};
+            message.post_only != 0, message.cancel_on_disconnect != 0, message.last_day};
 }
 
 Answered to_wire(std::uint64_t sequence, const Answer& answer) {

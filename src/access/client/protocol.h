@@ -117,8 +117,8 @@ struct Handled {
     std::int32_t display_quantity = 0;
     TimeInForce time_in_force = TimeInForce::day;
     std::uint8_t post_only = 0;
-    std::uint8_t cancel_on_disconnect = 0;
-    std::uint8_t padding = 0;
+    std::uint16_t cancel_on_disconnect : 1 = 0;
+    std::uint16_t last_day : 15 = 0;
 };
 // It is answered by a report or a CancelRefused, under token().
 struct CancelAll {

@@ -4,6 +4,7 @@
 #include "client/names.h"
 #include "fix/instrument_names.h"
 #include "fix/order_fields.h"
+#include "fix/request_labels.h"
 #include "protocol/exchange.h"
 
 namespace headroom::fix {
@@ -34,20 +35,23 @@ bool is_cancelled_by(const Ticket& ticket, const std::string& side) {
 
 }  // namespace
 
-Blotter::Blotter(frontend::Router& router, frontend::Permit& permit, Store& store,
+Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
                  Lifecycle::Send send, std::function<void()> publish)
-    : router_(router),
+    : switchboard_(switchboard),
       permit_(permit),
       store_(store),
       lifecycle_(store, std::move(send)),
-      orphans_(router, permit, store, lifecycle_),
+      orphans_(switchboard, permit, store, lifecycle_),
       publish_(std::move(publish)) {
-    router_.name_heir(*this);
+    switchboard_.name_heir(*this);
+    for (const auto& [number, ticket] : store_.tickets()) {
+        if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, number);
+    }
 }
 
 Blotter::~Blotter() {
-    router_.disinherit(*this);
-    if (connection_) router_.leave(*connection_);
+    switchboard_.disinherit(*this);
+    if (connection_) switchboard_.leave(*connection_);
 }
 
 bool Blotter::on_request(const Incoming& message) {
@@ -109,28 +113,39 @@ void Blotter::on_new_order(const Incoming& message) {
     store_.add_name(ticket, leg.name);
 
     std::vector<Field> naming = naming_in(message);
-    const auto terms = check_fields(message)
-                           .and_then([&] { return find_symbol(message, ticket.symbol, naming); })
-                           .and_then([&](const std::string& listed) {
-                               if (listed != ticket.symbol) ticket.listed = listed;
-                               return read_terms(message);
-                           });
-    if (!terms) {
+    const auto instruction =
+        check_fields(message)
+            .and_then([&] { return find_symbol(message, ticket.symbol, naming); })
+            .and_then([&](const std::string& listed) {
+                if (listed != ticket.symbol) ticket.listed = listed;
+                return instruction_in(message);
+            });
+    if (!instruction) {
         return lifecycle_.reject(ticket, Reason::invalid_order,
-                                 text_of(Reason::invalid_order) + "; " + terms.error());
+                                 text_of(Reason::invalid_order) + "; " + instruction.error());
     }
-    leg.quantity = terms->order.quantity;
-    leg.price = terms->order.price;
+    leg.quantity = instruction->order.quantity;
+    leg.price = instruction->order.price;
     ticket.naming = std::move(naming);
-    if (!terms->order.handling.is_plain()) ticket.handlings = {terms->order.handling};
-    check(ticket, *terms);
+    if (!instruction->order.handling.is_plain()) ticket.handlings = {instruction->order.handling};
+    ticket.expires_us = instruction->expires_us;
+    if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, ticket.number);
+    check(ticket, *instruction);
+}
+
+Result<Instruction> Blotter::instruction_in(const Incoming& message) {
+    auto instruction = read_instruction(message);
+    if (!instruction || message.field(tag::expire_date).empty()) return instruction;
+    const std::chrono::sys_days last_day{std::chrono::days(instruction->order.handling.last_day)};
+    if (last_day >= switchboard_.backend().business_date().value_or(last_day)) return instruction;
+    return failure("ExpireDate(432) is before the business date");
 }
 
 Result<std::string> Blotter::find_symbol(const Incoming& message, const std::string& root,
                                          const std::vector<Field>& naming) {
     if (naming.empty()) return root;
     const std::int64_t now_us = parse_timestamp(message.field(tag::sending_time)).value_or(0);
-    return listed_symbol(root, naming, now_us, router_.backend());
+    return listed_symbol(root, naming, now_us, switchboard_.backend());
 }
 
 void Blotter::on_change(const Incoming& message, Change change) {
@@ -192,17 +207,17 @@ Result<> Blotter::check_instrument(const Ticket& ticket, const Incoming& message
     return failure("it names {}, but the order is for {}", *listed, ticket.listed_symbol());
 }
 
-Reason Blotter::send_cancel(const Ticket& ticket) {
+Reason Blotter::send_cancel(const Ticket& ticket, const Labels& labels) {
     const Token& token = ticket.in_force().token;
-    if (router_.is_foreign(token)) return orphans_.cancel(ticket);
-    const Reason reason = router_.cancel(permit_, token);
+    if (switchboard_.is_foreign(token)) return orphans_.cancel(ticket, labels);
+    const Reason reason = switchboard_.cancel(permit_, token, labels);
     // The exchange may have replaced the order already, with the report still held.
     if (reason == Reason::none || !ticket.replacing) return reason;
-    return router_.cancel(permit_, ticket.legs.back().token);
+    return switchboard_.cancel(permit_, ticket.legs.back().token, labels);
 }
 
 Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
-    const Reason reason = send_cancel(ticket);
+    const Reason reason = send_cancel(ticket, cancel_labels(message));
     if (reason == Reason::invalid_order) return failure("the order has ended");
     if (reason != Reason::none) return failure("{}", text_of(reason));
     store_.add_name(ticket, message.field(tag::cl_ord_id));
@@ -218,22 +233,24 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
         return failure("OrigClOrdID(41) is not the one in force");
     }
     if (ticket.names.size() >= names_per_ticket_max) return failure("too many replacements");
-    auto terms = read_terms(message);
-    if (!terms) return tl::unexpected(terms.error());
+    auto instruction = instruction_in(message);
+    if (!instruction) return tl::unexpected(instruction.error());
     if (!may_amend(ticket.handlings.empty() ? Handling{} : ticket.handlings.front(),
-                   terms->order.handling)) {
+                   instruction->order.handling)) {
         return failure(
             "repeat the order's TimeInForce(59) and ExecInst(18); a StopPx(99) or MaxFloor(111) "
             "can change, but not come or go");
     }
-    if (!ticket.handlings.empty()) ticket.handlings.push_back(terms->order.handling);
-    terms->order.replaces.token = ticket.in_force().token;
+    if (instruction->expires_us != ticket.expires_us)
+        return failure("ExpireTime(126) can't change");
+    if (!ticket.handlings.empty()) ticket.handlings.push_back(instruction->order.handling);
+    instruction->order.replaces.token = ticket.in_force().token;
     ticket.legs.push_back({.name = message.field(tag::cl_ord_id),
-                           .quantity = terms->order.quantity,
-                           .price = terms->order.price});
+                           .quantity = instruction->order.quantity,
+                           .price = instruction->order.price});
     ticket.replacing = true;
     store_.add_name(ticket, ticket.legs.back().name);
-    check(ticket, *terms);
+    check(ticket, *instruction);
     return {};
 }
 
@@ -289,7 +306,7 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     const auto listed =
         check_fields(message).and_then([&] { return find_symbol(message, root, naming); });
     if (!listed) return tl::unexpected(listed.error());
-    if (has_symbol && !router_.backend().find_instrument(*listed)) {
+    if (has_symbol && !switchboard_.backend().find_instrument(*listed)) {
         return failure("{}", text_of(Reason::unknown_instrument));
     }
     if (!account.empty() && !permit_.find_account(account)) {
@@ -299,6 +316,7 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     for (const auto* open : {&live_, &unanswered_}) {
         for (const auto& [key, number] : *open) numbers.push_back(number);
     }
+    const Labels labels = cancel_labels(message);
     std::size_t count = 0;
     for (const std::uint64_t number : numbers) {
         Ticket* found = store_.find(number);
@@ -311,7 +329,8 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
             continue;
         }
         // One that has no token yet is cancelled once it has.
-        if (ticket.in_force().token != Token{} && send_cancel(ticket) != Reason::none) continue;
+        if (ticket.in_force().token != Token{} && send_cancel(ticket, labels) != Reason::none)
+            continue;
         ticket.cancel_name = message.field(tag::cl_ord_id);
         store_.save(ticket);
         ++count;
@@ -320,26 +339,26 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
 }
 
 // Checks the ticket's last leg.
-void Blotter::check(Ticket& ticket, Terms terms) {
+void Blotter::check(Ticket& ticket, Instruction instruction) {
     const auto deny = [&](Reason reason) {
         lifecycle_.answer(ticket, {.verdict = verdict_of(reason), .reason = reason});
     };
     const auto account = permit_.find_account(ticket.account);
     if (!account) return deny(Reason::unknown_account);
-    const auto instrument = router_.backend().find_instrument(ticket.listed_symbol());
+    const auto instrument = switchboard_.backend().find_instrument(ticket.listed_symbol());
     if (!instrument) return deny(Reason::unknown_instrument);
-    if (!connection_) connection_ = router_.join(*this, permit_);
+    if (!connection_) connection_ = switchboard_.join(*this, permit_);
     if (!connection_) return deny(Reason::gateway_down);
 
-    Order& order = terms.order;
+    Order& order = instruction.order;
     order.id = ticket.legs.back().id = {*connection_, ++sequence_};
     order.account = ticket.account_id = *account;
     order.instrument = *instrument;
     store_.save(ticket);
     if (!store_.commit()) return deny(Reason::journal_behind);
     unanswered_[sequence_] = ticket.number;
-    if (terms.wants_room) wanting_room_.insert(sequence_);
-    router_.submit(permit_, order, terms.patience);
+    if (instruction.wants_room) wanting_room_.insert(sequence_);
+    switchboard_.submit(permit_, order, instruction.patience, &instruction.labels);
 }
 
 void Blotter::on_answer(const Order& order, const Answer& answer) {
@@ -348,7 +367,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     Ticket& ticket = *store_.find(waiting.mapped());
     std::string figures;
     if (wanting_room_.erase(order.id.sequence) != 0) {
-        if (const auto room = router_.backend().room_left(order, answer)) {
+        if (const auto room = switchboard_.backend().room_left(order, answer)) {
             figures =
                 fmt::format("; needed {}; room left {}", client::decimal_of(answer.charge.micros),
                             client::decimal_of(room->micros));
@@ -358,7 +377,8 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
         if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
-        if (!ticket.cancel_name.empty()) send_cancel(ticket);  // A mass cancel came meanwhile.
+        // A mass cancel may have come meanwhile.
+        if (!ticket.cancel_name.empty()) send_cancel(ticket, {.cl_ord_id = ticket.cancel_name});
     }
     retire_if_closed(ticket);
     publish_();
@@ -379,7 +399,7 @@ void Blotter::on_acknowledged(std::uint64_t serial) {
 void Blotter::on_report(const Report& report) {
     const auto live = live_.find(report.token.serial);
     if (live != live_.end()) return pass_on({report.token.serial, live->second, report});
-    if (report.kind != ReportKind::fill) return;
+    if (!report.is_trade()) return;
     // It traded after its end. That is rare, and mostly befalls one of the newest.
     const auto& tickets = store_.tickets();
     const auto ended = std::find_if(tickets.rbegin(), tickets.rend(), [&](const auto& entry) {
@@ -420,7 +440,7 @@ void Blotter::retire_if_closed(const Ticket& ticket) {
 }
 
 void Blotter::on_restart(Incarnation /*incarnation*/) {
-    if (connection_) router_.leave(*std::exchange(connection_, std::nullopt));
+    if (connection_) switchboard_.leave(*std::exchange(connection_, std::nullopt));
     serial_saved_ = 0;
     unanswered_.clear();
     wanting_room_.clear();
@@ -431,14 +451,27 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
 }
 
 void Blotter::on_disconnect() {
-    if (connection_) router_.on_disconnect(*connection_);
+    if (connection_) switchboard_.on_disconnect(*connection_);
 }
 
-void Blotter::on_tick(bool logged_on) {
+// A venue may not know the field, and a simulated exchange has no clock.
+void Blotter::cancel_expired(std::int64_t wall_us) {
+    const auto is_done = [&](const Ticket* ticket) {
+        return ticket == nullptr || ticket->ended() ||
+               (ticket->in_force().token != Token{} &&
+                send_cancel(*ticket, {.text = "its ExpireTime has passed"}) == Reason::none);
+    };
+    for (auto due = expiries_.begin(); due != expiries_.end() && due->first <= wall_us;) {
+        due = is_done(store_.find(due->second)) ? expiries_.erase(due) : std::next(due);
+    }
+}
+
+void Blotter::on_tick(bool logged_on, std::int64_t wall_us) {
     orphans_.on_tick();
+    cancel_expired(wall_us);
     // An order is live until its last event has been passed on, and so until its approval is saved.
     const bool needed = logged_on || !unanswered_.empty() || !live_.empty() || !held_.empty();
-    if (connection_ && !needed) router_.leave(*std::exchange(connection_, std::nullopt));
+    if (connection_ && !needed) switchboard_.leave(*std::exchange(connection_, std::nullopt));
 }
 
 }  // namespace headroom::fix

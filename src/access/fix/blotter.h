@@ -1,4 +1,5 @@
-// One FIX client's orders: takes its requests to the router, and the router's events back.
+// One FIX client's orders: takes its requests to the switchboard, and the switchboard's events
+// back.
 //
 // An order's id is stored before the order is checked. So after a crash, every ClOrdID is either
 // unknown and was never checked, or has an id whose outcome the cluster's records give.
@@ -11,8 +12,8 @@ namespace headroom::fix {
 class Blotter final : private Listener {
 public:
     // `publish` is called after each event that may have sent messages.
-    Blotter(frontend::Router& router, frontend::Permit& permit, Store& store, Lifecycle::Send send,
-            std::function<void()> publish);
+    Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
+            Lifecycle::Send send, std::function<void()> publish);
     ~Blotter() override;
     Blotter(const Blotter&) = delete;
     Blotter& operator=(const Blotter&) = delete;
@@ -21,7 +22,7 @@ public:
     bool on_request(const Incoming& message);
     // Reports a little of what is due. False if nothing was.
     bool on_turn();
-    void on_tick(bool logged_on);
+    void on_tick(bool logged_on, std::int64_t wall_us);
     void on_disconnect();
 
 private:
@@ -41,10 +42,12 @@ private:
     Result<> check_instrument(const Ticket& ticket, const Incoming& message);
     [[nodiscard]] bool answer_if_seen(const Incoming& message, std::optional<Change> change);
     Result<> check_change(const Ticket& ticket, const Incoming& message);
-    Reason send_cancel(const Ticket& ticket);
+    Result<Instruction> instruction_in(const Incoming& message);
+    Reason send_cancel(const Ticket& ticket, const Labels& labels);
+    void cancel_expired(std::int64_t wall_us);
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
-    void check(Ticket& ticket, Terms terms);
+    void check(Ticket& ticket, Instruction instruction);
     void pass_on(const Event& event);
     void apply(const Event& event);
     void retire_if_closed(const Ticket& ticket);
@@ -54,7 +57,7 @@ private:
     void on_report(const Report& report) override;
     void on_restart(Incarnation incarnation) override;
 
-    frontend::Router& router_;
+    frontend::Switchboard& switchboard_;
     frontend::Permit& permit_;
     Store& store_;
     Lifecycle lifecycle_;
@@ -70,6 +73,7 @@ private:
     // that one order never waits for another.
     std::map<std::uint64_t, std::vector<Event>> held_;
     std::deque<Event> due_;
+    std::multimap<std::int64_t, std::uint64_t> expiries_;  // Tickets by ExpireTime.
 };
 
 }  // namespace headroom::fix

@@ -6,6 +6,8 @@
 #include <chrono>
 #include <numeric>
 
+#include <array>
+
 #include "base/parse.h"
 #include "fix/dictionary.h"
 #include "fix/tags.h"
@@ -25,6 +27,16 @@ std::size_t value_size(std::string_view rest, int tag, const std::vector<Field>&
 void put(std::string& text, int tag, std::string_view value) {
     const fmt::format_int digits(tag);
     text.append(digits.data(), digits.size()).append(1, '=').append(value).append(1, separator);
+}
+
+// Any order will do once the header has come first, but for the only group, a single party.
+int rank_of(int tag) {
+    constexpr int body_rank = 1 << 20;
+    constexpr std::array party{tag::no_party_ids, tag::party_id, tag::party_id_source,
+                               tag::party_role};
+    const auto place = static_cast<int>(std::ranges::find(party, tag) - party.begin());
+    if (place < std::ssize(party)) return 2 * body_rank + place;
+    return tag + (is_header_tag(tag) ? 0 : body_rank);
 }
 
 }  // namespace
@@ -58,19 +70,18 @@ std::optional<Incoming> parse(std::string_view text, bool oversized) {
 }
 
 std::string encode(const Envelope& envelope, const Outgoing& message) {
-    // In a message with no repeating group, any order will do once the header has come first.
-    constexpr int body_rank = 1 << 20;
     std::vector<std::pair<int, const Field*>> ranked;
     ranked.reserve(message.fields.size());
     for (const Field& field : message.fields) {
         if (field.value.empty()) continue;
-        ranked.emplace_back(field.tag + (is_header_tag(field.tag) ? 0 : body_rank), &field);
+        ranked.emplace_back(rank_of(field.tag), &field);
     }
     std::ranges::sort(ranked);
 
     std::string body;
     body.reserve(256);
-    put(body, tag::msg_type, {&message.type, 1});
+    const std::string type{message.type, message.type_suffix};
+    put(body, tag::msg_type, {type.data(), message.type_suffix != 0 ? 2U : 1U});
     put(body, tag::msg_seq_num, fmt::format_int(envelope.sequence).c_str());
     put(body, tag::sender_comp_id, envelope.sender);
     put(body, tag::sending_time, envelope.sending_time);

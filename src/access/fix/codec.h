@@ -18,8 +18,9 @@ struct Field {
 
 struct Outgoing {
     char type = 0;
-    std::vector<Field>
-        fields;  // Those with no value are left out. Of a tag's others, the last wins.
+    // Those with no value are left out. Of a tag's others, the last wins.
+    std::vector<Field> fields;
+    char type_suffix = 0;  // For a type of two letters.
 };
 
 struct Incoming {

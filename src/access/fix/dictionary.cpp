@@ -43,6 +43,7 @@ constexpr auto definitions = [] {
         all[tag].single = true;
     }
     for (const int tag : {18, 99, 111, 200, 201, 202, 461, 530, 541}) all[tag].single = true;
+    for (const int tag : {15, 22, 48, 100, 126, 207, 432}) all[tag].single = true;
     for (const int tag : {7, 16, 34, 36, 45, 98, 108, 369}) all[tag].format = Format::number;
     for (const int tag : {38, 44, 99, 110, 111, 152, 202}) all[tag].format = Format::decimal;
     for (const int tag : {52, 60, 122, 126, 168, 586}) all[tag].format = Format::timestamp;

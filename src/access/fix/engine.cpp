@@ -154,6 +154,8 @@ void Engine::receive(Instant now, Incoming message) {
         return disconnect(flaw->text());  // Uncounted, so that it is asked for again.
     }
     if (state_ == State::calling) return on_answer(message, sequence);
+    // A trade that comes before the answer to our Logout may never be sent again.
+    if (state_ == State::leaving && initiates_ && is_next) return on_next(message);
     if (state_ != State::active) return;
     if (message.field(tag::begin_string) != begin_string) {
         if (is_next) count_in(sequence);
@@ -162,8 +164,12 @@ void Engine::receive(Instant now, Incoming message) {
     if (sequence < 0) return log_out("MsgSeqNum(34) is missing or not a number");
     if (const auto flaw = find_fatal_flaw(message)) {
         if (is_next) count_in(sequence);
-        reject(message, {flaw->defect});  // In FIX's own words. The Logout has ours.
-        return log_out(flaw->text());
+        // FIX's test cases want its own words in the Reject and none in the Logout. Ours are
+        // logged.
+        reject(message, {flaw->defect});
+        log_out({});
+        leaving_cause_ = flaw->text();
+        return;
     }
     // These three are acted on whatever their numbers, or two gaps could wait for each other.
     if (type == "A" && is_set(message, tag::reset_seq_num_flag) && check_logon(message)) {

@@ -64,7 +64,7 @@ private:
         away,
         calling,  // It has sent the first Logon.
         active,
-        leaving,  // It has sent a Logout, and takes nothing but the client's.
+        leaving,  // It has sent a Logout, and an acceptor takes nothing but the client's.
     };
 
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+
 #include "base/date.h"
 #include "client/names.h"
 #include "fix/tags.h"
@@ -10,6 +13,7 @@ namespace headroom::fix {
 namespace {
 
 using frontend::Backend;
+using frontend::Listing;
 using std::chrono::sys_days;
 using std::chrono::year_month_day;
 
@@ -143,11 +147,68 @@ Result<std::string> find_future(const std::string& root, std::chrono::year_month
     return failure("no future is listed as {}{}{}", root, letter, year.substr(2));
 }
 
+Result<std::string> find_symbol(const std::string& root, const Incoming& naming,
+                                std::int64_t now_us, Backend& backend) {
+    const auto wanted = describe(naming);
+    if (!wanted) return tl::unexpected(wanted.error());
+    if (!wanted->strike && !wanted->month) return check_kind(root, *wanted, backend);
+    const bool has_option_terms = wanted->strike || wanted->is_call;
+    if (wanted->type == "OPT" || (wanted->type.empty() && has_option_terms)) {
+        return find_option(root, *wanted, backend);
+    }
+    if ((wanted->type != "FUT" && !wanted->type.empty()) || has_option_terms || !wanted->month) {
+        return failure("a strike or a maturity doesn't go with SecurityType(167) {}", wanted->type);
+    }
+    if (wanted->day) return failure("name a future by its month alone, in MaturityMonthYear(200)");
+    return find_future(root, *wanted->month, now_us, backend);
+}
+
+// An id that can't be checked may be another instrument's, such as an option's beside its root.
+Result<> check_security_id(const std::string& symbol, const Listing& listing,
+                           const Incoming& naming) {
+    const std::string& id = naming.field(tag::security_id);
+    const std::string& source = naming.field(tag::security_id_source);
+    if (id.empty()) return {};
+    const std::map<std::string_view, std::string_view> ids{
+        {"", symbol},        {"1", listing.cusip}, {"2", listing.sedol},
+        {"4", listing.isin}, {"5", listing.ric},   {"8", symbol}};
+    const auto own = ids.find(source);
+    if (own == ids.end()) return failure("SecurityIDSource(22) must be 1, 2, 4, 5 or 8");
+    if (own->second.empty())
+        return failure("{} has no listed id of SecurityIDSource(22) {}", symbol, source);
+    if (own->second == id) return {};
+    return failure("SecurityID(48) is {}, but {} has {}", id, symbol, own->second);
+}
+
+Result<> check_listing(const std::string& symbol, const Incoming& naming, Backend& backend) {
+    if (!backend.find_instrument(symbol)) return {};
+    const frontend::Listings& all = backend.listings();
+    const std::string& currency = naming.field(tag::currency);
+    if (!currency.empty() && !boost::iequals(currency, all.currency)) {
+        return failure("Currency(15) is {}, but {} is in {}", currency, symbol, all.currency);
+    }
+    const auto found = all.by_symbol.find(symbol);
+    const Listing listing = found != all.by_symbol.end() ? found->second : Listing{};
+    const std::string places = boost::trim_copy(listing.mic + " " + listing.exchange);
+    for (const auto& [field, name] : {std::pair{tag::ex_destination, "ExDestination"},
+                                      {tag::security_exchange, "SecurityExchange"}}) {
+        const std::string& given = naming.field(field);
+        if (given.empty() || places.empty() ||
+            boost::icontains(" " + places + " ", " " + given + " "))
+            continue;
+        return failure("{}({}) is {}, but {} trades on {}", name, field, given, symbol, places);
+    }
+    return check_security_id(symbol, listing, naming);
+}
+
 }  // namespace
 
 bool is_naming_tag(int tag) {
-    return tag == tag::security_type || tag == tag::cfi_code || tag == tag::put_or_call ||
-           tag == tag::strike_price || tag == tag::maturity_month_year || tag == tag::maturity_date;
+    constexpr std::array all{
+        tag::security_type,       tag::cfi_code,          tag::put_or_call,   tag::strike_price,
+        tag::maturity_month_year, tag::maturity_date,     tag::currency,      tag::security_id,
+        tag::security_id_source,  tag::security_exchange, tag::ex_destination};
+    return std::ranges::count(all, tag) != 0;
 }
 
 std::vector<Field> naming_in(const Incoming& request) {
@@ -161,18 +222,10 @@ std::vector<Field> naming_in(const Incoming& request) {
 Result<std::string> listed_symbol(const std::string& root, const std::vector<Field>& naming,
                                   std::int64_t now_us, Backend& backend) {
     if (naming.empty()) return root;
-    const auto wanted = describe({naming});
-    if (!wanted) return tl::unexpected(wanted.error());
-    if (!wanted->strike && !wanted->month) return check_kind(root, *wanted, backend);
-    const bool has_option_terms = wanted->strike || wanted->is_call;
-    if (wanted->type == "OPT" || (wanted->type.empty() && has_option_terms)) {
-        return find_option(root, *wanted, backend);
-    }
-    if ((wanted->type != "FUT" && !wanted->type.empty()) || has_option_terms || !wanted->month) {
-        return failure("a strike or a maturity doesn't go with SecurityType(167) {}", wanted->type);
-    }
-    if (wanted->day) return failure("name a future by its month alone, in MaturityMonthYear(200)");
-    return find_future(root, *wanted->month, now_us, backend);
+    const Incoming terms{naming};
+    return find_symbol(root, terms, now_us, backend).and_then([&](const std::string& symbol) {
+        return check_listing(symbol, terms, backend).map([&] { return symbol; });
+    });
 }
 
 }  // namespace headroom::fix

@@ -5,6 +5,20 @@
 namespace headroom::fix {
 namespace {
 
+// Each change stores the whole ticket.
+constexpr std::size_t executions_max = 64;
+
+double value_of(Quantity quantity, Price price) {
+    return static_cast<double>(quantity) * to_double(price);
+}
+
+void count_fill(Ticket& ticket, Quantity quantity, Price price) {
+    ticket.filled += quantity;
+    ticket.value += value_of(quantity, price);
+    const bool whole = ticket.filled >= ticket.in_force().quantity;
+    if (whole || !ticket.ended()) ticket.status = whole ? Status::filled : Status::partly_filled;
+}
+
 Reason denial_in(const Outcome& outcome) {
     return outcome.fate == Fate::denied ? outcome.answer.reason : Reason::gateway_down;
 }
@@ -19,7 +33,7 @@ bool was_approved(const Leg& leg, const Outcome& outcome) {
 Lifecycle::Lifecycle(Store& store, Send send) : store_(store), send_(std::move(send)) {}
 
 void Lifecycle::send(Outgoing message) {
-    if (message.type == '8') {
+    if (message.type == '8' && message.fields.back().tag != tag::exec_id) {
         message.fields.push_back({tag::exec_id, std::to_string(store_.next_exec_id())});
     }
     send_(message);
@@ -68,9 +82,14 @@ void Lifecycle::begin_cancel(Ticket& ticket, const std::string& name) {
 void Lifecycle::apply(Ticket& ticket, const Report& report) {
     switch (report.kind) {
         case ReportKind::fill:
+            if (report.continues != 0) return correct(ticket, report);
             return fill(ticket, report.quantity, report.price);
+        case ReportKind::busted:
+            return undo(ticket, report);
+        case ReportKind::corrected:
+            return correct(ticket, report);
         case ReportKind::cancelled:
-            return cancel(ticket);
+            return cancel(ticket, report.cause());
         case ReportKind::rejected:
             return reject(ticket, Reason::none, "rejected by the exchange");
         case ReportKind::amended:
@@ -156,18 +175,63 @@ void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const Outcome> out
 }
 
 void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {
-    ticket.filled += quantity;
-    ticket.value += static_cast<double>(quantity) * to_double(price);
-    const bool whole = ticket.filled >= ticket.in_force().quantity;
-    if (whole || !ticket.ended()) ticket.status = whole ? Status::filled : Status::partly_filled;
-    announce(ticket, ExecType::trade,
-             {{tag::last_qty, std::to_string(quantity)},
-              {tag::last_px, client::decimal_of(price.micros)}});
+    count_fill(ticket, quantity, price);
+    ticket.executions.push_back({.quantity = quantity, .price = price});
+    announce_trade(ticket, ExecType::trade);
 }
 
-void Lifecycle::cancel(Ticket& ticket) {
+// Fills of equal terms can't be told apart, and it makes no difference which of them is undone.
+void Lifecycle::undo(Ticket& ticket, const Report& report) {
+    ticket.undone += report.quantity;
+    ticket.undone_value += value_of(report.quantity, report.price);
+    Execution undone{.quantity = report.quantity, .price = report.price};
+    auto& executions = ticket.executions;
+    const auto found = std::find_if(executions.rbegin(), executions.rend(), [&](const auto& each) {
+        return each.quantity == undone.quantity && each.price == undone.price;
+    });
+    if (found != executions.rend()) {
+        undone = *found;
+        executions.erase(std::next(found).base());
+    }
+    if (report.continues != 0) return executions.push_back({.exec_id = undone.exec_id});
+    executions.push_back(undone);
+    if (ticket.filled == ticket.undone && ticket.status == Status::partly_filled) {
+        ticket.status = Status::open;
+    }
+    if (ticket.status == Status::filled) ticket.status = Status::cancelled;
+    announce_trade(ticket, ExecType::trade_cancel);
+}
+
+// The last execution gathers the parts of the correction.
+void Lifecycle::correct(Ticket& ticket, const Report& report) {
+    if (ticket.executions.empty()) ticket.executions.emplace_back();
+    ticket.executions.back().quantity += report.quantity;
+    ticket.executions.back().price = report.price;
+    if (report.kind == ReportKind::fill) return count_fill(ticket, report.quantity, report.price);
+    ticket.undone -= report.quantity;
+    ticket.undone_value -= value_of(report.quantity, report.price);
+    announce_trade(ticket, ExecType::trade_correct);
+}
+
+void Lifecycle::announce_trade(Ticket& ticket, ExecType type) {
+    auto& executions = ticket.executions;
+    Execution& last = executions.back();
+    const std::uint64_t earlier = std::exchange(last.exec_id, store_.next_exec_id());
+    std::vector<Field> fields{
+        {tag::last_qty, std::to_string(last.quantity)},
+        {tag::last_px, client::decimal_of(last.price)},
+        {tag::exec_ref_id, type == ExecType::trade ? "" : std::to_string(earlier)},
+        {tag::exec_id, std::to_string(last.exec_id)}};
+    if (type == ExecType::trade_cancel) executions.pop_back();
+    if (executions.size() > executions_max) executions.erase(executions.begin());
+    announce(ticket, type, std::move(fields));
+}
+
+void Lifecycle::cancel(Ticket& ticket, CancelCause cause) {
     ticket.status = Status::cancelled;
-    announce(ticket, ExecType::cancelled);
+    const bool needs_telling = cause > CancelCause::request && cause != CancelCause::unrecorded;
+    announce(ticket, ExecType::cancelled,
+             {{tag::text, needs_telling ? fmt::format("cancelled: {}", name_of(cause)) : ""}});
 }
 
 void Lifecycle::replace(Ticket& ticket) {

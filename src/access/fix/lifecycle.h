@@ -17,7 +17,7 @@ public:
 
     Lifecycle(Store& store, Send send);
 
-    // Gives an execution report its ExecID.
+    // Gives an execution report its ExecID, unless it ends with one.
     void send(Outgoing message);
 
     // The answer to the ticket's last leg. A denial's text ends with `figures`.
@@ -35,7 +35,11 @@ public:
 private:
     void announce(Ticket& ticket, ExecType type, std::vector<Field> extra = {});
     void fill(Ticket& ticket, Quantity quantity, Price price);
-    void cancel(Ticket& ticket);
+    void undo(Ticket& ticket, const Report& report);
+    void correct(Ticket& ticket, const Report& report);
+    // Announces the last of its executions, under a new ExecID.
+    void announce_trade(Ticket& ticket, ExecType type);
+    void cancel(Ticket& ticket, CancelCause cause = CancelCause::unrecorded);
     void replace(Ticket& ticket);
     void refuse_lost_replace(Ticket& ticket, std::span<const Outcome> outcomes);
     void refuse_replace(Ticket& ticket, Objection objection, std::string text);

@@ -22,7 +22,7 @@ constexpr std::size_t populate_bytes = 64 << 10;
 
 struct Header {
     std::array<char, 8> magic{'H', 'R', 'F', 'I', 'X', 'L', 'O', 'G'};
-    std::uint32_t version = 2;  // It has one kind of record more than 1, and is otherwise the same.
+    std::uint32_t version = 3;  // 2 has one kind of record more than 1, and 3 longer tickets.
     std::uint32_t padding = 0;
     std::uint64_t id = 0;  // New each time that the log is rewritten.
     std::uint64_t committed = 0;

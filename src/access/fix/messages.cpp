@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "client/names.h"
 #include "client/protocol.h"
+#include "fix/request_labels.h"
 #include "protocol/exchange.h"
 
 namespace headroom::fix {
@@ -39,18 +40,9 @@ std::pair<std::string, std::string> names_in(const Ticket& ticket, ExecType type
     return {in_force, {}};
 }
 
-// The values of TimeInForce(59), in the order of the enum.
-constexpr std::string_view times_in_force = "01347";
-
 Result<Price> price_in(const std::string& text, std::string_view name) {
-    const auto price = client::parse_decimal(text);
-    if (price && Price{*price} != market_price) return Price{*price};
-    constexpr std::size_t decimals_max = 6;
-    const std::size_t point = std::min(text.find('.'), text.size());
-    if (text.find_first_not_of('0', point + 1 + decimals_max) != std::string::npos) {
-        return failure("{} has more than {} decimals, and is never rounded", name, decimals_max);
-    }
-    return failure("{} is too large", name);
+    return client::parse_price(text).map_error(
+        [&](const std::string& error) { return fmt::format("{} {}", name, error); });
 }
 
 Result<Price> read_price(const Incoming& message) {
@@ -76,12 +68,36 @@ Result<Price> read_stop(const Incoming& message) {
     return failure("StopPx(99) needs OrdType(40) 3 or 4");
 }
 
+// An ExpireTime gives its own date, as the gateway cancels the order at that time.
+Result<> read_expiry(const Incoming& message, Instruction& instruction) {
+    const std::string& date = message.field(tag::expire_date);
+    const std::string& time = message.field(tag::expire_time);
+    Handling& handling = instruction.order.handling;
+    if (handling.time_in_force != TimeInForce::good_till_date) {
+        if (date.empty() && time.empty()) return {};
+        return failure("ExpireDate(432) and ExpireTime(126) need TimeInForce(59) 6");
+    }
+    const auto end_us = parse_timestamp(date.empty() ? time : date + "-00:00:00");
+    const std::int64_t day = end_us.value_or(0) * 1us / std::chrono::days(1);
+    if (day <= 1 || day > Handling::last_day_max) {
+        return failure(
+            "TimeInForce(59) 6 needs an ExpireDate(432) as YYYYMMDD or an ExpireTime(126), before "
+            "September 2059");
+    }
+    handling.last_day = day;
+    instruction.expires_us = parse_timestamp(time).value_or(0);
+    if (time.empty() || instruction.expires_us > parse_timestamp(message.field(tag::sending_time)))
+        return {};
+    return failure("ExpireTime(126) has passed");
+}
+
 Result<Handling> read_handling(const Incoming& message) {
     const auto stop = read_stop(message);
     if (!stop) return tl::unexpected(stop.error());
     Handling handling{.stop_price = *stop};
     const std::size_t life = times_in_force.find(message.field(tag::time_in_force));
-    if (life == std::string_view::npos) return failure("TimeInForce(59) must be 0, 1, 3, 4 or 7");
+    if (life == std::string_view::npos)
+        return failure("TimeInForce(59) must be 0, 1, 2, 3, 4, 6 or 7");
     handling.time_in_force = static_cast<TimeInForce>(life);
     if (const std::string& text = message.field(tag::max_floor); !text.empty()) {
         const std::int64_t shown = client::parse_decimal(text).value_or(0);
@@ -105,11 +121,12 @@ void describe(const Handling& handling, const Leg& leg, std::vector<Field>& fiel
     fields.push_back({tag::time_in_force, letter(times_in_force.at(raw(handling.time_in_force)))});
     if (handling.is_stop()) {
         fields.push_back({tag::ord_type, leg.price == market_price ? "3" : "4"});
-        fields.push_back({tag::stop_px, client::decimal_of(handling.stop_price.micros)});
+        fields.push_back({tag::stop_px, client::decimal_of(handling.stop_price)});
     }
     if (handling.display_quantity != 0) {
         fields.push_back({tag::max_floor, std::to_string(handling.display_quantity)});
     }
+    fields.push_back({tag::expire_date, expire_date_of(handling)});
     if (handling.post_only) fields.push_back({tag::exec_inst, "6"});
 }
 
@@ -127,9 +144,9 @@ Outgoing addressed_back(Outgoing reply, const Incoming& message) {
 
 }  // namespace
 
-Result<Terms> read_terms(const Incoming& message) {
-    Terms terms;
-    Order& order = terms.order;
+Result<Instruction> read_instruction(const Incoming& message) {
+    Instruction instruction;
+    Order& order = instruction.order;
     const std::string& side = message.field(tag::side);
     if (side != "1" && side != "2" && side != "5" && side != "6") {
         return failure("Side(54) must be 1, 2, 5 or 6");
@@ -150,10 +167,11 @@ Result<Terms> read_terms(const Incoming& message) {
     const auto handling = read_handling(message);
     if (!handling) return tl::unexpected(handling.error());
     order.handling = *handling;
+    if (auto read = read_expiry(message, instruction); !read) return tl::unexpected(read.error());
     if (!can_be_worked(order)) {
         return failure(
             "MaxFloor(111) and ExecInst(18) 6 need a limit order that may rest, and a stop can't "
-            "be post-only or at the close");
+            "be post-only, at the open or at the close");
     }
     const std::string& effect = message.field(tag::position_effect);
     if (!effect.empty() && effect != "O" && effect != "C") {
@@ -165,13 +183,21 @@ Result<Terms> read_terms(const Incoming& message) {
     const auto patience_us = optional_number(message.field(tag::patience_us));
     if (!venue_data || !patience_us) return failure("tags 20001 and 20002 must be whole numbers");
     order.venue_data = *venue_data;
-    terms.patience = std::min<std::uint64_t>(*patience_us, client::patience_max / 1us) * 1us;
+    instruction.patience = std::min<std::uint64_t>(*patience_us, client::patience_max / 1us) * 1us;
     const std::string& wants_room = message.field(tag::wants_room);
     if (!wants_room.empty() && wants_room != "Y" && wants_room != "N") {
         return failure("tag 20003 must be Y or N");
     }
-    terms.wants_room = wants_room == "Y";
-    return terms;
+    instruction.wants_room = wants_room == "Y";
+    return order_labels(message).map([&](Labels labels) {
+        instruction.labels = std::move(labels);
+        return std::move(instruction);
+    });
+}
+
+std::string expire_date_of(const Handling& handling) {
+    if (handling.last_day == 0) return {};
+    return timestamp_of(std::chrono::days(handling.last_day) / 1us).substr(0, 8);
 }
 
 int number_in(const Incoming& message, int tag) {
@@ -207,21 +233,23 @@ int ord_rej_reason(Reason reason) {
 Outgoing execution_report(const Ticket& ticket, ExecType type) {
     const Leg& leg = ticket.in_force();
     auto [name, original_name] = names_in(ticket, type);
-    const Price average = ticket.filled == 0 ? Price{} : price_near(ticket.value / ticket.filled);
+    const Quantity filled = ticket.filled - ticket.undone;
+    const double value = ticket.value - ticket.undone_value;
+    const Price average = filled == 0 ? Price{} : price_near(value / static_cast<double>(filled));
     Outgoing report{'8'};
     report.fields.reserve(20);
     const auto add = [&](int tag, std::string value) {
         report.fields.push_back({tag, std::move(value)});
     };
     add(tag::account, ticket.account);
-    add(tag::avg_px, client::decimal_of(average.micros));
+    add(tag::avg_px, client::decimal_of(average));
     add(tag::cl_ord_id, std::move(name));
-    add(tag::cum_qty, std::to_string(ticket.filled));
+    add(tag::cum_qty, std::to_string(filled));
     add(tag::order_id, std::to_string(ticket.number));
     add(tag::order_qty, std::to_string(leg.quantity));
     add(tag::ord_status, letter(status_of(ticket)));
     add(tag::orig_cl_ord_id, std::move(original_name));
-    if (leg.price != market_price) add(tag::price, client::decimal_of(leg.price.micros));
+    if (leg.price != market_price) add(tag::price, client::decimal_of(leg.price));
     // A report must have both, although an unknown order has neither. These say "undisclosed".
     add(tag::side, is_side(ticket.side) ? ticket.side : "7");
     add(tag::symbol, ticket.symbol.empty() ? "[N/A]" : ticket.symbol);
@@ -230,7 +258,10 @@ Outgoing execution_report(const Ticket& ticket, ExecType type) {
     add(tag::leaves_qty, std::to_string(ticket.ended() ? 0 : leg.quantity - ticket.filled));
     if (leg.id != OrderId{}) add(tag::secondary_order_id, client::text_of(leg.id));
     if (!ticket.handlings.empty()) describe(ticket.handlings.front(), leg, report.fields);
-    report.fields.insert(report.fields.end(), ticket.naming.begin(), ticket.naming.end());
+    for (const Field& field : ticket.naming) {
+        if (field.tag != tag::ex_destination) report.fields.push_back(field);  // Not in a report.
+    }
+    if (ticket.expires_us != 0) add(tag::expire_time, timestamp_of(ticket.expires_us));
     return report;
 }
 

@@ -4,17 +4,23 @@
 #include "base/result.h"
 #include "fix/dictionary.h"
 #include "fix/ticket.h"
+#include "headroom/labels.h"
 
 namespace headroom::fix {
 
 // What a NewOrderSingle or an OrderCancelReplaceRequest asks for, other than names.
-struct Terms {
+struct Instruction {
     Order order;
     Duration patience{};
     bool wants_room = false;
+    Labels labels;
+    std::int64_t expires_us = 0;  // ExpireTime.
 };
 // An error names the tag.
-Result<Terms> read_terms(const Incoming& message);
+Result<Instruction> read_instruction(const Incoming& message);
+
+// ExpireDate, or nothing if it has no last day.
+std::string expire_date_of(const Handling& handling);
 
 int number_in(const Incoming& message, int tag);  // Zero if it has none.
 // The client says that it may have sent this before.

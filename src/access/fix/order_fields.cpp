@@ -14,10 +14,10 @@ namespace headroom::fix {
 namespace {
 
 constexpr std::array honoured{
-    tag::account,         tag::cl_ord_id,  tag::order_id,    tag::order_qty,  tag::ord_type,
-    tag::orig_cl_ord_id,  tag::price,      tag::side,        tag::symbol,     tag::time_in_force,
-    tag::position_effect, tag::venue_data, tag::patience_us, tag::wants_room, tag::stop_px,
-    tag::max_floor,       tag::exec_inst};
+    tag::account,         tag::cl_ord_id,  tag::order_id,    tag::order_qty,   tag::ord_type,
+    tag::orig_cl_ord_id,  tag::price,      tag::side,        tag::symbol,      tag::time_in_force,
+    tag::position_effect, tag::venue_data, tag::patience_us, tag::wants_room,  tag::stop_px,
+    tag::max_floor,       tag::exec_inst,  tag::expire_date, tag::expire_time, tag::locate_reqd};
 
 constexpr std::array honoured_in_mass_cancel{tag::account, tag::cl_ord_id, tag::side, tag::symbol,
                                              tag::mass_cancel_request_type};
@@ -45,8 +45,6 @@ bool is_default(const Field& field) {
             return field.value == "0";
         case tag::min_qty:
             return client::parse_decimal(field.value) == 0;
-        case tag::locate_reqd:
-            return field.value == "N";
         case tag::price_type:
             return field.value == "2";
         default:

@@ -24,24 +24,24 @@ std::vector<std::uint64_t> Orphans::tickets() const {
     return numbers;
 }
 
-Reason Orphans::cancel(const Ticket& ticket) {
-    return router_.cancel_foreign(permit_, ticket.in_force().token, ticket.account_id,
-                                  std::nullopt);
+Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
+    return switchboard_.cancel_foreign(permit_, ticket.in_force().token, ticket.account_id,
+                                       std::nullopt, labels);
 }
 
 void Orphans::follow(Orphan& orphan, Ticket& ticket) {
-    const lookup::Reply first = router_.look_up(
+    const lookup::Reply first = switchboard_.look_up(
         permit_, {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
     lifecycle_.recall_replacements(ticket, first);
     std::vector<Outcome> outcomes{first.outcome};
     for (const Leg& leg : std::span(ticket.legs).subspan(1)) {
-        outcomes.push_back(router_.look_up(permit_, {leg.id, ticket.account_id}).outcome);
+        outcomes.push_back(switchboard_.look_up(permit_, {leg.id, ticket.account_id}).outcome);
     }
     if (!std::ranges::all_of(outcomes, is_settled)) return;
     lifecycle_.reconcile(ticket, outcomes);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
     if (ticket.cancel_name.empty() || std::exchange(orphan.cancel_repeated, true)) return;
-    const Reason reason = cancel(ticket);
+    const Reason reason = cancel(ticket, {.cl_ord_id = ticket.cancel_name});
     if (reason != Reason::none) lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
 }
 

@@ -3,21 +3,22 @@
 #pragma once
 
 #include "fix/lifecycle.h"
-#include "frontend/router.h"
+#include "frontend/switchboard.h"
 
 namespace headroom::fix {
 
 class Orphans {
 public:
-    Orphans(frontend::Router& router, frontend::Permit& permit, Store& store, Lifecycle& lifecycle)
-        : router_(router), permit_(permit), store_(store), lifecycle_(lifecycle) {
+    Orphans(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
+            Lifecycle& lifecycle)
+        : switchboard_(switchboard), permit_(permit), store_(store), lifecycle_(lifecycle) {
         adopt_all();
     }
 
     // Takes every ticket of the store that isn't closed.
     void adopt_all();
     // Reason::none if the request is on its way.
-    Reason cancel(const Ticket& ticket);
+    Reason cancel(const Ticket& ticket, const Labels& labels);
     void on_tick();
     [[nodiscard]] std::vector<std::uint64_t> tickets() const;
 
@@ -29,7 +30,7 @@ private:
 
     void follow(Orphan& orphan, Ticket& ticket);
 
-    frontend::Router& router_;
+    frontend::Switchboard& switchboard_;
     frontend::Permit& permit_;
     Store& store_;
     Lifecycle& lifecycle_;

@@ -9,22 +9,23 @@ namespace headroom::fix {
 namespace {
 
 using frontend::Permit;
-using frontend::Router;
 using frontend::Session;
+using frontend::Switchboard;
 
 constexpr int steps_per_turn_max = 4;
 
 // One client's session. It goes on, and collects reports, while the client is away.
 class Counterparty final : private Engine::Owner {
 public:
-    Counterparty(Router& router, Permit& permit, const std::string& own_name,
+    Counterparty(Switchboard& switchboard, Permit& permit, const std::string& own_name,
                  std::unique_ptr<Store> store, WallClock wall_us)
         : name_(permit.credentials().name),
           store_(std::move(store)),
-          engine_(own_name, name_, *store_, *this, std::move(wall_us)),
+          engine_(own_name, name_, *store_, *this, wall_us),
+          wall_us_(std::move(wall_us)),
           blotter_(
-              router, permit, *store_, [this](const Outgoing& message) { engine_.send(message); },
-              [this] { publish(); }) {}
+              switchboard, permit, *store_,
+              [this](const Outgoing& message) { engine_.send(message); }, [this] { publish(); }) {}
 
     Result<> attach(Instant now, Session& connection, const Incoming& logon) {
         if (connection_ != nullptr) return failure("it is logged on already");
@@ -57,7 +58,7 @@ public:
     void on_tick(Instant now) {
         store_->on_tick(now);
         engine_.tick(now);
-        blotter_.on_tick(connection_ != nullptr);
+        blotter_.on_tick(connection_ != nullptr, wall_us_());
         publish();
     }
 
@@ -84,6 +85,7 @@ private:
     const std::string name_;
     std::unique_ptr<Store> store_;
     Engine engine_;
+    WallClock wall_us_;
     Blotter blotter_;
     Session* connection_ = nullptr;
     std::string unsent_;
@@ -95,10 +97,11 @@ public:
     FixService(std::string own_name, WallClock wall_us)
         : own_name_(std::move(own_name)), wall_us_(std::move(wall_us)) {}
 
-    void add(Router& router, Permit& permit, std::unique_ptr<Store> store) {
+    void add(Switchboard& switchboard, Permit& permit, std::unique_ptr<Store> store) {
         clients_[permit.credentials().name] = {
             permit.credentials().secret,
-            std::make_unique<Counterparty>(router, permit, own_name_, std::move(store), wall_us_)};
+            std::make_unique<Counterparty>(switchboard, permit, own_name_, std::move(store),
+                                           wall_us_)};
     }
 
     std::unique_ptr<Session> accept(Instant now) override;
@@ -211,12 +214,12 @@ Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
     return stores;
 }
 
-std::unique_ptr<frontend::Service> make_service(Router& router, std::span<Permit> permits,
+std::unique_ptr<frontend::Service> make_service(Switchboard& switchboard, std::span<Permit> permits,
                                                 Stores stores, std::uint32_t gateway,
                                                 WallClock wall_us) {
     auto service = std::make_unique<FixService>(comp_id_of(gateway), std::move(wall_us));
     for (std::size_t index = 0; index < permits.size(); ++index) {
-        service->add(router, permits[index], std::move(stores.at(index)));
+        service->add(switchboard, permits[index], std::move(stores.at(index)));
     }
     return service;
 }

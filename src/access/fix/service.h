@@ -6,8 +6,8 @@
 
 #include "base/result.h"
 #include "fix/engine.h"
-#include "frontend/router.h"
 #include "frontend/service.h"
+#include "frontend/switchboard.h"
 
 namespace headroom::fix {
 
@@ -26,8 +26,8 @@ struct StorePlaces {
 Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
                            const StorePlaces& places, Moment moment);
 
-// The router and the permits must outlive it, and it must outlive its connections.
-std::unique_ptr<frontend::Service> make_service(frontend::Router& router,
+// The switchboard and the permits must outlive it, and it must outlive its connections.
+std::unique_ptr<frontend::Service> make_service(frontend::Switchboard& switchboard,
                                                 std::span<frontend::Permit> permits, Stores stores,
                                                 std::uint32_t gateway, WallClock wall_us);
 

@@ -8,10 +8,13 @@ constexpr Duration clock_saved_every = std::chrono::minutes(10);
 
 std::optional<Ticket> decode_ticket(Bytes record) {
     if (auto ticket = wire::decode<Ticket>(record)) return ticket;
-    // Version 1 ends before three lists, which are then empty.
+    // Earlier versions end before some fields, which are then zero or empty.
     Buffer lengthened(record.begin(), record.end());
-    lengthened.resize(record.size() + 3 * sizeof(std::uint32_t));
-    return wire::decode<Ticket>(lengthened);
+    lengthened.resize(record.size() + sizeof(Ticket));
+    Bytes rest = lengthened;
+    Ticket ticket;
+    if (!wire::take(rest, ticket) || rest.size() > sizeof(Ticket)) return std::nullopt;
+    return ticket;
 }
 
 }  // namespace

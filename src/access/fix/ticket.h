@@ -19,6 +19,13 @@ struct Leg {
     Price price = market_price;
 };
 
+// A fill as the client last heard of it.
+struct Execution {
+    std::uint64_t exec_id = 0;
+    Quantity quantity = 0;
+    Price price;
+};
+
 struct Ticket {
     std::uint64_t number = 0;  // The OrderID.
     std::string account;
@@ -40,6 +47,13 @@ struct Ticket {
     std::vector<Field> naming;  // The fields beside Symbol that named the instrument.
     // Empty for a plain order. The first is in force, and the last is the last leg's.
     std::vector<Handling> handlings;
+
+    // Version 2 has none of these three. `filled` and `value` stay as the cluster's records have
+    // them, which is without busts and corrections.
+    Quantity undone = 0;
+    double undone_value = 0;
+    std::vector<Execution> executions;  // The latest few, for an ExecRefID.
+    std::int64_t expires_us = 0;        // Its ExpireTime, if it has one. Nor has version 2 this.
 
     [[nodiscard]] const std::string& listed_symbol() const {
         return listed.empty() ? symbol : listed;

@@ -1,8 +1,11 @@
 #include "fix_venue/link.h"
 
+#include <thread>
+
 #include "fix/tags.h"
+#include "fix_venue/reports.h"
+#include "fix_venue/requests.h"
 #include "fix_venue/session.h"
-#include "fix_venue/translate.h"
 #include "runtime/clock.h"
 
 namespace headroom::fix_venue {
@@ -41,7 +44,16 @@ public:
         : adapter_(adapter),
           price_step_(file.price_step),
           orders_(adapter, file.orders, places.orders, *this),
-          drop_copy_(adapter, file.drop_copy, places.drop_copy, *this) {}
+          drop_copy_(adapter, file.drop_copy, places.drop_copy, *this) {
+        // These books may be a backup's. The venue's list shows the orders that they lack.
+        constexpr int mass_status_req_id = 584;
+        constexpr int mass_status_req_type = 585;
+        if (!file.asks_for_open_orders) return;
+        orders_.begin_with({'A',
+                            {{mass_status_req_id, std::to_string(runtime::wall_ns())},
+                             {mass_status_req_type, "7"}},
+                            'F'});
+    }
 
     void send(const adapter::Request& request) override {
         orders_.send(message_for(request, price_step_, runtime::wall_ns() / 1000),
@@ -57,7 +69,17 @@ public:
         tell_state();
     }
 
+    // A trade may come before the answer to a Logout, and a reset would then lose it.
     void close() {
+        orders_.log_out();
+        drop_copy_.log_out();
+        for (const Instant until = runtime::now() + 1s;
+             (orders_.is_leaving() || drop_copy_.is_leaving()) && runtime::now() < until;) {
+            std::this_thread::sleep_for(1ms);
+            for (Session* session : {&orders_, &drop_copy_}) {
+                if (session->is_leaving()) session->poll();
+            }
+        }
         orders_.close();
         drop_copy_.close();
         save_places();
@@ -82,26 +104,25 @@ private:
     }
 
     // Trades count from whichever session has them first. An order's state is taken from one only,
-    // so that an old one can't follow a newer.
+    // so that an old one can't follow a newer. The other's is only a reason to ask.
     void on_message(const Session& from, const fix::Incoming& message) override {
         const std::string& type = message.field(tag::msg_type);
-        const bool is_refusal =
-            type == "9" || (type == "8" && message.field(tag::exec_type) == "8");
+        const bool is_refusal = type == "9" || message.field(tag::exec_type) == "8";
         if (is_refusal && &from == &orders_) note_refusal(message);
         if (type != "8" && type != "9") {
-            const Level level =
-                type == "3" || type == "j" || type == "AE" ? Level::alert : Level::info;
-            return adapter_.log(level,
-                                fmt::format("{}: not acted on: {}", from.name(), text_of(message)));
+            adapter_.log(type == "3" || type == "j" ? Level::alert : Level::info,
+                         fmt::format("{}: the venue says {:?}", from.name(), text_of(message)));
         }
-        const auto events = events_in(message);
-        if (!events) {
-            return adapter_.log(Level::alert,
-                                fmt::format("{}: a trade is not booked, as {}: {}", from.name(),
-                                            events.error(), text_of(message)));
-        }
-        for (const adapter::Event& event : *events) {
-            if (&from == &orders_ || event.news >= News::fill) adapter_.report(event);
+        for (const adapter::Event& event : events_in(message, from.refused_by(message))) {
+            if (event.news == News::unreadable && type == "8") {
+                adapter_.log(Level::alert,
+                             fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
+            }
+            if (&from == &orders_ || is_trade(event.news)) {
+                adapter_.report(event);
+            } else if (event.news == News::ended || message.field(tag::exec_type) == "D") {
+                adapter_.report({.news = News::rumour, .id = event.id});
+            }
         }
     }
 
@@ -110,7 +131,7 @@ private:
         if (runtime::now() < quiet_until_) return;
         quiet_until_ = runtime::now() + 100ms;
         adapter_.log(Level::warning,
-                     fmt::format("the venue refused {}: {}", message.field(tag::cl_ord_id),
+                     fmt::format("the venue refused {:?}: {:?}", message.field(tag::cl_ord_id),
                                  message.field(tag::text)));
     }
 

@@ -57,11 +57,8 @@ void Session::poll() {
 }
 
 bool Session::is_reset_due() const {
-    if (!settings_.reset_at) return false;
-    const auto day_of = [&](std::int64_t seconds) {
-        return std::chrono::floor<std::chrono::days>(seconds * 1s - *settings_.reset_at);
-    };
-    return day_of(wall_s()) > day_of(place_.logon_s);
+    const auto next = std::ranges::upper_bound(settings_.resets_s, place_.logon_s);
+    return next != settings_.resets_s.end() && *next <= wall_s();
 }
 
 void Session::dial(Instant now) {
@@ -78,6 +75,7 @@ void Session::dial(Instant now) {
     if (resets) {
         place_ = {.logon_s = place_.logon_s};
         saved_unused_from_ = 0;
+        sent_.clear();
     }
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});
@@ -127,6 +125,13 @@ void Session::on_session(const fix::Incoming& message) {
         ++round_;
         test_at_ = {};
     } else if (message.field(tag::test_req_id) == std::to_string(round_) && !is_in_step_) {
+        if (first_question_ && questioned_in_ != round_) {
+            engine_.send(*first_question_);
+            questioned_in_ = ++round_;
+            test_at_ = {};
+            return;
+        }
+        first_question_.reset();
         is_in_step_ = true;
         pause_ = {};
         last_complaint_.clear();
@@ -145,8 +150,21 @@ void Session::send(const fix::Outgoing& message, bool is_order) {
     const Instant now = runtime::now();
     unanswered_since_ = std::min(unanswered_since_, now);
     if (is_order) order_unsent_since_ = std::min(order_unsent_since_, now);
+    Sent sent{numbers_.next_outgoing, message.type};
+    for (const fix::Field& field : message.fields) {
+        if (field.tag == tag::cl_ord_id) sent.id = field.value;
+        if (field.tag == tag::orig_cl_ord_id) sent.replaces = field.value;
+    }
+    sent_.push_back(std::move(sent));
     engine_.send(message);
     flush();
+}
+
+const Sent& Session::refused_by(const fix::Incoming& message) const {
+    static const Sent none;
+    const int sequence = fix::number_in(message, tag::ref_seq_num);
+    const auto found = std::ranges::lower_bound(sent_, sequence, {}, &Sent::sequence);
+    return found != sent_.end() && found->sequence == sequence ? *found : none;
 }
 
 void Session::write(const std::string& text) {
@@ -178,7 +196,7 @@ void Session::hang_up(Instant now) {
     }
     const std::string complaint =
         fmt::format("{}: no session with {}: {}", name(), settings_.address.text(), *broken_);
-    if (std::exchange(last_complaint_, complaint) != complaint) {
+    if (std::exchange(last_complaint_, complaint) != complaint && !is_stopping_) {
         adapter_.log(adapter::Level::alert, complaint);
     }
     line_.reset();
@@ -193,12 +211,13 @@ void Session::hang_up(Instant now) {
     dial_at_ = now + pause_;
 }
 
-void Session::close() {
-    if (engine_.is_logged_on()) {
-        engine_.log_out({});
-        flush();
-    }
-    place_.unused_from = numbers_.next_outgoing;
+void Session::log_out() {
+    is_stopping_ = true;
+    if (!engine_.is_logged_on()) return;
+    engine_.log_out({});
+    flush();
 }
+
+void Session::close() { place_.unused_from = numbers_.next_outgoing; }
 
 }  // namespace headroom::fix_venue

@@ -6,9 +6,12 @@
 // resent all that it kept, and has read all of ours that it ever will.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "fix/engine.h"
 #include "fix/framing.h"
 #include "fix_venue/line.h"
+#include "fix_venue/reports.h"
 
 namespace headroom::fix_venue {
 
@@ -36,7 +39,12 @@ public:
     // The place() as of the last poll() must be on disk. An order that can't be written at once is
     // worth less than the connection.
     void send(const fix::Outgoing& message, bool is_order);
-    // Says goodbye, and gives back the outgoing numbers that were set aside.
+    // It is first in step once the venue has also read this.
+    void begin_with(fix::Outgoing question) { first_question_ = std::move(question); }
+    // Poll for as long as it is leaving, and then close it.
+    void log_out();
+    [[nodiscard]] bool is_leaving() const { return is_logged_on_; }
+    // Gives back the outgoing numbers that were set aside.
     void close();
 
     [[nodiscard]] const std::string& name() const { return settings_.name; }
@@ -44,6 +52,8 @@ public:
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
     // It is in step, and has not left a request without a word for long.
     [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_; }
+    // The recent request whose number the message refers to, or a blank one.
+    [[nodiscard]] const Sent& refused_by(const fix::Incoming& message) const;
     // Whether messages of the venue may have been skipped since the last call of this.
     bool take_suspicion() { return std::exchange(suspects_loss_, false); }
 
@@ -74,10 +84,14 @@ private:
     runtime::ByteQueue output_;
     std::optional<std::string> broken_;  // Why the line is to be hung up.
     std::string last_complaint_;
+    boost::circular_buffer<Sent> sent_{16'384};
+    std::optional<fix::Outgoing> first_question_;
+    std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
     bool has_called_ = false;
     bool is_logged_on_ = false;
     bool is_in_step_ = false;
     bool is_slow_ = false;
+    bool is_stopping_ = false;
     bool suspects_loss_ = false;
     std::uint64_t round_ = 0;  // Only an answer to a TestRequest of this round counts.
     Instant dial_at_;

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <ctime>
+
 #include "base/parse.h"
 #include "config/files.h"
 #include "config/secrets.h"
 #include "config/toml_text.h"
 #include "fix/engine.h"
+#include "runtime/clock.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -95,6 +98,52 @@ std::optional<std::chrono::minutes> parse_time(std::string_view text) {
     return std::chrono::minutes(60 * hours + minutes);
 }
 
+// The C library takes an unknown zone for UTC.
+bool is_zone(const std::string& name) {
+    const char* folder = std::getenv("TZDIR");
+    if (name.starts_with('/') || name.find('.') != std::string::npos) return false;
+    const auto rules = config::read_file(
+        std::filesystem::path(folder != nullptr ? folder : "/usr/share/zoneinfo") / name,
+        bytes_max);
+    return rules && rules->starts_with("TZif");
+}
+
+// The C library knows a zone only through the environment, which a running adapter must not change.
+std::vector<std::int64_t> daily_moments(std::chrono::minutes time, const std::string& zone) {
+    constexpr int days = 20 * 366;
+    const char* set = std::getenv("TZ");
+    const auto before = set != nullptr ? std::optional<std::string>(set) : std::nullopt;
+    setenv("TZ", zone.empty() ? "UTC0" : (":" + zone).c_str(), 1);
+    tzset();
+    const std::time_t now = runtime::wall_ns() / 1'000'000'000;
+    std::tm today{};
+    localtime_r(&now, &today);
+    std::vector<std::int64_t> moments;
+    for (int day = -7; day < days; ++day) {
+        std::tm then = today;
+        then.tm_mday += day;
+        then.tm_hour = static_cast<int>(time / 1h);
+        then.tm_min = static_cast<int>(time.count() % 60);
+        then.tm_sec = 0;
+        then.tm_isdst = -1;
+        moments.push_back(std::mktime(&then));
+    }
+    before ? setenv("TZ", before->c_str(), 1) : unsetenv("TZ");
+    tzset();
+    return moments;
+}
+
+std::vector<std::int64_t> read_resets(Table& table) {
+    const std::string reset_at = table.text("reset_at");
+    const std::string zone = table.text("time_zone");
+    const auto time = parse_time(reset_at);
+    table.require(reset_at.empty() || time, "reset_at", "a time, like \"22:00\"");
+    table.require(zone.empty() || !reset_at.empty(), "time_zone", "given with reset_at");
+    table.require(zone.empty() || is_zone(zone), "time_zone",
+                  "a zone of this machine's tzdata, like \"America/New_York\"");
+    return time ? daily_moments(*time, zone) : std::vector<std::int64_t>{};
+}
+
 std::optional<runtime::TlsContext> read_tls(Table& table, const runtime::Address& address) {
     const std::string authorities = table.contents("authority_file", false);
     const runtime::TlsCertificate own{table.contents("certificate_file", false),
@@ -127,10 +176,7 @@ SessionSettings read_session(Table& top, const char* name) {
                   seconds);
     session.heartbeat = std::chrono::seconds(heartbeat_s);
     session.reset_on_logon = table.value("reset_on_logon", false, "true or false");
-    const std::string reset_at = table.text("reset_at");
-    session.reset_at = parse_time(reset_at);
-    table.require(reset_at.empty() || session.reset_at, "reset_at",
-                  "a time in UTC, like \"22:00\"");
+    session.resets_s = read_resets(table);
     session.tls = read_tls(table, session.address);
     table.refuse_others();
     return session;
@@ -150,6 +196,7 @@ Result<VenueFile> load_venue_file(const std::filesystem::path& path) {
     constexpr std::string_view steps = "from 0.000001 to 1000000";
     const double step = top.value("price_step", to_double(file.price_step), steps);
     top.require(step >= 1e-6 && step <= 1e6, "price_step", steps);
+    file.asks_for_open_orders = top.value("ask_for_open_orders", true, "true or false");
     top.refuse_others();
     return status.map([&] {
         file.price_step = price_near(step);

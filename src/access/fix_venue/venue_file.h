@@ -20,16 +20,18 @@ struct SessionSettings {
     std::string password;
     std::chrono::seconds heartbeat{30};
     bool reset_on_logon = false;
-    std::optional<std::chrono::minutes> reset_at;  // After midnight, UTC.
+    std::vector<std::int64_t> resets_s;  // Since 1970, for each day from a week ago on.
 };
 
 struct VenueFile {
     SessionSettings orders;
     SessionSettings drop_copy;
     Price price_step{10'000};  // A market order's collar is rounded inwards to a multiple of it.
+    bool asks_for_open_orders = true;
 };
 
-// It holds passwords, so it is refused if other users have access to it.
+// It holds passwords, so it is refused if other users have access to it. It sets TZ for a
+// moment, so call it before any thread that reads the environment.
 Result<VenueFile> load_venue_file(const std::filesystem::path& path);
 
 }  // namespace headroom::fix_venue

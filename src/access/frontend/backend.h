@@ -2,6 +2,7 @@
 // No call may block. Tests put a script behind it.
 #pragma once
 
+#include "frontend/listings.h"
 #include "headroom/gateway.h"
 #include "lookup/question.h"
 
@@ -19,9 +20,16 @@ public:
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
     virtual std::string_view kind_of(InstrumentId instrument) = 0;
     virtual std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) = 0;
+    [[nodiscard]] virtual const Listings& listings() const = 0;
+    virtual std::optional<std::chrono::sys_days> business_date() = 0;
     [[nodiscard]] virtual std::size_t connections_max() const = 0;
     virtual std::optional<Connection> open_connection() = 0;
     virtual void close_connection(Connection connection) = 0;
+    virtual bool label(const OrderId& id, const Labels& labels) = 0;
+    // A cancel never waits for its labels: if the gateway's queue is nearly full, they are lost.
+    virtual void label_cancel(const Token& token, const Labels& labels) = 0;
+    virtual void label_cancel_all(AccountId account, InstrumentId instrument,
+                                  const Labels& labels) = 0;
     virtual std::optional<Answer> submit(const Order& order, Duration patience) = 0;
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/invariant.h"
-#include "frontend/seat.h"
+#include "frontend/conversation.h"
 
 namespace headroom::frontend {
 namespace {
@@ -15,23 +15,24 @@ using namespace client;
 
 constexpr int frames_per_turn_max = 64;
 constexpr Duration silence_max = 10s;
-constexpr std::size_t idle_seats_max = 32;
+constexpr std::size_t idle_conversations_max = 32;
 
 class BinaryService final : public Service {
 public:
-    BinaryService(Router& router, std::span<Permit> permits) : router(router), permits_(permits) {
+    BinaryService(Switchboard& switchboard, std::span<Permit> permits)
+        : switchboard(switchboard), permits_(permits) {
         INVARIANT(sodium_init() >= 0);
-        router.make_room = [this] { return drop_idle_seat(0); };
+        switchboard.make_room = [this] { return drop_idle_conversation(0); };
     }
-    ~BinaryService() override { router.make_room = nullptr; }
+    ~BinaryService() override { switchboard.make_room = nullptr; }
 
     std::unique_ptr<Session> accept(Instant now) override;
 
     void on_tick(Instant /*now*/) override {
-        std::erase_if(seats_, [](const auto& at) {
+        std::erase_if(conversations_, [](const auto& at) {
             return at.second->void_now() && at.second->idle_since();
         });
-        while (drop_idle_seat(idle_seats_max)) continue;
+        while (drop_idle_conversation(idle_conversations_max)) continue;
     }
 
     Permit* authenticate(const Nonce& nonce, const Login& login) {
@@ -43,55 +44,57 @@ public:
         return nullptr;
     }
 
-    std::shared_ptr<Seat> find_seat(Connection connection) {
-        const auto found = seats_.find(connection);
-        return found == seats_.end() || found->second->void_now() ? nullptr : found->second;
+    std::shared_ptr<Conversation> find_conversation(Connection connection) {
+        const auto found = conversations_.find(connection);
+        return found == conversations_.end() || found->second->void_now() ? nullptr : found->second;
     }
 
-    std::shared_ptr<Seat> new_seat(Permit& permit) {
-        auto seat = std::make_shared<Seat>(router, permit);
-        if (!seat->join()) return nullptr;
-        if (seat->void_now() && seats_.size() >= router.backend().connections_max()) return nullptr;
-        return seats_[seat->connection()] = seat;
+    std::shared_ptr<Conversation> new_conversation(Permit& permit) {
+        auto conversation = std::make_shared<Conversation>(switchboard, permit);
+        if (!conversation->join()) return nullptr;
+        if (conversation->void_now() &&
+            conversations_.size() >= switchboard.backend().connections_max())
+            return nullptr;
+        return conversations_[conversation->connection()] = conversation;
     }
 
     Outcome inquire(Permit& permit, const Inquiry& inquiry) {
         if (!permit.allows(inquiry.account)) return {};
         const OrderId id = inquiry.id();
-        if (const auto seat = find_seat(id.connection)) {
-            return &seat->permit() == &permit ? seat->inquire(inquiry) : Outcome{};
+        if (const auto conversation = find_conversation(id.connection)) {
+            return &conversation->permit() == &permit ? conversation->inquire(inquiry) : Outcome{};
         }
-        // A seat of this incarnation is dropped only when all its approvals are saved.
-        const bool vouched = router.has_left(id.connection);
-        return router.look_up(permit, {id, inquiry.account, vouched}).outcome;
+        // A conversation of this incarnation is dropped only when all its approvals are saved.
+        const bool vouched = switchboard.has_left(id.connection);
+        return switchboard.look_up(permit, {id, inquiry.account, vouched}).outcome;
     }
 
-    Router& router;
+    Switchboard& switchboard;
 
 private:
-    // If more than `spared` seats are idle, the client that has the most loses its oldest.
-    bool drop_idle_seat(std::size_t spared) {
+    // If more than `spared` conversations are idle, the client that has the most loses its oldest.
+    bool drop_idle_conversation(std::size_t spared) {
         struct Idle {
             std::size_t count = 0;
             std::pair<Instant, Connection> oldest{Instant::max(), {}};
         };
         std::map<const Permit*, Idle> by_client;
         std::size_t count = 0;
-        for (const auto& [connection, seat] : seats_) {
-            const auto since = seat->idle_since();
+        for (const auto& [connection, conversation] : conversations_) {
+            const auto since = conversation->idle_since();
             if (!since) continue;
-            Idle& idle = by_client[&seat->permit()];
+            Idle& idle = by_client[&conversation->permit()];
             ++count, ++idle.count;
             idle.oldest = std::min(idle.oldest, {*since, connection});
         }
         if (count <= spared) return false;
         const auto most = std::ranges::max_element(
             by_client, {}, [](const auto& client) { return client.second.count; });
-        return seats_.erase(most->second.oldest.second) != 0;
+        return conversations_.erase(most->second.oldest.second) != 0;
     }
 
     std::span<Permit> permits_;
-    std::map<Connection, std::shared_ptr<Seat>> seats_;
+    std::map<Connection, std::shared_ptr<Conversation>> conversations_;
 };
 
 class BinarySession final : public Session {
@@ -101,16 +104,17 @@ public:
         put_frame(output, Greeting{.nonce = nonce_});
     }
     ~BinarySession() override {
-        if (seat_) seat_->detach(*this, heard_at_);
+        if (conversation_) conversation_->detach(*this, heard_at_);
     }
 
     bool on_input(Instant now, Bytes& in) override {
         const auto handler = [this](const auto& message) { on(message); };
         for (int count = 0; count < frames_per_turn_max; ++count) {
             if (ended) return false;
-            const Parsed parsed = seat_ ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry,
-                                                     Find, Handled, CancelAll>(in, handler)
-                                        : take_frame<Login>(in, handler);
+            const Parsed parsed = conversation_
+                                      ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find,
+                                                   Handled, CancelAll>(in, handler)
+                                      : take_frame<Login>(in, handler);
             if (parsed == Parsed::malformed) end("malformed, oversized or unexpected frame");
             if (parsed != Parsed::handled) return false;
             heard_at_ = now;
@@ -119,15 +123,15 @@ public:
     }
 
     void on_tick(Instant now) override {
-        if (!seat_) return;
+        if (!conversation_) return;
         if (now - heard_at_ > silence_max) return end("no heartbeat");
-        seat_->dismiss_if_superseded();
+        conversation_->dismiss_if_superseded();
         if (ended || now < heartbeat_at_) return;
         heartbeat_at_ = now + heartbeat_every;
-        seat_->send_heartbeat();
+        conversation_->send_heartbeat();
     }
 
-    [[nodiscard]] bool logged_in() const override { return seat_ != nullptr; }
+    [[nodiscard]] bool logged_in() const override { return conversation_ != nullptr; }
 
 private:
     void end(std::string cause) {
@@ -141,11 +145,12 @@ private:
         }
         permit_ = service_.authenticate(nonce_, login);
         if (permit_ == nullptr) return end("wrong name or secret");
-        seat_ = service_.find_seat({login.incarnation, login.connection});
-        if (!seat_ || &seat_->permit() != permit_) seat_ = service_.new_seat(*permit_);
-        if (!seat_)
+        conversation_ = service_.find_conversation({login.incarnation, login.connection});
+        if (!conversation_ || &conversation_->permit() != permit_)
+            conversation_ = service_.new_conversation(*permit_);
+        if (!conversation_)
             return end("the gateway is not ready, or this client has its share of connections");
-        seat_->attach(*this, login.reports);
+        conversation_->attach(*this, login.reports);
     }
 
     void on(const Heartbeat& /*heartbeat*/) {}
@@ -154,29 +159,32 @@ private:
     void on(const Handled& message) { on(message.request, from_wire(message)); }
 
     void on(const Amend& message, const Handling& handling = {}) {
-        Order order = from_wire(message.order, seat_->connection());
+        Order order = from_wire(message.order, conversation_->connection());
         order.replaces.token = message.replaces;
         order.handling = handling;
-        seat_->set_wants_room(message.order.wants_room != 0);
-        seat_->submit(order, std::min<Duration>(message.order.patience_us * 1us, patience_max));
+        conversation_->set_wants_room(message.order.wants_room != 0);
+        conversation_->submit(order,
+                              std::min<Duration>(message.order.patience_us * 1us, patience_max));
     }
 
     void on(const Cancel& message) {
-        if (seat_->void_now()) {
+        if (conversation_->void_now()) {
             return put_frame(output, CancelRefused{message.token, Reason::gateway_down});
         }
-        Router& router = service_.router;
-        const Reason reason = router.is_foreign(message.token)
-                                  ? router.cancel_foreign(*permit_, message.token, message.account,
-                                                          seat_->connection())
-                                  : router.cancel(*permit_, message.token);
+        Switchboard& switchboard = service_.switchboard;
+        const Reason reason =
+            switchboard.is_foreign(message.token)
+                ? switchboard.cancel_foreign(*permit_, message.token, message.account,
+                                             conversation_->connection())
+                : switchboard.cancel(*permit_, message.token);
         if (reason != Reason::none) put_frame(output, CancelRefused{message.token, reason});
     }
 
     void on(const CancelAll& message) {
         const Reason reason =
-            seat_->void_now() ? Reason::gateway_down
-                              : service_.router.cancel_all(*permit_, seat_->connection(), message);
+            conversation_->void_now()
+                ? Reason::gateway_down
+                : service_.switchboard.cancel_all(*permit_, conversation_->connection(), message);
         if (reason != Reason::none) put_frame(output, CancelRefused{message.token(), reason});
     }
 
@@ -188,7 +196,7 @@ private:
         Found found{.request = find.request};
         if (find.kind == NameKind::account) {
             if (const auto id = permit_->find_account(find.name)) found.id = raw(*id);
-        } else if (const auto id = service_.router.backend().find_instrument(find.name)) {
+        } else if (const auto id = service_.switchboard.backend().find_instrument(find.name)) {
             found.id = raw(*id);
         }
         put_frame(output, found);
@@ -197,7 +205,7 @@ private:
     BinaryService& service_;
     Nonce nonce_{};
     Permit* permit_ = nullptr;
-    std::shared_ptr<Seat> seat_;
+    std::shared_ptr<Conversation> conversation_;
     Instant heard_at_;
     Instant heartbeat_at_;
 };
@@ -208,8 +216,8 @@ std::unique_ptr<Session> BinaryService::accept(Instant now) {
 
 }  // namespace
 
-std::unique_ptr<Service> make_binary_service(Router& router, std::span<Permit> permits) {
-    return std::make_unique<BinaryService>(router, permits);
+std::unique_ptr<Service> make_binary_service(Switchboard& switchboard, std::span<Permit> permits) {
+    return std::make_unique<BinaryService>(switchboard, permits);
 }
 
 }  // namespace headroom::frontend

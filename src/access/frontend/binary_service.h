@@ -3,12 +3,12 @@
 
 #include <span>
 
-#include "frontend/router.h"
 #include "frontend/service.h"
+#include "frontend/switchboard.h"
 
 namespace headroom::frontend {
 
-// The router and the permits must outlive it, and it must outlive its sessions.
-std::unique_ptr<Service> make_binary_service(Router& router, std::span<Permit> permits);
+// The switchboard and the permits must outlive it, and it must outlive its sessions.
+std::unique_ptr<Service> make_binary_service(Switchboard& switchboard, std::span<Permit> permits);
 
 }  // namespace headroom::frontend

@@ -14,21 +14,31 @@ std::optional<AccountId> Permit::find_account(std::string_view name) {
     return account && allows(*account) ? account : std::nullopt;
 }
 
+void Permit::review() {
+    on_its_desks_.clear();
+    rematches_ = true;
+}
+
 bool Permit::match(AccountId account) {
     const std::string_view desk = backend_->desk_of(account);
     const auto& desks = credentials_.desks;
-    if (!desk.empty() && std::find(desks.begin(), desks.end(), desk) != desks.end()) allow(account);
+    if (!desk.empty() && std::find(desks.begin(), desks.end(), desk) != desks.end()) {
+        add(on_its_desks_, account);
+        return true;
+    }
+    if (std::exchange(rematches_, false)) unmatched_ = credentials_.accounts;
     std::erase_if(unmatched_, [&](const std::string& name) {
         const auto listed = backend_->find_account(name);
-        if (listed) allow(*listed);
+        if (listed) add(allowed_, *listed);
         return listed.has_value();
     });
-    return raw(account) < allowed_.size() && allowed_[raw(account)];
+    return has(allowed_, account);
 }
 
-void Permit::allow(AccountId account) {
-    if (raw(account) >= allowed_.size()) allowed_.resize(raw(account) + 1);
-    allowed_[raw(account)] = true;
+void Permit::add(Set& set, AccountId account) {
+    const std::uint32_t place = raw(without_generation(account));
+    if (place >= set.size()) set.resize(place + 1);
+    set[place] = generation_of(account) + 1;
 }
 
 }  // namespace headroom::frontend

@@ -14,20 +14,31 @@ public:
 
     [[nodiscard]] const Credentials& credentials() const { return credentials_; }
     [[nodiscard]] bool allows(AccountId account) {
-        return all_ || (raw(account) < allowed_.size() && allowed_[raw(account)]) || match(account);
+        return all_ || has(allowed_, account) || has(on_its_desks_, account) || match(account);
     }
     // An account that the client may not trade looks like one that does not exist.
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
+    // Accounts move desk, and a name may come back under a new id. So call it now and then.
+    void review();
 
 private:
+    // By place, one more than the generation of the member that has it, or zero.
+    using Set = std::vector<std::uint8_t>;
+
+    static bool has(const Set& set, AccountId account) {
+        const std::uint32_t place = raw(without_generation(account));
+        return place < set.size() && set[place] == generation_of(account) + 1;
+    }
+    static void add(Set& set, AccountId account);
     bool match(AccountId account);
-    void allow(AccountId account);
 
     Credentials credentials_;
     Backend* backend_;
     bool all_ = false;
     std::vector<std::string> unmatched_;  // Listed accounts that did not exist when last tried.
-    std::vector<bool> allowed_;
+    Set allowed_;                         // By name.
+    Set on_its_desks_;
+    bool rematches_ = false;
 };
 
 }  // namespace headroom::frontend

@@ -15,7 +15,8 @@ constexpr Duration send_again_after = 200us;
 
 }  // namespace
 
-Server::Server(Router& router, std::optional<runtime::TlsContext> tls) : router_(router) {
+Server::Server(Switchboard& switchboard, std::optional<runtime::TlsContext> tls)
+    : switchboard_(switchboard) {
     if (!tls) return;
     doorman_.emplace(std::move(*tls), strangers_max, [this](Doorman::Visitor& visitor) {
         if (!visitor.complaint.empty()) return note_end(runtime::now(), visitor.complaint);
@@ -48,7 +49,7 @@ Server::Peer* Server::watch(client::Socket socket, Service& service) {
 
 std::size_t Server::turn(Duration wait) {
     poller_.poll(backlog_ ? Duration{} : wait);
-    work_ += router_.poll();
+    work_ += switchboard_.poll();
     const Instant now = runtime::now();
     if (now >= tick_at_) tick(now);
 

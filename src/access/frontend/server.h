@@ -8,8 +8,8 @@
 
 #include "client/socket.h"
 #include "frontend/doorman.h"
-#include "frontend/router.h"
 #include "frontend/service.h"
+#include "frontend/switchboard.h"
 #include "runtime/address.h"
 #include "runtime/log.h"
 #include "runtime/poller.h"
@@ -23,7 +23,7 @@ public:
     static constexpr std::size_t output_bytes_max = 16 << 20;
 
     // Without `tls`, it serves only loopback.
-    explicit Server(Router& router, std::optional<runtime::TlsContext> tls = {});
+    explicit Server(Switchboard& switchboard, std::optional<runtime::TlsContext> tls = {});
 
     // Returns the port, which is a free one if the address gives zero.
     Result<std::uint16_t> listen(const runtime::Address& address, Service& service);
@@ -56,7 +56,7 @@ private:
     void tick(Instant now);
     void note_end(Instant now, const std::string& complaint);
 
-    Router& router_;
+    Switchboard& switchboard_;
     runtime::Poller poller_;
     std::list<Peer> peers_;  // Oldest first.
     bool backlog_ = false;

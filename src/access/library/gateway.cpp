@@ -15,6 +15,7 @@
 #include "library/option_chains.h"
 #include "library/ring_file.h"
 #include "model/own.h"
+#include "protocol/labels.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
 
@@ -105,19 +106,21 @@ bool Gateway::wait_until_ready(Duration timeout) const {
 Incarnation Gateway::incarnation() const { return parts_->core.board().incarnation.load(); }
 
 std::optional<AccountId> Gateway::find_account(std::string_view name) {
-    return parts_->look_up(
-        [&](const Reference& reference) { return reference.find_account(name); });
+    return parts_->look_up([&](const Reference& reference) -> std::optional<AccountId> {
+        const auto place = reference.find_account(name);
+        if (!place || parts_->core.board().has_left(reference.full_id_at(*place))) return {};
+        return reference.full_id_at(*place);
+    });
 }
 std::optional<InstrumentId> Gateway::find_instrument(std::string_view symbol) {
     return parts_->look_up(
         [&](const Reference& reference) { return reference.find_instrument(symbol); });
 }
 std::string_view Gateway::desk_of(AccountId account) {
-    const auto desk = parts_->look_up([&](const Reference& reference) {
-        return raw(account) < reference.accounts().size() ? &reference.account(account).desk
-                                                          : nullptr;
-    });
-    return desk != nullptr ? std::string_view(*desk) : std::string_view();
+    // It may have moved since the last look.
+    const Reference& reference = *(parts_->reference = parts_->core.reference());
+    if (!reference.is_current(account)) return {};
+    return reference.account(without_generation(account)).desk;
 }
 std::string_view Gateway::kind_of(InstrumentId instrument) {
     const Instrument* found = parts_->look_up([&](const Reference& reference) {
@@ -128,6 +131,10 @@ std::string_view Gateway::kind_of(InstrumentId instrument) {
 std::vector<ListedOption> Gateway::find_options(InstrumentId underlying, Price strike) {
     return parts_->options_by_terms.find(parts_->core.reference(), underlying, strike);
 }
+std::optional<std::chrono::sys_days> Gateway::business_date() {
+    const Date date = parts_->core.reference()->date();
+    return date == Date::unknown ? std::nullopt : std::optional(day_of(date));
+}
 
 std::optional<Connection> Gateway::open_connection() {
     return parts_->core.checker().open_connection();
@@ -135,10 +142,31 @@ std::optional<Connection> Gateway::open_connection() {
 void Gateway::close_connection(Connection connection) {
     parts_->core.checker().close_connection(connection);
 }
+bool Gateway::label(const OrderId& id, const Labels& labels) {
+    return parts_->core.checker().label({.incarnation = id.connection.incarnation,
+                                         .sequence = id.sequence,
+                                         .connection = id.connection.number,
+                                         .entry = gateway::Entry::labels},
+                                        pack(labels));
+}
+bool Gateway::label_cancel(const Token& token, const Labels& labels) {
+    return parts_->core.checker().label({.incarnation = token.incarnation,
+                                         .sequence = token.serial,
+                                         .entry = gateway::Entry::cancel_labels},
+                                        pack(labels));
+}
+bool Gateway::label_cancel_all(AccountId account, InstrumentId instrument, const Labels& labels) {
+    return parts_->core.checker().label({.incarnation = incarnation(),
+                                         .account = account,
+                                         .instrument = instrument,
+                                         .entry = gateway::Entry::cancel_labels},
+                                        pack(labels));
+}
 Answer Gateway::check(const Order& order) { return parts_->core.checker().check(order); }
 std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
     return parts_->core.checker().submit(order, patience);
 }
+void Gateway::expect(const Order& order) const { parts_->core.checker().expect(order); }
 bool Gateway::cancel(const Token& token, AccountId account) {
     return parts_->core.checker().cancel(token, account);
 }

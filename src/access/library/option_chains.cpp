@@ -9,7 +9,10 @@ std::vector<ListedOption> OptionChains::find(const std::shared_ptr<const Referen
         for (std::uint32_t index = 0; index < reference->extent().instruments; ++index) {
             const InstrumentId id = reference->id_at(index);
             const Contract& contract = reference->contract(id);
-            if (contract.is_option()) chains_[contract.underlying].push_back(id);
+            // An adjusted option has the terms of a standard one, and goes by its own symbol.
+            if (contract.is_option() && !contract.has_own_root) {
+                chains_[contract.underlying].push_back(id);
+            }
         }
     }
     std::vector<ListedOption> found;

@@ -20,7 +20,7 @@ Answer answer_of(const records::Record& record) {
 }  // namespace
 
 Reply Inquest::ask(const Question& question) {
-    const std::uint32_t number = settings_.topology.shard_of(question.account);
+    const std::uint32_t number = settings_.topology.shard_of(without_generation(question.account));
     if (!searches_.contains(question.id) && !ids_.take(question.asker)) return {};
     Search& search = searches_[question.id];
     search.shards.set(number);
@@ -38,7 +38,10 @@ Reply Inquest::ask(const Question& question) {
     const DropEvent* listed = shard.aftermath.unsaved(question.id);
     std::optional<records::Record> record = search.record;
     if (!record && listed != nullptr) record = approval_of(*listed);
-    if (record && record->account != question.account) return {};
+    // An exchange knows only the account's place.
+    if (record && record->account !=
+                      (search.record ? question.account : without_generation(question.account)))
+        return {};
     if (record && record->reason == Reason::none && shard.reclaimed()) {
         const std::uint64_t serial = record->token.serial;
         const std::uint64_t last = question.with_amends ? UINT64_MAX : serial;
@@ -215,7 +218,7 @@ void Inquest::end_scan() {
 }
 
 void Inquest::note(const records::Record& record) {
-    if (record.token.incarnation != incarnation_ || record.kind == records::Kind::report) return;
+    if (record.token.incarnation != incarnation_ || record.kind >= records::Kind::report) return;
     const std::uint64_t serial = record.token.serial;
     if (record.kind == records::Kind::voided) {
         const auto approval = approvals_.find(serial);

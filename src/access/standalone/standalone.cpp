@@ -18,6 +18,8 @@
 namespace headroom::standalone {
 namespace {
 
+using frontend::Listings;
+
 // A FIX order is remembered for a day, in about 650 bytes. This spares the first 200,000 the page
 // faults of a growing heap.
 constexpr std::size_t warm_heap_bytes = 128 << 20;
@@ -48,6 +50,21 @@ public:
     std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
         return gateway_.find_options(underlying, strike);
     }
+    [[nodiscard]] const Listings& listings() const override { return listings_; }
+    void set_listings(Listings listings) { listings_ = std::move(listings); }
+    std::optional<std::chrono::sys_days> business_date() override {
+        return gateway_.business_date();
+    }
+    bool label(const OrderId& id, const Labels& labels) override {
+        return gateway_.label(id, labels);
+    }
+    void label_cancel(const Token& token, const Labels& labels) override {
+        std::ignore = gateway_.label_cancel(token, labels);
+    }
+    void label_cancel_all(AccountId account, InstrumentId instrument,
+                          const Labels& labels) override {
+        std::ignore = gateway_.label_cancel_all(account, instrument, labels);
+    }
     std::optional<Connection> open_connection() override { return gateway_.open_connection(); }
     void close_connection(Connection connection) override { gateway_.close_connection(connection); }
     std::optional<Answer> submit(const Order& order, Duration patience) override {
@@ -70,6 +87,7 @@ public:
 private:
     Gateway gateway_;
     std::unique_ptr<lookup::Lookup> lookup_;
+    Listings listings_;
     bool holds_answers_;
     std::size_t connections_max_;
 };
@@ -124,25 +142,41 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
                                  std::filesystem::exists(file.founding_mark(index), ignored)},
                                 {runtime::now(), runtime::wall_ns()});
     });
+    auto listing = std::async(std::launch::async, frontend::load_listings, file.reference_folder,
+                              file.path.parent_path() / "listings.csv");
     if (file.gateway_spin) runtime::warm_heap(warm_heap_bytes);
-    frontend::Router router(backend, clients->size());
+    frontend::Switchboard switchboard(backend, clients->size());
     std::vector<frontend::Permit> permits;
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
-    const auto binary = frontend::make_binary_service(router, permits);
+    const auto binary = frontend::make_binary_service(switchboard, permits);
     std::unique_ptr<frontend::Service> fix;
-    frontend::Server server(router, std::move(*tls));
+    frontend::Server server(switchboard, std::move(*tls));
 
     if (auto port = server.listen(file.binary_address(index), *binary); !port) {
         return tl::unexpected(port.error());
     }
-    const auto opened = [&] { return opening.wait_for(0s) == std::future_status::ready; };
+    const auto opened = [&] {
+        return opening.wait_for(0s) == std::future_status::ready &&
+               listing.wait_for(0s) == std::future_status::ready;
+    };
     if (!serve(server, file.gateway_spin, stop, opened)) return {};
-    return opening.get()
+    auto follow_desks = [&permits, due = Instant{}]() mutable {
+        if (const Instant now = runtime::now(); now >= due) {
+            due = now + 1s;
+            for (frontend::Permit& permit : permits) permit.review();
+        }
+        return false;
+    };
+    return listing.get()
+        .and_then([&](Listings listings) {
+            backend.set_listings(std::move(listings));
+            return opening.get();
+        })
         .and_then([&](fix::Stores stores) {
-            fix = fix::make_service(router, permits, std::move(stores), index, wall_us);
+            fix = fix::make_service(switchboard, permits, std::move(stores), index, wall_us);
             return server.listen(file.fix_address(index), *fix);
         })
-        .map([&](auto) { serve(server, file.gateway_spin, stop, [] { return false; }); });
+        .map([&](auto) { serve(server, file.gateway_spin, stop, follow_desks); });
 }
 
 }  // namespace headroom::standalone

@@ -30,7 +30,11 @@ void Catalog::add(const Share& share) {
 }
 
 void Catalog::cut_from(Index index) {
-    while (!blocks_.empty() && blocks_.back().end() > index) blocks_.pop_back();
+    while (!blocks_.empty() && blocks_.back().first >= index) blocks_.pop_back();
+    // An archiver that lacked this block took up again where the keepers did, perhaps inside it.
+    if (!blocks_.empty() && blocks_.back().end() > index) {
+        blocks_.back().count = static_cast<std::uint32_t>(index - blocks_.back().first);
+    }
     while (!stretches_.empty() && stretches_.back().first > last().index) stretches_.pop_back();
     if (!stretches_.empty()) stretches_.back().end = last().index + 1;
     const auto newest = std::find_if(blocks_.rbegin(), blocks_.rend(),

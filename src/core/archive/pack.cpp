@@ -25,10 +25,10 @@ std::optional<Bytes> payload_of(Bytes bytes, std::uint64_t offset, RecordKind ki
 
 }  // namespace
 
-std::string pack_file(std::uint32_t number) { return fmt::format("{:010}.pack", number); }
+std::string pack_file(std::uint64_t number) { return fmt::format("{:010}.pack", number); }
 
-std::optional<std::uint32_t> pack_number(const std::string& file) {
-    std::uint32_t number = 0;
+std::optional<std::uint64_t> pack_number(const std::string& file) {
+    std::uint64_t number = 0;
     std::from_chars(file.data(), file.data() + file.size(), number);
     return file == pack_file(number) ? std::optional(number) : std::nullopt;
 }

@@ -21,7 +21,7 @@ struct Block {
     Index first = 0;
     Epoch epoch = 0;
     std::uint32_t count = 0;
-    std::uint32_t pack = 0;
+    std::uint32_t pack = 0;  // Its place among the archiver's packs. What is stored is ignored.
     std::uint32_t offset = 0;
     std::uint32_t marks_size = 0;
     std::uint32_t entries_size = 0;
@@ -39,8 +39,10 @@ struct Share {
 };
 using Contents = std::vector<std::pair<JournalId, Share>>;
 
-std::string pack_file(std::uint32_t number);
-std::optional<std::uint32_t> pack_number(const std::string& file);
+// A pack is named by the microsecond at which it was written, so no name comes twice, whichever
+// packs have been moved away or lost. Earlier releases counted from zero, and so sort first.
+std::string pack_file(std::uint64_t number);
+std::optional<std::uint64_t> pack_number(const std::string& file);
 
 // The entries of a block that is not full yet.
 class Draft {

@@ -35,12 +35,15 @@ bool Shelves::load() {
 void Shelves::on_listed() {
     refused_ = !loading_->error.empty();
     if (refused_) host_.log(Severity::alert, fmt::format("Can't start: {}", loading_->error));
+    std::map<std::uint64_t, journal::FileInfo> packs;
     for (const journal::FileInfo& file : loading_->files) {
-        const auto number = pack_number(file.name);
-        if (!number) continue;
-        unread_.push_back(file);
-        open_ = PackWriter(*number + 1);
+        if (const auto number = pack_number(file.name)) packs[*number] = file;
     }
+    for (const auto& [number, file] : packs) {
+        numbers_.push_back(number);
+        unread_.push_back(file);
+    }
+    open_ = PackWriter(static_cast<std::uint32_t>(numbers_.size()));
     stage_ = Stage::reading_offset;
 }
 
@@ -59,7 +62,11 @@ void Shelves::on_read() {
         return;
     }
     if (contents) {
-        for (const auto& [journal, share] : *contents) catalogs_[journal].add(share);
+        const auto place = static_cast<std::uint32_t>(numbers_.size() - unread_.size());
+        for (auto& [journal, share] : *contents) {
+            for (Block& block : share.blocks) block.pack = place;
+            catalogs_[journal].add(share);
+        }
     } else {
         host_.log(Severity::alert,
                   fmt::format("Passing over {}: it is damaged or of another version", file.name));
@@ -78,13 +85,16 @@ void Shelves::add(JournalId journal, Draft& draft) {
 }
 
 void Shelves::write_pack() {
-    std::string file = pack_file(open_.number());
+    const auto now_us = static_cast<std::uint64_t>(host_.wall_ns() / 1000);
+    numbers_.push_back(numbers_.empty() ? now_us : std::max(now_us, numbers_.back() + 1));
+    std::string file = pack_file(numbers_.back());
     write_.start({.action = DiskAction::replace, .file = std::move(file), .data = open_.finish()});
 }
 
 journal::Job Shelves::read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size) {
-    journal::DiskRequest request{Lane::reads, DiskAction::read, pack_file(pack), offset, size};
     const bool is_open = pack == open_.number();
+    journal::DiskRequest request{Lane::reads, DiskAction::read,
+                                 is_open ? "" : pack_file(numbers_[pack]), offset, size};
     if (!is_open && !(is_writing() && pack + 1 == open_.number())) {
         return disk_.start(std::move(request));
     }

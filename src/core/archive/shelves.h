@@ -36,12 +36,13 @@ private:
     Host& host_;
     journal::Disk& disk_;
     std::map<JournalId, Catalog> catalogs_;
+    std::vector<std::uint64_t> numbers_;  // Of the files, ascending. Block::pack is a place in it.
     PackWriter open_{0};
     journal::StubbornJob write_;
 
     Stage stage_ = Stage::listing;
     journal::Job loading_;
-    std::deque<journal::FileInfo> unread_;
+    std::deque<journal::FileInfo> unread_;  // The last of `numbers_`.
     bool refused_ = false;
 };
 

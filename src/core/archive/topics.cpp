@@ -63,6 +63,7 @@ Result<> Marker::add_shard_entry(Bytes entry) {
         } else if constexpr (std::is_same_v<Record, Command>) {
             add(about_commands());
             for (const Revision& revision : record.revision) {
+                if (!revision.reassignments.empty()) add(about_reassignments());
                 for (const Departed& each : revision.departures)
                     add(about_departures(each.id, each.id));
             }

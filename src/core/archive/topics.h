@@ -38,6 +38,9 @@ constexpr Mark about_departures(InstrumentId low, InstrumentId high) {
     return {9, 0, 0, raw(low), raw(high)};
 }
 
+// In a shard's: the revisions with which closed accounts left their places to others.
+constexpr Mark about_reassignments() { return {10}; }
+
 // Gathers the marks of one block.
 class Marker {
 public:

@@ -52,8 +52,17 @@ std::string_view name_of(Reason reason) {
 }
 
 std::string_view name_of(TimeInForce time_in_force) {
-    constexpr std::array names{"day", "gtc", "ioc", "fok", "close"};
+    constexpr std::array names{"day", "gtc", "ioc", "fok", "close", "gtd", "open"};
     const auto index = static_cast<std::size_t>(time_in_force);
+    return index < names.size() ? names[index] : "unknown";
+}
+
+std::string_view name_of(CancelCause cause) {
+    constexpr std::array names{"exchange",        "request",          "mass_request",
+                               "gateway_lost",    "deficit",          "kill_switch",
+                               "day_closed",      "date_passed",      "contract_changed",
+                               "position_closed", "exchange_control", "unrecorded"};
+    const auto index = static_cast<std::size_t>(cause);
     return index < names.size() ? names[index] : "unknown";
 }
 

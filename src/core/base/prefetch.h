@@ -1,7 +1,9 @@
 // Hints that start a cache miss early, so that it overlaps with other work. Any address is safe.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 namespace headroom {
 
@@ -23,6 +25,40 @@ inline void prefetch_to_write(const void* address) {
 #else
     __builtin_prefetch(address, 1);
 #endif
+}
+
+template <void Fetch(const void*) = prefetch_to_read>
+void prefetch_between(const void* begin, const void* end) {
+    const auto* line = static_cast<const char*>(begin);
+    line -= reinterpret_cast<std::uintptr_t>(line) % cache_line_bytes;
+    for (; line < end; line += cache_line_bytes) Fetch(line);
+}
+
+template <void Fetch(const void*) = prefetch_to_read>
+void prefetch_whole(const auto& object) {
+    prefetch_between<Fetch>(&object, &object + 1);
+}
+
+void prefetch_item(const auto& items, std::size_t index) {
+    if (index < items.size()) prefetch_whole(items[index]);
+}
+
+// Of a longer array, the processor finds the rest by itself or little is read.
+inline constexpr std::size_t array_bytes_max = 16 * cache_line_bytes;
+
+template <void Fetch(const void*) = prefetch_to_read>
+void prefetch_start(const auto& items, std::size_t bytes_max = array_bytes_max) {
+    const std::size_t count = std::min(items.size(), bytes_max / sizeof(*items.data()));
+    if (count > 0) prefetch_between<Fetch>(items.data(), items.data() + count);
+}
+
+// For a search by halves: the whole of a short array, or the first four steps in a long one.
+void prefetch_spread(const auto& items) {
+    constexpr std::size_t parts = array_bytes_max / cache_line_bytes;
+    if (items.size() * sizeof(items[0]) <= array_bytes_max) return prefetch_start(items);
+    for (std::size_t part = 1; part < parts; ++part) {
+        prefetch_to_read(&items[items.size() * part / parts]);
+    }
 }
 
 }  // namespace headroom

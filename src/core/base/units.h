@@ -45,6 +45,21 @@ constexpr InstrumentId instrument_id(std::uint32_t index, std::uint32_t generati
     return InstrumentId{generation << index_bits | index};
 }
 
+// A closed account may leave its place to another too. Tables, and the messages between nodes, go
+// by the place. Clients, commands and gateways' records have the *full id*, with the generation.
+inline constexpr int account_place_bits = 23;
+inline constexpr std::uint32_t account_generations_max = 128;
+
+constexpr std::uint8_t generation_of(AccountId full) {
+    return raw(full) >> account_place_bits & (account_generations_max - 1);
+}
+constexpr AccountId full_id(AccountId place, std::uint8_t generation) {
+    return AccountId{std::uint32_t{generation} << account_place_bits | raw(place)};
+}
+constexpr AccountId without_generation(AccountId full) {
+    return AccountId{raw(full) & ~((account_generations_max - 1) << account_place_bits)};
+}
+
 // No limit, charge or transfer is larger, which leaves room to add a few without overflow.
 inline constexpr Money money_max{1'000'000'000'000'000'000};
 

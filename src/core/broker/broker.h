@@ -9,9 +9,9 @@
 
 namespace headroom::broker {
 
-// These four come from the node itself.
+// These come from the node itself. They are stored, so one that changes needs a new type: see v1.h.
 struct Reported {
-    static constexpr MessageType type = 470;
+    static constexpr MessageType type = 476;
     adapter::Event event;
 };
 struct StateChanged {
@@ -25,6 +25,17 @@ struct Bookmarked {
     static constexpr MessageType type = 473;
     std::string bookmark;
 };
+// The books may be a backup's, and the venue may have changed anything meanwhile.
+struct Restarted {
+    static constexpr MessageType type = 474;
+};
+// Imports and revisions.
+struct Learned {
+    static constexpr MessageType type = 475;
+    Additions additions;
+    Edition edition;
+    std::vector<RestatedAccount> restated;
+};
 
 class Outlet {
 public:
@@ -37,7 +48,6 @@ public:
 class Broker : public venue::Counter {
 public:
     using Counter::Counter;
-    // It learns of imports and revisions from each ShardView that it is given.
     [[nodiscard]] virtual const Reference& reference() const = 0;
     [[nodiscard]] virtual const std::string& bookmark() const = 0;
 };

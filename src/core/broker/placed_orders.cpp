@@ -1,6 +1,7 @@
 #include "broker/placed_orders.h"
 
-#include "broker/securities.h"
+#include "broker/control.h"
+#include "protocol/labels.h"
 
 namespace headroom::broker {
 namespace {
@@ -12,31 +13,54 @@ using venue::EventKind;
 using venue::Login;
 using venue::OpenOrder;
 
-// So that a venue that comes back isn't met with every question at once.
-constexpr int questions_per_tick_max = 16;
+// A price that is no whole number of millionths may come back rounded the other way.
+bool is_within(const adapter::Event& event, const OrderRequest& terms) {
+    const std::int64_t beyond =
+        signed_quantity(terms.side, event.price.micros - terms.price.micros);
+    return event.quantity + event.open <= terms.quantity && (event.price == Price{} || beyond <= 1);
+}
+
+std::string_view doubt_about(const Ticket& ticket) {
+    if (ticket.lacks_fills()) return "has filled more than the venue has sent trades for";
+    if (ticket.stage == Stage::stray || ticket.is_uncharged)
+        return "is uncharged until it is cancelled";
+    if (ticket.is_amending()) return "waits for the answer to an amend";
+    if (ticket.wants_cancel) return "waits for the answer to a cancel";
+    return ticket.stage == Stage::sent ? "waits for its answer" : "waits for its status";
+}
 
 }  // namespace
 
-PlacedOrders::PlacedOrders(Host& host, const Settings& settings, std::size_t accounts,
-                           const Reference& reference, venue::Logins& logins,
+PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
                            venue::Clearing& clearing, venue::ExchangeObserver& observer,
-                           Outlet& outlet)
-    : Orders(settings, accounts, logins, clearing, observer),
-      host_(host),
-      reference_(reference),
-      outlet_(outlet) {}
+                           const Surroundings& around)
+    : Orders(settings, around.reference.accounts().size() + settings.additions_max, logins,
+             clearing, observer),
+      host_(around.host),
+      reference_(around.reference),
+      securities_(around.securities),
+      stops_(around.stops),
+      outlet_(around.outlet),
+      orphans_(host_, reference_, stops_, outlet_) {}
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& /*handling*/) const {
     const Extent known = reference_.extent();
     return state_ == State::up && !closing_.contains(login.place) &&
-           raw(request.account) < known.accounts && reference_.is_listed(request.instrument);
+           !stops_.refuses(request.account) && raw(request.account) < known.accounts &&
+           is_for_holder(request) && reference_.is_listed(request.instrument);
+}
+
+bool PlacedOrders::is_for_holder(const OrderRequest& request) const {
+    return (request.flags & OrderRequest::flags_for(UINT8_MAX)) ==
+           OrderRequest::flags_for(reference_.generation_at(request.account));
 }
 
 void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling) {
-    const Ticket& ticket =
-        tickets_.add({.login = book_[slot].login, .terms = {request, handling}}, host_.random());
+    const Ticket& ticket = tickets_.add(
+        {.login = book_[slot].login, .terms = {request, handling}, .labels = std::string(labels_)},
+        host_.random());
     numbers_[slot] = ticket.number;
     tickets_.await(now, ticket);
     send(Ask::order, ticket, ticket.terms, 0);
@@ -46,10 +70,11 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling, bool fits) {
     Ticket& ticket = ticket_in(slot);
     if (!ticket.is_amending()) name_also(slot, request.serial);
-    if (!fits || ticket.is_amending() || ticket.wants_cancel || ticket.ends_at != Ticket::no_end) {
+    if (!fits || ticket.is_amending() || ticket.wants_cancel || ticket.has_ended) {
         return answer(now, logins_[ticket.login], request, EventKind::amend_rejected);
     }
     ticket.amend = {request, handling, ++ticket.last_version};
+    if (!labels_.empty()) ticket.labels = labels_;
     ++amends_[ticket.login];
     tickets_.await(now, ticket);
     send(Ask::amend, ticket, ticket.amend, ticket.amend.version);
@@ -68,7 +93,7 @@ void PlacedOrders::want_cancel(Instant now, Ticket& ticket) {
 
 // A cancel must name the order as the venue has it, so it waits for the answer to an amend.
 void PlacedOrders::send_cancel(Instant now, Ticket& ticket) {
-    if (ticket.is_amending() || ticket.ends_at != Ticket::no_end) return;
+    if (ticket.is_amending() || ticket.has_ended) return;
     tickets_.await(now, ticket);
     if (state_ != State::down) send(Ask::cancel, ticket, ticket.terms, ++ticket.last_version);
 }
@@ -77,8 +102,8 @@ void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::
     const OrderRequest& order = terms.request;
     const bool replaces = ask == Ask::amend || ask == Ask::cancel;
     outlet_.send({.ask = ask,
-                  .id = tickets_.id_of(ticket, version),
-                  .replaces = replaces ? tickets_.id_of(ticket, ticket.terms.version) : "",
+                  .id = Tickets::id_of(ticket, version),
+                  .replaces = replaces ? Tickets::id_of(ticket, ticket.terms.version) : "",
                   .venue_id = ticket.venue_id,
                   .account = reference_.account(order.account).name,
                   .security = security_of(reference_, order.instrument),
@@ -88,7 +113,9 @@ void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::
                   .price = order.price,
                   .is_market = (order.flags & OrderRequest::market) != 0,
                   .handling = terms.handling,
-                  .venue_data = order.venue_data},
+                  .venue_data = order.venue_data,
+                  .closes = (order.flags & OrderRequest::reduce_only) != 0,
+                  .labels = unpack_labels(ticket.labels)},
                  order.expires);
 }
 
@@ -112,37 +139,106 @@ void PlacedOrders::ask_about_all(Instant now) {
     }
 }
 
+void PlacedOrders::on_restart(Instant now) {
+    tickets_.rename_books();
+    ask_about_all(now);
+}
+
 void PlacedOrders::on_tick(Instant now) {
-    for (int count = 0; state_ != State::down && count < questions_per_tick_max; ++count) {
+    if (state_ == State::down) return;
+    orphans_.on_tick(now);
+    for (int count = 0; count < questions_per_tick_max; ++count) {
         Ticket* ticket = tickets_.take_due(now);
         if (ticket == nullptr) return;
-        if (ticket->ends_at != Ticket::no_end) {
+        if (ticket->lacks_fills()) {
             alert(*ticket,
-                  "has ended with more filled than was reported; it stays charged until "
-                  "the venue sends those fills");
+                  fmt::format("has filled {} by the venue's word, but trades have come for "
+                              "only {}; its account is stopped until the venue sends them",
+                              ticket->reported, ticket->booked()));
+            ticket->is_overdue = true;
+            review(now, *ticket);
+        } else if (!ticket->is_open() && ticket->stage != Stage::stray) {
+            tickets_.settle(*ticket);
             continue;
         }
         const Terms& latest = ticket->is_amending() ? ticket->amend : ticket->terms;
-        if (ticket->wants_cancel && !ticket->is_amending()) {
+        if (ticket->wants_cancel && !ticket->is_amending() && !ticket->has_ended) {
             send(Ask::cancel, *ticket, latest, ++ticket->last_version);
         }
         send(Ask::status, *ticket, latest, latest.version);
     }
 }
 
+Tickets::Named PlacedOrders::find(const adapter::Event& event) {
+    Tickets::Named named = tickets_.find(event.id);
+    if (!event.is_verbatim) {
+        const bool is_given =
+            named.ticket != nullptr && named.version <= named.ticket->last_version;
+        return is_given ? named : Tickets::Named{};
+    }
+    if (named.ticket != nullptr || event.news == News::rejected) return named;
+    if (named = tickets_.find(event.replaces); named.ticket != nullptr) return named;
+    // An order from outside may have the venue's name of one of ours from another day.
+    Ticket* ticket =
+        RequestName::parse(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
+    if (ticket == nullptr || !check_terms(event, *ticket)) return {};
+    const OrderRequest& terms = ticket->terms.request;
+    const bool is_ours = (event.account.empty() || reference_.find_account(event.account)) &&
+                         securities_.find(event.security, terms.instrument) == terms.instrument;
+    return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
+}
+
+// A venue may put the firm's own account in a report, and name a derivative by its root alone.
+Result<> PlacedOrders::check_terms(const adapter::Event& event, AccountId account,
+                                   InstrumentId instrument, Side side) {
+    if (!event.is_verbatim) return {};
+    if (event.side != side) return failure("its side is not the one that is booked");
+    if (reference_.find_account(event.account).value_or(account) != account) {
+        return failure("it is booked for account {:?}", reference_.account(account).name);
+    }
+    if (!reference_.is_listed(instrument)) return {};
+    const InstrumentId named = securities_.find(event.security, instrument).value_or(instrument);
+    if (named == instrument || named == reference_.contract(instrument).underlying) return {};
+    return failure("it is booked in {:?}", reference_.instrument(instrument).symbol);
+}
+
+Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ticket) {
+    const OrderRequest& terms = ticket.terms.request;
+    if (!is_for_holder(terms)) return failure("its order's account is gone");
+    return check_terms(event, terms.account, terms.instrument, terms.side);
+}
+
 void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
-    const auto [ticket, version] = tickets_.find(event.id);
-    if (ticket == nullptr) return;
-    if (!event.venue_id.empty()) ticket->venue_id = event.venue_id;
-    const bool lasts = ticket->terms.handling.time_in_force == TimeInForce::good_till_cancelled;
-    if (event.news == News::rejected) return on_rejected(now, *ticket, version);
-    if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
-        return on_ended(now, *ticket, event.quantity);
+    const auto [found, version] = find(event);
+    if (found == nullptr) return orphans_.on_event(event);
+    Ticket& ticket = *found;
+    ticket.last_version = std::max(ticket.last_version, version);
+    const bool lasts = ticket.terms.handling.outlives_the_day();
+    if (event.news == News::rumour) {
+        if (ticket.is_open() && !tickets_.is_awaited(ticket)) tickets_.await(now, ticket);
+    } else if (event.news == News::unknown) {
+        // The first may have overtaken the order, or the fill that ended it.
+        if (version == ticket.terms.version && std::exchange(ticket.was_unknown, true)) {
+            on_rejected(now, ticket, version);
+        }
+    } else if (event.news == News::rejected) {
+        on_rejected(now, ticket, version);
+    } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
+        ticket.reported = event.quantity;
+        ticket.has_ended = ticket.is_open();
+        if (ticket.stage == Stage::stray) on_ended(now, ticket);
+    } else {
+        // The drop copy may have been ahead of this. Only an answer or a bust lowers the count.
+        const bool may_lower = ticket.is_overdue || !event.undoes.empty();
+        ticket.reported = std::max(event.quantity, may_lower ? 0 : ticket.reported);
+        ticket.was_unknown = false;
+        tickets_.set_venue_id(ticket, event.venue_id);
+        on_accepted(now, ticket, event.news == News::accepted ? version : 0);
+        if (event.news == News::accepted && version == ticket.terms.version) {
+            check_charge(now, ticket, event);
+        }
     }
-    if (ticket->is_open() && event.quantity > book_[slot_of(*ticket)].filled) {
-        alert(*ticket, "has filled more than was reported; have the venue send those fills");
-    }
-    on_accepted(now, *ticket, event.news == News::accepted ? version : 0);
+    review(now, ticket);
 }
 
 void PlacedOrders::on_accepted(Instant now, Ticket& ticket, std::uint64_t version) {
@@ -151,14 +247,30 @@ void PlacedOrders::on_accepted(Instant now, Ticket& ticket, std::uint64_t versio
         return settle_amend(now, ticket, true);
     }
     if (version <= ticket.terms.version && ticket.stage != Stage::rejected) {
-        if (!ticket.is_in_doubt() && ticket.ends_at == Ticket::no_end) tickets_.settle(ticket);
+        if (!ticket.is_in_doubt() && !ticket.lacks_fills()) tickets_.settle(ticket);
         return;
     }
-    // Nothing is charged for these terms: an amend has outlived its order's last fill, or the venue
-    // has changed its mind.
-    alert(ticket, "is open on terms that were given up, and is being cancelled");
+    // An amend has outlived its order's last fill or a backup, or the venue has changed its mind.
     ticket.terms.version = std::max(ticket.terms.version, version);
+    give_up(now, ticket, "is open on terms that were given up");
+}
+
+void PlacedOrders::check_charge(Instant now, Ticket& ticket, const adapter::Event& event) {
+    if (ticket.is_open()) {
+        if (ticket.is_uncharged || is_within(event, ticket.terms.request)) return;
+        if (ticket.is_amending() && is_within(event, ticket.amend.request)) return;
+        give_up(now, ticket, "has been restated to more lots or a worse price");
+    } else if (ticket.stage != Stage::stray && event.open > 0 &&
+               event.quantity + event.open > ticket.filled) {
+        give_up(now, ticket, "is open again after its end");
+    }
+}
+
+// Nothing is charged for what the venue has of it.
+void PlacedOrders::give_up(Instant now, Ticket& ticket, std::string_view why) {
+    alert(ticket, fmt::format("{}, and is being cancelled", why));
     if (!ticket.is_open() && std::exchange(ticket.stage, Stage::stray) != Stage::stray) ++strays_;
+    ticket.is_uncharged = true;
     ticket.wants_cancel = true;
     send_cancel(now, ticket);
 }
@@ -170,21 +282,33 @@ void PlacedOrders::on_rejected(Instant now, Ticket& ticket, std::uint64_t versio
     if (version != ticket.terms.version) return;
     if (ticket.stage == Stage::sent) return finish(now, ticket, Stage::rejected);
     // The venue no longer knows an order that it took. A cancel makes sure of that.
-    if (ticket.is_open()) want_cancel(now, ticket);
-    on_ended(now, ticket, 0);
+    if (ticket.is_open()) {
+        if (!ticket.has_ended) alert(ticket, "is no longer known to the venue, and has been ended");
+        want_cancel(now, ticket);
+    }
+    on_ended(now, ticket);
 }
 
-void PlacedOrders::on_ended(Instant now, Ticket& ticket, Quantity filled) {
-    if (ticket.stage == Stage::stray) {
-        --strays_;
-        ticket.stage = Stage::ended;
-        ticket.wants_cancel = false;
-        return tickets_.on_ended(ticket);
+void PlacedOrders::on_ended(Instant now, Ticket& ticket) {
+    if (ticket.is_open()) return finish(now, ticket, Stage::ended);
+    if (ticket.stage != Stage::stray) return;
+    --strays_;
+    ticket.stage = Stage::ended;
+    ticket.wants_cancel = ticket.is_uncharged = false;
+    tickets_.on_ended(ticket);
+}
+
+void PlacedOrders::review(Instant now, Ticket& ticket) {
+    if (!ticket.lacks_fills()) {
+        ticket.is_overdue = false;
+        if (ticket.has_ended) finish(now, ticket, Stage::ended);
+    } else if (!tickets_.is_awaited(ticket)) {
+        tickets_.await(now, ticket);
     }
-    if (!ticket.is_open()) return;
-    if (filled <= book_[slot_of(ticket)].filled) return finish(now, ticket, Stage::ended);
-    ticket.ends_at = filled;
-    tickets_.await(now, ticket);
+    const bool stops = ticket.is_overdue || ticket.is_uncharged;
+    if (std::exchange(ticket.stops, stops) != stops) {
+        stops_.count(ticket.terms.request.account, stops ? 1 : -1);
+    }
 }
 
 void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
@@ -224,58 +348,122 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     numbers_.erase(slot);
     remove(slot);
     ticket.stage = stage;
-    ticket.wants_cancel = false;
-    ticket.ends_at = Ticket::no_end;
+    ticket.last_contract = hash_contract(reference_, ticket.terms.request.instrument);
+    ticket.wants_cancel = ticket.has_ended = ticket.is_uncharged = false;
     if (ticket.is_amending()) settle_amend(now, ticket, false);
     tickets_.on_ended(ticket);
 }
 
-std::optional<DropEvent> PlacedOrders::on_fill(Instant now, const adapter::Event& fill) {
-    const auto [ticket, version] = tickets_.find(fill.id);
-    if (ticket == nullptr) return std::nullopt;
+void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill) {
+    Ticket& ticket = *order.ticket;
     // The drop copy may be ahead of the answers.
-    if (ticket->stage == Stage::sent) ticket->stage = Stage::accepted;
-    if (ticket->is_amending() && version == ticket->amend.version) settle_amend(now, *ticket, true);
-    const OrderRequest& terms = ticket->terms.request;
-    Login& login = logins_[ticket->login];
-    const DropEvent trade{.token = {login.id, terms.serial, terms.unit_charge},
-                          .price = fill.price,
-                          .account = terms.account,
-                          .instrument = terms.instrument,
-                          .quantity = static_cast<std::int32_t>(fill.quantity),
-                          .side = terms.side,
-                          .short_sale = terms.short_sale};
-    report(login, {trade.token, trade.price, trade.quantity, ReportKind::fill});
-    OpenOrder* order = ticket->is_open() ? &book_[slot_of(*ticket)] : nullptr;
-    const std::int32_t within = std::min(trade.quantity, order ? order->open_quantity() : 0);
+    if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
+    if (ticket.is_amending() && order.version == ticket.amend.version)
+        settle_amend(now, ticket, true);
+    ticket.reported = std::max(ticket.reported, fill.filled);
+    count_fill(now, ticket,
+               {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)});
+    review(now, ticket);
+}
+
+void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
+    const OrderRequest& terms = ticket.terms.request;
+    Login& login = logins_[ticket.login];
+    report(login, fill);
+    OpenOrder* order = ticket.is_open() ? &book_[slot_of(ticket)] : nullptr;
+    const std::int32_t within = std::min(fill.quantity, order ? order->open_quantity() : 0);
     // Under a closed login's token, a fill would free the charge of that much of its open orders.
-    const std::int32_t covered = login.session ? trade.quantity : within;
+    const std::int32_t covered = login.session ? fill.quantity : within;
     for (const bool has_token : {true, false}) {
-        DropEvent part = trade;
-        part.quantity = has_token ? covered : trade.quantity - covered;
-        if (!has_token) part.token = {};
+        const DropEvent part{.token = has_token ? fill.token : Token{},
+                             .price = fill.price,
+                             .account = terms.account,
+                             .instrument = terms.instrument,
+                             .quantity = has_token ? covered : fill.quantity - covered,
+                             .side = terms.side,
+                             .short_sale = terms.short_sale};
         if (part.quantity > 0) clearing_.on_fill(now, part);
     }
-    if (order == nullptr) return trade;
+    ticket.filled += fill.quantity;
+    if (order == nullptr) return;
     order->filled += within;
-    const bool has_ended = ticket->ends_at != Ticket::no_end && order->filled >= ticket->ends_at;
-    if (has_ended || order->open_quantity() == 0) finish(now, *ticket, Stage::ended);
-    return trade;
+    if (order->open_quantity() > 0) return;
+    // What the venue has beyond the charged lots lives on.
+    const bool lives_on = ticket.is_uncharged && !ticket.has_ended;
+    finish(now, ticket, Stage::ended);
+    if (lives_on) give_up(now, ticket, "has filled all that was charged");
+}
+
+std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Trade& before,
+                                     const Trade& after, const adapter::Event& event) {
+    Ticket* ticket = tickets_.find(number);
+    if (ticket == nullptr) return 0;
+    const std::int32_t added = std::max(0, after.quantity - before.quantity);
+    const bool replaces = before.quantity > 0 && after.quantity > 0;
+    const auto word = [&](ReportKind kind, Price price, std::int32_t quantity) {
+        Report said{token_of(*ticket), price, quantity, kind};
+        said.continues = replaces && kind != ReportKind::corrected ? 1 : 0;
+        return said;
+    };
+    Login& login = logins_[ticket->login];
+    if (before.quantity > 0) report(login, word(ReportKind::busted, before.price, before.quantity));
+    if (added > 0) count_fill(now, *ticket, word(ReportKind::fill, after.price, added));
+    if (replaces) report(login, word(ReportKind::corrected, after.price, after.quantity - added));
+    ticket->undone += before.quantity - (after.quantity - added);
+    ticket->reported =
+        event.is_verbatim ? event.filled : std::min(ticket->reported, ticket->booked());
+    review(now, *ticket);
+    return added;
 }
 
 // What was undone is no longer charged as open, so it must not trade again.
-void PlacedOrders::on_undone(Instant now, const adapter::Event& event) {
-    const auto [ticket, version] = tickets_.find(event.id);
-    if (ticket == nullptr) return;
-    if (event.open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
-    alert(*ticket, "has been put back by a bust or correction, and is being cancelled");
-    if (!ticket->is_open() && std::exchange(ticket->stage, Stage::stray) != Stage::stray) ++strays_;
-    want_cancel(now, *ticket);
+void PlacedOrders::on_put_back(Instant now, std::uint64_t number, Quantity open) {
+    Ticket* ticket = tickets_.find(number);
+    if (ticket == nullptr || ticket->is_uncharged) return;
+    if (open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
+    give_up(now, *ticket, "has been put back by a bust or correction");
+    review(now, *ticket);
+}
+
+bool PlacedOrders::end(Instant now, std::string_view id) {
+    Ticket* ticket = tickets_.find(id).ticket;
+    if (ticket == nullptr) return orphans_.end(id);
+    if (!tickets_.is_awaited(*ticket)) return false;
+    // If the venue has it after all, this ends it there too.
+    if (ticket->is_open() && state_ != State::down) {
+        send(Ask::cancel, *ticket, ticket->terms, ++ticket->last_version);
+    }
+    if (ticket->stage == Stage::sent) finish(now, *ticket, Stage::rejected);
+    on_ended(now, *ticket);
+    // The operator has booked the missing fills by hand, or knows that there were none.
+    if (ticket->lacks_fills()) ticket->undone = ticket->filled - ticket->reported;
+    tickets_.settle(*ticket);
+    review(now, *ticket);
+    return true;
+}
+
+void PlacedOrders::list(std::vector<std::string>& lines) {
+    orphans_.list(lines);
+    for (const auto& [number, ticket] : tickets_.all()) {
+        if (lines.size() >= VenueAnswer::lines_max) return;
+        if (!tickets_.is_awaited(ticket) || !(ticket.is_open() || ticket.stops)) continue;
+        const OrderRequest& terms = ticket.terms.request;
+        lines.push_back(fmt::format(
+            "{} of {:?}, {} {} of {:?} with {} booked, {}", Tickets::id_of(ticket, 0),
+            reference_.account(terms.account).name, terms.side == Side::buy ? "buy" : "sell",
+            terms.quantity, reference_.instrument(terms.instrument).symbol, ticket.booked(),
+            doubt_about(ticket)));
+    }
+}
+
+Token PlacedOrders::token_of(const Ticket& ticket) {
+    return {logins_[ticket.login].id, ticket.terms.request.serial,
+            ticket.terms.request.unit_charge};
 }
 
 void PlacedOrders::alert(const Ticket& ticket, std::string_view what) {
     host_.log(Severity::alert,
-              fmt::format("order {} of {} {}", tickets_.id_of(ticket, 0),
+              fmt::format("order {} of {} {}", Tickets::id_of(ticket, 0),
                           reference_.account(ticket.terms.request.account).name, what));
 }
 
@@ -284,20 +472,27 @@ venue::Slot PlacedOrders::slot_of(const Ticket& ticket) {
 }
 
 PlacedOrders::Kept PlacedOrders::keep() const {
-    return {tickets_.save(), {closing_.begin(), closing_.end()}, state_};
+    return {tickets_.save(), {closing_.begin(), closing_.end()}, state_, orphans_.save()};
 }
 
-bool PlacedOrders::take_back(Instant now, Kept kept) {
+bool PlacedOrders::take_back(Instant now, Kept kept, bool is_v1) {
     tickets_.restore(now, std::move(kept.tickets));
     closing_ = {kept.closing.begin(), kept.closing.end()};
     state_ = kept.state;
-    for (const auto& [number, ticket] : tickets_.all()) {
+    orphans_.restore(std::move(kept.orphans));
+    for (auto& [number, ticket] : tickets_.all()) {
         if (ticket.login >= logins_.size()) return false;
-        if (ticket.is_open()) numbers_[slot_of(ticket)] = number;
+        if (ticket.is_open()) {
+            const Slot slot = slot_of(ticket);
+            if (slot == venue::no_slot) return false;
+            numbers_[slot] = number;
+            if (is_v1) ticket.filled = book_[slot].filled;
+        }
+        if (ticket.stops) stops_.count(ticket.terms.request.account, 1);
         if (ticket.is_amending()) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
     }
-    return numbers_.size() == open_orders() && !numbers_.contains(venue::no_slot);
+    return numbers_.size() == open_orders();
 }
 
 }  // namespace headroom::broker

@@ -2,11 +2,16 @@
 // it is sent until the venue has said that it is over.
 #pragma once
 
-#include "broker/broker.h"
+#include "broker/orphans.h"
+#include "broker/security_index.h"
 #include "broker/tickets.h"
+#include "broker/trades.h"
 #include "venue/orders.h"
 
 namespace headroom::broker {
+
+// Differs once the instrument has been split, loaded or retired. It is never zero.
+std::uint32_t hash_contract(const Reference& reference, InstrumentId id);
 
 class PlacedOrders final : public venue::Orders {
 public:
@@ -14,27 +19,55 @@ public:
         Tickets::Saved tickets;
         std::vector<std::uint32_t> closing;
         adapter::State state = adapter::State::down;
+        std::vector<Orphans::Orphan> orphans;
+    };
+    struct Surroundings {
+        Host& host;
+        const Reference& reference;
+        SecurityIndex& securities;
+        Stops& stops;
+        Outlet& outlet;
     };
 
-    PlacedOrders(Host& host, const Settings& settings, std::size_t accounts,
-                 const Reference& reference, venue::Logins& logins, venue::Clearing& clearing,
-                 venue::ExchangeObserver& observer, Outlet& outlet);
+    PlacedOrders(const Settings& settings, venue::Logins& logins, venue::Clearing& clearing,
+                 venue::ExchangeObserver& observer, const Surroundings& around);
 
     void set_state(adapter::State state);
     void ask_about_all(Instant now);
+    void on_restart(Instant now);
     void on_tick(Instant now);
     // For any news but a trade.
     void on_event(Instant now, const adapter::Event& event);
-    // Books a fill of one of its orders, and gives what traded. Nothing if it has no such order.
-    std::optional<DropEvent> on_fill(Instant now, const adapter::Event& fill);
-    void on_undone(Instant now, const adapter::Event& event);
+
+    // The order that the event is about, if it has one.
+    Tickets::Named find(const adapter::Event& event);
+    [[nodiscard]] std::uint64_t last_ticket() const { return tickets_.last_number(); }
+    // Fails if the event names another side, or another account or instrument that is known.
+    Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
+                         Side side);
+    Result<> check_terms(const adapter::Event& event, const Ticket& ticket);
+    // Books it.
+    void on_fill(Instant now, Tickets::Named order, const adapter::Event& fill);
+    // Tells the order's gateway. Lots that a correction adds are booked as a fill, and returned.
+    std::int32_t on_undone(Instant now, std::uint64_t number, const Trade& before,
+                           const Trade& after, const adapter::Event& event);
+    // The venue has so much of the order open after a bust or correction.
+    void on_put_back(Instant now, std::uint64_t number, Quantity open);
+
+    // On an operator's word. False unless the order waits for the venue.
+    bool end(Instant now, std::string_view id);
+    // It is for the account that has the place, as far as this adapter has heard.
+    [[nodiscard]] bool is_for_holder(const OrderRequest& request) const;
+    void forget(const std::set<AccountId>& accounts) { tickets_.forget_ended(accounts); }
+    // Those that it may end.
+    void list(std::vector<std::string>& lines);
 
     bool may_close(const venue::Login& login) override;
-    [[nodiscard]] std::uint64_t loose_ends() const override { return strays_; }
+    [[nodiscard]] std::uint64_t loose_ends() const override { return strays_ + orphans_.size(); }
 
     [[nodiscard]] Kept keep() const;
     // After the orders themselves. False if they don't fit.
-    [[nodiscard]] bool take_back(Instant now, Kept kept);
+    [[nodiscard]] bool take_back(Instant now, Kept kept, bool is_v1);
 
 private:
     using Slot = venue::Slot;
@@ -49,8 +82,14 @@ private:
     void cancel_for(Instant now, Slot slot, venue::Login& asker, const Token& token) override;
 
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
+    void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);
+    void give_up(Instant now, Ticket& ticket, std::string_view why);
     void on_rejected(Instant now, Ticket& ticket, std::uint64_t version);
-    void on_ended(Instant now, Ticket& ticket, Quantity filled);
+    void on_ended(Instant now, Ticket& ticket);
+    void count_fill(Instant now, Ticket& ticket, const Report& fill);
+    // After any change of a ticket.
+    void review(Instant now, Ticket& ticket);
+    Token token_of(const Ticket& ticket);
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
     void finish(Instant now, Ticket& ticket, Stage stage);
     void want_cancel(Instant now, Ticket& ticket);
@@ -62,8 +101,11 @@ private:
 
     Host& host_;
     const Reference& reference_;
+    SecurityIndex& securities_;
+    Stops& stops_;
     Outlet& outlet_;
     Tickets tickets_;
+    Orphans orphans_;
     boost::unordered_flat_map<Slot, std::uint64_t> numbers_;
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.

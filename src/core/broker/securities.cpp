@@ -34,39 +34,18 @@ adapter::Security security_of(const Reference& reference, InstrumentId id) {
                                static_cast<adapter::SecurityKind>(contract.kind)};
     if (contract.kind == InstrumentKind::future) add_maturity(security, reference.date());
     if (!contract.is_option()) return security;
-    security.underlying = reference.instrument(contract.underlying).symbol;
+    security.underlying = reference.root_of(id);
+    // Release a579be9 adjusted options, and gave them no root.
+    if (!contract.has_own_root &&
+        contract.multiplier != reference.instrument(id).contract.multiplier) {
+        security.underlying += '1';
+    }
     security.strike = price_near(contract.strike);
     if (reference.date() != Date::unknown) {
         security.expiry =
             date_text(reference.date() + static_cast<std::int32_t>(contract.expiry_days));
     }
     return security;
-}
-
-std::optional<InstrumentId> find_security(const Reference& reference,
-                                          const adapter::Security& terms) {
-    if (!terms.symbol.empty()) {
-        // A venue may name a derivative by its underlying's symbol.
-        const auto id = reference.find_instrument(terms.symbol);
-        if (!id || terms.kind == adapter::SecurityKind::stock) return id;
-        const Contract& contract = reference.contract(*id);
-        const bool fits = terms.kind == adapter::SecurityKind::future
-                              ? contract.kind == InstrumentKind::future
-                              : contract.is_option();
-        return fits ? id : std::nullopt;
-    }
-    if (terms.expiry.empty()) return std::nullopt;
-    std::optional<InstrumentId> found;
-    for (std::uint32_t index = 0; index < reference.instruments().size(); ++index) {
-        const InstrumentId id = reference.id_at(index);
-        const Contract& contract = reference.contract(id);
-        if (raw(contract.kind) != raw(terms.kind) || contract.retired != 0) continue;
-        if (contract.is_option() && price_near(contract.strike) != terms.strike) continue;
-        const adapter::Security each = security_of(reference, id);
-        if (each.underlying != terms.underlying || each.expiry != terms.expiry) continue;
-        if (std::exchange(found, id)) return std::nullopt;
-    }
-    return found;
 }
 
 }  // namespace headroom::broker

@@ -9,40 +9,85 @@ namespace {
 
 constexpr Duration wait_min = 1s;
 constexpr Duration wait_max = 32s;
+constexpr std::string_view letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+constexpr std::size_t books_letters = 6;
 
 }  // namespace
 
+std::optional<RequestName> RequestName::parse(std::string_view id) {
+    if (id.find_first_not_of(letters) != books_letters || id[books_letters] != '-') return {};
+    const std::string_view rest = id.substr(books_letters + 1);
+    const std::size_t dash = rest.find('-');
+    const auto number = parse_number<std::uint64_t>(rest.substr(0, dash));
+    const auto version =
+        parse_number<std::uint32_t>(dash == std::string_view::npos ? "0" : rest.substr(dash + 1));
+    if (!number || !version) return {};
+    return RequestName{id.substr(0, books_letters), *number, *version};
+}
+
+std::string RequestName::text() const {
+    if (version == 0) return fmt::format("{}-{}", books, number);
+    return fmt::format("{}-{}-{}", books, number, version);
+}
+
 Ticket& Tickets::add(Ticket ticket, std::uint64_t random) {
-    constexpr std::string_view letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
-    for (; books_.size() < 6; random /= letters.size()) books_ += letters[random % letters.size()];
+    for (; books_.size() < books_letters; random /= letters.size()) {
+        books_ += letters[random % letters.size()];
+    }
     ticket.number = ++last_number_;
+    ticket.books = books_;
     return tickets_.emplace_hint(tickets_.end(), last_number_, std::move(ticket))->second;
 }
 
-std::string Tickets::id_of(const Ticket& ticket, std::uint64_t version) const {
-    if (version == 0) return fmt::format("{}-{}", books_, ticket.number);
-    return fmt::format("{}-{}-{}", books_, ticket.number, version);
+std::string Tickets::id_of(const Ticket& ticket, std::uint64_t version) {
+    return RequestName{ticket.books, ticket.number, version}.text();
+}
+
+Ticket* Tickets::find(std::uint64_t number) {
+    const auto found = tickets_.find(number);
+    return found == tickets_.end() ? nullptr : &found->second;
 }
 
 Tickets::Named Tickets::find(std::string_view id) {
-    if (!id.starts_with(books_ + "-")) return {};
-    id.remove_prefix(books_.size() + 1);
-    const std::size_t dash = id.find('-');
-    const auto found = tickets_.find(parse_number<std::uint64_t>(id.substr(0, dash)).value_or(0));
-    const auto version =
-        parse_number<std::uint64_t>(dash == std::string_view::npos ? "0" : id.substr(dash + 1));
-    if (found == tickets_.end() || !version || *version > found->second.last_version) return {};
-    return {&found->second, *version};
+    const auto name = RequestName::parse(id);
+    Ticket* ticket = name ? find(name->number) : nullptr;
+    if (ticket == nullptr || ticket->books != name->books) return {};
+    return {ticket, name->version};
+}
+
+void Tickets::set_venue_id(Ticket& ticket, const std::string& venue_id) {
+    if (venue_id.empty() || venue_id == ticket.venue_id) return;
+    forget_venue_id(ticket);
+    ticket.venue_id = venue_id;
+    if (ticket.is_open()) by_venue_id_[venue_id] = ticket.number;
+}
+
+void Tickets::forget_venue_id(const Ticket& ticket) {
+    if (find_by_venue_id(ticket.venue_id) == &ticket) by_venue_id_.erase(ticket.venue_id);
+}
+
+Ticket* Tickets::find_by_venue_id(const std::string& venue_id) {
+    const auto found = by_venue_id_.find(venue_id);
+    return found == by_venue_id_.end() ? nullptr : find(found->second);
 }
 
 void Tickets::on_ended(const Ticket& ticket) {
     settle(ticket);
+    forget_venue_id(ticket);
     ended_.push_back(ticket.number);
     if (ended_.size() <= ended_max) return;
-    const auto oldest = tickets_.find(ended_.front());
+    const Ticket* oldest = find(ended_.front());
     ended_.pop_front();
-    if (oldest == tickets_.end() || oldest->second.stage == Stage::stray) return;
-    if (oldest->first != ticket.number) tickets_.erase(oldest);
+    if (oldest == nullptr || oldest == &ticket || is_awaited(*oldest) || oldest->stops) return;
+    tickets_.erase(std::uint64_t{oldest->number});
+}
+
+void Tickets::forget_ended(const std::set<AccountId>& accounts) {
+    std::erase_if(tickets_, [&](const auto& each) {
+        const Ticket& ticket = each.second;
+        return accounts.contains(ticket.terms.request.account) && !ticket.is_open() &&
+               ticket.stage != Stage::stray && !is_awaited(ticket) && !ticket.stops;
+    });
 }
 
 void Tickets::set(std::uint64_t number, Wait wait) {
@@ -84,6 +129,7 @@ void Tickets::restore(Instant now, Saved saved) {
     ended_.assign(saved.ended.begin(), saved.ended.end());
     for (Ticket& ticket : saved.tickets) {
         const std::uint64_t number = ticket.number;
+        if (ticket.is_open() && !ticket.venue_id.empty()) by_venue_id_[ticket.venue_id] = number;
         tickets_.emplace_hint(tickets_.end(), number, std::move(ticket));
     }
 }

@@ -1,9 +1,10 @@
 // What the venue has been told about each order, and what it has yet to answer.
 //
 // The first request about an order is named BOOKS-NUMBER, and later ones BOOKS-NUMBER-VERSION.
-// BOOKS is drawn when the books begin, so that new books can't take old orders for their own.
+// BOOKS is drawn anew at each start, as books that are new or from a backup repeat their numbers.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -11,6 +12,9 @@
 #include "protocol/exchange.h"
 
 namespace headroom::broker {
+
+// So that a venue that comes back isn't met with every question at once.
+inline constexpr int questions_per_tick_max = 16;
 
 // An order or an amend.
 struct Terms {
@@ -34,8 +38,6 @@ struct Asker {
 };
 
 struct Ticket {
-    static constexpr Quantity no_end = -1;
-
     std::uint64_t number = 0;
     std::uint32_t login = 0;
     Stage stage = Stage::sent;
@@ -43,15 +45,39 @@ struct Ticket {
     Terms terms;  // In force.
     Terms amend;  // Unanswered, unless its version is zero.
     std::uint64_t last_version = 0;
-    Quantity ends_at = no_end;  // The venue has ended it, with more filled than has been reported.
     std::string venue_id;
     std::vector<Asker> askers;
+    std::string books;
+    std::string labels;         // Packed.
+    Quantity filled = 0;        // All the fills that its gateway has been told of.
+    Quantity undone = 0;        // What busts and corrections have taken off those.
+    Quantity reported = 0;      // What the venue says has filled.
+    bool has_ended = false;     // At the venue. It stays open here for as long as it lacks fills.
+    bool is_overdue = false;    // It has lacked fills for a second.
+    bool is_uncharged = false;  // The venue has more of it open than is charged.
+    bool was_unknown = false;   // To a cancel.
+    bool stops = false;         // It is among the causes of its account's stop.
+
+    std::uint32_t last_contract = 0;  // hash_contract() at its end.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
+    [[nodiscard]] Quantity booked() const { return filled - undone; }
+    [[nodiscard]] bool lacks_fills() const { return reported > booked(); }
     [[nodiscard]] bool is_in_doubt() const {
-        return ends_at == no_end && (stage == Stage::sent || is_amending() || wants_cancel);
+        return !has_ended && (stage == Stage::sent || is_amending() || wants_cancel);
     }
+};
+
+// The parts of a request's name.
+struct RequestName {
+    std::string_view books;
+    std::uint64_t number = 0;
+    std::uint64_t version = 0;
+
+    // Empty if no adapter would give it.
+    static std::optional<RequestName> parse(std::string_view id);
+    [[nodiscard]] std::string text() const;
 };
 
 class Tickets {
@@ -72,11 +98,19 @@ public:
     };
 
     Ticket& add(Ticket ticket, std::uint64_t random);
+    void rename_books() { books_.clear(); }
+    [[nodiscard]] std::uint64_t last_number() const { return last_number_; }
+    Ticket* find(std::uint64_t number);
     Ticket& at(std::uint64_t number) { return tickets_.at(number); }
     std::map<std::uint64_t, Ticket>& all() { return tickets_; }
-    [[nodiscard]] std::string id_of(const Ticket& ticket, std::uint64_t version) const;
+    static std::string id_of(const Ticket& ticket, std::uint64_t version);
+    // The version may be one that only the books which a backup has replaced gave out.
     Named find(std::string_view id);
+    void set_venue_id(Ticket& ticket, const std::string& venue_id);
+    // Only until it ends: the venue may give the name again on another day.
+    Ticket* find_by_venue_id(const std::string& venue_id);
     void on_ended(const Ticket& ticket);
+    void forget_ended(const std::set<AccountId>& accounts);
 
     // The ticket is due after a second, and then at ever longer intervals, until it is settled.
     void await(Instant now, const Ticket& ticket);
@@ -84,6 +118,9 @@ public:
     // Null if none is due.
     Ticket* take_due(Instant now);
     void make_due(const Ticket& ticket);
+    [[nodiscard]] bool is_awaited(const Ticket& ticket) const {
+        return waits_.contains(ticket.number);
+    }
 
     [[nodiscard]] Saved save() const;
     void restore(Instant now, Saved saved);
@@ -93,11 +130,13 @@ private:
         Instant until;
         Duration length{};
     };
+    void forget_venue_id(const Ticket& ticket);
     void set(std::uint64_t number, Wait wait);
 
     std::string books_;
     std::uint64_t last_number_ = 0;
     std::map<std::uint64_t, Ticket> tickets_;
+    boost::unordered_flat_map<std::string, std::uint64_t> by_venue_id_;
     std::deque<std::uint64_t> ended_;
     std::map<std::uint64_t, Wait> waits_;
     std::set<std::pair<Instant, std::uint64_t>> due_;

@@ -2,25 +2,64 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 namespace headroom::broker {
 
-std::uint64_t Trades::key_of(std::string_view name) {
-    return XXH3_64bits(name.data(), name.size());
+std::uint64_t Trades::key_of(std::string_view name, std::uint64_t seed) {
+    return XXH3_64bits_withSeed(name.data(), name.size(), seed);
 }
 
-Trade* Trades::standing(std::uint64_t key) {
-    const auto found = by_key_.find(key);
-    if (found == by_key_.end()) return nullptr;
-    if (found->second->corrects == 0) return found->second;
-    const auto first = by_key_.find(found->second->corrects);
-    return first == by_key_.end() ? nullptr : first->second;
+std::vector<Trades::Number> Trades::named(std::uint64_t key, std::uint64_t second_key,
+                                          std::size_t count_max) const {
+    std::vector<Number> numbers;
+    for (const std::size_t which : {0, 1}) {
+        const auto found = latest_[which].find(which == 0 ? key : second_key);
+        for (Number number = found == latest_[which].end() ? 0 : found->second;
+             number >= first_ && numbers.size() < count_max;
+             number = entries_[number - first_].namesakes[which]) {
+            numbers.push_back(number);
+        }
+    }
+    std::ranges::sort(numbers, std::greater{});
+    numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+    return numbers;
+}
+
+Trades::Number Trades::fill_of(Number number) const {
+    const std::uint32_t back = entries_[number - first_].trade.fill_back;
+    return back <= number - first_ ? number - back : 0;
 }
 
 void Trades::add(const Trade& trade) {
-    by_key_[trade.key] = &trades_.emplace_back(trade);
-    if (trades_.size() <= remembered) return;
-    by_key_.erase(trades_.front().key);
-    trades_.pop_front();
+    Entry entry{trade};
+    for (const std::size_t which : {0, 1}) {
+        if (trade.keys[which] == 0) continue;
+        entry.namesakes[which] = std::exchange(latest_[which][trade.keys[which]], next());
+    }
+    entries_.push_back(entry);
+    if (entries_.size() <= remembered) return;
+    for (const std::size_t which : {0, 1}) {
+        const auto found = latest_[which].find(entries_.front().trade.keys[which]);
+        if (found != latest_[which].end() && found->second == first_) latest_[which].erase(found);
+    }
+    entries_.pop_front();
+    ++first_;
+}
+
+void Trades::dismiss_all_of(const std::set<AccountId>& accounts) {
+    for (Entry& entry : entries_) {
+        if (!accounts.contains(entry.trade.account)) continue;
+        entry.trade.is_dismissed = 1;
+        entry.trade.quantity = 0;
+    }
+}
+
+std::vector<Trade> Trades::save() const {
+    std::vector<Trade> trades;
+    trades.reserve(entries_.size());
+    for (const Entry& entry : entries_) trades.push_back(entry.trade);
+    return trades;
 }
 
 }  // namespace headroom::broker

@@ -1,40 +1,71 @@
 // The venue's latest trades, so that one that comes twice counts once, and a bust finds its fill.
+// Several may have one name, since a venue may start its names again each day.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <set>
 #include <string_view>
 #include <vector>
 
+#include "base/date.h"
 #include "base/units.h"
 
 namespace headroom::broker {
 
+enum class Origin : std::uint8_t { outside, ours, unrecorded };
+
+// A fill has the terms that stand now. A bust or correction only leads back to its fill.
 struct Trade {
-    std::uint64_t key = 0;
-    std::uint64_t corrects = 0;  // The key of the trade that holds its terms, for a correction.
+    // Of its name, and of a second name that is zero if it has none.
+    std::array<std::uint64_t, 2> keys{};
+    // Its ticket's number, if it is ours. Otherwise the latest ticket's when it came.
+    std::uint64_t ticket = 0;
     Price price;
+    std::uint32_t first_terms = 0;  // A hash of its quantity and price as they came, or zero.
+    std::uint32_t contract = 0;     // A hash of what a lot was then.
+    std::uint32_t fill_back = 0;    // How many trades earlier its fill is.
+    std::uint32_t time_s = 0;
+    std::int32_t day = 0;
+    Date business_date = Date::unknown;
     AccountId account{};
     InstrumentId instrument{};
     std::int32_t quantity = 0;  // Zero once it is undone.
     Side side = Side::buy;
-    std::uint8_t padding[3]{};
+    Origin origin = Origin::outside;
+    std::uint8_t is_corrected = 0;
+    std::uint8_t is_dismissed = 0;  // By an operator, or as its account is gone. None of it stands.
 };
+static_assert(sizeof(Trade) == 72);
 
 class Trades {
 public:
     static constexpr std::size_t remembered = 500'000;
+    // Counted from 1 since the books were opened.
+    using Number = std::uint64_t;
 
-    static std::uint64_t key_of(std::string_view name);
-    [[nodiscard]] bool has(std::uint64_t key) const { return by_key_.contains(key); }
-    // What now stands in the place of this trade or correction. Null if it is not remembered.
-    Trade* standing(std::uint64_t key);
+    static std::uint64_t key_of(std::string_view name, std::uint64_t seed = 0);
+    Trade& operator[](Number number) { return entries_[number - first_].trade; }
+    // Newest first.
+    [[nodiscard]] std::vector<Number> named(std::uint64_t key, std::uint64_t second_key = 0,
+                                            std::size_t count_max = SIZE_MAX) const;
+    // Of the fill that this trade is, or undoes. Zero if that is forgotten.
+    [[nodiscard]] Number fill_of(Number number) const;
+    [[nodiscard]] Number next() const { return first_ + entries_.size(); }
     void add(const Trade& trade);
-    [[nodiscard]] std::vector<Trade> save() const { return {trades_.begin(), trades_.end()}; }
+    void dismiss_all_of(const std::set<AccountId>& accounts);
+    [[nodiscard]] std::vector<Trade> save() const;
 
 private:
-    std::deque<Trade> trades_;
-    boost::unordered_flat_map<std::uint64_t, Trade*> by_key_;
+    struct Entry {
+        Trade trade;
+        std::array<Number, 2> namesakes{};  // The latest before it, by each key.
+    };
+
+    std::deque<Entry> entries_;
+    Number first_ = 1;
+    std::array<boost::unordered_flat_map<std::uint64_t, Number>, 2> latest_;
 };
 
 }  // namespace headroom::broker

@@ -1,5 +1,6 @@
 headroom_module(gateway hr_protocol hr_records hr_model hr_prices hr_journal)
 if(NOT HEADROOM_SANITIZE)
-    # The loops over scenarios are vectorised only at this level.
-    set_source_files_properties(tally.cpp scenario_check.cpp claims.cpp PROPERTIES COMPILE_OPTIONS -O3)
+    # The loops over scenarios are vectorised only at this level, and only if a comparison can't trap.
+    set_source_files_properties(tally.cpp scenario_check.cpp claims.cpp price_guard.cpp large_sheets.cpp
+                                PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")
 endif()

@@ -1,21 +1,21 @@
 // Everything that the check reads. The agent thread writes it, and nobody locks it.
 //
-// A check touches one cache line for the account and half of one for the instrument. The agent
-// keeps its own books elsewhere and writes here only when something has changed.
+// A check touches one cache line for the account, one for the instrument and one for its price. The
+// agent keeps its own books elsewhere and writes here only when something has changed.
 #pragma once
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <limits>
 #include <vector>
 
-#include "base/huge_pages.h"
+#include "base/arena.h"
 #include "gateway/closing_table.h"
 #include "gateway/gap_line.h"
-#include "gateway/move_table.h"
-#include "gateway/values.h"
-#include "model/charge.h"
+#include "gateway/instrument_line.h"
+#include "gateway/sheet_table.h"
+#include "gateway/tuning.h"
+#include "model/model.h"
 #include "protocol/budget.h"
 
 namespace headroom::gateway {
@@ -28,9 +28,6 @@ struct ControlLine {
     std::atomic<std::uint32_t> orders_per_s_max{0};
     std::atomic<bool> has_position_limit{false};
 };
-
-// In a shard's own controls. The first of them is always off.
-using ControlsPlace = std::uint16_t;
 
 // A stop that begins and ends leaves the same terms as before, so their changes are counted.
 class PublishedTerms {
@@ -55,7 +52,9 @@ struct alignas(64) AccountLine {
     std::atomic<std::int64_t> free_micros{0};
 
     PublishedTerms terms;
-    std::uint32_t shard = 0;
+    std::uint8_t shard = 0;
+    std::atomic<std::uint8_t> generation{0};
+    std::atomic<Coarse> low_mark{};  // With less free than this, the check asks for more.
     std::atomic<ControlsPlace> own_controls{0};
     std::atomic<ControlsPlace> desk_controls{0};
 
@@ -64,6 +63,9 @@ struct alignas(64) AccountLine {
     Instant last_order_at;
     Instant rate_paid_until;
     std::uint32_t repeats = 0;
+
+    // As in Budget. It decides no answer.
+    std::atomic<float> spare_elsewhere{std::numeric_limits<float>::max()};
 };
 static_assert(sizeof(AccountLine) == 64);
 
@@ -97,21 +99,6 @@ struct alignas(64) LenderLine {
     }
 };
 
-struct alignas(32) InstrumentLine {
-    std::array<std::atomic<model::SideQuote>, 2> quotes{};  // By Side.
-    std::atomic<double> multiplier{0};                      // Set before the line is counted.
-    std::atomic<std::uint32_t> restricted{~0U};             // One bit for each shard.
-    std::atomic<std::uint16_t> listing{0};  // Twice its generation, and one more for an option.
-    std::atomic<ControlsPlace> own_controls{0};
-
-    // It then has no quotes here: the check makes its own.
-    [[nodiscard]] bool is_option() const { return listing.load(std::memory_order_relaxed) & 1; }
-    [[nodiscard]] bool is_for(InstrumentId id) const {
-        return listing.load(std::memory_order_acquire) / 2 == generation_of(id);
-    }
-};
-static_assert(sizeof(InstrumentLine) == 32);
-
 struct alignas(64) ShardLine {
     std::atomic<Instant> lease_until{};
     ControlLine controls;
@@ -128,11 +115,9 @@ struct Board {
           accounts(accounts_max),
           scenario_lines(accounts_max),
           instruments(instruments_max),
-          exchanges(instruments_max),
           closable(instruments_max),
           shards(topology.shards),
           lenders(topology.shards),
-          values(instruments_max),
           moves(topology.shards, instruments_max),
           sheets(accounts_max, instruments_max) {
         for (std::uint32_t id = 0; id < accounts_max; ++id) {
@@ -145,7 +130,6 @@ struct Board {
     Table<AccountLine> accounts;
     Table<ScenarioLine> scenario_lines;
     Table<InstrumentLine> instruments;
-    Table<std::atomic<std::uint8_t>> exchanges;  // Of each instrument.
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
     std::vector<ShardLine> shards;
@@ -162,23 +146,38 @@ struct Board {
     Reason when_unreachable = Reason::exchange_unreachable;
     std::atomic<bool> exchanges_tried{false};
     std::atomic<bool> foreign_cancels_full{false};
-    Values values;
+    std::atomic<std::uint32_t> contracts_version{0};  // It grows after any has changed.
     MoveTable moves;
     SheetTable sheets;
     ClosingTable closings;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
 
+    // Whether it has heard that another account has the place of the one with this full id.
+    [[nodiscard]] bool has_left(AccountId full) const {
+        const std::uint32_t place = raw(without_generation(full));
+        return place < accounts.size() && accounts[place].generation.load() > generation_of(full);
+    }
+
     // For the agent. It makes the line when it is first needed.
     GapLine& gap_line(AccountId account) {
         auto& cell = scenario_lines[raw(account)].gaps;
-        if (cell.load(std::memory_order_relaxed) == nullptr) cell.store(&gap_lines.emplace_back());
+        if (cell.load(std::memory_order_relaxed) == nullptr) cell.store(gap_lines.make<GapLine>());
         return *cell.load(std::memory_order_relaxed);
     }
-    std::deque<GapLine> gap_lines;
+    Arena gap_lines{accounts.size() / tuning::counted_one_in * sizeof(GapLine)};
 
     [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const {
-        return exchanges[index_of(id)].load(std::memory_order_relaxed);
+        return instruments[index_of(id)].exchange.load(std::memory_order_relaxed);
+    }
+
+    [[nodiscard]] model::Mark mark_of(const InstrumentLine& line) const {
+        return {read_shared(moves.copy(0)[line.slot.load(std::memory_order_relaxed)]),
+                line.volatility.load(std::memory_order_relaxed)};
+    }
+    [[nodiscard]] double value_of(InstrumentId id) const {
+        const InstrumentLine& line = instruments[index_of(id)];
+        return model::value_of(line.specification(), mark_of(line));
     }
 
     [[nodiscard]] bool ready(Instant now) const {

@@ -3,13 +3,13 @@
 namespace headroom::gateway {
 namespace {
 
-// An account that asks again within this time is in a burst, and wants so many times as much.
-constexpr Duration burst_gap = 2ms;
-constexpr std::int64_t burst_growth = 3;
-constexpr std::int64_t first_extra_orders = 3;
-constexpr std::int64_t extra_orders_max = 512;
+// An account that asks again within this time is in a burst, and wants up to so many times as much.
+constexpr Duration burst_time = 2ms;
+constexpr double burst_growth_max = 4;
+constexpr double extra_orders_min = 3;
+constexpr double extra_orders_max = 512;
 
-// What the lender did not have is not asked for again so soon.
+// What the lender did not have is not asked for again so soon, or twice that if it still had none.
 constexpr Duration refusal_stands = 250us;
 // A gateway asks at most this often, and may save that up for so many asks.
 constexpr Duration ask_interval = 10us;
@@ -19,11 +19,10 @@ constexpr Duration reply_wait_max = 20ms;
 constexpr Duration ping_after = 300us;
 
 // Each prompt reply counts one up, and each late one down. At the bottom nothing waits, but for one
-// order now and then, and an account asks only so often. At zero all is well again.
+// order now and then. At zero all is well again.
 constexpr int promptness_max = 16;
 constexpr int promptness_min = -6;
 constexpr Duration slow_wait_interval = 100ms;
-constexpr Duration slow_ask_interval = 10ms;
 
 }  // namespace
 
@@ -52,39 +51,51 @@ bool Borrower::is_worth_waiting(Instant now, std::uint32_t shard) {
     return true;
 }
 
+// In a burst it wants what would last for a while, at the pace since the last ask.
+Money Borrower::refill_for(Instant now, AccountId account, Money charge) const {
+    const Line& line = lines_[raw(account)];
+    const double target = low_mark_of(account) / low_mark_part;
+    const double pace = seconds_in(burst_time) / seconds_in(now - line.asked_at + 1us);
+    const double orders = to_double(charge);
+    const double for_burst = std::clamp(std::min(pace, burst_growth_max) * to_double(line.want),
+                                        extra_orders_min * orders, extra_orders_max * orders);
+    return money_below(std::min(std::max(target, for_burst), to_double(money_max)));
+}
+
+double Borrower::low_mark_of(AccountId account) const {
+    return board_.accounts[raw(account)].low_mark.load(std::memory_order_relaxed).value();
+}
+
 Borrower::Outlook Borrower::ask(Instant now, AccountId account, Money lacking, Money charge) {
     if (courier_ == nullptr) return Outlook::not_asked;
     Line& line = lines_[raw(account)];
     const std::uint32_t shard = board_.accounts[raw(account)].shard;
     const bool is_late = board_.lenders[shard].is_late.load(std::memory_order_relaxed);
     const Duration age = now - line.asked_at;
-    const bool is_under_way = line.awaited != 0 && age < wait_;
+    const bool is_under_way = line.awaited != 0 && age < (is_late ? reply_wait_max : wait_);
     // What the budget has is spoken for by the orders that already wait.
-    const Money need = is_under_way ? charge : lacking;
+    const Money need = is_under_way && !is_late ? charge : lacking;
     if (is_under_way && line.unpromised >= need) {
-        line.unpromised -= need;
+        line.unpromised -= is_late ? charge : need;
         return is_late ? Outlook::asked : Outlook::worth_waiting;
     }
-    if (is_late ? age < slow_ask_interval : age < refusal_stands && line.lender_left < need) {
+    if (age < refusal_stands * (line.refusals > 1 ? 2 : 1) && line.lender_left < need)
         return Outlook::not_asked;
-    }
-    const std::int64_t extra =
-        age < burst_gap ? burst_growth * line.want.micros : first_extra_orders * charge.micros;
-    const std::int64_t extra_max =
-        std::min(charge.micros, money_max.micros / extra_orders_max) * extra_orders_max;
-    if (!send(now, account, need, need + Money{is_late ? 0 : std::min(extra, extra_max)})) {
+    if (!send(now, account, need, need + refill_for(now, account, charge)))
         return Outlook::not_asked;
-    }
     return is_worth_waiting(now, shard) ? Outlook::worth_waiting : Outlook::asked;
 }
 
 void Borrower::ask_ahead(Instant now, AccountId account, Money left, Money charge) {
     const Line& line = lines_[raw(account)];
-    const bool is_due = line.awaited == 0 && now - line.asked_at < burst_gap &&
-                        left.micros < line.want.micros / 2 && line.lender_left > line.want &&
-                        line.want > Money{2 * first_extra_orders * charge.micros};
-    if (!is_due || !send(now, account, charge, Money{2 * line.want.micros})) return;
-    lines_[raw(account)].unpromised += charge;
+    const Duration age = now - line.asked_at;
+    if (courier_ == nullptr || (line.awaited != 0 && age < reply_wait_max)) return;
+    if (line.is_dry && age < burst_time) return;
+    const bool is_bursting = age < burst_time && left.micros < line.want.micros / 2 &&
+                             to_double(line.want) > 2 * extra_orders_min * to_double(charge);
+    if (!is_bursting && to_double(left) >= low_mark_of(account)) return;
+    const Money refill = refill_for(now, account, charge);
+    send(now, account, {}, is_bursting ? refill : std::max(refill - left, charge));
 }
 
 // The term is read first. If the rest is newer than that, the loan is void anyway.
@@ -161,6 +172,8 @@ void Borrower::on_reply(const LoanReply& reply) {
     Line& line = lines_[raw(reply.account)];
     if (reply.number == line.awaited) line.awaited = 0;
     line.lender_left = reply.left;
+    line.refusals = reply.amount == Money{} ? std::min(line.refusals + 1, 2) : 0;
+    line.is_dry = reply.amount.micros < line.want.micros / 4;
     if (reply.number < line.first_good || reply.amount == Money{}) return;
     line.borrowed += reply.amount;
     ++line.loans;

@@ -24,8 +24,7 @@ public:
     enum class Outlook : std::uint8_t { not_asked, asked, worth_waiting };
     // For an order of this charge that lacks so much. One ask may serve several orders.
     Outlook ask(Instant now, AccountId account, Money lacking, Money charge);
-    // An order has passed on the advance, and left so much. In a burst, it asks before that is
-    // gone.
+    // An order has passed, and left so much. It asks if that is low, or won't last in a burst.
     void ask_ahead(Instant now, AccountId account, Money left, Money charge);
 
     // Asks the next lender for nothing, unless orders have asked lately. A first ask after a quiet
@@ -50,9 +49,11 @@ private:
         std::uint64_t awaited = 0;
         std::uint64_t loans = 0;
         Instant asked_at;
-        Money want;         // Of the last ask,
-        Money unpromised;   // and how much of that no waiting order counts on.
-        Money lender_left;  // As of the last reply.
+        Money want;           // Of the last ask,
+        Money unpromised;     // and how much of that no waiting order counts on.
+        Money lender_left;    // As of the last reply.
+        int refusals = 0;     // In a row.
+        bool is_dry = false;  // That had little of what was wanted.
     };
     struct Link {
         std::uint64_t term = 0;
@@ -63,6 +64,8 @@ private:
         Instant waited_at;
     };
 
+    [[nodiscard]] Money refill_for(Instant now, AccountId account, Money charge) const;
+    [[nodiscard]] double low_mark_of(AccountId account) const;
     bool collect_replies();
     void on_reply(const LoanReply& reply);
     bool send(Instant now, AccountId account, Money need, Money want);

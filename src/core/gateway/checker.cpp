@@ -20,6 +20,17 @@ Answer refusal(Reason reason, Instant now) {
     return {.verdict = verdict_of(reason), .reason = reason, .decided_ns = nanos(now)};
 }
 
+Order in_place(Order order) {
+    order.account = without_generation(order.account);
+    return order;
+}
+
+// A former holder's id becomes one that no account has.
+AccountId place_or_nobody(const Board& board, AccountId full) {
+    if (full == any_account) return full;
+    return board.has_left(full) ? AccountId{raw(any_account) - 1} : without_generation(full);
+}
+
 }  // namespace
 
 Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& settings,
@@ -110,6 +121,14 @@ bool Checker::answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer&
 // The answer is built where the caller wants it: a copy of fields that were just written must wait
 // for every earlier store. False if the order waits.
 bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answer) {
+    const std::uint8_t generation = generation_of(order.account);
+    if (generation == 0) [[likely]]
+        return answer_in_place(order, 0, patience, answer);
+    return answer_in_place(in_place(order), generation, patience, answer);
+}
+
+bool Checker::answer_in_place(const Order& order, std::uint8_t generation, Duration patience,
+                              Answer& answer) {
     warmer_.on_order(order);
     AnswerMemory* memory = memory_of(order.id.connection);
     if (memory == nullptr || !memory->is_new(order.id.sequence)) {
@@ -117,7 +136,7 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
     }
     if (++checks_ % timed_one_in == 0) timed_from_ = clock_();
 
-    Reason reason = judge_.price(order, answer, /*counts=*/true);
+    Reason reason = judge_.price(order, generation, answer, /*counts=*/true);
     if (reason == Reason::none) {
         reason = try_to_spend(order, answer);
     } else {
@@ -141,7 +160,7 @@ bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answ
                               ? answer_deadline_
                               : std::max(patience, borrows ? loan_wait_ : Duration{});
     waiting_.push_back({order, answer, after(now, wait), now, now, patient,
-                        borrows ? borrower_.loans(order.account) : 0});
+                        borrows ? borrower_.loans(order.account) : 0, generation});
     look_at_ = std::min(look_at_, waiting_.back().only_borrows() ? waiting_.back().deadline : now);
     return false;
 }
@@ -202,6 +221,7 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
         .reason = answer.reason,
         .side = order.side,
         .is_market = order.price == market_price,
+        .generation = judge_.generation(),
         .closes = order.closes,
         .short_sale = order.short_sale,
     };
@@ -227,7 +247,8 @@ void Checker::record_right(const Order& order, Quantity lots) {
 }
 
 std::optional<Money> Checker::room_left(const Order& order, const Answer& answer) const {
-    if (answer.verdict != Verdict::block || raw(order.account) >= board_.account_count.load() ||
+    const AccountId account = place_or_nobody(board_, order.account);
+    if (answer.verdict != Verdict::block || raw(account) >= board_.account_count.load() ||
         index_of(order.instrument) >= board_.instrument_count.load() || order.side > Side::sell) {
         return std::nullopt;
     }
@@ -236,7 +257,7 @@ std::optional<Money> Checker::room_left(const Order& order, const Answer& answer
                             .instrument = order.instrument,
                             .reason = answer.reason,
                             .side = order.side};
-    return gateway::room_left(board_, denial, advice_on(board_, order.account));
+    return gateway::room_left(board_, denial, advice_on(board_, account));
 }
 
 bool Checker::cancel(const Token& token, AccountId account) {
@@ -245,7 +266,7 @@ bool Checker::cancel(const Token& token, AccountId account) {
     ring_.push({.incarnation = token.incarnation,
                 .unit_charge = token.unit_charge,
                 .related = token.serial,
-                .account = account,
+                .account = place_or_nobody(board_, account),
                 .entry = token.incarnation == announced_ ? Entry::cancel : Entry::foreign_cancel});
     return true;
 }
@@ -255,7 +276,7 @@ std::optional<Token> Checker::cancel_all(AccountId account, InstrumentId instrum
         return std::nullopt;
     }
     return Token{announced_, ring_.push({.incarnation = announced_,
-                                         .account = account,
+                                         .account = place_or_nobody(board_, account),
                                          .instrument = instrument,
                                          .entry = Entry::mass_cancel})};
 }
@@ -283,7 +304,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     const bool has_time = now < waiting.deadline;
     if (!waiting.is_patient && has_time && !has_news && borrower_.awaits(order.account))
         return false;
-    Reason reason = judge_.price(order, answer, /*counts=*/false);
+    Reason reason = judge_.price(order, waiting.generation, answer, /*counts=*/false);
     if (reason == Reason::none) reason = try_to_spend(order, answer);
     if (has_time && loan_may_help(reason) &&
         (borrower_.awaits(order.account) || borrow(order, reason, answer)) && !waiting.is_patient) {
@@ -347,6 +368,7 @@ std::size_t Checker::poll_waiting(Listener& listener) {
             continue;
         }
         remember(waiting);
+        waiting.order.account = full_id(waiting.order.account, waiting.generation);
         listener.on_answer(waiting.order, waiting.answer);
         ++answered;
         now = clock_();  // The listener may have taken any time.

@@ -25,9 +25,14 @@ public:
     [[nodiscard]] std::optional<Connection> open_connection();
     void close_connection(Connection connection);
 
+    void expect(const Order& order) const { warmer_.expect(order); }
     [[nodiscard]] Answer check(const Order& order);
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience);
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
+    // `about` is of Entry::labels or cancel_labels.
+    [[nodiscard]] bool label(const RingRecord& about, std::string_view packed) {
+        return ring_.push_with(about, packed, reserve_);
+    }
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account, InstrumentId instrument);
     [[nodiscard]] bool report(const Report& report);
@@ -43,12 +48,15 @@ private:
         Instant came_at;
         bool is_patient = false;  // Otherwise it waits only for the lender.
         std::uint64_t loans_seen = 0;
+        std::uint8_t generation = 0;
 
         [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };
 
     AnswerMemory* memory_of(Connection connection);
     bool answer_at_once(const Order& order, Duration patience, Answer& answer);
+    bool answer_in_place(const Order& order, std::uint8_t generation, Duration patience,
+                         Answer& answer);
     bool answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer& answer);
     Answer spin_for_answer(std::size_t others);
     Reason try_to_spend(const Order& order, Answer& answer);

@@ -1,208 +1,388 @@
 #include "gateway/claims.h"
 
+#include "base/invariant.h"
+#include "gateway/batches.h"
+
 namespace headroom::gateway {
 namespace {
 
-// An order that is marked again gets this part of its scan range on top, so that a slide doesn't
-// ring its alarm at every tick. An account with room to spare can afford more.
-constexpr double spare_if_counted = 0.04;
-constexpr double spare_if_roomy = 0.12;
-// With so many such orders open here, an account's next has that from the start.
-constexpr int busy_orders = 30;
+constexpr std::size_t bytes_ahead = 1024;
+// An account's rows have doubled on their way, and are seldom all in use.
+constexpr std::size_t rows_per_order = 2;
+constexpr std::size_t rows_moved_ahead = 2;
+// More than a sum of rises can be off by, as a part of it.
+constexpr double rounding = 1e-5;
 
-double spare_for(const Purse& purse) { return purse.counts() ? spare_if_counted : spare_if_roomy; }
+// A pending amend's larger charge is not kept here, so such an order only rises.
+Money least_of(const OpenOrder& order) { return order.amending ? order.held : order.unit_charge; }
+
+// The sum of Rise::to(), four rows at a time. It is the agent's hottest loop on a wild day.
+double risen(std::span<const Claims::Row> rows, const float* prices) {
+    using Four = float __attribute__((vector_size(16)));
+    using Wide = double __attribute__((vector_size(32)));
+    return model::vectorised([=]() mutable {
+        Wide sums{};
+        for (; rows.size() >= 4; rows = rows.subspan(4)) {
+            prefetch_to_read(reinterpret_cast<const char*>(rows.data()) + bytes_ahead);
+            prefetch_to_read(reinterpret_cast<const char*>(rows.data()) + bytes_ahead + 48);
+            const auto rise = [&](int row) { return std::bit_cast<Four>(rows[row].rise); };
+            const Four low_01 = __builtin_shufflevector(rise(0), rise(1), 0, 4, 1, 5);
+            const Four low_23 = __builtin_shufflevector(rise(2), rise(3), 0, 4, 1, 5);
+            const Four high_01 = __builtin_shufflevector(rise(0), rise(1), 2, 6, 3, 7);
+            const Four high_23 = __builtin_shufflevector(rise(2), rise(3), 2, 6, 3, 7);
+            const Four at = __builtin_shufflevector(low_01, low_23, 0, 1, 4, 5);
+            const Four mild = __builtin_shufflevector(low_01, low_23, 2, 3, 6, 7);
+            const Four edge = __builtin_shufflevector(high_01, high_23, 0, 1, 4, 5);
+            const Four steep = __builtin_shufflevector(high_01, high_23, 2, 3, 6, 7);
+            const Four price{prices[rows[0].slot], prices[rows[1].slot], prices[rows[2].slot],
+                             prices[rows[3].slot]};
+            const auto larger = [](Four a, Four b) { return a > b ? a : b; };
+            const Four moved = larger(price - at, at - price);
+            sums += __builtin_convertvector(larger(mild * moved, steep * (edge - price)), Wide);
+        }
+        double sum = sums[0] + sums[1] + sums[2] + sums[3];
+        for (const Claims::Row& row : rows) sum += row.rise.to(prices[row.slot]);
+        return sum;
+    });
+}
 
 }  // namespace
 
-const model::Reliefs& Claims::reliefs_of(InstrumentId instrument, Side side) {
-    model::Reliefs& reliefs = reliefs_[2 * raw(instrument) + raw(side)];
-    const Price at = prices_.quoted(instrument).at;
-    if (!reliefs.go_with(at)) reliefs = model::reliefs_for(prices_.contract(instrument), at, side);
-    return reliefs;
+Claims::Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices,
+               std::size_t orders_expected)
+    : orders_(orders),
+      purses_(purses),
+      prices_(prices),
+      rows_(orders_expected * rows_per_order * sizeof(Row)),
+      by_class_(StretchClasses::stretches.size(), AccountSet(purses.size())),
+      has_options_(purses.size()),
+      remarks_left_(tuning::remarks_saved_max) {
+    books_.reserve(purses.size());
+    while (books_.size() < purses.size())
+        books_.push_back({std::pmr::vector<Row>(rows_.resource())});
 }
 
-void Claims::losses_of(InstrumentId instrument, Side side, Money unit_charge, double lots,
-                       model::CellLosses& losses) {
-    prices_.requote(instrument);
-    const Contract& contract = prices_.contract(instrument);
-    if (contract.is_option()) return reliefs_of(instrument, side).losses(unit_charge, lots, losses);
-    model::reliefs_for(contract, prices_.quoted(instrument).at, side)
-        .losses(unit_charge, lots, losses);
+model::RoughCells Claims::losses_of(InstrumentId instrument, Side side, Money unit_charge,
+                                    double lots) const {
+    const InstrumentLine& line = prices_.instrument(instrument);
+    model::RiskArray risks;
+    model::quote_of(line.specification(), prices_.mark(instrument), side, risks);
+    return model::losses_of(risks, line.multiplier(), unit_charge, lots);
 }
 
-void Claims::losses_of(const OpenOrder& order, double times, model::CellLosses& losses) {
-    if (order.is_option) {
-        reliefs_of(order.instrument, order.side).losses(order.held, times * order.lots, losses);
-    } else {
-        model::linear_losses(order.side, order.held, order.scanned, times * order.lots, losses);
-    }
+double Claims::gross_of(const Row& row) const {
+    return row.rise.steepest() * prices_.classes().stride(row.slot);
 }
 
-Alarms::Range Claims::mark(OpenOrder& order, Money least, double spare) {
-    const Contract& contract = prices_.contract(order.instrument);
-    order.is_option = contract.is_option();
-    if (order.is_option) {
-        prices_.requote(order.instrument);
-        const model::Quoted& quoted = prices_.quoted(order.instrument);
-        order.held =
-            std::max(least, model::unit_charge(quoted.quote.of(order.side), contract.multiplier,
-                                               order.side, order.price));
-        return quoted.band;
-    }
-    const model::LinearHold hold =
-        model::linear_hold(contract, prices_.underlyings().snapshot()[order.slot], order.side,
-                           order.price, least, spare);
-    order.held = hold.unit_charge;
-    order.scanned = hold.scanned;
-    return {hold.low, hold.high};
+void Claims::account_for(const OpenOrder& order, int times) {
+    Book& book = books_[raw(order.account)];
+    const Row& row = book.rows[order.row];
+    purses_.touch(order.account).charges += WideMicros{order.held.micros} * order.lots * times;
+    book.raised += times * to_double(order.held - order.unit_charge) * order.lots;
+    // What rounding leaves of a large order must not be less than nothing.
+    book.gross += (times + 1e-12) * gross_of(row);
 }
 
-void Claims::hold(const OpenOrder& order, int times) {
-    Purse& purse = purses_.touch(order.account);
-    purse.charges += WideMicros{order.held.micros} * order.lots * times;
+// Marks the order at present prices, and adds it to its account. Its row must be there.
+void Claims::put_on(Place place, Money least) {
+    OpenOrder& order = orders_[place];
+    const InstrumentLine& line = prices_.instrument(order.instrument);
+    const model::Specification specification = line.specification();
+    const Purse& purse = purses_[order.account];
+    order.mark = prices_.mark(order.instrument);
+    order.slot = line.slot.load(std::memory_order_relaxed);
+    model::RiskArray risks;
+    const model::LotQuote quote =
+        purse.counts() || specification.is_option()
+            ? model::quote_of(specification, order.mark, order.side, risks)
+            : model::linear_quote(specification, order.mark.underlying, order.side);
+    const double multiplier = line.multiplier();
+    order.held = std::max(least, model::unit_charge(quote, multiplier, order.side, order.price));
+    books_[raw(order.account)].rows[order.row] = {
+        model::rise_of(specification, order.mark.underlying, order.side, order.price,
+                       multiplier * order.lots),
+        order.slot, place};
+    account_for(order, 1);
     if (!purse.counts()) return;
-    model::CellLosses losses;
-    losses_of(order, times, losses);
-    purse.tally->add(losses, prices_.underlyings().cells(order.slot));
+    purse.tally->add(model::losses_of(risks, multiplier, order.held, order.lots),
+                     prices_.cells(order.instrument));
 }
 
-// `lost` is what `before` lost, with its sign turned, if the account counts by scenario.
-void Claims::replace(const OpenOrder& before, const model::CellLosses& lost,
-                     const OpenOrder& order) {
-    Purse& purse = purses_.touch(order.account);
-    purse.charges +=
-        WideMicros{order.held.micros} * order.lots - WideMicros{before.held.micros} * before.lots;
+// The same prices give the same losses, so the tally loses just what it gained.
+void Claims::take_off(Place place) {
+    const OpenOrder& order = orders_[place];
+    account_for(order, -1);
+    if (Book& book = books_[raw(order.account)]; book.swept > 0) {
+        const Row& row = book.rows[order.row];
+        const double since_sweep = StretchClasses::stretches[book.stretch_class] * gross_of(row);
+        const double risen = row.rise.to(prices_.underlyings().snapshot()[row.slot]);
+        book.swept = std::max(0.0, book.swept - std::max(0.0, risen - since_sweep));
+    }
+    const Purse& purse = purses_[order.account];
     if (!purse.counts()) return;
-    model::CellLosses losses;
-    losses_of(order, 1, losses);
-    for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses[cell] += lost[cell];
-    purse.tally->add(losses, prices_.underlyings().cells(order.slot));
+    const InstrumentLine& line = prices_.instrument(order.instrument);
+    model::RiskArray risks;
+    model::quote_of(line.specification(), order.mark, order.side, risks);
+    purse.tally->add(model::losses_of(risks, line.multiplier(), order.held, -order.lots),
+                     prices_.cells(order.instrument));
 }
 
 void Claims::open(Place place, const Claim& claim) {
     OpenOrder& order = orders_[place];
+    Book& book = books_[raw(order.account)];
     order.price = claim.price;
     order.lots = static_cast<std::int32_t>(claim.lots);
-    order.slot = prices_.underlyings().slot_of(order.instrument);
-    if (order.slot >= alarms_.size()) alarms_.resize(prices_.underlyings().snapshot().size());
-    const Purse& purse = purses_[order.account];
-    const bool is_busy =
-        purse.charges > WideMicros{claim.unit_charge.micros} * claim.lots * busy_orders;
-    order.alarm = alarms_.add(order.slot, place,
-                              mark(order, claim.unit_charge, is_busy ? spare_for(purse) : 0));
-    hold(order, 1);
-
-    order.older = std::exchange(purses_.touch(order.account).newest, place);
-    order.newer = SerialMap::none;
-    if (order.older != SerialMap::none) orders_[order.older].newer = place;
+    order.row = static_cast<std::uint32_t>(book.rows.size());
+    order.number = ++opened_;
+    book.rows.emplace_back();
+    put_on(place, claim.unit_charge);
+    if (book.rows.back().rise.steep == 0) has_options_.add(order.account);
+    if (order.row == 0) by_class_[book.stretch_class].add(order.account);
 }
 
 void Claims::change(Place place, const Claim& claim) {
     OpenOrder& order = orders_[place];
-    const OpenOrder before = order;
-    model::CellLosses lost;
-    if (purses_[order.account].counts()) losses_of(before, -1, lost);
+    take_off(place);
     order.price = claim.price;
     order.lots = static_cast<std::int32_t>(claim.lots);
-    alarms_.set(order.slot, order.alarm, mark(order, claim.unit_charge, 0));
-    replace(before, lost, order);
+    put_on(place, claim.unit_charge);
+}
+
+void Claims::mark(Place place) {
+    const OpenOrder& order = orders_[place];
+    if (order.mark == prices_.mark(order.instrument)) return;
+    take_off(place);
+    put_on(place, least_of(order));
 }
 
 void Claims::close(Place place) {
     const OpenOrder& order = orders_[place];
-    hold(order, -1);
-    alarms_.remove(order.slot, order.alarm);
-
-    if (order.older != SerialMap::none) orders_[order.older].newer = order.newer;
-    Place& pointer = order.newer == SerialMap::none ? purses_.touch(order.account).newest
-                                                    : orders_[order.newer].older;
-    pointer = order.older;
+    take_off(place);
+    Book& book = books_[raw(order.account)];
+    INVARIANT(book.rows[order.row].place == place);
+    book.rows[order.row] = book.rows.back();
+    orders_[book.rows.back().place].row = order.row;
+    book.rows.pop_back();
+    if (!book.rows.empty()) return;
+    INVARIANT(purses_[order.account].charges == 0);
+    by_class_[book.stretch_class].remove(order.account);
+    has_options_.remove(order.account);
+    book.swept = book.gross = book.raised = 0;
 }
 
-// A pending amend's larger charge is not kept here, so such an order only rises.
-Money Claims::least_of(const OpenOrder& order) {
-    return order.amending ? order.held : order.unit_charge;
+void Claims::set_class(AccountId account, std::size_t stretch_class) {
+    Book& book = books_[raw(account)];
+    by_class_[book.stretch_class].remove(account);
+    book.stretch_class = static_cast<std::uint8_t>(stretch_class);
+    by_class_[stretch_class].add(account);
 }
 
-void Claims::count(AccountId account) {
-    for (Place place = purses_[account].newest; place != SerialMap::none;) {
-        OpenOrder& order = orders_[place];
-        const OpenOrder before = order;
-        if (order.held > order.unit_charge) {
-            alarms_.set(order.slot, order.alarm, mark(order, least_of(order), spare_if_counted));
-        }
-        replace(before, {}, order);
-        place = order.older;
-    }
-}
-
-// Every loss is read before any option is quoted again, as its orders share their reliefs.
-void Claims::on_prices(std::span<const InstrumentId> moved) {
-    const model::Underlyings& underlyings = prices_.underlyings();
-    for (const InstrumentId underlying : moved) {
-        if (!underlyings.is_underlying(underlying)) continue;
-        const std::uint32_t slot = underlyings.slot_of(underlying);
-        if (slot >= alarms_.size() || alarms_.is_quiet(slot, underlyings.snapshot()[slot]))
-            continue;
-        ringing_.push_back(slot);
-        alarms_.prefetch_list(slot);
-    }
-    for (const std::uint32_t slot : ringing_) alarms_.prefetch_alarm(slot, 0);
-    for (const std::uint32_t slot : ringing_)
-        alarms_.ring(slot, underlyings.snapshot()[slot], rung_);
-    ringing_.clear();
-    for (const Place place : rung_) prefetch_to_write(&orders_[place]);
-    for (const Place place : rung_) purses_.prefetch(orders_[place].account);
-    for (const Place place : rung_) {
-        prefetch_to_read(&prices_.contract(orders_[place].instrument));
-        if (purses_[orders_[place].account].counts()) {
-            losses_of(orders_[place], -1, rung_losses_.emplace_back());
-        }
-    }
-    auto lost = rung_losses_.begin();
-    for (const Place place : rung_) {
-        OpenOrder& order = orders_[place];
-        const OpenOrder before = order;
-        const bool counts = purses_[order.account].counts();
-        alarms_.set(order.slot, order.alarm,
-                    mark(order, least_of(order), spare_for(purses_[order.account])));
-        replace(before, counts ? *lost++ : model::CellLosses{}, order);
-    }
-    rung_.clear();
-    rung_losses_.clear();
-}
-
-void Claims::prefetch_to_open(InstrumentId instrument) const {
-    if (index_of(instrument) >= prices_.underlyings().instruments()) return;
-    prefetch_to_read(&prices_.contract(instrument));
-    alarms_.prefetch_list(prices_.underlyings().slot_of(instrument));
-}
-
-void Claims::prefetch_to_open(AccountId account, InstrumentId instrument) const {
-    const std::uint32_t slot = prices_.underlyings().slot_of(instrument);
-    if (slot < alarms_.size()) alarms_.prefetch_free(slot);
-    prefetch_to_read(&prices_.underlyings().snapshot()[slot]);
-    if (prices_.contract(instrument).is_option()) prefetch_to_read(&prices_.quoted(instrument));
+// An account that is short of budget just now can spare none.
+double Claims::reserve_max(AccountId account) const {
     const Purse& purse = purses_[account];
-    if (purse.newest != SerialMap::none) prefetch_to_write(&orders_[purse.newest]);
-    if (purse.counts()) prefetch_tally(purse, slot);
+    if (purse.is_scarce()) return 0;
+    const double unused = to_double(purse.free()) + purse.uplift - books_[raw(account)].swept;
+    return (purse.counts() ? tuning::reserved_part_if_counted : tuning::reserved_part) *
+           std::max(0.0, unused);
+}
+
+void Claims::set_uplift(AccountId account) {
+    const Book& book = books_[raw(account)];
+    purses_.set_uplift(account,
+                       book.swept + StretchClasses::stretches[book.stretch_class] * book.gross);
+}
+
+// Only a move puts an account in a laxer class, so prices that stand still reserve nothing.
+void Claims::sweep(AccountId account, bool for_move) {
+    Book& book = books_[raw(account)];
+    const float* prices = prices_.underlyings().snapshot().data();
+    book.swept = risen(book.rows, prices) * (1 + rounding);
+
+    const double reserve_max = this->reserve_max(account);
+    std::size_t stretch_class =
+        for_move ? StretchClasses::stretches.size() - 1 : book.stretch_class;
+    while (StretchClasses::stretches[stretch_class] * book.gross > reserve_max) --stretch_class;
+    if (!book.rows.empty()) set_class(account, stretch_class);
+    set_uplift(account);
+
+    const Purse& purse = purses_[account];
+    const double loose = book.swept + book.raised;
+    if (purse.counts() && book.remarked_at_move != moves_ && loose > 0 &&
+        (purse.is_scarce() || loose > tuning::remark_part * to_double(purse.free())) &&
+        !std::exchange(book.is_queued, true)) {
+        const bool is_quick = book.rows.size() <= tuning::remark_few_orders;
+        is_quick ? to_remark_.push_front(account) : to_remark_.push_back(account);
+    }
+}
+
+void Claims::on_prices(PriceGuard::Moved moved) {
+    if (moved.due_class < 0) return;
+    ++moves_;
+    if (moved.has_volatilities) follow_volatilities();
+    due_.clear();
+    for (int each = 0; each <= moved.due_class; ++each) by_class_[each].append_to(due_);
+    in_batches(std::span(due_), [&](std::span<const AccountId> accounts) {
+        for (const AccountId account : accounts) {
+            prefetch_to_read(&books_[raw(account)]);
+            purses_.prefetch(account);
+        }
+        for (const AccountId account : accounts) prefetch_start(rows(account), bytes_ahead);
+        for (const AccountId account : accounts) sweep(account, /*for_move=*/true);
+    });
+}
+
+// They are one account's.
+void Claims::mark_all(std::span<const Place> places) {
+    in_batches(places, [&](std::span<const Place> some) {
+        for (const Place place : some) prefetch_to_read(&orders_[place]);
+        for (const Place place : some)
+            prefetch_to_read(&prices_.instrument(orders_[place].instrument));
+        for (const Place place : some) prefetch_whole(prices_.cells(orders_[place].instrument));
+        for (const Place place : some) mark(place);
+    });
+}
+
+// No rise allows for a volatility, so these orders are marked at once.
+void Claims::follow_volatilities() {
+    due_.clear();
+    has_options_.append_to(due_);
+    for (const AccountId account : due_) {
+        for (const Row& row : books_[raw(account)].rows) {
+            if (row.rise.steep != 0 || !prices_.has_new_volatility(row.slot)) continue;
+            const OpenOrder& order = orders_[row.place];
+            if (order.mark.volatility != prices_.mark(order.instrument).volatility) mark(row.place);
+        }
+    }
+}
+
+// Gives how many orders it marked.
+std::size_t Claims::remark(AccountId account) {
+    Book& book = books_[raw(account)];
+    const Purse& purse = purses_[account];
+    const bool takes_all = book.rows.size() <= tuning::remark_few_orders ||
+                           book.swept > to_double(purse.free()) + purse.uplift;
+    const float* prices = prices_.underlyings().snapshot().data();
+    to_mark_.clear();
+    for (const Row& row : book.rows) {
+        const float moved = std::abs(prices[row.slot] - row.rise.at);
+        const double least = tuning::remark_order_part * prices_.classes().stride(row.slot);
+        // One that was marked at or through its price may have come to need less.
+        const bool is_off = row.rise.to(prices[row.slot]) > least * row.rise.steepest() ||
+                            (row.rise.edge == row.rise.at && moved > least);
+        if (moved != 0 && (takes_all || is_off)) to_mark_.push_back(row.place);
+    }
+    mark_all(to_mark_);
+    book.remarked_at_move = moves_;
+    sweep(account);
+    return to_mark_.size();
+}
+
+// The account's tally is blank.
+void Claims::count(AccountId account) {
+    Book& book = books_[raw(account)];
+    for (const Row& row : book.rows) prefetch_to_read(&orders_[row.place]);
+    for (const Row& row : book.rows) {
+        prefetch_to_read(&prices_.instrument(orders_[row.place].instrument));
+        prices_.underlyings().prefetch_cells(row.slot);
+    }
+    for (const Row& row : book.rows) {
+        account_for(orders_[row.place], -1);
+        put_on(row.place, least_of(orders_[row.place]));
+    }
+    book.remarked_at_move = moves_;
+    sweep(account);
+}
+
+void Claims::on_turn() {
+    remarks_left_ = std::min(remarks_left_ + tuning::remarks_per_turn, tuning::remarks_saved_max);
+}
+
+void Claims::settle() {
+    for (const AccountId account : purses_.touched()) prefetch_to_read(&books_[raw(account)]);
+    purses_.take_pressed(due_);
+    for (const AccountId account : due_) count(account);
+    for (const AccountId account : purses_.touched()) {
+        const Book& book = books_[raw(account)];
+        const double reserve = StretchClasses::stretches[book.stretch_class] * book.gross;
+        reserve > 2 * reserve_max(account) ? sweep(account) : set_uplift(account);
+    }
+    while (!to_remark_.empty()) {
+        const AccountId account = to_remark_.front();
+        Book& book = books_[raw(account)];
+        if (remarks_left_ <= 0 && book.rows.size() > tuning::remark_few_orders) break;
+        to_remark_.pop_front();
+        book.is_queued = false;
+        remarks_left_ -= static_cast<std::ptrdiff_t>(remark(account));
+    }
+    remarks_left_ = std::max(remarks_left_, -tuning::remarks_saved_max);
+}
+
+void Claims::revise(std::span<const InstrumentId> instruments,
+                    const std::function<void()>& change_contracts) {
+    std::vector<bool> is_revised(prices_.underlyings().instruments());
+    for (const InstrumentId id : instruments) is_revised[index_of(id)] = true;
+    std::vector<AccountId> accounts;
+    for (const AccountSet& each : by_class_) each.append_to(accounts);
+    std::vector<Place> places;
+    for (const AccountId account : accounts) {
+        for (const Row& row : rows(account)) {
+            if (is_revised[index_of(orders_[row.place].instrument)]) places.push_back(row.place);
+        }
+    }
+    for (const Place place : places) take_off(place);
+    change_contracts();
+    for (const Place place : places) put_on(place, least_of(orders_[place]));
+    // All strides are new.
+    for (const AccountId account : accounts) {
+        Book& book = books_[raw(account)];
+        book.gross = 0;
+        for (const Row& row : book.rows) book.gross += gross_of(row);
+        sweep(account);
+    }
+}
+
+void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, int stage) const {
+    const Book& book = books_[raw(account)];
+    const InstrumentLine& line = prices_.instrument(instrument);
+    if (stage == 0) {
+        purses_.prefetch(account);
+        prefetch_to_read(&book);
+        return prefetch_to_read(&line);
+    }
+    prefetch_between(book.rows.data() + book.rows.size(), book.rows.data() + book.rows.size() + 2);
+    prices_.prefetch_price(line.slot.load(std::memory_order_relaxed));
+    if (book.rows.empty()) by_class_[book.stretch_class].prefetch(account);
+    if (line.is_option()) has_options_.prefetch(account);
+    prefetch_tally(account, instrument);
 }
 
 void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
+    const Book& book = books_[raw(order.account)];
     if (stage == 0) {
         purses_.prefetch(order.account);
-        alarms_.prefetch_list(order.slot);
-        if (order.older != SerialMap::none) prefetch_to_write(&orders_[order.older]);
-        if (order.newer != SerialMap::none) prefetch_to_write(&orders_[order.newer]);
-        return;
+        prefetch_to_read(&book);
+        prefetch_to_read(&prices_.instrument(order.instrument));
+        return prices_.prefetch_price(order.slot);
     }
-    alarms_.prefetch_alarm(order.slot, order.alarm);
-    if (purses_[order.account].counts()) prefetch_tally(purses_[order.account], order.slot);
+    // Each of the account's other orders that end here takes one more row from the back.
+    const auto last = std::span(book.rows).last(std::min(book.rows.size(), rows_moved_ahead));
+    if (stage == 1) {
+        prefetch_whole(book.rows[order.row]);
+        prefetch_start(last);
+        if (book.rows.size() == 1) {
+            by_class_[book.stretch_class].prefetch(order.account);
+            has_options_.prefetch(order.account);
+        }
+        return prefetch_tally(order.account, order.instrument);
+    }
+    for (const Row& row : last) prefetch_to_read(&orders_[row.place]);
 }
 
-void Claims::prefetch_tally(const Purse& purse, std::uint32_t slot) const {
-    purse.tally->prefetch();
-    prices_.underlyings().prefetch_cells(slot);
+void Claims::prefetch_tally(AccountId account, InstrumentId instrument) const {
+    const Purse& purse = purses_[account];
+    if (!purse.counts()) return;
+    prefetch_whole(*purse.tally);
+    prefetch_whole(prices_.cells(instrument));
 }
 
 }  // namespace headroom::gateway

@@ -1,16 +1,20 @@
-// What each open order holds of its account's budget, kept up to date as prices move.
+// What open orders hold of their account's budget, kept up to date as prices move.
 //
-// A buy at 100 that was charged 12 needs 16.4 once the price is 95. So each order's hold is good
-// for a range of prices, and is marked again, out of this gateway's budget, when the price leaves
-// that. An order never holds less than its token says, since an amend is charged only for the
-// difference.
+// A buy at 100 that was charged 12 needs 16.4 once the price is 95. Marking it again costs several
+// cache misses, and a fall would do that to millions of orders at once. So an order keeps the hold
+// of its last mark, and the account carries one uplift for what they have all risen since. A sweep
+// sums that from one small row for each order. An account with budget to spare adds a reserve to
+// its uplift, and is swept only once some price may have used that up.
+//
+// The uplift is the same in every scenario. So an account that counts by scenario has its orders
+// marked again after all, a few in each turn. An order never holds less than its token says, since
+// an amend is charged only for the difference.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <functional>
 
 #include "base/slab.h"
-#include "gateway/alarms.h"
 #include "gateway/open_order.h"
 #include "gateway/price_guard.h"
 #include "gateway/purses.h"
@@ -26,49 +30,83 @@ public:
         Money unit_charge;
         Quantity lots = 0;
     };
+    struct Row {
+        model::Rise rise;
+        std::uint32_t slot = 0;
+        Place place = 0;
+    };
 
-    Claims(Slab<OpenOrder>& orders, Purses& purses, PriceGuard& prices)
-        : orders_(orders), purses_(purses), prices_(prices) {}
+    Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices,
+           std::size_t orders_expected);
 
     void open(Place place, const Claim& claim);
     void change(Place place, const Claim& claim);
     void close(Place place);
+    // Brings the order's own hold up to present prices.
+    void mark(Place place);
 
     // Takes the orders in these instruments out, has their contracts changed, and marks them again.
-    void revise(std::uint32_t accounts, std::span<const InstrumentId> instruments,
+    void revise(std::span<const InstrumentId> instruments,
                 const std::function<void()>& change_contracts);
-    void on_prices(std::span<const InstrumentId> moved);
-    // Adds the account's orders to its tally, which has just begun to count.
-    void count(AccountId account);
+    void on_prices(PriceGuard::Moved moved);
+    // Call it before the purses settle.
+    void settle();
+    // Lets a few more orders be marked.
+    void on_turn();
 
+    // One for each of the account's orders, in no order.
+    [[nodiscard]] std::span<const Row> rows(AccountId account) const {
+        return books_[raw(account)].rows;
+    }
     // What these lots would lose if they were open.
-    void losses_of(InstrumentId instrument, Side side, Money unit_charge, double lots,
-                   model::CellLosses& losses);
+    [[nodiscard]] model::RoughCells losses_of(InstrumentId instrument, Side side, Money unit_charge,
+                                              double lots) const;
 
-    // Each in two stages, of which the second needs what the first has fetched.
-    void prefetch_to_open(InstrumentId instrument) const;
-    void prefetch_to_open(AccountId account, InstrumentId instrument) const;
+    void prefetch() const { prefetch_start(by_class_); }
+    // Each stage needs what the one before has fetched.
+    static constexpr int open_stages = 2;
+    static constexpr int close_stages = 3;
+    void prefetch_to_open(AccountId account, InstrumentId instrument, int stage) const;
     void prefetch_to_close(const OpenOrder& order, int stage) const;
 
 private:
-    void prefetch_tally(const Purse& purse, std::uint32_t slot) const;
-    const model::Reliefs& reliefs_of(InstrumentId instrument, Side side);
-    void losses_of(const OpenOrder& order, double times, model::CellLosses& losses);
-    Alarms::Range mark(OpenOrder& order, Money least, double spare);
-    void hold(const OpenOrder& order, int times);
-    void replace(const OpenOrder& before, const model::CellLosses& lost, const OpenOrder& order);
-    [[nodiscard]] static Money least_of(const OpenOrder& order);
+    struct alignas(64) Book {
+        std::pmr::vector<Row> rows;
+        double swept = 0;   // What its orders had risen at the last sweep.
+        double gross = 0;   // The most that a stretch of one can add to that.
+        double raised = 0;  // What they hold above their tokens.
+        std::uint32_t remarked_at_move = 0;
+        std::uint8_t stretch_class = 0;
+        bool is_queued = false;
+    };
+
+    void put_on(Place place, Money least);
+    void take_off(Place place);
+    [[nodiscard]] double gross_of(const Row& row) const;
+    void account_for(const OpenOrder& order, int times);
+    void set_class(AccountId account, std::size_t stretch_class);
+    [[nodiscard]] double reserve_max(AccountId account) const;
+    void set_uplift(AccountId account);
+    void sweep(AccountId account, bool for_move = false);
+    void count(AccountId account);
+    std::size_t remark(AccountId account);
+    void mark_all(std::span<const Place> places);
+    void follow_volatilities();
+    void prefetch_tally(AccountId account, InstrumentId instrument) const;
 
     Slab<OpenOrder>& orders_;
     Purses& purses_;
-    PriceGuard& prices_;
-    Alarms alarms_;
-    // Of options that accounts which count by scenario have traded, by instrument and side. All of
-    // an option's open orders rest on its present quote, and are marked again together.
-    boost::unordered_flat_map<std::uint32_t, model::Reliefs> reliefs_;
-    std::vector<std::uint32_t> ringing_;
-    std::vector<Place> rung_;
-    std::vector<model::CellLosses> rung_losses_;
+    const PriceGuard& prices_;
+    Arena rows_;
+    Table<Book> books_;
+    std::vector<AccountSet> by_class_;  // Those that have open orders.
+    AccountSet has_options_;
+    std::vector<AccountId> due_;
+    std::vector<Place> to_mark_;
+    std::deque<AccountId> to_remark_;
+    std::ptrdiff_t remarks_left_ = 0;
+    std::uint32_t moves_ = 0;
+    std::uint32_t opened_ = 0;
 };
 
 }  // namespace headroom::gateway

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
 #include <vector>
 
 #include "protocol/budget.h"
@@ -21,6 +22,11 @@ inline ClosingKey right_of(const auto& order) {
 class ClosingTable {
 public:
     static constexpr Quantity held_max = UINT32_MAX;
+
+    struct Dropped {
+        Incarnation incarnation{};
+        Closable cover;
+    };
 
     [[nodiscard]] static std::size_t place_of(const ClosingKey& key) {
         return (word_of(key) * 0x9e3779b97f4a7c15) >> (64 - place_bits);
@@ -42,6 +48,21 @@ public:
         return slot.state.compare_exchange_strong(state, rest) ? Reason::none
                                                                : Reason::budget_elsewhere;
     }
+    // The ledger has said that no such order gets cover.
+    [[nodiscard]] bool is_refused(const ClosingKey& key, Quantity quantity, Bid bid) const {
+        return is_beyond(key, quantity) && bid.covers(slots_[place_of(key)].refused.load());
+    }
+    // An amend may need no more lots, but only its price.
+    [[nodiscard]] bool take_cover(const ClosingKey& key, Quantity quantity, Bid bid) {
+        Slot& slot = slots_[place_of(key)];
+        State state = slot.state.load();
+        return slot.key.load() == word_of(key) && state.held >= quantity &&
+               slot.bid.load().covers(bid) && dropped_.write_available() > 0 &&
+               slot.state.compare_exchange_strong(
+                   state, {state.generation, state.held - static_cast<std::uint32_t>(quantity)});
+    }
+    // The cover that was taken last is not used after all.
+    void drop(const Dropped& cover) { dropped_.push(cover); }
     [[nodiscard]] bool is_beyond(const ClosingKey& key, Quantity quantity) const {
         const Slot& slot = slots_[place_of(key)];
         const std::uint32_t generation = slot.state.load().generation;
@@ -69,6 +90,12 @@ public:
         slot.state.store({slot.state.load().generation + 1, static_cast<std::uint32_t>(held)});
         slot.order_max.store(order_max);
     }
+    // Between empty() and put().
+    void set_bids(const ClosingKey& key, Bid bid, Bid refused) {
+        slots_[place_of(key)].bid.store(bid);
+        slots_[place_of(key)].refused.store(refused);
+    }
+    [[nodiscard]] bool take_dropped(Dropped& cover) { return dropped_.pop(cover); }
     [[nodiscard]] Quantity held(const ClosingKey& key) const {
         const Slot& slot = slots_[place_of(key)];
         return slot.key.load() == word_of(key) ? slot.state.load().held : 0;
@@ -81,19 +108,32 @@ private:
         std::uint32_t generation = 0;
         std::uint32_t held = 0;
     };
+    struct SharedBid {
+        std::atomic<std::int64_t> price{Bid::lowest};
+        std::atomic<std::int64_t> slip{0};
+
+        [[nodiscard]] Bid load() const { return {price.load(), slip.load()}; }
+        void store(Bid bid) {
+            price.store(bid.price);
+            slip.store(bid.slip);
+        }
+    };
     struct Slot {
         std::atomic<State> state{State{}};
         std::atomic<std::uint64_t> key{0};
         std::atomic<Quantity> order_max{any_quantity};
         std::atomic<Instant> put_at{};
+        SharedBid bid;
+        SharedBid refused;
     };
 
     static std::uint64_t word_of(const ClosingKey& key) {
-        return std::uint64_t{raw(key.account)} << 32 | raw(key.instrument) << 2 |
-               raw(key.side) << 1 | raw(key.right);
+        return std::uint64_t{raw(key.account)} << 32 | raw(key.instrument) << 3 |
+               raw(key.side) << 2 | raw(key.right);
     }
 
     std::vector<Slot> slots_ = std::vector<Slot>(std::size_t{1} << place_bits);
+    boost::lockfree::spsc_queue<Dropped, boost::lockfree::capacity<64>> dropped_;
 };
 
 }  // namespace headroom::gateway

@@ -23,11 +23,15 @@ Closings::Posted* Closings::posted(const ClosingKey& key) {
     return found != posted_.end() && found->second.key == key ? &found->second : nullptr;
 }
 
-void Closings::want(Instant now, const ClosingKey& key, Quantity quantity) {
+void Closings::want(Instant now, const ClosingKey& key, Quantity quantity, Bid bid) {
     // Two gateways that each kept too little could starve each other.
     Posted* each = posted(key);
-    if (each != nullptr && board_.closings.held(key) >= quantity) each->held_until = now + kept_for;
+    // Cover is judged at the prices of its day, and so is never kept any longer.
+    if (each != nullptr && key.right != Right::cover && board_.closings.held(key) >= quantity) {
+        each->held_until = now + kept_for;
+    }
     Wish& wish = due_[key];
+    wish.bid = wish.bid.with(bid);
     wish.sum += quantity;
     wish.smallest = std::min(wish.smallest, quantity);
 }
@@ -69,25 +73,29 @@ void Closings::lift_bound(Posted& posted) {
 
 void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     const ClosingKey& key = grant.key;
+    if (key.right == Right::bid) return;
     const Quantity added = grant.granted - std::exchange(totals_[key].granted, grant.granted);
     if (Posted* each = posted(key); each != nullptr && grant.errand == Errand::recall) {
         each->is_stock = false;
     }
     const bool is_bounded = grant.order_max != any_quantity;
-    if (added == 0 && !is_bounded && board_.closings.held(key) <= grant.keep) return;
+    const bool has_bid = !is_bounded && grant.errand == Errand::cover;
+    if (has_bid) totals_[key].bid = grant.bid;
+    if (added == 0 && !is_bounded && !has_bid && board_.closings.held(key) <= grant.keep) return;
     const std::size_t place = ClosingTable::place_of(key);
     Posted& slot = posted_.try_emplace(place, Posted{.key = key}).first->second;
     Quantity held = board_.closings.empty(place);
     if (slot.key != key) give_back(std::exchange(slot, {.key = key}).key, std::exchange(held, 0));
     // An order that keeps asking keeps the bound in place, but must not keep a rest that is due.
-    const bool is_due = added == 0 && !slot.is_stock && now >= slot.held_until;
+    const bool is_due = added == 0 && !has_bid && !slot.is_stock && now >= slot.held_until;
     const Quantity kept = is_due ? 0 : std::min({held + added, grant.keep, ClosingTable::held_max});
     give_back(key, held + added - kept);
+    board_.closings.set_bids(key, totals_[key].bid, grant.bid);
     board_.closings.put(key, kept, grant.order_max, now);
     if (grant.errand == Errand::stock) {
         slot.is_stock = true;
         slot.held_until = std::max(slot.held_until, now);
-    } else if (added != 0) {
+    } else if (added != 0 || has_bid) {
         slot.held_until = now + kept_for;
     }
     const Duration retry_after = board_.retry_after_us.load() * 1us;
@@ -96,6 +104,10 @@ void Closings::on_grant(Instant now, const ClosingGrant& grant) {
 
 void Closings::expire(Instant now) {
     if (now < expire_at_) return;
+    for (ClosingTable::Dropped each; board_.closings.take_dropped(each);) {
+        if (each.incarnation != board_.incarnation.load()) continue;
+        give_back(each.cover.key, each.cover.quantity);
+    }
     expire_at_ = now + static_cast<std::int64_t>(posted_.size()) * rest_per_posted;
     for (auto next = posted_.begin(); next != posted_.end();) {
         auto& [place, each] = *next;
@@ -118,14 +130,16 @@ void Closings::take_usage(std::uint32_t shard, std::vector<ClosingUsage>& usage)
     std::erase_if(due_, [&](const auto& due) {
         const auto& [key, wish] = due;
         if (board_.accounts[raw(key.account)].shard != shard) return false;
-        const Quantity held = board_.closings.held(key);
+        // The ledger knows better how much cover is here or on its way.
+        const Quantity held = key.right == Right::cover ? 0 : board_.closings.held(key);
         const Totals& totals = totals_[key];
         usage.push_back({.key = key,
                          .returned = totals.returned,
                          .resting = totals.resting,
                          .wanted = std::max<Quantity>(0, wish.sum - held),
                          .wanted_min = wish.smallest - held,
-                         .spends = wish.spends});
+                         .spends = wish.spends,
+                         .bid = wish.bid});
         return true;
     });
 }

@@ -18,7 +18,7 @@ public:
     Closings& operator=(const Closings&) = delete;
 
     // An order was refused, or is waiting.
-    void want(Instant now, const ClosingKey& key, Quantity quantity);
+    void want(Instant now, const ClosingKey& key, Quantity quantity, Bid bid = {});
     // The check has taken this much off the Board.
     void on_taken(Instant now, const ClosingKey& key, Quantity quantity);
     // Open orders hold this much more, or less. What the check has not taken is an overdraft.
@@ -36,11 +36,13 @@ private:
         Quantity granted = 0;
         Quantity returned = 0;
         Quantity resting = 0;
+        Bid bid;
     };
     struct Wish {
         Quantity sum = 0;
         Quantity smallest = any_quantity;
         bool spends = false;
+        Bid bid;
     };
     struct Posted {
         ClosingKey key;

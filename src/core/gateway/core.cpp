@@ -43,7 +43,9 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 Instant Core::on_tick(Instant now) {
-    market_.on_tick(now);
+    life_->before_prices();
+    const PriceGuard::Moved moved = market_.on_tick(now);
+    life_->take_reports();
     if (life_->ended()) {
         around_.host.log(
             Severity::warning,
@@ -52,7 +54,7 @@ Instant Core::on_tick(Instant now) {
         life_.reset();
         life_ = begin_life();
     }
-    life_->on_prices(market_.moved());
+    life_->on_prices(now, moved);
     const bool behind = life_->read_ring(now);
     life_->settle();
     if (now >= flush_due_) {

@@ -3,10 +3,14 @@
 namespace headroom::gateway {
 
 Probes advice_on(const Board& board, AccountId account) {
+    const AccountLine& line = board.accounts[raw(account)];
+    const float unspent = line.spare_elsewhere.load(std::memory_order_relaxed) +
+                          static_cast<float>(to_double(Money{line.free_micros.load()}));
     Probes advice{};
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         advice[probe] =
-            board.scenario_lines[raw(account)].room[probe].load(std::memory_order_relaxed);
+            std::min(board.scenario_lines[raw(account)].room[probe].load(std::memory_order_relaxed),
+                     unspent);
     }
     return advice;
 }
@@ -16,15 +20,16 @@ std::optional<Money> room_left(const Board& board, const RingRecord& order, cons
     if (order.reason == Reason::deficit) return Money{};
     // The advice had no part in any other answer, and may be far above the room.
     if (order.reason != Reason::no_headroom || order.unit_charge <= Money{}) return std::nullopt;
-    const Values& values = board.values;
-    model::CellLosses losses;
-    model::reliefs_for(values.copy_of(order.instrument), values.underlying_price(order.instrument),
-                       order.side)
-        .losses(order.unit_charge, to_double(order.charge) / to_double(order.unit_charge), losses);
+    const InstrumentLine& line = board.instruments[index_of(order.instrument)];
+    model::RiskArray risks;
+    model::quote_of(line.specification(), board.mark_of(line), order.side, risks);
+    const model::RoughCells losses =
+        model::losses_of(risks, line.multiplier(), order.unit_charge,
+                         to_double(order.charge) / to_double(order.unit_charge));
     double room = HUGE_VAL;
     double furthest = -HUGE_VAL;
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double loss = losses[values.cells(order.instrument)[board.model.probes[probe]]];
+        const double loss = losses[(*line.cells)[board.model.probes[probe]]];
         if (loss <= 0 || loss - advice[probe] <= furthest) continue;
         room = advice[probe];
         furthest = loss - room;
@@ -33,9 +38,17 @@ std::optional<Money> room_left(const Board& board, const RingRecord& order, cons
     return furthest > 0 ? money_above(std::max(0.0, room)) : Money{};
 }
 
+void Denials::prefetch(AccountId account, int stage) const {
+    const List& list = lists_[raw(account) % lists_.size()];
+    if (stage == 0) return prefetch_to_read(&list);
+    prefetch_whole(list.kept[list.count % list.kept.size()]);
+}
+
 void Denials::add(const RingRecord& denial, Money free) {
     List& list = lists_[raw(denial.account) % lists_.size()];
-    list.kept[list.count++ % list.kept.size()] = {denial, free, advice_on(board_, denial.account)};
+    const bool is_advised = denial.reason == Reason::no_headroom;
+    list.kept[list.count++ % list.kept.size()] = {
+        denial, free, is_advised ? advice_on(board_, denial.account) : Probes{}};
 }
 
 std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t wall_ns) const {
@@ -43,6 +56,7 @@ std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t 
     for (const Kept& kept : lists_[raw(account) % lists_.size()].kept) {
         const RingRecord& record = kept.record;
         if (record.reason == Reason::none || record.account != account) continue;
+        if (record.generation != board_.accounts[raw(account)].generation.load()) continue;
         rows.push_back({.incarnation = record.incarnation,
                         .sequence = record.sequence,
                         .wall_ns = wall_ns - (now - record.decided).count(),

@@ -11,8 +11,10 @@
 namespace headroom::gateway {
 
 // These two are for either thread, and for a known account and instrument.
+// The room that the shard advises in each probe, or what is unspent on all gateways if that is
+// less.
 [[nodiscard]] Probes advice_on(const Board& board, AccountId account);
-// The most that the account has left where a denied order loses. Empty unless it lacked room.
+// What the account has left where a denied order loses. Empty unless it lacked room.
 [[nodiscard]] std::optional<Money> room_left(const Board& board, const RingRecord& order,
                                              const Probes& advice);
 
@@ -21,7 +23,8 @@ public:
     explicit Denials(const Board& board)
         : board_(board), lists_(std::clamp<std::size_t>(board.accounts.size(), 1, lists_max)) {}
 
-    // For a known account.
+    // These two for a known account. The second stage needs what the first has fetched.
+    void prefetch(AccountId account, int stage) const;
     void add(const RingRecord& denial, Money free);
     [[nodiscard]] std::vector<DenialRow> of(AccountId account, Instant now,
                                             std::int64_t wall_ns) const;
@@ -40,7 +43,7 @@ private:
     };
 
     const Board& board_;
-    std::vector<List> lists_;
+    Table<List> lists_;
 };
 
 }  // namespace headroom::gateway

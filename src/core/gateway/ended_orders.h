@@ -5,8 +5,10 @@
 #pragma once
 
 #include <bit>
+#include <span>
 
 #include "base/huge_pages.h"
+#include "base/prefetch.h"
 #include "protocol/budget.h"
 
 namespace headroom::gateway {
@@ -25,6 +27,11 @@ public:
 
     void add(std::uint64_t serial, Money unit_charge, AccountId account, InstrumentId instrument) {
         entries_[count_++ & (entries_.size() - 1)] = {serial, unit_charge, account, instrument};
+    }
+
+    void prefetch(std::size_t adds) const {
+        const auto next = std::span(entries_).subspan(count_ & (entries_.size() - 1));
+        prefetch_start(next, adds * sizeof(Entry));
     }
 
     // Null if it has been forgotten, or was never added.

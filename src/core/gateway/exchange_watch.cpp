@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.h"
+
 namespace headroom::gateway {
 namespace {
 
@@ -29,6 +31,15 @@ void ExchangeWatch::ping(Instant now) {
     ping_due_ = now + age_max_ / pings_per_order_age;
     for (std::uint32_t index = 0; index < exchanges_.size(); ++index) {
         host_.send({Role::exchange, index}, ExchangePing{now});
+    }
+}
+
+void ExchangeWatch::prefetch() const {
+    for (const Exchange& exchange : exchanges_) {
+        if (!exchange.readings.empty()) prefetch_to_read(&exchange.readings.back());
+    }
+    for (const std::deque<Lease>& leases : leases_) {
+        if (!leases.empty()) prefetch_start(leases.back().leads);
     }
 }
 

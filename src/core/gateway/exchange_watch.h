@@ -23,6 +23,8 @@ public:
     // Call it before the lease goes on the Board. `asked` is when it was requested.
     void on_lease(Instant now, std::uint32_t shard, Instant asked);
     void ping(Instant now);
+    // What each turn reads of it is scattered, and cold by then.
+    void prefetch() const;
 
     // A bit for each exchange that is silent, or whose clock has run away from some lease.
     [[nodiscard]] std::uint32_t unreachable(Instant now) const;

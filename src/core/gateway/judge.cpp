@@ -2,6 +2,9 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "gateway/cover.h"
+#include "gateway/loss_check.h"
+#include "gateway/tuning.h"
 #include "protocol/exchange.h"
 
 namespace headroom::gateway {
@@ -10,9 +13,6 @@ namespace {
 constexpr auto relaxed = std::memory_order_relaxed;
 constexpr auto acquire = std::memory_order_acquire;
 constexpr double price_max = 1e9;
-
-// The agent books a smaller rise as a debt, a moment later.
-constexpr double rise_ignored = 0.03;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
@@ -52,9 +52,8 @@ std::optional<Money> charge_of(const Order& order, Money unit_charge) {
 
 // The market's value when the order can first trade, if it has a stop that is still to be reached.
 double value_when_live(const Order& order, double value) {
-    if (!order.handling.is_stop()) return value;
-    const Price stop = order.handling.stop_price;
-    return through_market(order.side, stop, value) > 0 ? to_double(stop) : value;
+    const bool waits = way_to_stop(order.handling, order.side, value) > 0;
+    return waits ? to_double(order.handling.stop_price) : value;
 }
 
 bool is_well_formed(const Order& order) {
@@ -75,23 +74,39 @@ bool is_well_formed(const Order& order) {
 
 }  // namespace
 
-model::SideQuote Judge::quote_of(const Order& order) {
+inline Judge::Basis Judge::basis_of(const Order& order) const {
+    const std::uint32_t version = board_.contracts_version.load(acquire);
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
-    if (!instrument.is_option()) return instrument.quotes[raw(order.side)].load(relaxed);
-    model::Quoted& quoted = option_quotes_[index_of(order.instrument)];
-    const std::uint32_t version = board_.values.version();
-    if (version != 0 &&
-        std::exchange(quote_versions_[index_of(order.instrument)], version) != version) {
-        quoted = {};
-    }
-    const Contract contract = board_.values.copy_of(order.instrument);
-    quoted.follow(contract, board_.values.underlying_price(order.instrument));
-    const float guess = board_.values.guess(order.instrument);
-    return model::widened(quoted.quote, contract, quoted.at, guess).of(order.side);
+    const float guess = read_shared(board_.moves.guesses[instrument.slot.load(relaxed)]);
+    return {board_.mark_of(instrument), guess, version};
 }
 
-Reason Judge::price(const Order& order, Answer& answer, bool counts) {
-    if (raw(order.account) >= board_.account_count.load(acquire)) return Reason::unknown_account;
+// A quiet name is charged for the worse of its last price and the guess.
+inline model::LotQuote Judge::quote_of(const Order& order, const Basis& basis,
+                                       model::RiskArray& option_risks) const {
+    const model::Specification specification =
+        board_.instruments[index_of(order.instrument)].specification();
+    const auto quote_at = [&](model::Mark mark) {
+        return specification.is_option()
+                   ? model::quote_of(specification, mark, order.side, option_risks)
+                   : model::linear_quote(specification, mark.underlying, order.side);
+    };
+    if (basis.guess == 0) [[likely]]
+        return quote_at(basis.mark);
+    const float last = basis.mark.underlying;
+    const model::LotQuote guessed =
+        quote_at({last + basis.guess * std::abs(last), basis.mark.volatility});
+    const model::LotQuote quote = quote_at(basis.mark);
+    const auto [least, most] = std::minmax(quote.value, guessed.value);
+    return {order.side == Side::buy ? least : most, std::max(quote.loss, guessed.loss)};
+}
+
+Reason Judge::price(const Order& order, std::uint8_t generation, Answer& answer, bool counts) {
+    generation_ = generation;
+    if (raw(order.account) >= board_.account_count.load(acquire) ||
+        board_.accounts[raw(order.account)].generation.load(acquire) != generation) {
+        return Reason::unknown_account;
+    }
     if (index_of(order.instrument) >= board_.instrument_count.load(acquire) ||
         !board_.instruments[index_of(order.instrument)].is_for(order.instrument)) {
         return Reason::unknown_instrument;
@@ -99,8 +114,8 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     if (!is_well_formed(order)) return Reason::invalid_order;
     AccountLine& line = board_.accounts[raw(order.account)];
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
-    const model::SideQuote quote = quote_of(order);
-    priced_by_ = quote;
+    basis_ = basis_of(order);
+    const model::LotQuote quote = priced_by_ = quote_of(order, basis_, risks_);
 
     answer.worst_price = order.price;
     if (order.price == market_price) {
@@ -109,8 +124,14 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
         const double collar = market_collar_ * std::abs(value) * sign_of(order.side);
         answer.worst_price = price_near(value + collar);
     }
+    charged_at_ = answer.worst_price;
+    if (order.closes && order.handling.is_stop()) [[unlikely]] {
+        // See is_protective().
+        const double way = way_to_stop(order.handling, order.side, market_value(order));
+        charged_at_ = price_near(to_double(charged_at_) - way * sign_of(order.side));
+    }
     answer.token.unit_charge =
-        model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
+        model::unit_charge(quote, instrument.multiplier(), order.side, charged_at_);
     const auto charge = charge_of(order, answer.token.unit_charge);
     if (!charge) return Reason::invalid_order;
     answer.charge = *charge;
@@ -121,31 +142,28 @@ Reason Judge::price(const Order& order, Answer& answer, bool counts) {
     return rule != Reason::none && clock_() >= lease_until ? Reason::lease_expired : rule;
 }
 
-// A mark is on the order's safe side of the value. It stands in for it where that costs less than
-// half of the collar, as for stocks and futures, which spares them two cache lines.
 double Judge::market_value(const Order& order) const {
-    if (board_.instruments[index_of(order.instrument)].is_option())
-        return board_.values.of(order.instrument);
-    const auto& quotes = board_.instruments[index_of(order.instrument)].quotes;
-    const double band =
-        quotes[raw(Side::sell)].load(relaxed).mark - quotes[raw(Side::buy)].load(relaxed).mark;
-    const bool is_narrow = 2 * std::abs(band) < market_collar_ * std::abs(priced_by_.mark);
-    return is_narrow ? priced_by_.mark : board_.values.of(order.instrument);
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    if (!instrument.is_option()) return basis_.mark.underlying;
+    const double value = model::value_of(instrument.specification(), basis_.mark);
+    if (!order.closes || order.side != Side::buy) return value;
+    // Nobody offers a worthless option for nothing, and the collars must let a short buy it back.
+    return std::max(value, std::min(0.05, 0.005 * std::abs(basis_.mark.underlying)));
 }
 
-// What is within the collar of its side's mark is within that of the value too.
+// What is within the collar of its quote's value is within that of the market too.
 bool Judge::is_beyond_collar(const Order& order, double collar) const {
     const auto is_beyond = [&](double value) {
         return through_market(order.side, order.price, value) > collar * std::abs(value);
     };
-    return order.price != market_price && is_beyond(priced_by_.mark) &&
-           is_beyond(value_when_live(order, board_.values.of(order.instrument)));
+    return order.price != market_price && is_beyond(priced_by_.value) &&
+           is_beyond(value_when_live(order, market_value(order)));
 }
 
 Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts) {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const ShardLine& shard = board_.shards[line.shard];
-    const double mark_size = std::abs(priced_by_.mark);
+    const double mark_size = std::abs(priced_by_.value);
     if (instrument.restricted.load(acquire) >> line.shard & 1) [[unlikely]] {
         const bool closable = board_.closable[index_of(order.instrument)].load() >> line.shard & 1;
         if (!closable || !order.closes) return Reason::restricted;
@@ -154,7 +172,7 @@ Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_pri
     if (!instrument.is_for(order.instrument)) [[unlikely]]
         return Reason::unknown_instrument;
     const double lot_value =
-        std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier;
+        std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier();
     const Reason reason = apply_controls(shard.controls, order, lot_value);
     if (reason != Reason::none || !shard.has_more_rules.load(relaxed)) return reason;
     return apply_more_rules(line, order, lot_value, counts);
@@ -223,12 +241,48 @@ Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
     Reason reason = spend_money(line, order, answer);
     // A charge that rests on a guess proves nothing.
-    if (reason == Reason::no_headroom && board_.values.guess(order.instrument) != 0) {
+    if (reason == Reason::no_headroom && basis_.guess != 0) {
         reason = Reason::price_move;
     }
+    if (reason != Reason::none && may_have_cover(board_.model.source, order.closes)) [[unlikely]]
+        return spend_cover(line, order, answer, reason);
     if (!order.closes && !board_.has_position_limit(line)) [[likely]]
         return reason;
     return spend_right(line, order, answer, reason);
+}
+
+// For an order that the budget doesn't serve, for this `reason`. Only cover can amend cover.
+Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason) {
+    const bool needs_right = order.closes || board_.has_position_limit(line);
+    const auto with_right = [&](Reason why) {
+        return needs_right ? spend_right(line, order, answer, why) : why;
+    };
+    const Replaced& old = order.replaces;
+    const bool amends = old.token.serial != 0;
+    const bool lacks_money = reason == Reason::budget_elsewhere || reason == Reason::price_move ||
+                             reason == Reason::no_headroom || reason == Reason::deficit;
+    if (!lacks_money || (amends && old.token.unit_charge != covered_charge))
+        return with_right(reason);
+
+    const Quantity lots = std::max<Quantity>(0, order.quantity - (amends ? old.quantity : 0));
+    const ClosingKey key = right_of(order).with(Right::cover);
+    const Bid bid = bid_of(order.handling, order.closes, order.side, answer.worst_price,
+                           order.price == market_price, market_value(order));
+    if (board_.closings.is_refused(key, lots, bid)) return with_right(reason);
+    if ((needs_right && board_.closings.held(right_of(order)) < lots) ||
+        !board_.closings.take_cover(key, lots, bid)) {
+        return with_right(Reason::budget_elsewhere);
+    }
+    // The charge tells the agent how much cover was taken. It gives the money back.
+    const Answer uncovered = answer;
+    answer.token.unit_charge = covered_charge;
+    answer.charge = {covered_charge.micros * lots};
+    line.free_micros.fetch_sub(answer.charge.micros);
+    reason = with_right(Reason::none);
+    if (reason == Reason::none) return reason;
+    board_.closings.drop({order.id.connection.incarnation, {key, lots}});
+    answer = uncovered;
+    return reason;
 }
 
 // An amend needs only what it adds. `reason` is how the money went.
@@ -263,7 +317,7 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
     const Terms terms = line.terms.load();
     if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
         if (stands(order, answer, terms, to_double(Money{free - charge}))) {
-            if (free >= charge) [[likely]]
+            if (to_double(Money{free - charge}) >= line.low_mark.load(relaxed).value()) [[likely]]
                 return reason;
             borrower_.ask_ahead(Instant{Duration{answer.decided_ns}}, order.account,
                                 Money{free - charge} + borrower_.advance(order.account),
@@ -292,15 +346,16 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     // account is stopped, that must not pay for a worse price.
     Money replaced = order.replaces.token.unit_charge;
     if (is_stopped && order.replaces.token.serial != 0) {
-        const double multiplier = board_.instruments[index_of(order.instrument)].multiplier;
+        const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
         const Money passive =
-            model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.mark));
+            model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.value));
         if (answer.token.unit_charge > passive + Money{1}) replaced = std::min(replaced, passive);
     }
-    by_scenario_.begin(order, answer.token.unit_charge, replaced,
-                       board_.instruments[index_of(order.instrument)].is_option()
-                           ? option_quotes_[index_of(order.instrument)].at
-                           : board_.values.underlying_price(order.instrument));
+    if (const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+        !instrument.is_option()) {
+        model::quote_of(instrument.specification(), basis_.mark, order.side, risks_);
+    }
+    by_scenario_.begin(order, answer.token.unit_charge, replaced, risks_);
     const std::int64_t charge = answer.charge.micros;
     for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);
@@ -342,26 +397,30 @@ Reason Judge::denial(Terms terms) const {
 // `spare` is what stays free wherever the order loses.
 bool Judge::stands(const Order& order, const Answer& answer, Terms terms, double spare) {
     const Instant now{Duration{answer.decided_ns}};
-    double loss = loss_check_.unborne(order.account, terms, now, std::max(spare, 0.0));
+    double loss = unborne_loss(board_, order.account, terms, now, std::max(spare, 0.0));
     if (loss > 0) [[unlikely]] {
         // A loan that stays unspent bears a loss as well as budget does.
         const double borrowed = to_double(borrower_.advance(order.account));
         if (borrowed > 0 && spare + borrowed > 0) {
-            loss = loss_check_.unborne(order.account, terms, now, spare + borrowed);
+            loss = unborne_loss(board_, order.account, terms, now, spare + borrowed);
         }
-        if (loss < HUGE_VAL && terms.stop == Reason::none) lacking_ = money_above(loss);
+        const bool is_worth_asking =
+            loss <= tuning::borne_by_loan_orders * to_double(answer.charge);
+        if (is_worth_asking && terms.stop == Reason::none) lacking_ = money_above(loss);
     }
     return loss == 0 && !is_undercharged(order, answer);
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.
 bool Judge::is_undercharged(const Order& order, const Answer& answer) {
+    const Basis basis = basis_of(order);
+    if (basis == basis_) return false;
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
-    const model::SideQuote quote = quote_of(order);
-    if (quote.mark == priced_by_.mark && quote.loss == priced_by_.loss) return false;
+    model::RiskArray risks;
+    const model::LotQuote quote = quote_of(order, basis, risks);
     const Money needed =
-        model::unit_charge(quote, instrument.multiplier, order.side, answer.worst_price);
-    return to_double(needed) > (1 + rise_ignored) * to_double(answer.token.unit_charge);
+        model::unit_charge(quote, instrument.multiplier(), order.side, charged_at_);
+    return to_double(needed) > (1 + tuning::rise_ignored) * to_double(answer.token.unit_charge);
 }
 
 // Deadlines are read before the clock, and everything that a recall can change after it. So at the
@@ -376,6 +435,7 @@ Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& 
         return Reason::stale_connection;
     }
     if (now >= lease_until) return Reason::lease_expired;
+    if (line.generation.load(acquire) != generation_) return Reason::unknown_account;
     if (shard.killed.load(acquire)) return Reason::kill_switch;
     if (now >= prices_until) return Reason::prices_stale;
     const std::uint32_t unreachable = board_.unreachable.load(acquire);

@@ -2,9 +2,7 @@
 #pragma once
 
 #include "gateway/borrower.h"
-#include "gateway/loss_check.h"
 #include "gateway/scenario_check.h"
-#include "model/quote_cache.h"
 
 namespace headroom::gateway {
 
@@ -25,14 +23,15 @@ public:
           clock_(clock),
           borrower_(borrower),
           market_collar_(settings.market_collar),
-          option_quotes_(board.instruments.size()),
-          quote_versions_(board.instruments.size()),
-          by_scenario_(board),
-          loss_check_(board) {}
+          by_scenario_(board) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
     // Only the first look at an order `counts` for the duplicate and rate rules.
-    [[nodiscard]] Reason price(const Order& order, Answer& answer, bool counts);
+    // The order has its account's place, which that `generation` must still hold.
+    [[nodiscard]] Reason price(const Order& order, std::uint8_t generation, Answer& answer,
+                               bool counts);
+    // Of the order that was priced last.
+    [[nodiscard]] std::uint8_t generation() const { return generation_; }
 
     // Takes the charge of the order that was priced last, unless a guard says no, and sets the
     // answer's time.
@@ -50,7 +49,18 @@ private:
         std::uint32_t per_s_max = 0;
     };
 
-    model::SideQuote quote_of(const Order& order);
+    // What an order's quote was made from.
+    struct Basis {
+        model::Mark mark;
+        float guess = 0;
+        std::uint32_t contracts_version = 0;
+
+        friend bool operator==(const Basis&, const Basis&) = default;
+    };
+
+    [[nodiscard]] Basis basis_of(const Order& order) const;
+    [[nodiscard]] model::LotQuote quote_of(const Order& order, const Basis& basis,
+                                           model::RiskArray& option_risks) const;
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
     Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
@@ -60,6 +70,7 @@ private:
     Reason count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
                        const std::array<Rate, 2>& rates);
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
+    Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
     [[nodiscard]] Reason denial(Terms terms) const;
@@ -72,12 +83,13 @@ private:
     Borrower& borrower_;
     Money lacking_;
     Quantity traded_ = 0;
+    std::uint8_t generation_ = 0;
     double market_collar_;
-    model::SideQuote priced_by_;
-    model::QuoteCache option_quotes_;
-    Table<std::uint32_t> quote_versions_;
+    Basis basis_;
+    model::LotQuote priced_by_;
+    Price charged_at_;
+    model::RiskArray risks_;
     ScenarioCheck by_scenario_;
-    LossCheck loss_check_;
     std::array<Instant, own_controls_max + 1> instruments_paid_until_{};  // By ControlsPlace.
 };
 

@@ -1,13 +1,13 @@
 #include "gateway/life.h"
 
+#include "gateway/batches.h"
+#include "gateway/cover.h"
+
 namespace headroom::gateway {
 namespace {
 
 // About a millisecond of work, after which prices and leases get their turn.
 constexpr std::uint64_t records_per_turn = 512;
-constexpr std::uint64_t records_ahead = 64;
-constexpr std::uint64_t purses_ahead = 12;
-constexpr std::size_t accounts_ahead = 128;
 // A ring is sized for a second of orders, and an order is open for about two.
 constexpr std::uint64_t open_orders_per_ring_record = 2;
 // It is not called ready before the exchanges have answered, or a first order would be refused.
@@ -49,17 +49,18 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
         return message.incarnation == incarnation_ && message.shard < links_.size();
     };
     if (recorder_.on_message(now, from, frame)) return;
-    host.dispatch<ReportBatch>(frame, [&](const ReportBatch& batch) {
-        on_reports(now, router_.on_reports(now, from, batch));
+    host.dispatch(frame, report_batch_, [&](const ReportBatch& batch) {
+        const std::span<const Report> fresh = router_.on_reports(now, from, batch);
+        reports_.insert(reports_.end(), fresh.begin(), fresh.end());
     });
     host.dispatch<ExchangePong>(frame, [&](const ExchangePong& pong) {
         watch_.on_pong(now, from, pong);
         publish_routes(now);
     });
-    host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
+    host.dispatch(frame, update_, [&](const BudgetUpdate& update) {
         if (is_ours(update) && links_[update.shard].accept(now, update)) on_update(now, update);
     });
-    host.dispatch<PriceWord>(frame, [&](const PriceWord& word) {
+    host.dispatch(frame, word_, [&](const PriceWord& word) {
         if (is_ours(word) && links_[word.shard].accept(word)) on_word(word);
     });
     host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
@@ -72,40 +73,48 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
 // A new reason to stop is news that the account's purse must report on.
 void Life::tighten(AccountId account, Terms terms) {
     PublishedTerms& published = around_.board.accounts[raw(account)].terms;
-    const Reason before = published.load().stop;
+    const Terms before = published.load();
     published.publish(terms);
-    if (terms.stop != before) purses_.on_stop(account);
+    const bool has_moved = terms.stop == Reason::deficit && terms.full_in != before.full_in;
+    if (terms.stop != before.stop || has_moved) purses_.on_stop(account);
 }
 
-// A message names a few dozen accounts, and few of their lines are in the cache.
-void Life::prefetch(std::uint32_t shard, std::span<const AccountTerms> terms) {
-    for (const AccountTerms& each : terms.first(std::min(terms.size(), accounts_ahead))) {
-        if (raw(each.account) >= around_.board.accounts.size()) continue;
-        prefetch_to_write(&around_.board.accounts[raw(each.account)]);
-        links_[shard].early_stops().prefetch(each.account);
-    }
+void Life::prefetch(const AccountTerms& terms) {
+    prefetch_to_write(&around_.board.accounts[raw(terms.account)]);
+    links_[around_.settings.topology.shard_of(terms.account)].early_stops().prefetch(terms.account);
+    if (terms.terms.stop != Reason::none) purses_.prefetch(terms.account);
 }
 
-void Life::prefetch(std::span<const Budget> budgets) const {
-    for (const Budget& each : budgets.first(std::min(budgets.size(), accounts_ahead))) {
-        if (raw(each.account) >= around_.board.accounts.size()) continue;
-        prefetch_to_read(&around_.board.scenario_lines[raw(each.account)]);
-        prefetch_to_read(&purses_[each.account].granted);
-        purses_.prefetch(each.account);
-    }
+void Life::prefetch(const Budget& budget) const {
+    prefetch_to_write(&around_.board.scenario_lines[raw(budget.account)]);
+    prefetch_to_write(&around_.board.accounts[raw(budget.account)]);
+    purses_.prefetch(budget.account);
+}
+
+// A message names a few accounts or, in a shock, thousands. Few of their lines are in the cache.
+template <class Item>
+void Life::for_known(const std::vector<Item>& items, auto visit) {
+    const std::size_t accounts = around_.board.accounts.size();
+    in_batches(std::span(items), [&](std::span<const Item> some) {
+        for (const Item& item : some) {
+            if (raw(item.account) < accounts) prefetch(item);
+        }
+        for (const Item& item : some) {
+            if (raw(item.account) < accounts) visit(item);
+        }
+    });
 }
 
 void Life::on_word(const PriceWord& word) {
-    Board& board = around_.board;
     ShardLink& link = links_[word.shard];
-    prefetch(word.shard, word.bounds);
-    for (const AccountTerms& bound : word.bounds) {
-        const AccountId account = bound.account;
-        if (!link.is_ahead(word) || raw(account) >= board.accounts.size()) continue;
-        link.early_stops().add(bound, word.updates);
-        tighten(account, stricter_of(board.accounts[raw(account)].terms.load(), bound.terms));
+    if (link.is_ahead(word)) {
+        for_known(word.bounds, [&](const AccountTerms& bound) {
+            link.early_stops().add(bound, word.updates);
+            const Terms terms = around_.board.accounts[raw(bound.account)].terms.load();
+            tighten(bound.account, stricter_of(terms, bound.terms));
+        });
     }
-    around_.market.guard().moments().on_later_guarded(word.shard, word.guarded);
+    around_.market.guard().moments().on_word(word.shard, word.vouched);
 }
 
 // They come before the terms that count on them. An earlier session's may lack any number of fills.
@@ -115,16 +124,15 @@ void Life::take_sheets(const BudgetUpdate& update) {
          id += links_.size()) {
         board.sheets.forget(static_cast<AccountId>(id));
     }
+    board.sheets.prefetch(update.sheets);
     for (const Sheet& sheet : update.sheets) {
-        if (raw(sheet.account) < board.accounts.size()) board.sheets.set(sheet);
+        if (raw(sheet.account) < board.accounts.size()) around_.market.guard().set_sheet(sheet);
     }
 }
 
 // The lease comes last, so it never runs on terms that the same update replaces.
 void Life::on_update(Instant now, const BudgetUpdate& update) {
     known_to_a_shard_ = true;
-    prefetch(update.shard, update.terms);
-    prefetch(update.budgets);
     Board& board = around_.board;
     Market& market = around_.market;
     const auto is_known = [&](AccountId account) { return raw(account) < board.accounts.size(); };
@@ -140,11 +148,12 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     take_sheets(update);
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
     // A stop comes before the grants that rest on it, and its end after any smaller slack.
-    for (const auto& [account, padding, terms] : update.terms) {
-        if (!is_known(account) || terms.stop == Reason::none) continue;
+    for_known(update.terms, [&](const AccountTerms& each) {
+        const auto& [account, padding, terms] = each;
+        if (terms.stop == Reason::none) return;
         tighten(account, stricter_of(terms, board.accounts[raw(account)].terms.load()));
         kills = kills || terms.stop == Reason::kill_switch;
-    }
+    });
     if (kills) withdraw_killed(now);
     for (const auto& [account, slack] : update.slacks) {
         if (is_known(account)) purses_.on_slack(account, slack);
@@ -152,9 +161,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const Repayment& repayment : update.repayments) {
         if (is_known(repayment.account)) purses_.on_repayment(repayment);
     }
-    for (const Budget& budget : update.budgets) {
-        if (is_known(budget.account)) purses_.on_budget(budget);
-    }
+    for_known(update.budgets, [&](const Budget& budget) { purses_.on_budget(budget); });
     for (const ClosingGrant& grant : update.closings) {
         if (is_known(grant.key.account)) closings_.on_grant(now, grant);
     }
@@ -162,13 +169,12 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const Rules& rules : update.rules) set_position_limits(update.shard, rules);
     if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     EarlyStops& early = links_[update.shard].early_stops();
-    // A new leader may not have looked as far as the last one had.
-    if (update.sequence == 0) market.guard().moments().on_guarded(update.shard, {});
-    for (const auto& [account, padding, terms] : update.terms) {
-        if (!is_known(account)) continue;
+    if (update.sequence == 0) market.guard().moments().on_new_leader(update.shard);
+    for_known(update.terms, [&](const AccountTerms& each) {
+        const auto& [account, padding, terms] = each;
         board.accounts[raw(account)].terms.publish(early.allow(account, terms, update.sequence));
-    }
-    market.guard().moments().on_later_guarded(update.shard, update.guarded);
+    });
+    market.guard().moments().on_word(update.shard, update.vouched);
     if (update.lease_renewed != Instant{}) {
         watch_.on_lease(now, update.shard, update.lease_renewed);
         publish_routes(now);
@@ -192,7 +198,7 @@ void Life::set_position_limits(std::uint32_t shard, const Rules& rules) {
 void Life::withdraw_killed(Instant now) {
     router_.withdraw([this](AccountId account) { return is_killed(account); });
     for (auto& [serial, held] : held_) {
-        if (is_killed(held.first.account)) held.first.expires = withdrawn;
+        if (is_killed(held.request.account)) held.request.expires = withdrawn;
     }
     look_for_kills_until_ = now + order_age_max(around_.settings);
 }
@@ -227,34 +233,43 @@ void Life::publish_routes(Instant now) {
 }
 
 bool Life::read_ring(Instant now) {
-    read_records(now, records_per_turn);
-    return std::exchange(read_this_turn_, 0) == records_per_turn;
+    const std::uint64_t count = std::min(around_.ring.head() - next_position_, records_per_turn);
+    const std::uint64_t end = next_position_ + count;
+    if (count != 0) recorder_.set_clocks(now, around_.host.wall_ns());
+    while (next_position_ < end) read_records(std::min(end, next_position_ + tuning::batch_max));
+    return count == records_per_turn;
 }
 
-void Life::read_records(Instant now, std::uint64_t count_max) {
+void Life::prefetch_records(std::uint64_t end) {
     const Ring& ring = around_.ring;
-    const std::uint64_t count =
-        std::min({ring.head() - next_position_, count_max, records_per_turn - read_this_turn_});
-    if (count == 0) return;
-    read_this_turn_ += count;
-    recorder_.set_clocks(now, around_.host.wall_ns());
-    const std::uint64_t end = next_position_ + count;
-    // Nothing beyond the head is fetched, as that would take lines from the check thread.
-    // A turn is a few dozen records on a cold cache, so each stage starts as far ahead as it can.
-    std::uint64_t fetched = next_position_;
-    std::uint64_t located = next_position_;
-    for (std::uint64_t readied = next_position_; next_position_ < end;) {
-        while (fetched < std::min(end, next_position_ + records_ahead)) ring.prefetch(fetched++);
-        for (; located < std::min(end, next_position_ + 2 * purses_ahead); ++located) {
-            const RingRecord& ahead = ring.at(located);
-            purses_.prefetch(ahead.account);
-            orders_.claims().prefetch_to_open(ahead.instrument);
+    const Board& board = around_.board;
+    for (std::uint64_t position = next_position_; position < end; ++position) {
+        ring.prefetch(position);
+    }
+    for (int stage = 0; stage < Claims::open_stages; ++stage) {
+        for (std::uint64_t position = next_position_; position < end; ++position) {
+            const RingRecord& record = ring.at(position);
+            if (record.entry > Entry::held_approval ||
+                raw(record.account) >= board.accounts.size() ||
+                index_of(record.instrument) >= board.instrument_count.load()) {
+                continue;
+            }
+            if (record.approves()) {
+                orders_.claims().prefetch_to_open(record.account, record.instrument, stage);
+                continue;
+            }
+            around_.denials.prefetch(record.account, stage);
+            if (stage != 0) continue;
+            purses_.prefetch(record.account);
+            prefetch_to_read(&board.accounts[raw(record.account)]);
         }
-        for (; readied < std::min(end, next_position_ + purses_ahead); ++readied) {
-            const RingRecord& ahead = ring.at(readied);
-            if (!ahead.approves() || ahead.incarnation != incarnation_) continue;
-            orders_.claims().prefetch_to_open(ahead.account, ahead.instrument);
-        }
+    }
+}
+
+void Life::read_records(std::uint64_t end) {
+    const Ring& ring = around_.ring;
+    prefetch_records(end);
+    while (next_position_ < end) {
         const RingRecord& record = ring.at(next_position_);
         const std::uint64_t serial = ++next_position_;
         recorder_.add(serial, record);
@@ -284,9 +299,9 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::answer:
         case Entry::held_approval:
             ++around_.counts.answers[raw(record.reason) % around_.counts.answers.size()];
-            return record.approves() ? on_approval(serial, record) : on_shortage(record);
+            return record.approves() ? on_approval(serial, record) : on_shortage(serial, record);
         case Entry::wish:
-            return on_shortage(record);
+            return on_shortage(serial, record);
         case Entry::release:
         case Entry::withdrawal:
             return on_held_settled(record);
@@ -298,6 +313,8 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::right:
             return closings_.on_taken(record.decided, right_of(record), record.quantity);
         case Entry::handling:
+        case Entry::labels:
+        case Entry::cancel_labels:
             return;
         case Entry::report:
             if (!around_.own_exchange_connection) return;
@@ -308,23 +325,43 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
 
 void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
     purses_.on_order(record);
-    if (record.related == 0) {
-        orders_.add(serial, record);
-    } else if (!orders_.amend(serial, record)) {
-        if (!around_.own_exchange_connection) return reject_amend(serial, record);
-        orders_.add_unfitting_amend(serial, record);
+    around_.market.guard().on_order(record.account);
+    if (record.unit_charge == covered_charge) [[unlikely]] {
+        closings_.on_taken(record.decided, right_of(record).with(Right::cover),
+                           record.charge.micros / covered_charge.micros);
     }
+    const RingRecord& claim =
+        record.closes && record.has_handling ? as_marked(serial, record) : record;
+    if (record.related == 0) {
+        orders_.add(serial, claim);
+    } else if (!orders_.amend(serial, claim)) {
+        if (!around_.own_exchange_connection) return reject_amend(serial, record);
+        orders_.add_unfitting_amend(serial, claim);
+    }
+    const auto parcel = [&] {
+        return Router::Parcel{Router::request_for(serial, record, expiry_of(record)),
+                              around_.ring.handling_at(serial - 1), recorder_.venue_labels()};
+    };
     if (record.entry == Entry::held_approval) {
-        held_.try_emplace(serial, Router::request_for(serial, record, expiry_of(record)),
-                          around_.ring.handling_at(serial - 1));
+        held_.try_emplace(serial, parcel());
     } else if (around_.own_exchange_connection) {
         return;
-    } else if (record.has_handling) {
-        router_.route(Router::request_for(serial, record, expiry_of(record)),
-                      around_.ring.handling_at(serial - 1));
+    } else if (record.has_handling || !recorder_.venue_labels().empty()) {
+        router_.route(parcel());
     } else {
         router_.route(serial, record, expiry_of(record));
     }
+}
+
+// A protective stop is never through the market, however far that is from it.
+const RingRecord& Life::as_marked(std::uint64_t serial, const RingRecord& approval) {
+    if (!is_protective(around_.ring.handling_at(serial - 1), approval.closes, approval.side,
+                       around_.board.value_of(approval.instrument))) {
+        return approval;
+    }
+    marked_ = approval;
+    marked_.price = {approval.side == Side::buy ? Bid::lowest : -Bid::lowest};
+    return marked_;
 }
 
 void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
@@ -335,7 +372,7 @@ void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
     held_rejections_.emplace(serial, report);
 }
 
-void Life::on_shortage(const RingRecord& record) {
+void Life::on_shortage(std::uint64_t serial, const RingRecord& record) {
     if (record.entry != Entry::wish && raw(record.account) < around_.board.accounts.size()) {
         around_.denials.add(record, purses_[record.account].free());
     }
@@ -343,14 +380,18 @@ void Life::on_shortage(const RingRecord& record) {
                       record.reason == Reason::price_move || record.reason == Reason::recalled;
     if (!asks && record.reason != Reason::no_headroom) return;
     purses_.on_order(record);
+    around_.market.guard().on_order(record.account);
     if (asks && (record.closes || orders_.is_limited(record.account))) want_right(record);
     if (!asks || record.unit_charge <= Money{}) return;
+    if (may_have_cover(around_.board.model.source, record.closes)) want_cover(serial, record);
+    const bool waits = record.entry == Entry::wish;
+    if (!purses_.on_refusal(record.account, record.charge, waits)) return;
     // An amend's extra charge is taken for so many more lots.
-    model::CellLosses losses;
-    orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
-                               to_double(record.charge) / to_double(record.unit_charge), losses);
+    const model::RoughCells losses =
+        orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
+                                   to_double(record.charge) / to_double(record.unit_charge));
     purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
-                        record.entry == Entry::wish);
+                        waits);
 }
 
 void Life::want_right(const RingRecord& record) {
@@ -360,6 +401,19 @@ void Life::want_right(const RingRecord& record) {
     closings_.want(record.decided, right_of(record), lots);
     // The ledger must know of any fill here that has added to the position.
     purses_.make_due(record.account);
+}
+
+void Life::want_cover(std::uint64_t serial, const RingRecord& record) {
+    const OpenOrder* old = record.related == 0 ? nullptr : orders_.find(record.related);
+    if (record.related != 0 && (old == nullptr || old->unit_charge != covered_charge)) return;
+    const bool is_stopped =
+        around_.board.accounts[raw(record.account)].terms.load().stop != Reason::none;
+    if (!is_stopped && record.charge <= purses_[record.account].free()) return;
+    closings_.want(
+        record.decided, right_of(record).with(Right::cover),
+        std::max(0, record.quantity - (old != nullptr ? old->quantity : 0)),
+        bid_of(around_.ring.handling_at(serial - 1), record.closes, record.side, record.price,
+               record.is_market, around_.board.value_of(record.instrument)));
 }
 
 void Life::on_held_settled(const RingRecord& record) {
@@ -372,7 +426,7 @@ void Life::on_held_settled(const RingRecord& record) {
     if (record.entry == Entry::withdrawal) {
         orders_.on_report({.token = {incarnation_, record.related}, .kind = ReportKind::rejected});
     } else if (!around_.own_exchange_connection) {
-        router_.route(held->second.first, held->second.second);
+        router_.route(std::move(held->second));
     }
     held_.erase(held);
 }
@@ -386,16 +440,13 @@ void Life::on_cancel(std::uint64_t serial) {
     }
 }
 
-void Life::on_reports(Instant now, std::span<const Report> reports) {
-    const std::size_t count = reports.size();
-    while (!reports.empty()) {
-        const auto some = reports.first(std::min(reports.size(), OpenOrders::prefetch_reports_max));
+// New orders then take the places of those that ended, while they are still in the cache.
+void Life::take_reports() {
+    in_batches(std::span(reports_), [&](std::span<const Report> some) {
         orders_.prefetch(some);
         for (const Report& report : some) on_report(report);
-        reports = reports.subspan(some.size());
-    }
-    // New orders take the places of those that ended, while they are still in the cache.
-    if (!ended()) read_records(now, count);
+    });
+    reports_.clear();
 }
 
 void Life::on_foreign_cancel(const RingRecord& record) {
@@ -434,6 +485,11 @@ void Life::on_report(const Report& report) {
         if (foreign_cancels_.is_outcome(report)) deliver(report);
         return;
     }
+    // A bust or correction frees no charge here. The ledger books it from the drop copy.
+    if (report.kind > ReportKind::mass_cancelled) [[unlikely]] {
+        recorder_.add(report);
+        return deliver(report);
+    }
     if (!orders_.on_report(report) && !std::exchange(lost_count_, true)) {
         // The ledger's books are whole, and take over from those of an incarnation that has ended.
         around_.board.overload.store(Reason::stale_connection);
@@ -452,17 +508,43 @@ void Life::deliver(const Report& report) {
     }
 }
 
+// The few objects that every turn reads are cold by the next, like all else.
+void Life::before_prices() {
+    prefetch_whole(*this);
+    prefetch_whole(around_.market);
+    for (const ShardLink& link : links_) prefetch_whole(link);
+    router_.prefetch();
+    orders_.claims().prefetch();
+    around_.market.guard().prefetch();
+    watch_.prefetch();
+    recorder_.note_prices();
+}
+
+void Life::on_prices(Instant now, PriceGuard::Moved moved) {
+    const Duration turn = now - std::exchange(turned_at_, now);
+    due_class_ = std::max(due_class_, moved.due_class);
+    if (due_class_ >= 0) {
+        if (now < sweep_due_ && !moved.is_gap && !moved.has_volatilities) return;
+        sweep_due_ =
+            now + std::clamp(turn * 3 / 2, tuning::sweep_interval, tuning::sweep_interval_max);
+        moved.due_class = std::exchange(due_class_, -1);
+        orders_.claims().on_prices(moved);
+    }
+    priced_to_ = around_.market.place();
+}
+
 void Life::settle() {
-    purses_.take_pressed(pressed_);
-    for (const AccountId account : pressed_) orders_.claims().count(account);
+    orders_.claims().settle();
     purses_.settle();
 }
 
 void Life::flush(Instant now) {
+    orders_.claims().on_turn();
     purses_.refresh_in_turn(now);
     closings_.expire(now);
     watch_.ping(now);
-    for (ShardLink& link : links_) around_.counts.refill_messages += link.flush(now) ? 1 : 0;
+    for (ShardLink& link : links_)
+        around_.counts.refill_messages += link.flush(now, priced_to_) ? 1 : 0;
     // Only a shard that knows this incarnation would close its logins after its death.
     if (known_to_a_shard_ && !around_.own_exchange_connection) router_.flush(now);
     recorder_.flush(now, next_position_);
@@ -479,20 +561,11 @@ void Life::flush(Instant now) {
     if (!lost_count_) publish(around_.board.overload, overload);
 }
 
-ActivityView Life::activity(Instant now, AccountId account) const {
+ActivityView Life::activity(Instant now, AccountId account) {
     ActivityView view{.account = account};
     if (raw(account) >= around_.board.account_count.load()) return view;
     view.denials = around_.denials.of(account, now, around_.host.wall_ns());
-    OpenOrders::Place place = purses_[account].newest;
-    while (place != SerialMap::none && view.orders.size() < ActivityView::orders_max) {
-        const OpenOrder& order = orders_.at(place);
-        if (order.quantity != 0) {
-            view.orders.push_back({order.price, orders_.held_by(place), order.open(),
-                                   order.instrument, order.side, order.closes});
-        }
-        place = order.older;
-    }
-    view.has_more_orders = place != SerialMap::none;
+    orders_.list(view);
     return view;
 }
 

@@ -39,7 +39,10 @@ public:
     void on_message(Instant now, NodeId from, Frame frame);
     // Ends a turn. True if the ring may hold more than the turn could take.
     bool read_ring(Instant now);
-    void on_prices(std::span<const InstrumentId> moved) { orders_.claims().on_prices(moved); }
+    void before_prices();
+    // Those that have come since the last turn, from all exchanges together.
+    void take_reports();
+    void on_prices(Instant now, PriceGuard::Moved moved);
     // Brings the Board up to all that has happened. It must come before flush().
     void settle();
     void flush(Instant now);
@@ -49,26 +52,30 @@ public:
         return told_dead_ || recorder_.sealed() || router_.closed() || lost_count_;
     }
     [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
-    [[nodiscard]] ActivityView activity(Instant now, AccountId account) const;
+    [[nodiscard]] ActivityView activity(Instant now, AccountId account);
 
 private:
-    void read_records(Instant now, std::uint64_t count_max);
+    void prefetch_records(std::uint64_t end);
+    void read_records(std::uint64_t end);
     void on_record(std::uint64_t serial, const RingRecord& record);
     void on_foreign_record(std::uint64_t serial, const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
-    void on_shortage(const RingRecord& record);
+    const RingRecord& as_marked(std::uint64_t serial, const RingRecord& approval);
+    void on_shortage(std::uint64_t serial, const RingRecord& record);
+    void want_cover(std::uint64_t serial, const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     void on_foreign_cancel(const RingRecord& record);
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void want_right(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
-    void on_reports(Instant now, std::span<const Report> reports);
     void on_report(const Report& report);
     void deliver(const Report& report);
     void tighten(AccountId account, Terms terms);
-    void prefetch(std::uint32_t shard, std::span<const AccountTerms> terms);
-    void prefetch(std::span<const Budget> budgets) const;
+    void prefetch(const AccountTerms& terms);
+    void prefetch(const Budget& budget) const;
+    template <class Item>
+    void for_known(const std::vector<Item>& items, auto visit);
     void on_word(const PriceWord& word);
     void take_sheets(const BudgetUpdate& update);
     void on_update(Instant now, const BudgetUpdate& update);
@@ -82,6 +89,7 @@ private:
     const Incarnation incarnation_;
     Purses purses_;
     Closings closings_;
+    RingRecord marked_;
     OpenOrders orders_;
     Recorder recorder_;
     Router router_;
@@ -90,11 +98,17 @@ private:
     MassCancels mass_cancels_;
     std::deque<ShardLink> links_;
     // By serial, until released.
-    boost::unordered_flat_map<std::uint64_t, std::pair<OrderRequest, Handling>> held_;
+    boost::unordered_flat_map<std::uint64_t, Router::Parcel> held_;
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     std::uint64_t next_position_;
-    std::uint64_t read_this_turn_ = 0;
-    std::vector<AccountId> pressed_;
+    std::vector<Report> reports_;
+    ReportBatch report_batch_;  // These three are kept for their memory.
+    BudgetUpdate update_;
+    PriceWord word_;
+    int due_class_ = -1;  // Of the moves that no sweep has allowed for yet.
+    Instant sweep_due_;
+    Instant turned_at_;
+    FeedPlace priced_to_;  // The purses have allowed for prices up to here.
     Instant began_at_;
     Instant look_for_kills_until_;
     bool known_to_a_shard_ = false;

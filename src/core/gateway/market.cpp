@@ -24,6 +24,7 @@ void set_bit(std::atomic<std::uint32_t>& cell, std::uint32_t bit, bool on) {
 
 Market::Market(Host& host, const Settings& settings, Reference reference, Board& board)
     : board_(board),
+      blind_max_(settings.blind_max),
       restrictions_(settings.topology.shards),
       editions_(settings.topology.shards),
       pointed_(settings.topology.shards),
@@ -34,16 +35,34 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
     board_.account_count.store(reference_->extent().accounts);
 }
 
-void Market::on_tick(Instant now) {
+bool Market::on_message(Instant now, NodeId from, Frame frame) {
+    if (!client_.on_message(now, from, frame)) return false;
+    guard_.moments().on_complete(client_.place(), client_.complete_at());
+    return true;
+}
+
+PriceGuard::Moved Market::on_tick(Instant now) {
     client_.on_tick(now);
     client_.take_changed(changed_);
-    guard_.on_prices(prices(), changed_, client_.place());
-    guard_.on_tick(now);
-    publish(board_.prices_until, client_.fresh_until());
+    const PriceGuard::Moved moved = guard_.on_prices(prices(), changed_, client_.place());
+    guard_.on_tick(now, client_.complete_at());
+    publish(board_.prices_until,
+            std::min(client_.fresh_until(), client_.complete_at() + blind_max_));
+    return moved;
 }
 
 void Market::apply(std::uint32_t shard, const Rules& rules) {
-    add_new(rules.additions);
+    add_new(rules);
+    if (!rules.restated.empty()) {
+        auto next = std::make_shared<Reference>(*reference_);
+        next->take(rules.restated);
+        pointed_[shard] = {};
+        const std::lock_guard lock(reference_mutex_);
+        reference_ = std::move(next);
+        for (const RestatedAccount& each : rules.restated) {
+            board_.accounts[raw(each.id)].generation.store(reference_->generation_at(each.id));
+        }
+    }
     ShardLine& line = board_.shards[shard];
     set(line.controls, rules.controls);
     set_own_controls(shard, rules.own_controls);
@@ -62,10 +81,9 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
     std::vector<InstrumentId> revised;
     for (const Revised& each : next->revised_since(reference_->edition()).contracts) {
         revised.push_back(each.instrument);
-        if (!each.contract.is_option())
-            client_.set_opening(each.instrument, each.contract.opening_price);
+        client_.set_opening(each.instrument, opening_tick(each.contract));
     }
-    claims.revise(next->extent().accounts, revised, [&] { guard_.revise(*next, revised); });
+    claims.revise(revised, [&] { guard_.revise(*next, revised, prices()); });
     for (const InstrumentId id : revised) {
         for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {
             if (next->is_within(id, restrictions_[each].heard))
@@ -95,7 +113,8 @@ void Market::set_own_controls(std::uint32_t shard, const std::vector<OwnControls
     for (std::uint32_t id = last.controls == next.controls ? last.accounts : 0; id < next.accounts;
          ++id) {
         const auto desk = desks.find(reference_->account(AccountId{id}).desk);
-        if (desk != desks.end()) publish(board_.accounts[id].desk_controls, desk->second);
+        const ControlsPlace of_desk = desk != desks.end() ? desk->second : 0;
+        publish(board_.accounts[id].desk_controls, of_desk);
     }
 }
 
@@ -126,7 +145,8 @@ void Market::show_restriction(std::uint32_t shard, InstrumentId id, const Contra
     set_bit(board_.instruments[index_of(id)].restricted, shard, restricted);
 }
 
-void Market::add_new(const Additions& additions) {
+void Market::add_new(const Rules& rules) {
+    const Additions& additions = rules.additions;
     const Extent known = reference_->extent();
     const Extent end = additions.end();
     if (end.instruments <= known.instruments && end.accounts <= known.accounts &&
@@ -134,8 +154,9 @@ void Market::add_new(const Additions& additions) {
         return;
     auto next = std::make_shared<Reference>(*reference_);
     INVARIANT(next->add(additions).has_value());
+    next->take(rules.restated);  // No new name may be seen without its generation.
     for (const InstrumentId id : next->ids_beyond(known)) {
-        client_.set_opening(id, next->contract(id).opening_price);
+        client_.set_opening(id, opening_tick(next->contract(id)));
     }
     guard_.extend(*next, prices());
     board_.account_count.store(static_cast<std::uint32_t>(next->accounts().size()));

@@ -14,11 +14,9 @@ class Market {
 public:
     Market(Host& host, const Settings& settings, Reference reference, Board& board);
 
-    bool on_message(Instant now, NodeId from, Frame frame) {
-        return client_.on_message(now, from, frame);
-    }
+    bool on_message(Instant now, NodeId from, Frame frame);
     // Brings the Board up to the latest prices.
-    void on_tick(Instant now);
+    PriceGuard::Moved on_tick(Instant now);
     void apply(std::uint32_t shard, const Rules& rules);
     // After apply(). New contracts end every lease, and `claims` are marked by them.
     void follow(std::uint32_t shard, const Edition& edition, Claims& claims);
@@ -28,8 +26,7 @@ public:
     }
     [[nodiscard]] std::uint32_t edition() const { return reference_->edition(); }
 
-    // The underlyings whose prices the last on_tick() changed.
-    [[nodiscard]] std::span<const InstrumentId> moved() const { return changed_; }
+    [[nodiscard]] FeedPlace place() const { return client_.place(); }
     [[nodiscard]] PriceGuard& guard() { return guard_; }
     [[nodiscard]] std::span<const Price> prices() const { return client_.prices(); }
     // These two from any thread. The second is the first's Extent::turns, and takes no lock.
@@ -49,12 +46,13 @@ private:
         std::uint32_t accounts = 0;
     };
 
-    void add_new(const Additions& additions);
+    void add_new(const Rules& rules);
     void restrict(std::uint32_t shard, Restrictions next);
     void show_restriction(std::uint32_t shard, InstrumentId id, const Contract& contract);
     void set_own_controls(std::uint32_t shard, const std::vector<OwnControls>& all);
 
     Board& board_;
+    const Duration blind_max_;
     std::vector<Restrictions> restrictions_;  // These three are by shard.
     std::vector<std::uint32_t> editions_;
     std::vector<Pointed> pointed_;

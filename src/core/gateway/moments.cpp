@@ -1,53 +1,60 @@
 #include "gateway/moments.h"
 
 namespace headroom::gateway {
-namespace {
 
-// Prices are copied at most this often. A loss may be counted from this much too early.
-constexpr Duration copy_interval = 3ms;
-
-// An agent is held up once it has missed a whole turn, and this much more. That holds for a while
-// after the whole market has stretched so fast. In a calm one it has half of the grace, since hosts
-// often keep a thread waiting for a few milliseconds.
-constexpr Duration turn_spare = 500us;
-constexpr double sliding_stretch_per_s = 0.25;
-constexpr Duration sliding_memory = 1s;
-// Names open one by one.
-constexpr Duration opening_memory = 100ms;
-
-}  // namespace
+using namespace tuning;
 
 Moments::Moments(MoveTable& table, const model::Underlyings& underlyings, std::size_t shards,
                  const Settings& settings)
     : table_(table),
       underlyings_(underlyings),
-      grace_(settings.price_grace + settings.gateway_tick()),
+      blind_max_(settings.blind_max),
       turn_max_(2 * settings.gateway_tick() + turn_spare),
       moments_(table.copies + 1),
       shards_(shards) {
-    for (std::size_t copy = table.copies; copy > 1; --copy)
+    for (std::size_t copy = table.copies; copy > 1; --copy) {
         free_.push_back(static_cast<Copy>(copy));
-}
-
-void Moments::add(model::Underlyings::Slot slot) {
-    const model::Underlyings::Snapshot& prices = underlyings_.snapshot();
-    on_price(slot);
-    for (const Copy copy : kept_) {
-        moments_[copy].prices.resize(prices.size());
-        moments_[copy].prices[slot] = prices[slot];
-        table_.copy(copy)[slot].store(prices[slot]);
     }
 }
 
-void Moments::on_moved(FeedPlace place) {
+void Moments::add(model::Underlyings::Slot slot) {
+    write_shared(table_.copy(0)[slot], underlyings_.snapshot()[slot]);
+    for (const Copy copy : kept_) write_shared(table_.copy(copy)[slot], table_.copy(0)[slot]);
+}
+
+void Moments::on_moved(FeedPlace place, double volatility_change, bool is_gap) {
+    has_gapped_ = has_gapped_ || is_gap;
     moved_at_ = place;
     has_moved_ = true;
+    volatility_changes_ += volatility_change;
     for (const Copy copy : kept_) moments_[copy].stretch.reset();
+}
+
+void Moments::on_complete(FeedPlace place, Instant complete_at) {
+    if (!milestones_.empty() && !place.covers(milestones_.back().place)) milestones_.clear();
+    if (!milestones_.empty() && milestones_.back().place == place) milestones_.pop_back();
+    milestones_.push_back({place, complete_at});
+}
+
+Instant Moments::left_at(FeedPlace place) const {
+    const auto beyond = std::ranges::partition_point(
+        milestones_, [&](const Milestone& each) { return place.covers(each.place); });
+    return beyond == milestones_.begin() ? Instant{} : std::prev(beyond)->left_at;
+}
+
+void Moments::on_word(std::uint32_t shard, const Vouched& word) {
+    Vouched& last = shards_[shard].word;
+    if (!last.guarded.covers(word.guarded)) last.guarded = word.guarded;
+    if (!last.settled.covers(word.settled)) last.settled = word.settled;
+}
+
+std::span<const float> Moments::prices_of(Copy copy) const {
+    return {table_.copy(copy), underlyings_.snapshot().size()};
 }
 
 bool Moments::is_held(std::size_t position) const {
     return std::ranges::any_of(shards_, [&](const Shard& shard) {
-        return shard.before == kept_[position] ||
+        return shard.before == kept_[position] || shard.settled == kept_[position] ||
                (position > 0 && shard.before == kept_[position - 1]);
     });
 }
@@ -76,56 +83,84 @@ Moments::Copy Moments::take_free_copy() {
 }
 
 void Moments::make_copy(Instant now) {
-    const double slid = underlyings_.mean_stretch_since(moments_[kept_.back()].prices);
-    if (slid > sliding_stretch_per_s * seconds_in(std::min(now - copied_at_, grace_))) {
+    const double slid = underlyings_.mean_stretch_since(prices_of(kept_.back()));
+    if (slid > sliding_stretch_per_s * seconds_in(std::min(now - copied_at_, 2 * calm_turn_max))) {
         sliding_until_ = now + sliding_memory;
     }
     const Copy copy = kept_.emplace_back(take_free_copy());
-    Moment& moment = moments_[copy];
-    moment.prices = underlyings_.snapshot();
-    moment.place = moved_at_;
-    moment.left_at = {};
-    moment.stretch = 0;
+    moments_[copy] = {.place = moved_at_, .volatility_changes = volatility_changes_, .stretch = 0};
     copied_at_ = now;
     table_.copies_begun.fetch_add(1);
-    std::atomic<float>* shared = table_.copy(copy);
-    for (const float price : moment.prices) (shared++)->store(price, std::memory_order_release);
+    float* shared = table_.copy(copy);
+    for (const float price : underlyings_.snapshot()) write_shared(*shared++, price);
 }
 
 float Moments::stretch_since(Copy copy) {
     if (copy == 0) return 0;
     Moment& moment = moments_[copy];
-    if (!moment.stretch) moment.stretch = float_above(underlyings_.stretch_since(moment.prices));
+    if (!moment.stretch) moment.stretch = float_above(underlyings_.stretch_since(prices_of(copy)));
     return *moment.stretch;
 }
 
-// Places in different lives of the feed can't be compared, so the newest that is covered counts.
-MoveTable::Look Moments::look_of(Instant now, Shard& shard) {
-    auto before = kept_.rbegin();
-    while (*before != shard.before && !shard.guarded.covers(moments_[*before].place)) ++before;
-    shard.before = *before;
-    if (shard.guarded.covers(moved_at_)) return {};
-    const Copy after = before == kept_.rbegin() ? 0 : *std::prev(before);
-    return {.stretch = std::max(stretch_since(*before), stretch_since(after)),
-            .before = *before,
-            .after = after,
-            .is_overdue = now - moments_[*before].left_at >= grace_};
+double Moments::volatility_stretch_since(Copy copy) const {
+    return model::volatility_stretch(volatility_changes_ - moments_[copy].volatility_changes);
 }
 
-void Moments::on_tick(Instant now, bool awaits_opening) {
-    if (awaits_opening && has_moved_) opening_until_ = now + opening_memory;
+// Places in different lives of the feed can't be compared, so the newest that is covered counts.
+std::size_t Moments::newest_covered(FeedPlace place, Copy oldest) const {
+    std::size_t position = kept_.size() - 1;
+    while (kept_[position] != oldest && !place.covers(moments_[kept_[position]].place)) --position;
+    return position;
+}
+
+void Moments::follow(Instant now, Shard& shard) {
+    const std::size_t position = newest_covered(shard.word.guarded, shard.before);
+    shard.before = kept_[position];
+    shard.settled = kept_[newest_covered(shard.word.settled, shard.settled)];
+    shard.look = {};
+    shard.overdue_at = Instant::max();
+    if (!shard.word.settled.covers(moved_at_) && moments_[shard.settled].left_at != Instant{}) {
+        shard.overdue_at =
+            std::max(moments_[shard.settled].left_at, left_at(shard.word.settled)) + blind_max_;
+        shard.look.unsettled =
+            Stretch(now + overdue_notice < shard.overdue_at
+                        ? HUGE_VAL
+                        : stretch_since(shard.settled) + volatility_stretch_since(shard.settled));
+    }
+    if (shard.word.guarded.covers(moved_at_) || shard.word.guarded.covers(recent_.aged())) return;
+    shard.look.before = shard.before;
+    shard.look.after = position + 1 < kept_.size() ? kept_[position + 1] : 0;
+    shard.look.prices =
+        Stretch(std::max(stretch_since(shard.before), stretch_since(shard.look.after)));
+    shard.look.volatilities = Stretch(volatility_stretch_since(shard.before));
+}
+
+void Moments::on_tick(Instant now, Instant complete_at, bool awaits_opening) {
     Moment& newest = moments_[kept_.back()];
-    if (std::exchange(has_moved_, false) && newest.left_at == Instant{}) newest.left_at = now;
+    if (std::exchange(has_moved_, false)) {
+        if (awaits_opening) opening_until_ = now + opening_memory;
+        if (newest.left_at == Instant{}) {
+            newest.left_at = complete_at_ == Instant{} ? now : complete_at_;
+        }
+        recent_.add(now, moved_at_);
+    }
+    complete_at_ = complete_at;
+    recent_.age(std::exchange(has_gapped_, false) ? now : now - word_wait);
     if (newest.left_at != Instant{} && now - copied_at_ >= copy_interval) make_copy(now);
+    for (Shard& shard : shards_) follow(now, shard);
+}
+
+// The check reads these the other way round.
+void Moments::publish(Instant now) {
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
-        table_.looks[shard].store(look_of(now, shards_[shard]), std::memory_order_release);
+        table_.shards[shard].look.store(shards_[shard].look, std::memory_order_release);
+        table_.shards[shard].overdue_at.store(shards_[shard].overdue_at, std::memory_order_release);
     }
     const bool may_gap = now < opening_until_;
     const bool is_calm = !may_gap && now >= sliding_until_;
-    const Duration watched = is_calm ? std::max(turn_max_, grace_ / 2) : turn_max_;
     table_.may_gap.store(may_gap, std::memory_order_release);
-    table_.heard_until.store(now + grace_, std::memory_order_release);
-    table_.watched_until.store(now + watched, std::memory_order_release);
+    table_.watched_until.store(now + (is_calm ? std::max(turn_max_, calm_turn_max) : turn_max_),
+                               std::memory_order_release);
 }
 
 }  // namespace headroom::gateway

@@ -1,11 +1,13 @@
-// Keeps copies of recent prices, so that the check can tell how they have moved since a shard's
-// look.
+// Keeps copies of recent prices, to tell how they have moved since a shard's word.
 //
 // A shard names its look by a place in the feed. The gateway may never have stood at just that
 // place, so it keeps the last copy before it and the first after it.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "gateway/move_table.h"
+#include "gateway/tuning.h"
 #include "model/underlyings.h"
 #include "protocol/feed_place.h"
 
@@ -18,50 +20,72 @@ public:
 
     // Takes in a new underlying, as if it had always had its present price.
     void add(model::Underlyings::Slot slot);
-    void on_price(model::Underlyings::Slot slot) {
-        table_.copy(0)[slot].store(underlyings_.snapshot()[slot], std::memory_order_release);
-    }
-    void on_moved(FeedPlace place);
+    // The largest change of a volatility is given as the logarithm of its ratio.
+    void on_moved(FeedPlace place, double volatility_change, bool is_gap);
 
-    // The shard's terms, as they now are on the Board, allow for every price up to there.
-    void on_guarded(std::uint32_t shard, FeedPlace place) { shards_[shard].guarded = place; }
-    // For one leader's words, which may overtake each other.
-    void on_later_guarded(std::uint32_t shard, FeedPlace place) {
-        if (!shards_[shard].guarded.covers(place)) on_guarded(shard, place);
-    }
-    void on_tick(Instant now, bool awaits_opening);
+    // After each batch of prices: the feed went beyond this place only after that time.
+    void on_complete(FeedPlace place, Instant complete_at);
+
+    // A new leader may not have looked as far as the last one had.
+    void on_new_leader(std::uint32_t shard) { shards_[shard].word = {}; }
+    // The shard's terms must be on the Board first. Its words may overtake each other.
+    void on_word(std::uint32_t shard, const Vouched& word);
+
+    // The gateway has all that the feed had published by `complete_at`. The looks are then ready,
+    void on_tick(Instant now, Instant complete_at, bool awaits_opening);
+    [[nodiscard]] MoveTable::Look look(std::uint32_t shard) const { return shards_[shard].look; }
+    // and this gives them to the check.
+    void publish(Instant now);
 
 private:
     using Copy = std::uint8_t;
 
     struct Moment {
-        model::Underlyings::Snapshot prices;
         FeedPlace place;
-        Instant left_at;  // When prices first moved on from these.
+        Instant left_at;  // The feed moved on from these prices no earlier than this.
+        double volatility_changes = 0;
         std::optional<float> stretch;
     };
 
-    struct Shard {
-        FeedPlace guarded;
-        Copy before = 1;
+    struct Milestone {
+        FeedPlace place;
+        Instant left_at;  // As in a Moment.
     };
 
+    struct Shard {
+        Vouched word;
+        Copy before = 1;
+        Copy settled = 1;
+        MoveTable::Look look;
+        Instant overdue_at;
+    };
+
+    [[nodiscard]] std::span<const float> prices_of(Copy copy) const;
     [[nodiscard]] bool is_held(std::size_t position) const;
     [[nodiscard]] Copy take_free_copy();
     void make_copy(Instant now);
     [[nodiscard]] float stretch_since(Copy copy);
-    [[nodiscard]] MoveTable::Look look_of(Instant now, Shard& shard);
+    [[nodiscard]] double volatility_stretch_since(Copy copy) const;
+    [[nodiscard]] std::size_t newest_covered(FeedPlace place, Copy oldest) const;
+    [[nodiscard]] Instant left_at(FeedPlace place) const;
+    void follow(Instant now, Shard& shard);
 
     MoveTable& table_;
     const model::Underlyings& underlyings_;
-    const Duration grace_;
+    const Duration blind_max_;
     const Duration turn_max_;
     std::vector<Moment> moments_;  // By the number of their copy.
     std::vector<Copy> kept_{1};    // Oldest first.
     std::vector<Copy> free_;
     std::vector<Shard> shards_;
     FeedPlace moved_at_;  // The place of the last change of a price.
+    AgingPlaces recent_;
+    // Copies are a turn or more apart, and a word's age would be overstated by that much.
+    boost::circular_buffer<Milestone> milestones_{tuning::milestones_max};
+    double volatility_changes_ = 0;
     bool has_moved_ = false;
+    bool has_gapped_ = false;
+    Instant complete_at_;
     Instant copied_at_;
     Instant sliding_until_;
     Instant opening_until_;

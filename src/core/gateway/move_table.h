@@ -1,49 +1,83 @@
-// How prices have moved since each shard last looked at them. The agent writes it.
+// Prices, and how they have moved since each shard last looked at them. The agent writes it.
 #pragma once
 
-#include "gateway/sheet_table.h"
+#include <atomic>
+#include <bit>
+#include <span>
+
+#include "base/huge_pages.h"
 #include "protocol/settings.h"
 
 namespace headroom::gateway {
 
+// For a number that the agent may be writing.
+template <class Number>
+Number read_shared(const Number& number) {
+    return std::atomic_ref(const_cast<Number&>(number)).load(std::memory_order_acquire);
+}
+template <class Number>
+void write_shared(Number& number, Number value) {
+    std::atomic_ref(number).store(value, std::memory_order_release);
+}
+
+// A stretch in the upper half of a float, rounded up.
+class Stretch {
+public:
+    constexpr Stretch() = default;
+    explicit Stretch(double value)
+        : bits_((std::bit_cast<std::uint32_t>(float_above(value)) + 0xffff) >> 16) {}
+    [[nodiscard]] double value() const { return std::bit_cast<float>(std::uint32_t{bits_} << 16); }
+    friend bool operator==(Stretch, Stretch) = default;
+
+private:
+    std::uint16_t bits_ = 0;
+};
+
 struct MoveTable {
-    // Which copies of prices a shard's last look lies between.
     struct alignas(8) Look {
-        float stretch = 0;  // The largest of any price since either.
+        // If the shard's word is late: the copies of prices that its last look lies between,
         std::uint8_t before = 0;
         std::uint8_t after = 0;
-        std::uint8_t is_overdue = 0;
-        std::uint8_t padding = 0;
+        Stretch prices;  // and the largest move since, of a price and of a volatility.
+        Stretch volatilities;
+        Stretch unsettled;  // The largest since it last answered for all open orders.
 
+        [[nodiscard]] bool is_late() const { return before != 0; }
         friend bool operator==(const Look&, const Look&) = default;
     };
+    struct Shard {
+        std::atomic<Look> look{};
+        std::atomic<Instant> overdue_at{Instant::max()};  // From then on `unsettled` counts.
+    };
 
-    // Each shard may hold on to two, and a few more bring it up to date in small steps.
+    // Each shard may hold on to three, and a few more bring it up to date in small steps.
     static constexpr std::size_t copies_spare = 8;
 
     MoveTable(std::size_t shards, std::size_t slots_max)
         : slots_max(slots_max),
-          copies(2 * shards + copies_spare),
-          prices((copies + 1) * slots_max) {}
+          copies(3 * shards + copies_spare),
+          prices((copies + 1) * slots_max),
+          guesses(slots_max),
+          exact(slots_max) {}
 
-    // Copy zero has the present prices, and the others count from one.
-    [[nodiscard]] std::atomic<float>* copy(std::size_t number) {
-        return &prices[number * slots_max];
-    }
-    [[nodiscard]] SharedPrices copy(std::size_t number) const {
+    // By slot. Copy zero has the present prices, and the others count from one.
+    [[nodiscard]] float* copy(std::size_t number) { return &prices[number * slots_max]; }
+    [[nodiscard]] const float* copy(std::size_t number) const {
         return &prices[number * slots_max];
     }
 
     const std::size_t slots_max;
     const std::size_t copies;
-    Table<std::atomic<float>> prices;
+    std::atomic<std::uint32_t> slots{0};
+    Table<float> prices;
+    Table<float> guesses;  // How far QuietNames takes each underlying to have moved unseen.
+    Table<Price> exact;    // The present prices as the feed gave them, for the agent's records.
 
-    alignas(
-        64) std::atomic<Instant> watched_until{};  // Past this, prices may move without the agent.
-    std::atomic<Instant> heard_until{};  // And past this, a shard's word is overdue for lack of it.
+    alignas(64) std::atomic<Instant> watched_until{};  // Past this, prices may move unseen.
+    std::atomic<std::uint32_t> copies_begun{0};        // It grows before a copy is written over,
+    std::atomic<std::uint32_t> turn{0};                // and this once a turn's losses are kept.
     std::atomic<bool> may_gap{false};
-    std::atomic<std::uint64_t> copies_begun{0};  // It grows before a copy is written over.
-    std::array<std::atomic<Look>, shards_max> looks{};
+    std::array<Shard, shards_max> shards{};
 };
 
 }  // namespace headroom::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/serial_map.h"
+#include "model/lot.h"
 #include "protocol/budget.h"
 
 namespace headroom::gateway {
@@ -20,12 +21,10 @@ struct alignas(64) OpenOrder {
     Price price;
     Money held;  // For one lot.
     std::int32_t lots = 0;
-    float scanned = 0;  // The part of `held` that a stock or future loses by its scan range.
-    bool is_option : 1 = false;
-    std::uint32_t slot : 31 = 0;               // Its underlying's,
-    std::uint32_t alarm = 0;                   // and its place among that one's alarms.
-    SerialMap::Place older = SerialMap::none;  // The account's orders are a list.
-    SerialMap::Place newer = SerialMap::none;
+    model::Mark mark;          // The prices that `held` is for.
+    std::uint32_t row = 0;     // Among its account's.
+    std::uint32_t slot = 0;    // As in its row, which it saves waiting for.
+    std::uint32_t number = 0;  // Later orders have higher ones, until that wraps.
 
     [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }
     [[nodiscard]] ClosingKey key(Right right) const { return {account, instrument, side, right}; }

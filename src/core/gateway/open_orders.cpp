@@ -16,6 +16,11 @@ Money cost_of(Money unit_charge, Quantity lots) {
     return times(unit_charge, lots).value_or(money_max);
 }
 
+// The ledger counts the lots of an order that has cover.
+Claims::Claim claim_of(Price price, Money unit_charge, Quantity lots) {
+    return {price, unit_charge, unit_charge == covered_charge ? 0 : lots};
+}
+
 }  // namespace
 
 // The order is built in place, as a copy of it would wait for every earlier store.
@@ -27,13 +32,29 @@ void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
                                     .side = approval.side,
                                     .closes = approval.closes && approval.related == 0,
                                     .quantity = approval.quantity};
-    claims_.open(place, {approval.price, approval.unit_charge, approval.quantity});
+    claims_.open(place, claim_of(approval.price, approval.unit_charge, approval.quantity));
     by_serial_.add(serial, place);
     if (places_[place].closes) {
         closings_.hold(places_[place].key(Right::close), approval.quantity);
         closings_.on_taken(approval.decided, places_[place].key(Right::close), approval.quantity);
     }
     hold_to_trade(place, 0, traded_by(place));
+    hold_cover(place);
+}
+
+void OpenOrders::set_cover(Place place, bool has_ended) {
+    const OpenOrder& order = places_[place];
+    Quantity lots = 0;
+    if (!has_ended && order.unit_charge == covered_charge) {
+        const bool both = order.amending && amends_.at(place).unit_charge == covered_charge;
+        lots =
+            std::max<Quantity>(order.open(), both ? amends_.at(place).quantity - order.filled : 0);
+    }
+    const Quantity before = std::exchange(covers_[place], lots);
+    if (lots == 0) covers_.erase(place);
+    closings_.hold(order.key(Right::cover), lots - before);
+    // The ledger must hear of a fill no later than it gets the cover back.
+    if (lots < before) purses_.make_due(order.account);
 }
 
 // Either the order or its pending amend may fill.
@@ -48,8 +69,8 @@ void OpenOrders::set_position_max(AccountId account, Quantity position_max) {
     if ((was_limited ? position_limits_.at(account) : 0) == position_max) return;
     position_limits_[account] = position_max;
     if (position_max == 0) position_limits_.erase(account);
-    for (Place place = purses_[account].newest; place != SerialMap::none;
-         place = places_[place].older) {
+    for (const Claims::Row& row : claims_.rows(account)) {
+        const Place place = row.place;
         hold_to_trade(place, was_limited ? lots_beyond_closing(place) : 0, traded_by(place));
     }
     closings_.give_up(account);
@@ -79,6 +100,7 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
                                  .added = claim_added(order, approval)});
     reclaim(place);
     hold_to_trade(place, traded, traded_by(place));
+    hold_cover(place);
     return true;
 }
 
@@ -98,7 +120,7 @@ OpenOrders::Place OpenOrders::claim_added(const OpenOrder& order, const RingReco
                                               .account = order.account,
                                               .instrument = order.instrument,
                                               .side = order.side});
-    claims_.open(added, {amend.price, unit_charge, amend.quantity - order.quantity});
+    claims_.open(added, claim_of(amend.price, unit_charge, amend.quantity - order.quantity));
     ++added_claims_;
     return added;
 }
@@ -107,15 +129,15 @@ OpenOrders::Place OpenOrders::claim_added(const OpenOrder& order, const RingReco
 void OpenOrders::reclaim(Place place) {
     const OpenOrder& order = places_[place];
     if (!order.amending) {
-        return claims_.change(place, {order.price, order.unit_charge, order.open()});
+        return claims_.change(place, claim_of(order.price, order.unit_charge, order.open()));
     }
     const Amend& amend = amends_.at(place);
     const auto [low, high] = std::minmax(amend.old_price, amend.price);
     const Quantity quantity =
         amend.added != SerialMap::none ? order.quantity : std::max(order.quantity, amend.quantity);
-    claims_.change(place,
-                   {order.side == Side::buy ? high : low,
-                    std::max(order.unit_charge, amend.unit_charge), quantity - order.filled});
+    claims_.change(
+        place, claim_of(order.side == Side::buy ? high : low,
+                        std::max(order.unit_charge, amend.unit_charge), quantity - order.filled));
 }
 
 bool OpenOrders::on_report(const Report& report) {
@@ -138,6 +160,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
         report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
     if (order.amending && amends_.at(place).serial == serial) {
         settle_amend(place, !refused);
+        hold_cover(place);
         if (refused) return;
     } else if (!unfitting_.empty() && unfitting_.contains(serial)) {
         const std::uint64_t replaced_serial = unfitting_.at(serial);
@@ -147,14 +170,16 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
     }
     if (report.kind == ReportKind::fill && report.quantity > 0) on_fill(place, report.quantity);
     const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
-    if (ended || order.open() == 0) end(place, serial);
+    if (ended || order.open() == 0) return end(place, serial);
+    hold_cover(place);
 }
 
 // All that a fill says leaves the budget, so whatever was not open becomes a debt.
 void OpenOrders::on_fill(Place place, Quantity quantity) {
     OpenOrder& order = places_[place];
+    claims_.mark(place);
     purses_.on_fill(order.account, order.instrument, cost_of(order.unit_charge, quantity),
-                    cost_of(order.held, quantity));
+                    order.lots == 0 ? Money{} : cost_of(order.held, quantity));
     const Quantity within = std::min(quantity, order.open());
     const Quantity traded = traded_by(place);
     order.filled += static_cast<std::int32_t>(within);
@@ -188,8 +213,8 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
     }
     closings_.hold(order.key(Right::close), (order.closes ? order.open() : 0) - closable);
     hold_to_trade(place, traded, traded_by(place));
-    claims_.change(place,
-                   {accepted ? amend.price : amend.old_price, order.unit_charge, order.open()});
+    claims_.change(
+        place, claim_of(accepted ? amend.price : amend.old_price, order.unit_charge, order.open()));
 }
 
 // An amend's quantity includes what has filled.
@@ -217,6 +242,7 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
     claims_.close(place);
     if (order.closes) closings_.hold(order.key(Right::close), -order.open());
     hold_to_trade(place, traded_by(place), 0);
+    hold_cover(place, /*has_ended=*/true);
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
     ended_.add(serial, order.unit_charge, order.account, order.instrument);
@@ -228,12 +254,32 @@ const OpenOrder* OpenOrders::find(std::uint64_t serial) const {
     return place == SerialMap::none ? nullptr : &places_[place];
 }
 
-Money OpenOrders::held_by(Place place) const {
-    const OpenOrder& order = places_[place];
-    const Money own = cost_of(order.held, order.lots);
-    const Place added = order.amending ? amends_.at(place).added : SerialMap::none;
-    if (added == SerialMap::none) return own;
-    return std::min(own + cost_of(places_[added].held, places_[added].lots), money_max);
+// With the lots that a pending amend adds.
+Money OpenOrders::held_by(Place place) {
+    const auto own_hold = [&](Place each) {
+        claims_.mark(each);
+        return cost_of(places_[each].held, places_[each].lots);
+    };
+    const Place added = places_[place].amending ? amends_.at(place).added : SerialMap::none;
+    const Money own = own_hold(place);
+    return added == SerialMap::none ? own : std::min(own + own_hold(added), money_max);
+}
+
+// One with no quantity is no order: it holds the lots that a pending amend adds to another.
+void OpenOrders::list(ActivityView& view) {
+    std::vector<Place> places;
+    for (const Claims::Row& row : claims_.rows(view.account)) {
+        if (places_[row.place].quantity != 0) places.push_back(row.place);
+    }
+    const std::size_t count = std::min(places.size(), ActivityView::orders_max);
+    view.has_more_orders = count < places.size();
+    std::ranges::partial_sort(places, places.begin() + std::ptrdiff_t(count), std::greater(),
+                              [&](Place place) { return places_[place].number; });
+    for (const Place place : std::span(places).first(count)) {
+        const OpenOrder& order = places_[place];
+        view.orders.push_back({order.price, held_by(place), order.open(), order.instrument,
+                               order.side, order.closes});
+    }
 }
 
 std::array<std::uint64_t, 2> OpenOrders::serials_of(std::uint64_t serial) const {
@@ -243,17 +289,21 @@ std::array<std::uint64_t, 2> OpenOrders::serials_of(std::uint64_t serial) const 
 }
 
 void OpenOrders::prefetch(std::span<const Report> reports) const {
-    INVARIANT(reports.size() <= prefetch_reports_max);
+    INVARIANT(reports.size() <= tuning::batch_max);
     for (const Report& report : reports) by_serial_.prefetch(report.token.serial);
-    boost::container::static_vector<const OpenOrder*, prefetch_reports_max> orders;
+    ended_.prefetch(reports.size());
+    boost::container::static_vector<std::pair<const OpenOrder*, ReportKind>, tuning::batch_max>
+        orders;
     for (const Report& report : reports) {
         const Place place = by_serial_.find(report.token.serial);
         if (place == SerialMap::none) continue;
-        orders.push_back(&places_[place]);
-        prefetch_to_write(orders.back());
+        prefetch_to_read(orders.emplace_back(&places_[place], report.kind).first);
     }
-    for (const int stage : {0, 1}) {
-        for (const OpenOrder* order : orders) claims_.prefetch_to_close(*order, stage);
+    for (int stage = 0; stage < Claims::close_stages; ++stage) {
+        for (const auto& [order, kind] : orders) {
+            claims_.prefetch_to_close(*order, stage);
+            if (stage == 0 && kind == ReportKind::fill) purses_.prefetch_fills(order->account);
+        }
     }
 }
 

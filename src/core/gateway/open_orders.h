@@ -13,20 +13,20 @@
 #include "gateway/closings.h"
 #include "gateway/ended_orders.h"
 #include "gateway/purses.h"
+#include "protocol/operator.h"
 
 namespace headroom::gateway {
 
 class OpenOrders {
 public:
     using Place = SerialMap::Place;
-    static constexpr std::size_t prefetch_reports_max = 64;
 
     // Memory for `expected` orders is taken at once. Half as many are remembered after their end.
-    OpenOrders(Purses& purses, Closings& closings, PriceGuard& prices, std::size_t expected)
+    OpenOrders(Purses& purses, Closings& closings, const PriceGuard& prices, std::size_t expected)
         : purses_(purses),
           closings_(closings),
           places_(expected),
-          claims_(places_, purses, prices),
+          claims_(places_, purses, prices, expected),
           ended_(expected / 2) {
         by_serial_.reserve(2 * expected);
     }
@@ -48,16 +48,15 @@ public:
         return !position_limits_.empty() && position_limits_.contains(account);
     }
 
-    // Starts loading all that these reports will touch, so that the cache misses overlap.
+    // Starts loading all that a batch of reports will touch, so that the cache misses overlap.
     void prefetch(std::span<const Report> reports) const;
 
     // By the serial in force, or that of its pending amend.
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
     // Both of those, for an open order. The second is zero if no amend is pending.
     [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
-    // One with no quantity is no order: it holds the lots that a pending amend adds to another.
-    [[nodiscard]] const OpenOrder& at(Place place) const { return places_[place]; }
-    [[nodiscard]] Money held_by(Place place) const;  // With those lots.
+    // The newest of the account's, with their holds at present prices.
+    void list(ActivityView& view);
     [[nodiscard]] std::size_t size() const { return places_.size() - added_claims_; }
     [[nodiscard]] Claims& claims() { return claims_; }
 
@@ -81,6 +80,12 @@ private:
     void hold_to_trade(Place place, Quantity before, Quantity after) {
         if (after != before) closings_.hold(places_[place].key(Right::trade), after - before);
     }
+    void hold_cover(Place place, bool has_ended = false) {
+        if (!covers_.empty() || places_[place].unit_charge == covered_charge) [[unlikely]]
+            set_cover(place, has_ended);
+    }
+    void set_cover(Place place, bool has_ended);
+    [[nodiscard]] Money held_by(Place place);
     void on_open_report(Place place, const Report& report);
     void on_fill(Place place, Quantity quantity);
     [[nodiscard]] Place claim_added(const OpenOrder& order, const RingRecord& amend);
@@ -97,6 +102,7 @@ private:
     EndedOrders ended_;
     boost::unordered_flat_map<AccountId, Quantity> position_limits_;
     boost::unordered_flat_map<Place, Amend> amends_;
+    boost::unordered_flat_map<Place, Quantity> covers_;
     std::size_t added_claims_ = 0;
     // The serial that each unfitting amend replaces, until the exchange has answered it.
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;

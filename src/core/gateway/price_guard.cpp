@@ -1,98 +1,119 @@
 #include "gateway/price_guard.h"
 
+#include "gateway/tuning.h"
+
 namespace headroom::gateway {
+
+PriceGuard::PriceGuard(Board& board, const Settings& settings)
+    : board_(board),
+      underlyings_(board.model),
+      moments_(board.moves, underlyings_, board.shards.size(), settings),
+      quiet_(settings.price_age_max),
+      large_sheets_(board, moments_, classes_, underlyings_) {}
 
 void PriceGuard::extend(const Reference& reference, std::span<const Price> prices) {
     const std::vector<InstrumentId> added = underlyings_.extend(reference, prices);
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
-        board_.exchanges[index_of(id)] = exchange_of(board_.topology, id, contract);
+        const model::Underlyings::Slot slot = underlyings_.slot_of(id);
         InstrumentLine& line = board_.instruments[index_of(id)];
+        line.exchange = exchange_of(board_.topology, id, contract);
         if (generation_of(id) != 0) {
             line.restricted = ~0U;
             line.own_controls = board_.closable[index_of(id)] = 0;
         }
-        board_.values.add(id, contract, prices[index_of(contract.underlying)], cells(id));
-        if (!contract.is_option()) add_underlying(id, contract);
-        show(id);
+        line.slot = slot;
+        line.cells = &underlyings_.cells(slot);
+        line.set(contract);
+        line.volatility = static_cast<float>(model::volatility_of(contract, prices[index_of(id)]));
+        if (contract.is_option()) continue;
+        board_.moves.exact[slot] = prices[index_of(id)];
+        moments_.add(slot);
+        quiet_.add(slot, contract);
+        classes_.add(slot, underlyings_.snapshot()[slot], underlyings_.stride(slot));
+        write_shared(board_.moves.guesses[slot], 0.0F);
     }
-    // What the check has kept of a place's last holder goes before the next one can be named.
-    if (reference.extent().turns != 0) board_.values.raise_version();
+    board_.moves.slots = static_cast<std::uint32_t>(underlyings_.snapshot().size());
+    volatility_moved_at_.resize(underlyings_.snapshot().size());
+    // A check that has priced a place's last holder must find that out.
+    ++board_.contracts_version;
+    large_sheets_.on_new_strides();
     for (const InstrumentId id : added) {
-        board_.instruments[index_of(id)].listing =
-            2 * generation_of(id) + (contract(id).is_option() ? 1 : 0);
+        board_.instruments[index_of(id)].generation = generation_of(id);
     }
     board_.instrument_count.store(static_cast<std::uint32_t>(underlyings_.instruments()));
 }
 
-void PriceGuard::add_underlying(InstrumentId id, const Contract& contract) {
-    moments_.add(underlyings_.slot_of(id));
-    quiet_.add(underlyings_.slot_of(id), id, contract);
-    board_.values.set_guess(id, 0);
-}
-
-void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId> instruments) {
+void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId> instruments,
+                        std::span<const Price> prices) {
     underlyings_.revise(reference);
     for (const InstrumentId id : instruments) {
-        board_.values.revise(id, reference.contract(id));
-        show(id);
+        const Contract& contract = reference.contract(id);
+        InstrumentLine& line = board_.instruments[index_of(id)];
+        line.set(contract);
+        line.volatility = static_cast<float>(model::volatility_of(contract, prices[index_of(id)]));
     }
-    board_.values.raise_version();
+    ++board_.contracts_version;
+    for (model::Underlyings::Slot slot = 0; slot < underlyings_.snapshot().size(); ++slot) {
+        classes_.add(slot, underlyings_.snapshot()[slot], underlyings_.stride(slot));
+    }
+    large_sheets_.on_new_strides();
 }
 
-void PriceGuard::show(InstrumentId id) {
-    board_.instruments[index_of(id)].multiplier = contract(id).multiplier;
-    quotes_[index_of(id)] = {};
-    if (contract(id).is_option()) return;
-    requote(id);
-    publish_quote(id);
+// Gives the logarithm of the change's ratio.
+double PriceGuard::set_volatility(InstrumentId option, Price tick) {
+    if (index_of(option) >= underlyings_.instruments() || tick <= Price{}) return 0;
+    InstrumentLine& line = board_.instruments[index_of(option)];
+    if (!line.is_option() || !line.is_for(option)) return 0;
+    volatility_moved_at_[line.slot] = moves_;
+    const auto volatility = static_cast<float>(to_double(tick));
+    return model::volatility_change(line.volatility.exchange(volatility), volatility);
 }
 
-void PriceGuard::on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
-                           FeedPlace place) {
-    if (changed.empty()) return;
-    moments_.on_moved(place);
+PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
+                                        std::span<const InstrumentId> changed, FeedPlace place) {
+    if (changed.empty()) return {};
+    ++moves_;
+    double volatility_change = 0;
+    float* shared = board_.moves.copy(0);
     for (const InstrumentId id : changed) {
-        if (index_of(id) < quotes_.size()) prefetch_to_read(&quotes_[index_of(id)]);
+        if (!underlyings_.is_underlying(id)) continue;
+        const model::Underlyings::Slot slot = underlyings_.slot_of(id);
+        prefetch_to_write(&shared[slot]);
+        prefetch_to_read(&board_.moves.exact[slot]);
+        prefetch_to_read(&underlyings_.snapshot()[slot]);
+        classes_.prefetch(slot);
     }
-    underlyings_.move(prices, changed);
-    for (const InstrumentId underlying : changed) {
-        if (!underlyings_.is_underlying(underlying)) continue;
-        const model::Underlyings::Slot slot = underlyings_.slot_of(underlying);
-        moments_.on_price(slot);
-        if (quiet_.on_price(slot)) set_guess(underlying, 0);
-        board_.values.set_price(underlying, prices[index_of(underlying)]);
-        if (quoted(underlying).band.holds(model::PriceRange::rounded(prices[index_of(underlying)])))
+    for (const InstrumentId id : changed) {
+        if (!underlyings_.is_underlying(id)) [[unlikely]] {
+            volatility_change =
+                std::max(volatility_change, set_volatility(id, prices[index_of(id)]));
             continue;
-        left_band_.push_back(underlying);
-        prefetch_to_read(&contract(underlying));
-        prefetch_to_write(&board_.instruments[index_of(underlying)]);
+        }
+        const model::Underlyings::Slot slot = underlyings_.slot_of(id);
+        const float price = underlyings_.move(slot, prices[index_of(id)]);
+        board_.moves.exact[slot] = prices[index_of(id)];
+        write_shared(shared[slot], price);
+        classes_.on_price(slot, price);
+        if (quiet_.on_price(slot)) write_shared(board_.moves.guesses[slot], 0.0F);
     }
-    for (const InstrumentId underlying : left_band_) {
-        requote(underlying);
-        publish_quote(underlying);
-    }
-    left_band_.clear();
+    const bool is_gap = classes_.step() > tuning::gap_stretch;
+    moments_.on_moved(place, volatility_change, is_gap);
+    return {classes_.take_due(underlyings_.snapshot()), volatility_change > 0, is_gap};
 }
 
-void PriceGuard::on_tick(Instant now) {
-    moments_.on_tick(now, quiet_.awaits_opening());
-    for (const auto [underlying, move] : quiet_.on_tick(now, underlyings_.snapshot())) {
-        set_guess(underlying, move);
+void PriceGuard::set_sheet(const Sheet& sheet) {
+    board_.sheets.set(sheet);
+    large_sheets_.on_sheet(sheet);
+}
+
+void PriceGuard::on_tick(Instant now, Instant complete_at) {
+    moments_.on_tick(now, complete_at, quiet_.awaits_opening());
+    large_sheets_.keep_losses(now);
+    moments_.publish(now);
+    for (const auto [slot, move] : quiet_.on_tick(now, underlyings_.snapshot())) {
+        write_shared(board_.moves.guesses[slot], move);
     }
-}
-
-void PriceGuard::set_guess(InstrumentId underlying, float move) {
-    board_.values.set_guess(underlying, move);
-    publish_quote(underlying);
-}
-
-void PriceGuard::publish_quote(InstrumentId id) {
-    const model::Quote quote =
-        model::widened(quoted(id).quote, contract(id), quoted(id).at, board_.values.guess(id));
-    auto& cells = board_.instruments[index_of(id)].quotes;
-    cells[raw(Side::buy)].store(quote.buy, std::memory_order_relaxed);
-    cells[raw(Side::sell)].store(quote.sell, std::memory_order_relaxed);
 }
 
 }  // namespace headroom::gateway

@@ -1,62 +1,70 @@
-// Keeps the Board in step with prices: the instruments' quotes, and how prices have moved since
-// each shard last looked at them. From that the check works out an account's loss, in loss_check.h.
+// Keeps the Board in step with prices, and with how they have moved since each shard last looked at
+// them. From that the check works out an account's loss, in loss_check.h.
 #pragma once
 
-#include "gateway/board.h"
-#include "gateway/moments.h"
+#include "gateway/large_sheets.h"
 #include "gateway/quiet_names.h"
-#include "model/quote_cache.h"
-#include "model/underlyings.h"
 
 namespace headroom::gateway {
 
 class PriceGuard {
 public:
-    PriceGuard(Board& board, const Settings& settings)
-        : board_(board),
-          quotes_(board.instruments.size()),
-          underlyings_(board.model),
-          moments_(board.moves, underlyings_, board.shards.size(), settings),
-          quiet_(settings.price_age_max) {}
+    PriceGuard(Board& board, const Settings& settings);
 
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);
+    void revise(const Reference& reference, std::span<const InstrumentId> instruments,
+                std::span<const Price> prices);
 
-    void revise(const Reference& reference, std::span<const InstrumentId> instruments);
-
-    void on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
-                   FeedPlace place);
-    void on_tick(Instant now);
+    // What on_prices() has changed.
+    struct Moved {
+        int due_class = -1;  // Of StretchClasses, with all below it.
+        bool has_volatilities = false;
+        bool is_gap = false;
+    };
+    Moved on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
+                    FeedPlace place);
+    // Of some option on this underlying, in the last call.
+    [[nodiscard]] bool has_new_volatility(model::Underlyings::Slot slot) const {
+        return volatility_moved_at_[slot] == moves_;
+    }
+    void on_tick(Instant now, Instant complete_at);
+    void prefetch() const { large_sheets_.prefetch(); }
     [[nodiscard]] Moments& moments() { return moments_; }
 
-    // An option's quote stays as it is, whatever prices do, until this is called.
-    void requote(InstrumentId id) {
-        quotes_[index_of(id)].follow(contract(id), board_.values.underlying_price(id));
-    }
-    [[nodiscard]] const model::Quoted& quoted(InstrumentId id) const {
-        return quotes_[index_of(id)];
-    }
-    [[nodiscard]] const Contract& contract(InstrumentId id) const {
-        return board_.values.contract(id);
-    }
+    void set_sheet(const Sheet& sheet);
+    void on_order(AccountId account) { large_sheets_.on_order(account); }
 
-    [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
-    [[nodiscard]] const model::CellMap& cells(InstrumentId id) const {
-        return underlyings_.cells(underlyings_.slot_of(id));
+    [[nodiscard]] const InstrumentLine& instrument(InstrumentId id) const {
+        return board_.instruments[index_of(id)];
     }
+    // The Board has the same price, but the check thread keeps taking that line.
+    [[nodiscard]] model::Mark mark(InstrumentId id) const {
+        const InstrumentLine& line = instrument(id);
+        return {underlyings_.snapshot()[line.slot.load(std::memory_order_relaxed)],
+                line.volatility.load(std::memory_order_relaxed)};
+    }
+    void prefetch_price(model::Underlyings::Slot slot) const {
+        prefetch_to_read(&underlyings_.snapshot()[slot]);
+        classes_.prefetch_stride(slot);
+    }
+    [[nodiscard]] const model::CellMap& cells(InstrumentId id) const {
+        return *instrument(id).cells.load(std::memory_order_relaxed);
+    }
+    [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
+    [[nodiscard]] const StretchClasses& classes() const { return classes_; }
 
 private:
-    void add_underlying(InstrumentId id, const Contract& contract);
-    void show(InstrumentId id);
-    void set_guess(InstrumentId underlying, float move);
-    void publish_quote(InstrumentId id);
+    double set_volatility(InstrumentId option, Price tick);
 
     Board& board_;
-    model::QuoteCache quotes_;
     model::Underlyings underlyings_;
     Moments moments_;
     QuietNames quiet_;
-    std::vector<InstrumentId> left_band_;
+    StretchClasses classes_;
+    std::uint64_t moves_ = 0;
+    std::vector<std::uint64_t> volatility_moved_at_;  // By slot.
+    LargeSheets large_sheets_;
 };
 
 }  // namespace headroom::gateway

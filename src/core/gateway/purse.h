@@ -1,9 +1,6 @@
 // The agent's books for one account.
 #pragma once
 
-#include <memory>
-
-#include "base/serial_map.h"
 #include "gateway/tally.h"
 
 namespace headroom::gateway {
@@ -12,8 +9,8 @@ struct alignas(64) Purse {
     // Every order and release touches this cache line.
     WideMicros charges = 0;  // Of the open orders, each as if it stood alone.
     Money used;              // What is off the Board for them. It catches up at each settling.
-    std::unique_ptr<Tally> tally;
-    SerialMap::Place newest = SerialMap::none;  // Its open orders are a list.
+    Tally* tally = nullptr;
+    float uplift = 0;  // What prices may have added to them since they were marked.
     std::uint32_t orders = 0;
     float demand = 0;
     float demand_squares = 0;
@@ -27,24 +24,26 @@ struct alignas(64) Purse {
     bool counting = false;    // As its tally does. Here it costs no cache miss.
     bool narrowed = false;    // Its slack has changed since the last report.
 
-    Money settled;  // `used`, as of the last settling.
+    Money settled;  // `used` without the uplift, as of the last settling.
     Total granted;
     Total returned;
     std::uint32_t exchanges_due = 0;  // One bit for each whose fills the next report has.
     float free_max = -1;              // As in a Budget.
     Money free_reported;              // Plus what has been granted since.
     float unreported_fills = 0;
-    float risen = 0;
     float keep = -1;  // Recalls that wait for the next settling.
     Weight weight_keep = whole_weight;
     Weight weight_granted = 0;
     bool recalled = false;
+    bool blocked = false;   // An order was, for want of room, since the last report.
     bool is_asked = false;  // It was pressed just before this settling.
     bool has_reported_use = false;
     bool has_new_use = false;  // Its tally has changed since the last report.
     std::uint8_t pressed_turns = 0;
 
     [[nodiscard]] Money free() const { return (granted - returned) - used; }
+    // It is short of budget, or is being recalled.
+    [[nodiscard]] bool is_scarce() const { return is_short || keep >= 0; }
     [[nodiscard]] bool counts() const { return counting; }
     [[nodiscard]] Money stand_alone() const {
         return {static_cast<std::int64_t>(std::min<WideMicros>(charges, 2 * money_max.micros))};

@@ -1,5 +1,7 @@
 #include "gateway/purses.h"
 
+#include "gateway/batches.h"
+
 namespace headroom::gateway {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr Duration turn_per_account = 100us;
 constexpr Duration turn_min = 250ms;
 constexpr Duration turn_max = 1s;
 constexpr std::uint32_t batches_per_turn = 20;
+constexpr std::uint32_t purses_ahead = 16;
 
 // An account is counted by scenario once its charges are so many times what is free, and then for
 // at least so many turns.
@@ -24,12 +27,17 @@ constexpr std::int64_t posted_one_in = 32;
 // What is beyond free_max goes back once it is this part of that.
 constexpr double excess_part_min = 0.25;
 
+bool is_worth_posting(Money amount, Money free) {
+    return amount < Money{} || amount.micros > free.micros / posted_one_in;
+}
+
 }  // namespace
 
 Purses::Purses(Board& board)
     : board_(board),
+      tallies_(board.accounts.size() / tuning::counted_one_in * sizeof(Tally)),
       purses_(board.accounts.size()),
-      filled_(board.accounts.size() * board.topology.exchanges),
+      fills_(board.accounts.size() * board.topology.exchanges),
       due_(board.shards.size()) {}
 
 // It subtracts rather than clears, since a check may be about to put back a debit that it took.
@@ -44,7 +52,7 @@ Purses::~Purses() {
 
 Tally& Purses::tally_of(AccountId account) {
     Purse& purse = touch(account);
-    if (!purse.tally) purse.tally = std::make_unique<Tally>();
+    if (!purse.tally) purse.tally = tallies_.make<Tally>();
     return *purse.tally;
 }
 
@@ -58,27 +66,48 @@ void Purses::make_due(AccountId account) {
     due_[raw(account) % due_.size()].push_back(account);
 }
 
+// Each change may cost the check thread a cache line, so it is rounded up by a little of what is
+// free.
+void Purses::set_uplift(AccountId account, double needed) {
+    const Purse& purse = purses_[raw(account)];
+    const double spare = purse.is_scarce() ? 0 : to_double(purse.free()) / (2 * posted_one_in);
+    const double step = std::clamp(spare, 0.0, needed / 4);
+    if (needed <= purse.uplift && purse.uplift <= float_above(needed + 2 * step)) return;
+    touch(account).uplift = float_above(std::min(needed + step, to_double(money_max)));
+}
+
 void Purses::on_order(const RingRecord& record) {
     Purse& purse = touch(record.account);
     const auto charge = static_cast<float>(to_double(record.charge));
     if (record.approves()) purse.used += record.charge;
+    if (record.reason == Reason::no_headroom) purse.blocked = true;
     ++purse.orders;
     purse.demand += charge;
     purse.demand_squares += charge * charge;
 }
 
-void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
-                         const model::CellMap& cells, bool waiting) {
+bool Purses::is_stopped(AccountId account) const {
+    return board_.accounts[raw(account)].terms.load().stop != Reason::none;
+}
+
+bool Purses::on_refusal(AccountId account, Money charge, bool waiting) {
     Purse& purse = touch(account);
-    const double worst = losses[model::worst_cell];
-    double cost = purse.tally ? purse.tally->cost_of(losses, cells, purse.used) : worst;
-    // The check's gaps are floats, so it may find the order a hair dearer.
-    if (cost > 0 && cost < worst) cost += 10 * float_error * worst;
     post(account, purse);
     if (purse.counts()) purse.is_pressed = true;
     // It may have been refused for another reason, or the budget may have come since.
-    const bool is_stopped = board_.accounts[raw(account)].terms.load().stop != Reason::none;
-    if (!is_stopped && cost <= to_double(purse.free())) return;
+    if (!is_stopped(account) && charge < purse.free()) return false;
+    return !purse.is_short || waiting || to_double(charge) > shortages_.at(account).cost;
+}
+
+void Purses::on_shortage(AccountId account, const model::RoughCells& losses,
+                         const model::CellMap& cells, bool waiting) {
+    Purse& purse = touch(account);
+    const double worst = losses[model::worst_cell];
+    const Money used = purse.used - money_above(purse.uplift);
+    double cost = purse.tally ? purse.tally->cost_of(losses, cells, used) : worst;
+    // The check's gaps are floats, so it may find the order a hair dearer.
+    if (cost > 0 && cost < worst) cost += 10 * float_error * worst;
+    if (!is_stopped(account) && cost <= to_double(purse.free())) return;
     purse.is_short = purse.is_pressed = true;
     Shortage& shortage = shortages_[account];
     shortage.account = account;
@@ -93,10 +122,11 @@ void Purses::on_shortage(AccountId account, const model::CellLosses& losses,
 void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, Money held) {
     Purse& purse = touch(account);
     const std::uint32_t exchange = board_.exchange_of(instrument);
-    filled(account, exchange) += charge;
+    Fills& fills = fills_of(account, exchange);
+    fills.filled += charge;
+    fills.risen += std::max(held - charge, Money{});
     purse.exchanges_due |= 1U << exchange;
     purse.unreported_fills += static_cast<float>(to_double(held));
-    purse.risen += static_cast<float>(to_double(held - charge));
     // A debt this deep stops the account for good, and any deeper one could wrap into a credit.
     const Money forfeit = std::min(held, (purse.granted - purse.returned) + 2 * money_max);
     purse.returned += forfeit;
@@ -121,6 +151,9 @@ void Purses::on_budget(const Budget& budget) {
     purse.watched = budget.watched != 0;
     purse.is_pressed = purse.is_pressed || purse.watched;
     purse.free_max = budget.free_max;
+    AccountLine& line = board_.accounts[raw(account)];
+    publish(line.low_mark, Coarse::below(budget.free_max * (low_mark_part / free_max_targets)));
+    publish(line.spare_elsewhere, budget.spare_elsewhere);
     if (budget.keep >= 0) purse.keep = budget.keep;
     if (budget.weight_granted != purse.weight_granted) {
         tally_of(account).add_weight(budget.weight_granted - purse.weight_granted);
@@ -134,9 +167,11 @@ void Purses::on_slack(AccountId account, const Slack& slack) {
     purses_[raw(account)].narrowed = true;
 }
 
+// No count by scenario can lift a kill switch, and one for the firm names every account at once.
 void Purses::on_stop(AccountId account) {
     const Purse& before = purses_[raw(account)];
-    if (!before.known) return;
+    if (!before.known || board_.accounts[raw(account)].terms.load().stop == Reason::kill_switch)
+        return;
     touch(account).is_pressed = true;
     if (before.charges != 0 || before.free() != before.free_reported) make_due(account);
 }
@@ -197,6 +232,7 @@ bool Purses::is_worth_working_out(const Purse& purse) {
 }
 
 void Purses::give_back(AccountId account, Purse& purse) {
+    const Total before = purse.returned;
     if (purse.keep >= 0) {
         purse.returned += take_from_board(account, money_above(std::exchange(purse.keep, -1.0F)));
         purse.recalled = true;
@@ -206,10 +242,14 @@ void Purses::give_back(AccountId account, Purse& purse) {
         purse.returned += take_from_board(account, money_above(purse.free_max));
         make_due(account);
     }
+    if (purse.returned == before) return;
+    // It is still the account's room, and no Budget need follow to say so.
+    std::atomic<float>& elsewhere = board_.accounts[raw(account)].spare_elsewhere;
+    publish(elsewhere, elsewhere.load() + static_cast<float>(to_double(purse.returned - before)));
 }
 
 void Purses::settle(AccountId account, Purse& purse) {
-    Tally* tally = purse.tally.get();
+    Tally* tally = purse.tally;
     if (tally != nullptr && purse.charges == 0) tally->clear();
     if (const Weight keep = std::exchange(purse.weight_keep, whole_weight); keep != whole_weight) {
         if (tally != nullptr && tally->shed_weight(keep) != 0) purse.narrowed = true;
@@ -224,13 +264,13 @@ void Purses::settle(AccountId account, Purse& purse) {
         used = std::min(purse.settled + money_above(tally->take_growth()), 2 * money_max);
     }
     purse.settled = used;
-    purse.unposted += std::exchange(purse.used, used) - used;
+    const Money with_uplift = used + money_above(purse.uplift);
+    purse.unposted += std::exchange(purse.used, with_uplift) - with_uplift;
     if (has_new_gaps) {
         Gaps gaps;
         tally->fill_gaps(used, gaps);
         board_.gap_line(account).publish(gaps, [&] { post(account, purse); });
-    } else if (purse.keep >= 0 || purse.unposted < Money{} ||
-               purse.unposted.micros > purse.free().micros / posted_one_in) {
+    } else if (purse.keep >= 0 || is_worth_posting(purse.unposted, purse.free())) {
         post(account, purse);
     }
     give_back(account, purse);
@@ -250,18 +290,38 @@ void Purses::settle(AccountId account, Purse& purse) {
     }
 }
 
-void Purses::settle() {
-    for (const AccountId account : touched_) {
+// Only the lines that will be written are taken from the check thread.
+void Purses::prefetch_to_settle(std::span<const AccountId> accounts) const {
+    for (const AccountId account : accounts) {
         const Purse& purse = purses_[raw(account)];
-        prefetch_to_read(&purse.granted);
-        prefetch_to_read(purse.tally.get());
+        if (purse.tally == nullptr) continue;
+        prefetch_to_read(purse.tally);
         prefetch_to_read(&board_.scenario_lines[raw(account)]);
     }
-    for (const AccountId account : touched_) {
-        Purse& purse = purses_[raw(account)];
-        purse.touched = false;
-        settle(account, purse);
+    for (const AccountId account : accounts) {
+        const Purse& purse = purses_[raw(account)];
+        const bool has_new_gaps = purse.tally != nullptr && is_worth_working_out(purse);
+        const Money used = purse.stand_alone() + money_above(purse.uplift);
+        if (has_new_gaps || purse.counts() || purse.keep >= 0 ||
+            is_worth_posting(purse.unposted + purse.used - used, purse.free())) {
+            prefetch_to_write(&board_.accounts[raw(account)]);
+        }
+        if (!has_new_gaps) continue;
+        prefetch_whole(*purse.tally);
+        if (const GapLine* gaps = board_.scenario_lines[raw(account)].gaps.load())
+            prefetch_whole<prefetch_to_write>(*gaps);
     }
+}
+
+void Purses::settle() {
+    in_batches(std::span<const AccountId>(touched_), [&](std::span<const AccountId> accounts) {
+        prefetch_to_settle(accounts);
+        for (const AccountId account : accounts) {
+            Purse& purse = purses_[raw(account)];
+            purse.touched = false;
+            settle(account, purse);
+        }
+    });
     touched_.clear();
 }
 
@@ -279,6 +339,7 @@ void Purses::refresh_in_turn(Instant now) {
         now + std::clamp(accounts * turn_per_account, turn_min, turn_max) / batches_per_turn;
     batch_ = (batch_ + 1) % batches_per_turn;
     for (std::uint32_t index = batch_; index < accounts; index += batches_per_turn) {
+        prefetch(AccountId{index + purses_ahead * batches_per_turn});
         Purse& purse = purses_[index];
         if (purse.counts() && purse.tally->loose() > 0) {
             make_due(AccountId{index});
@@ -286,7 +347,7 @@ void Purses::refresh_in_turn(Instant now) {
         }
         post(AccountId{index}, purse);
         if (purse.counts()) relax(AccountId{index}, purse);
-        if (purse.free() != purse.free_reported || purse.unreported_fills > 0 ||
+        if (purse.free() != purse.free_reported || purse.unreported_fills > 0 || purse.blocked ||
             (purse.has_new_use && purse.has_reported_use)) {
             make_due(AccountId{index});
         }
@@ -323,26 +384,36 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .returned = purse.returned,
             .used = (purse.granted - purse.returned) - free,
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
-            .risen = std::exchange(purse.risen, 0.0F),
             .demand = std::exchange(purse.demand, 0.0F),
             .demand_squares = std::exchange(purse.demand_squares, 0.0F),
             .weight_granted = purse.weight_granted,
             .weight = purse.tally ? purse.tally->weight() : Weight{0},
-            .recalled = std::exchange(purse.recalled, false)};
+            .recalled = std::exchange(purse.recalled, false),
+            .blocked = std::exchange(purse.blocked, false)};
 }
 
 void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
     const auto retry_after_ms = static_cast<std::uint16_t>(board_.retry_after_us.load() / 1000);
     for (const AccountId account : due_[shard]) {
+        prefetch(account);
+        prefetch_fills(account);
+        prefetch_to_read(&board_.accounts[raw(account)]);
+    }
+    for (const AccountId account : due_[shard]) {
         Purse& purse = purses_[raw(account)];
         purse.due = false;
         const std::uint32_t exchanges_due = std::exchange(purse.exchanges_due, 0);
         for (std::uint32_t exchange = 0; exchange < board_.topology.exchanges; ++exchange) {
-            if ((exchanges_due >> exchange & 1) == 0 || filled(account, exchange) == Total{})
-                continue;
-            report.fills.push_back({account, exchange, filled(account, exchange)});
+            if ((exchanges_due >> exchange & 1) == 0) continue;
+            const auto [filled, risen] = fills_of(account, exchange);
+            if (filled != Total{}) report.fills.push_back({account, exchange, filled, risen});
         }
         report.usage.push_back(usage_of(account, purse));
+        if (const Terms terms = board_.accounts[raw(account)].terms.load();
+            terms.stop == Reason::deficit) {
+            const float open = purse.has_reported_use ? purse.tally->use_in(terms.full_in) : 0;
+            report.deficits.push_back({account, terms.full_in, open});
+        }
         if (!std::exchange(purse.is_short, false)) continue;
         report.shortages.push_back(shortages_.at(account));
         report.shortages.back().retry_after_ms = retry_after_ms;

@@ -27,10 +27,17 @@ public:
         return purse;
     }
 
+    [[nodiscard]] std::span<const AccountId> touched() const { return touched_; }
+    [[nodiscard]] std::size_t size() const { return purses_.size(); }
+    // The uplift must be at least this.
+    void set_uplift(AccountId account, double needed);
+
     // An answer or a wish for a known account. An approval's charge is already off the Board.
     void on_order(const RingRecord& record);
-    // An order with these losses was refused for want of budget.
-    void on_shortage(AccountId account, const model::CellLosses& losses,
+    // An order was refused for want of budget. Only if that is news for the ledger is it worth
+    // working out its losses, for on_shortage().
+    [[nodiscard]] bool on_refusal(AccountId account, Money charge, bool waiting);
+    void on_shortage(AccountId account, const model::RoughCells& losses,
                      const model::CellMap& cells, bool waiting);
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
     void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
@@ -56,13 +63,22 @@ public:
     void take_usage(std::uint32_t shard, BudgetReport& report);
 
     [[nodiscard]] const Purse& operator[](AccountId account) const { return purses_[raw(account)]; }
-    void prefetch(AccountId account) const {
-        if (raw(account) < purses_.size()) prefetch_to_read(&purses_[raw(account)]);
+    void prefetch(AccountId account) const { prefetch_item(purses_, raw(account)); }
+    void prefetch_fills(AccountId account) const {
+        prefetch_item(fills_, std::size_t{raw(account)} * board_.topology.exchanges);
     }
 
 private:
+    // As in a FillUsage.
+    struct Fills {
+        Total filled;
+        Total risen;
+    };
+
+    [[nodiscard]] bool is_stopped(AccountId account) const;
     Tally& tally_of(AccountId account);
     void set_counting(AccountId account, bool counting);
+    void prefetch_to_settle(std::span<const AccountId> accounts) const;
     void settle(AccountId account, Purse& purse);
     void give_back(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
@@ -70,14 +86,15 @@ private:
     [[nodiscard]] static bool is_worth_working_out(const Purse& purse);
     [[nodiscard]] static bool has_news(const Purse& purse);
     Money take_from_board(AccountId account, Money keep);
-    Total& filled(AccountId account, std::uint32_t exchange) {
-        return filled_[std::size_t{raw(account)} * board_.topology.exchanges + exchange];
+    Fills& fills_of(AccountId account, std::uint32_t exchange) {
+        return fills_[std::size_t{raw(account)} * board_.topology.exchanges + exchange];
     }
     Usage usage_of(AccountId account, Purse& purse);
 
     Board& board_;
+    Arena tallies_;
     Table<Purse> purses_;
-    Table<Total> filled_;  // By account, and then by exchange.
+    Table<Fills> fills_;  // By account, and then by exchange.
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
     boost::unordered_flat_map<AccountId, Shortage> shortages_;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int sweeps_per_age = 3;
 constexpr std::size_t market_names_min = 5;
-// In scan ranges. A quote's own band is about as wide.
+// In scan ranges.
 constexpr float move_ignored = 0.02;
 constexpr float fall_max = 0.99;
 
@@ -24,7 +24,7 @@ void QuietNames::Group::take_median() {
     fresh = 0;
 }
 
-void QuietNames::add(Slot slot, InstrumentId id, const Contract& contract) {
+void QuietNames::add(Slot slot, const Contract& contract) {
     const auto sector = std::ranges::find(sector_ids_, contract.sector) - sector_ids_.begin();
     if (sector == std::ssize(sector_ids_)) {
         sector_ids_.push_back(contract.sector);
@@ -36,8 +36,7 @@ void QuietNames::add(Slot slot, InstrumentId id, const Contract& contract) {
     }
     states_[slot] = State::still;
     const auto opening = static_cast<float>(to_double(contract.opening_price));
-    names_[slot] = {.id = id,
-                    .sector = static_cast<std::uint32_t>(sector),
+    names_[slot] = {.sector = static_cast<std::uint32_t>(sector),
                     .opening = opening,
                     .scan_range = static_cast<float>(contract.scan_range),
                     .price = opening,
@@ -93,7 +92,8 @@ std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<co
         const bool is_off = !is_fresh && std::abs(behind) > move_ignored;
         const float guess = is_off ? std::max(behind * name.scan_range, -fall_max) : 0;
         states_[slot] = is_off ? State::guessed : State::still;
-        if (std::exchange(name.guess, guess) != guess) changed_.push_back({name.id, guess});
+        if (std::exchange(name.guess, guess) != guess)
+            changed_.push_back({static_cast<Slot>(slot), guess});
     }
     return changed_;
 }

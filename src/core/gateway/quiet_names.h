@@ -19,14 +19,14 @@ public:
     // A price that has not changed for `age_max` is not fresh.
     explicit QuietNames(Duration age_max) : age_max_(age_max) {}
 
-    void add(Slot slot, InstrumentId id, const Contract& contract);
+    void add(Slot slot, const Contract& contract);
     // True if the name had a guess, which is then void.
     bool on_price(Slot slot) {
         return std::exchange(states_[slot], State::ticked) == State::guessed;
     }
 
     struct Guess {
-        InstrumentId underlying{};
+        Slot slot = 0;
         float move = 0;  // As a part of the last price. Zero takes an earlier guess back.
     };
     // The guesses that have changed.
@@ -39,7 +39,6 @@ private:
 
     // Levels and moves are in scan ranges, since the opening.
     struct Name {
-        InstrumentId id{};
         std::uint32_t sector = 0;
         float opening = 0;
         float scan_range = 1;

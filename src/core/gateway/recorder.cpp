@@ -1,9 +1,13 @@
 #include "gateway/recorder.h"
 
+#include "protocol/labels.h"
+
 namespace headroom::gateway {
 namespace {
 constexpr std::size_t entry_bytes_enough = 64 << 10;
-}
+// More than can wait for an answer. Only labels whose orders never came pile up beyond that.
+constexpr std::size_t awaiting_max = 1 << 16;
+}  // namespace
 
 Recorder::Recorder(Host& host, const Settings& settings, Incarnation incarnation, Ring& ring,
                    Board& board, GatewayView& counts)
@@ -13,7 +17,10 @@ Recorder::Recorder(Host& host, const Settings& settings, Incarnation incarnation
       counts_(counts),
       writer_(journal::make_writer(host, settings, incarnation)),
       gather_max_(settings.answer_when == AnswerWhen::recorded ? 8 * settings.tick : Duration{}),
-      appended_serial_(ring.tail()) {
+      appended_serial_(ring.tail()),
+      added_serial_(ring.tail()),
+      noted_serial_(ring.tail()),
+      clients_(std::bit_ceil(settings.connections_max)) {
     entry_.begin(incarnation_);
 }
 
@@ -23,7 +30,40 @@ bool Recorder::on_message(Instant now, NodeId from, Frame frame) {
     return true;
 }
 
+void Recorder::note_prices() {
+    const std::uint64_t end = std::min(ring_.head(), added_serial_ + prices_noted_max);
+    noted_serial_ = std::max(noted_serial_, added_serial_);
+    while (noted_serial_ < end) {
+        const std::uint64_t batch_end = std::min(end, noted_serial_ + tuning::batch_max);
+        const auto each_line = [&](auto visit) {
+            for (std::uint64_t position = noted_serial_; position < batch_end; ++position) {
+                const std::uint32_t index = index_of(ring_.at(position).instrument);
+                if (index < board_.instruments.size()) visit(board_.instruments[index]);
+            }
+        };
+        for (std::uint64_t next = noted_serial_; next < batch_end; ++next) ring_.prefetch(next);
+        each_line([](const InstrumentLine& line) { prefetch_to_read(&line); });
+        each_line(
+            [&](const InstrumentLine& line) { prefetch_item(board_.moves.exact, line.slot); });
+        for (; noted_serial_ < batch_end; ++noted_serial_) {
+            noted_prices_[noted_serial_ % prices_noted_max] = price_for(ring_.at(noted_serial_));
+        }
+    }
+}
+
+// The prices that an earlier incarnation saw are gone.
+std::optional<Price> Recorder::price_for(const RingRecord& answer) const {
+    const std::uint32_t index = index_of(answer.instrument);
+    if (answer.entry > Entry::held_approval || answer.incarnation != incarnation_ ||
+        answer.reason == Reason::unknown_instrument ||
+        index >= board_.instrument_count.load(std::memory_order_relaxed)) {
+        return std::nullopt;
+    }
+    return board_.moves.exact[board_.instruments[index].slot.load(std::memory_order_relaxed)];
+}
+
 void Recorder::add(std::uint64_t serial, const RingRecord& record) {
+    added_serial_ = serial;
     if (record.entry == Entry::held_approval && record.incarnation == incarnation_) {
         held_.insert(serial);
     }
@@ -33,7 +73,43 @@ void Recorder::add(std::uint64_t serial, const RingRecord& record) {
     if (record.entry == Entry::withdrawal) {
         entry_.add({.kind = records::Kind::voided, .token = {record.incarnation, record.related}});
     }
-    if (record.entry != Entry::answer && record.entry != Entry::held_approval) return;
+    if (record.entry == Entry::answer || record.entry == Entry::held_approval) {
+        add_answer(serial, record);
+    } else if (record.entry == Entry::labels) {
+        keep_labels(serial, record);
+    } else if (record.entry == Entry::cancel_labels) {
+        entry_.add({.kind = records::Kind::cancel_request,
+                    .token = {record.incarnation, record.sequence},
+                    .account = record.account,
+                    .instrument = record.instrument,
+                    .labels = ring_.text_at(serial - 1)});
+    }
+}
+
+void Recorder::keep_labels(std::uint64_t serial, const RingRecord& record) {
+    std::string packed = ring_.text_at(serial - 1);
+    if (record.sequence != 0) {
+        if (awaiting_.size() == awaiting_max) awaiting_.erase(awaiting_.begin());
+        awaiting_[{{record.incarnation, record.connection}, record.sequence}] = std::move(packed);
+    } else {
+        clients_[record.connection & (clients_.size() - 1)] = {
+            {record.incarnation, record.connection}, unpack_labels(packed).client};
+    }
+    has_labels_ = true;
+}
+
+std::string Recorder::take_labels(const RingRecord& answer) {
+    venue_labels_.clear();
+    if (!has_labels_) return {};
+    const Connection connection{answer.incarnation, answer.connection};
+    const Client& client = clients_[connection.number & (clients_.size() - 1)];
+    const auto own = awaiting_.extract({connection, answer.sequence});
+    const std::string_view packed = own ? own.mapped() : std::string_view();
+    if (concerns_venue(packed)) venue_labels_ = packed;
+    return with_client(client.connection == connection ? client.name : std::string_view(), packed);
+}
+
+void Recorder::add_answer(std::uint64_t serial, const RingRecord& record) {
     entry_.add({.kind = record.approves() ? records::Kind::approval : records::Kind::denial,
                 .reason = record.reason,
                 .side = record.side,
@@ -42,14 +118,17 @@ void Recorder::add(std::uint64_t serial, const RingRecord& record) {
                 .token = {record.incarnation, serial, record.unit_charge},
                 .connection = record.connection,
                 .sequence = record.sequence,
-                .account = record.account,
+                .account = full_id(record.account, record.generation),
                 .instrument = record.instrument,
                 .quantity = record.quantity,
                 .price = record.price,
                 .replaces = record.related,
                 .charge = record.charge,
                 .wall_us = (nanos(record.decided) + wall_offset_ns_) / 1000,
-                .handling = record.has_handling ? ring_.handling_at(serial - 1) : Handling{}});
+                .handling = record.has_handling ? ring_.handling_at(serial - 1) : Handling{},
+                .market = serial <= noted_serial_ ? noted_prices_[(serial - 1) % prices_noted_max]
+                                                  : price_for(record),
+                .labels = take_labels(record)});
 }
 
 void Recorder::add(const Report& report) {
@@ -57,7 +136,9 @@ void Recorder::add(const Report& report) {
                 .report = report.kind,
                 .token = report.token,
                 .quantity = report.quantity,
-                .price = report.price});
+                .price = report.price,
+                .cause = report.cause(),
+                .asker = report.asker});
 }
 
 void Recorder::flush(Instant now, std::uint64_t serial) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "gateway/board.h"
@@ -19,7 +20,11 @@ public:
 
     bool on_message(Instant now, NodeId from, Frame frame);
     void set_clocks(Instant now, std::int64_t wall_ns) { wall_offset_ns_ = wall_ns - nanos(now); }
+    // Before the Board's prices change: keeps those that the unread answers were given at.
+    void note_prices();
     void add(std::uint64_t serial, const RingRecord& record);
+    // Those of the last answer that was added, if its venue needs any.
+    [[nodiscard]] const std::string& venue_labels() const { return venue_labels_; }
     void add(const Report& report);
     // Appends what was added. `serial` is the last that has been read from the ring.
     void flush(Instant now, std::uint64_t serial);
@@ -35,6 +40,17 @@ private:
         Instant appended;
     };
 
+    struct Client {
+        Connection connection;
+        std::string name;
+    };
+    // An agent that is further behind than this records a later price than the check saw.
+    static constexpr std::size_t prices_noted_max = 4096;
+
+    void add_answer(std::uint64_t serial, const RingRecord& record);
+    void keep_labels(std::uint64_t serial, const RingRecord& record);
+    std::string take_labels(const RingRecord& answer);
+    [[nodiscard]] std::optional<Price> price_for(const RingRecord& answer) const;
     void note_progress(Instant now);
 
     Incarnation incarnation_;
@@ -48,6 +64,13 @@ private:
     const Duration gather_max_;
     std::uint64_t appended_serial_;
     std::int64_t wall_offset_ns_ = 0;
+    std::uint64_t added_serial_;
+    std::uint64_t noted_serial_;
+    std::vector<std::optional<Price>> noted_prices_{prices_noted_max};  // By position.
+    std::vector<Client> clients_;  // By connection, in the places that the check gives them.
+    std::map<OrderId, std::string> awaiting_;  // Labels whose answers are still to come.
+    std::string venue_labels_;
+    bool has_labels_ = false;  // A caller that never gives any costs no look-up.
 };
 
 // Counts a duration in one of GatewayView's histograms.

@@ -10,6 +10,7 @@
 #include <array>
 #include <atomic>
 #include <span>
+#include <string>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -28,8 +29,12 @@ enum class Entry : std::uint8_t {
     report,          // From the caller's own exchange connection.
     foreign_cancel,  // The caller knew that the token is another incarnation's.
     mass_cancel,
-    handling,  // The rest of the answer before it. The two are committed as one.
+    handling,  // The rest of the record before it. They are committed as one.
     right,     // The approval before it took `quantity` of the right to trade.
+    // Labels of `quantity` bytes, for the order with this connection and sequence, or with a
+    // sequence of zero for all of the connection's.
+    labels,
+    cancel_labels,  // Those of a cancel. `sequence` is its serial, or zero for a mass cancel.
 };
 
 struct RingRecord {
@@ -50,7 +55,8 @@ struct RingRecord {
     Reason reason = Reason::none;
     ReportKind report = ReportKind::fill;
     Side side = Side::buy;
-    bool is_market = false;
+    bool is_market : 1 = false;
+    std::uint8_t generation : 7 = 0;  // Of the account, in an answer.
     bool closes : 1 = false;
     bool has_handling : 1 = false;  // The next record holds it.
     ShortSale short_sale : 6 = ShortSale::none;
@@ -98,6 +104,9 @@ public:
               .entry = Entry::handling});
         return serial;
     }
+    // Pushes the record with `text` in the fields that it doesn't need, and in more records if need
+    // be. False if that would not leave room for `spared` others.
+    [[nodiscard]] bool push_with(RingRecord record, std::string_view text, std::uint64_t spared);
     // The agent takes this line whenever it looks for records.
     void prefetch_head() const { prefetch_to_write(&header_->head); }
 
@@ -120,6 +129,7 @@ public:
         const RingRecord& rest = at(position + 1);
         return std::bit_cast<Handling>(HandlingWords{rest.sequence, rest.venue_data});
     }
+    [[nodiscard]] std::string text_at(std::uint64_t position) const;
     void prefetch(std::uint64_t position) const {
         for (const void* line : lines_of(position)) prefetch_to_read(line);
     }

@@ -6,6 +6,19 @@ namespace {
 constexpr Duration heartbeat = 50ms;
 constexpr Duration confirm_within = 10ms;
 
+// Copies what belongs to the batch's requests, and drops what belongs to confirmed ones.
+template <class Placed>
+void copy_for(const OrderBatch& batch, std::deque<Placed>& all, std::uint64_t first_unconfirmed,
+              std::vector<Placed>& copies) {
+    copies.clear();
+    if (all.empty()) return;
+    const auto from = [&](std::uint64_t place) {
+        return std::ranges::lower_bound(all, place, {}, &Placed::place);
+    };
+    copies.assign(from(batch.first), from(batch.first + batch.requests.size()));
+    all.erase(all.begin(), from(first_unconfirmed));
+}
+
 }  // namespace
 
 OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approval,
@@ -23,14 +36,19 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
             .kind = approval.related == 0 ? RequestKind::order : RequestKind::amend,
             .side = approval.side,
             .flags = static_cast<std::uint8_t>((approval.is_market ? OrderRequest::market : 0) |
-                                               (approval.closes ? OrderRequest::reduce_only : 0)),
+                                               (approval.closes ? OrderRequest::reduce_only : 0) |
+                                               OrderRequest::flags_for(approval.generation)),
             .short_sale = approval.short_sale,
             .expires = expires};
 }
 
-void Router::route(const OrderRequest& request, const Handling& handling) {
+void Router::route(Parcel parcel) {
+    const OrderRequest& request = parcel.request;
+    const Handling& handling = parcel.handling;
     Login& login = logins_[board_.exchange_of(request.instrument)];
     if (!handling.is_plain()) login.handlings.push_back({login.requests.end(), handling});
+    if (!parcel.labels.empty())
+        login.labels.push_back({login.requests.end(), std::move(parcel.labels)});
     login.requests.push(request);
 }
 
@@ -105,16 +123,13 @@ std::span<const Report> Router::on_reports(Instant now, NodeId from, const Repor
     return fresh;
 }
 
-void Router::take_batch(Instant now, Login& login) {
-    batch_.first = login.requests.take_batch(now, batch_.requests);
-    batch_.handlings.clear();
-    auto& handlings = login.handlings;
-    if (handlings.empty()) return;
-    const auto from = [&](std::uint64_t place) {
-        return std::ranges::lower_bound(handlings, place, {}, &PlacedHandling::place);
-    };
-    batch_.handlings.assign(from(batch_.first), from(batch_.first + batch_.requests.size()));
-    handlings.erase(handlings.begin(), from(login.requests.first()));
+void Router::send_batch(std::uint32_t exchange) {
+    Login& login = logins_[exchange];
+    std::vector<PlacedLabels> labels;
+    copy_for(batch_, login.handlings, login.requests.first(), batch_.handlings);
+    copy_for(batch_, login.labels, login.requests.first(), labels);
+    if (labels.empty()) return host_.send({Role::exchange, exchange}, batch_);
+    host_.send({Role::exchange, exchange}, LabelledBatch{batch_, std::move(labels)});
 }
 
 void Router::flush(Instant now) {
@@ -125,11 +140,11 @@ void Router::flush(Instant now) {
         // A quiet login sends at once. A busy one gathers while its last batch is on the way.
         if (login.requests.in_flight() && now - login.sent_at < gather_max_) continue;
         do {
-            take_batch(now, login);
+            batch_.first = login.requests.take_batch(now, batch_.requests);
             const Duration silence_max = login.owes_confirmation ? confirm_within : heartbeat;
             if (batch_.requests.empty() && now - login.sent_at < silence_max) break;
             batch_.reports_wanted = login.reports_wanted;
-            host_.send({Role::exchange, exchange}, batch_);
+            send_batch(exchange);
             login.sent_at = now;
             login.owes_confirmation = false;
         } while (!batch_.requests.empty());

@@ -27,9 +27,16 @@ public:
           incarnation_(incarnation),
           logins_(settings.topology.exchanges) {}
 
+    // An order or amend with all that goes with it.
+    struct Parcel {
+        OrderRequest request;
+        Handling handling;
+        std::string labels;
+    };
+
     static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval,
                                     std::uint32_t expires);
-    void route(const OrderRequest& request, const Handling& handling);
+    void route(Parcel parcel);
     // For a plain order. Faster than route(request_for()), whose copy waits for every earlier
     // store.
     void route(std::uint64_t serial, const RingRecord& approval, std::uint32_t expires) {
@@ -46,6 +53,7 @@ public:
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
     void flush(Instant now);
+    void prefetch() const { prefetch_start(logins_, SIZE_MAX); }
 
     // A bit for each exchange that has left a request unconfirmed for too long, or too many.
     [[nodiscard]] std::uint32_t behind() const;
@@ -63,6 +71,7 @@ private:
     struct Login {
         StreamSender<OrderRequest> requests;
         std::deque<PlacedHandling> handlings;  // Those of the unconfirmed requests.
+        std::deque<PlacedLabels> labels;
         std::uint64_t reports_wanted = 0;
         bool owes_confirmation = false;
         Instant sent_at;
@@ -77,7 +86,7 @@ private:
     };
 
     void withdraw_stale(Instant now, Login& login) const;
-    void take_batch(Instant now, Login& login);
+    void send_batch(std::uint32_t exchange);
 
     Host& host_;
     const Board& board_;

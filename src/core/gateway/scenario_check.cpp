@@ -2,33 +2,24 @@
 
 namespace headroom::gateway {
 
-const model::Reliefs& ScenarioCheck::reliefs_of(InstrumentId instrument, Side side,
-                                                Price quoted_at) {
-    Known& known = known_[(2 * raw(instrument) + raw(side)) % known_.size()];
-    const std::uint32_t version = board_.values.version();
-    if (known.instrument != instrument || known.version != version ||
-        !known.reliefs.go_with(quoted_at)) {
-        known = {instrument, version,
-                 model::reliefs_for(board_.values.copy_of(instrument), quoted_at, side)};
-    }
-    return known.reliefs;
-}
-
 // A pending amend holds the larger quantity at the larger unit charge, as either may fill.
-void ScenarioCheck::begin(const Order& order, Money unit_charge, Money replaced, Price quoted_at) {
+void ScenarioCheck::begin(const Order& order, Money unit_charge, Money replaced,
+                          const model::RiskArray& risks) {
     account_ = order.account;
     line_ = board_.scenario_lines[raw(account_)].gaps.load(std::memory_order_acquire);
     if (line_ != nullptr) line_->prefetch();
-    cells_ = &board_.values.cells(order.instrument);
-    const model::Reliefs& reliefs = reliefs_of(order.instrument, order.side, quoted_at);
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    cells_ = instrument.cells.load(std::memory_order_relaxed);
+    const auto losses_of = [&](Money charge, Quantity lots) {
+        return model::losses_of(risks, instrument.multiplier(), charge, static_cast<double>(lots));
+    };
     const Replaced& old = order.replaces;
     if (old.token.serial == 0) {
-        return reliefs.losses(unit_charge, static_cast<double>(order.quantity), losses_);
+        losses_ = losses_of(unit_charge, order.quantity);
+        return;
     }
-    model::CellLosses before;
-    reliefs.losses(replaced, static_cast<double>(old.quantity), before);
-    reliefs.losses(std::max(unit_charge, replaced),
-                   static_cast<double>(std::max(order.quantity, old.quantity)), losses_);
+    losses_ = losses_of(std::max(unit_charge, replaced), std::max(order.quantity, old.quantity));
+    const model::RoughCells before = losses_of(replaced, old.quantity);
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses_[cell] -= before[cell];
 }
 
@@ -39,14 +30,14 @@ std::optional<double> ScenarioCheck::cost(bool only_where_lent) {
     }
     if (line_ == nullptr) return std::nullopt;
     version_ = line_->read(gaps_);
-    model::Losses losses{};
+    model::RoughLosses losses{};
     model::add(losses, losses_, *cells_);
-    const double barred = only_where_lent ? HUGE_VAL : 0;
-    const double cost = model::most_of([&](std::size_t scenario) {
-        const double gap = gaps_[scenario];
-        const double over =
-            losses[scenario] - std::abs(gap) + (std::copysign(1.0, gap) < 0 ? barred : 0);
-        return losses[scenario] > 0 ? over : -HUGE_VAL;
+    const float barred = only_where_lent ? HUGE_VALF : 0;
+    const double cost = model::most_of([this, barred, &losses](std::size_t scenario) {
+        const float gap = gaps_[scenario];
+        const float over =
+            losses[scenario] - std::abs(gap) + (std::copysign(1.0F, gap) < 0 ? barred : 0);
+        return losses[scenario] > 0 ? over : -HUGE_VALF;
     });
     return cost < HUGE_VAL ? std::optional(cost) : std::nullopt;
 }

@@ -10,9 +10,9 @@ class ScenarioCheck {
 public:
     explicit ScenarioCheck(const Board& board) : board_(board) {}
 
-    // The other calls are about this order, whose quote was made for that price of its underlying.
-    // An amend has `replaced` for each of its old lots.
-    void begin(const Order& order, Money unit_charge, Money replaced, Price quoted_at);
+    // The other calls are about this order. An amend has `replaced` for each of its old lots.
+    void begin(const Order& order, Money unit_charge, Money replaced,
+               const model::RiskArray& risks);
 
     // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt
     // is in every gap. Empty if it loses where it may not, or if there are no gaps.
@@ -30,23 +30,13 @@ public:
     [[nodiscard]] bool is_beyond_advice() const;
 
 private:
-    struct Known {
-        InstrumentId instrument{};
-        std::uint32_t version = 0;
-        model::Reliefs reliefs;
-    };
-
-    const model::Reliefs& reliefs_of(InstrumentId instrument, Side side, Price quoted_at);
-
     const Board& board_;
     AccountId account_{};
     const model::CellMap* cells_ = nullptr;
     const GapLine* line_ = nullptr;
     std::uint64_t version_ = 0;
-    model::CellLosses losses_{};
+    model::RoughCells losses_{};
     Gaps gaps_;
-    // An option's take microseconds to work out, and a market maker quotes hundreds at once.
-    std::vector<Known> known_ = std::vector<Known>(2048);
 };
 
 }  // namespace headroom::gateway

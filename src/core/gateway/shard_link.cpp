@@ -84,15 +84,17 @@ Duration ShardLink::retry_after() const {
     return std::min<Duration>(5 * (round_trip_ + waits) / 2, 1s);
 }
 
-bool ShardLink::flush(Instant now) {
+bool ShardLink::flush(Instant now, FeedPlace marked) {
     probe(now);
     if (report_.session == 0) return false;
     const bool renew = now >= renewal_due_;
-    if (!renew && !owes_confirmation_ && now - sent_at_ < pace()) return false;
+    const bool owes_marks = marked != report_.marked && now - sent_at_ >= settings_.price_grace / 3;
+    if (!renew && !owes_confirmation_ && !owes_marks && now - sent_at_ < pace()) return false;
     purses_.take_usage(report_.shard, report_);
     closings_.take_usage(report_.shard, report_.closings);
     const bool refill = !report_.usage.empty() || !report_.closings.empty();
-    if (!refill && !renew && !owes_confirmation_) return false;
+    if (!refill && !renew && !owes_confirmation_ && !owes_marks) return false;
+    report_.marked = marked;
     if (renew) renewal_due_ = now + settings_.lease_renewal;
     report_.lease_request = renew ? now : Instant{};
     report_.asks_late = lender_.is_late.load(std::memory_order_relaxed);
@@ -101,6 +103,7 @@ bool ShardLink::flush(Instant now) {
     sent_at_ = now;
     report_.fills.clear();
     report_.usage.clear();
+    report_.deficits.clear();
     report_.closings.clear();
     report_.shortages.clear();
     owes_confirmation_ = false;

@@ -24,8 +24,9 @@ public:
         return word.updates > report_.applied;
     }
     [[nodiscard]] EarlyStops& early_stops() { return early_stops_; }
-    // Sends a report if there is anything to say. True if it asked for or returned budget.
-    bool flush(Instant now);
+    // Sends a report if there is anything to say. True if it asked for or returned budget. The
+    // purses have allowed for prices up to `marked`.
+    bool flush(Instant now, FeedPlace marked);
 
     [[nodiscard]] Instant lease_until() const { return lease_until_; }
     [[nodiscard]] Duration retry_after() const;

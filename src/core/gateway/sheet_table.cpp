@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/prefetch.h"
+
 namespace headroom::gateway {
 namespace {
 
@@ -11,79 +13,130 @@ constexpr auto release = std::memory_order_release;
 // More than a sum of floats can be off by, as a part of its terms' sizes.
 constexpr float rounding = 1e-3;
 
-struct Sum {
-    float loss = 0;
-    float size = 0;
-    float spread = 0;
+// One lane for the copy of prices before the look, and one for the copy after.
+using Pair = float __attribute__((vector_size(16)));
 
-    void add(float move, float fall, float rise) {
-        const float lost = std::max(-move * fall, move * rise);
-        loss += lost;
-        size += std::abs(lost);
-        spread += std::abs(move) * (fall + rise);
-    }
-    [[nodiscard]] double most() const { return loss + rounding * size; }
+struct Sum {
+    Pair loss{};
+    Pair spread{};
 };
 
+// `read` gives a number that the agent may be writing.
+template <class Read>
+Sum sum_of(std::span<const Sensitivity> rows, const MoveTable& moves, MoveTable::Look look,
+           Read read) {
+    const float* now = moves.copy(0);
+    const float* before = moves.copy(look.before);
+    const float* after = moves.copy(look.after);
+    const auto larger = [](Pair a, Pair b) { return a > b ? a : b; };
+    Sum sum;
+    Pair size{};
+    for (const Sensitivity& row : rows) {
+        const std::uint32_t slot = read(row.slot);
+        const Pair move = read(now[slot]) - Pair{read(before[slot]), read(after[slot])};
+        const float fall = read(row.fall);
+        const float rise = read(row.rise);
+        const Pair lost = larger(-move * fall, move * rise);
+        sum.loss += lost;
+        size += larger(lost, -lost);
+        sum.spread += larger(move, -move) * (fall + rise);
+    }
+    sum.loss += rounding * size;
+    return sum;
+}
+
+// A gain on the run's holdings can't lift the room above the run's, so it pays for nothing else.
+template <class Read>
+double loss_of(std::span<const Sensitivity> rows, std::size_t of_run, const MoveTable& moves,
+               MoveTable::Look look, bool unshared, Read read) {
+    const Sum held = sum_of(rows.first(of_run), moves, look, read);
+    const Sum rest = sum_of(rows.subspan(of_run), moves, look, read);
+    double loss = 0;
+    for (const int from : {0, 1}) {
+        if (!std::isfinite(held.loss[from] + rest.loss[from])) return HUGE_VAL;
+        loss = std::max<double>(loss, std::max(held.loss[from], 0.0F) + rest.loss[from]);
+        if (!unshared) continue;
+        const double gained = std::max(-held.loss[from], 0.0F);
+        loss = std::max(loss, held.spread[from] + rest.spread[from] + gained);
+    }
+    return loss;
+}
+
 }  // namespace
+
+void SheetTable::prefetch(std::span<const Sheet> sheets) const {
+    sheets = sheets.first(std::min(sheets.size(), tuning::batch_max));
+    for (const Sheet& sheet : sheets) prefetch_item(lines_, raw(sheet.account));
+    for (const Sheet& sheet : sheets) {
+        if (raw(sheet.account) >= lines_.size()) continue;
+        const Line& line = lines_[raw(sheet.account)];
+        prefetch_start(std::span(line.rows.load(), line.capacity));
+    }
+}
 
 void SheetTable::set(const Sheet& sheet) {
     const auto is_known = [&](const Sensitivity& row) { return row.slot < slots_max_; };
     if (!std::ranges::all_of(sheet.rows, is_known)) return forget(sheet.account);
     Line& line = lines_[raw(sheet.account)];
     const auto count = static_cast<std::uint32_t>(sheet.rows.size());
-    const std::uint64_t version = line.version.load(std::memory_order_relaxed);
+    const std::uint32_t version = line.version.load(std::memory_order_relaxed);
     line.version.store(version + 1, std::memory_order_relaxed);
     if (count > line.capacity) {
         line.capacity = count + count / 2 + 4;
-        line.rows.store(storage_.emplace_back(line.capacity).data(), release);
+        line.rows.store(storage_.make<Sensitivity>(line.capacity), release);
     }
-    Row* row = line.rows.load(std::memory_order_relaxed);
+    Sensitivity* row = line.rows.load(std::memory_order_relaxed);
     for (const Sensitivity& each : sheet.rows) {
-        row->slot.store(each.slot, release);
-        row->fall.store(each.fall, release);
-        (row++)->rise.store(each.rise, release);
+        write_shared(row->slot, each.slot);
+        write_shared(row->fall, each.fall);
+        write_shared((row++)->rise, each.rise);
     }
-    line.of_run.store(sheet.of_run, release);
+    line.of_run.store(std::min(sheet.of_run, count), release);
     line.count.store(count, release);
     line.version.store(version + 2, release);
 }
 
 void SheetTable::forget(AccountId account) { lines_[raw(account)].count.store(none, release); }
 
-// A gain on the run's holdings can't lift the room above the run's, so it pays for nothing else.
-std::optional<double> SheetTable::cost(AccountId account, SharedPrices now,
-                                       std::array<SharedPrices, 2> earlier, bool unshared) const {
+void SheetTable::keep(AccountId account, const MoveTable& moves, double loss, bool unshared) {
+    lines_[raw(account)].kept.store({float_above(loss), moves.turn.load() + 1, unshared}, release);
+}
+
+double SheetTable::sum(AccountId account, const MoveTable& moves, MoveTable::Look look,
+                       bool unshared) const {
     const Line& line = lines_[raw(account)];
-    const std::uint64_t version = line.version.load(acquire);
+    if (line.count == none) return HUGE_VAL;
+    return loss_of({line.rows.load(), line.count.load()}, line.of_run, moves, look, unshared,
+                   [](auto number) { return number; });
+}
+
+// The run's holdings, and the rest. Each has an underlying at most once.
+std::array<std::span<const Sensitivity>, 2> SheetTable::parts(AccountId account) const {
+    const Line& line = lines_[raw(account)];
+    if (line.count == none) return {};
+    const std::span<const Sensitivity> rows(line.rows.load(), line.count.load());
+    return {rows.first(line.of_run), rows.subspan(line.of_run)};
+}
+
+std::optional<double> SheetTable::loss(AccountId account, const MoveTable& moves,
+                                       MoveTable::Look look, bool unshared) const {
+    const Line& line = lines_[raw(account)];
+    const std::uint32_t version = line.version.load(acquire);
     const std::uint32_t count = line.count.load(acquire);
     if (count == none) return std::nullopt;
-    const std::uint32_t of_run = std::min(line.of_run.load(acquire), count);
-    const Row* rows = line.rows.load(acquire);
-    const auto sums_of = [&](std::uint32_t begin, std::uint32_t end) {
-        std::array<Sum, 2> sums;
-        for (const Row* row = rows + begin; row != rows + end; ++row) {
-            const std::uint32_t slot = row->slot.load(acquire);
-            const float fall = row->fall.load(acquire);
-            const float rise = row->rise.load(acquire);
-            const float price = now[slot].load(acquire);
-            sums[0].add(price - earlier[0][slot].load(acquire), fall, rise);
-            sums[1].add(price - earlier[1][slot].load(acquire), fall, rise);
-        }
-        return sums;
-    };
-    const std::array<Sum, 2> held = sums_of(0, of_run);
-    const std::array<Sum, 2> rest = sums_of(of_run, count);
-    if (version % 2 != 0 || line.version.load(acquire) != version) return std::nullopt;
-    double cost = 0;
-    for (std::size_t from = 0; from < earlier.size(); ++from) {
-        if (!std::isfinite(held[from].most() + rest[from].most())) return HUGE_VAL;
-        cost = std::max(cost, std::max(held[from].most(), 0.0) + rest[from].most());
-        if (!unshared) continue;
-        const double gained = std::max(-held[from].most(), 0.0);
-        cost = std::max(cost, held[from].spread + rest[from].spread + gained);
+    if (count > tuning::deltas_checked_max) {
+        const Kept latest{.turn = moves.turn.load(acquire)};
+        const Kept next{.turn = latest.turn + 1U};
+        const Kept kept = line.kept.load(acquire);
+        const bool is_current = kept.turn == latest.turn || kept.turn == next.turn;
+        if (!is_current || kept.loss == HUGE_VALF || (unshared && !kept.unshared)) return {};
+        return kept.loss;
     }
-    return cost;
+    const std::uint32_t of_run = std::min(line.of_run.load(acquire), count);
+    const double loss = loss_of({line.rows.load(acquire), count}, of_run, moves, look, unshared,
+                                [](const auto& number) { return read_shared(number); });
+    if (version % 2 != 0 || line.version.load(acquire) != version) return std::nullopt;
+    return loss;
 }
 
 }  // namespace headroom::gateway

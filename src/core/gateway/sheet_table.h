@@ -1,53 +1,54 @@
-// Each account's sheet, written by the agent and read by the check, which never waits for it.
+// Each account's deltas, written by the agent and read by the check, which never waits for it.
 #pragma once
 
-#include <atomic>
-#include <deque>
 #include <optional>
 
-#include "base/huge_pages.h"
+#include "base/arena.h"
+#include "gateway/move_table.h"
+#include "gateway/tuning.h"
 #include "protocol/terms.h"
 
 namespace headroom::gateway {
 
-// Prices by slot that the agent may be writing.
-using SharedPrices = const std::atomic<float>*;
-
 class SheetTable {
 public:
     SheetTable(std::size_t accounts_max, std::size_t slots_max)
-        : lines_(accounts_max), slots_max_(slots_max) {}
+        : lines_(accounts_max),
+          slots_max_(slots_max),
+          storage_(accounts_max * tuning::deltas_expected * sizeof(Sensitivity)) {}
 
-    // These two are for the agent.
+    // These are for the agent.
+    void prefetch(std::span<const Sheet> sheets) const;
     void set(const Sheet& sheet);
     void forget(AccountId account);
+    // For an account that has too many deltas for the check: a bound on its loss in the next turn,
+    void keep(AccountId account, const MoveTable& moves, double loss, bool unshared);
+    // and that loss as loss() would find it.
+    [[nodiscard]] double sum(AccountId account, const MoveTable& moves, MoveTable::Look look,
+                             bool unshared) const;
+    [[nodiscard]] std::array<std::span<const Sensitivity>, 2> parts(AccountId account) const;
 
-    // The most that the move to `now`, from either of the earlier prices, has cost the holdings.
-    // With `unshared`, it is also no less than what any scenario has lost against any other. Empty
-    // if there is no sheet, or it is being replaced.
-    [[nodiscard]] std::optional<double> cost(AccountId account, SharedPrices now,
-                                             std::array<SharedPrices, 2> earlier,
-                                             bool unshared) const;
-
-    // It changes with each new sheet.
-    [[nodiscard]] std::uint64_t version(AccountId account) const {
-        return lines_[raw(account)].version.load(std::memory_order_acquire);
-    }
+    // The most that the move since the look has cost the holdings. With `unshared`, it is also no
+    // less than what any scenario has lost against any other. Empty if there is no sheet, or it is
+    // being replaced, or it is large and the agent has not kept that loss.
+    [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
+                                             MoveTable::Look look, bool unshared) const;
 
 private:
     static constexpr std::uint32_t none = UINT32_MAX;
 
-    struct Row {
-        std::atomic<std::uint32_t> slot{0};
-        std::atomic<float> fall{0};
-        std::atomic<float> rise{0};
+    struct alignas(8) Kept {
+        float loss = 0;
+        std::uint32_t turn : 31 = 0;
+        std::uint32_t unshared : 1 = 0;
     };
 
     // A line only ever moves to more rows, so a reader that takes the count first stays inside
     // them.
     struct alignas(32) Line {
-        std::atomic<std::uint64_t> version{0};  // Odd during a change.
-        std::atomic<Row*> rows{nullptr};
+        std::atomic<Sensitivity*> rows{nullptr};
+        std::atomic<Kept> kept{Kept{HUGE_VALF}};
+        std::atomic<std::uint32_t> version{0};  // Odd during a change.
         std::atomic<std::uint32_t> count{none};
         std::atomic<std::uint32_t> of_run{0};
         std::uint32_t capacity = 0;
@@ -55,7 +56,8 @@ private:
 
     Table<Line> lines_;
     std::size_t slots_max_;
-    std::deque<std::vector<Row>> storage_;  // The check may still be reading rows that were left.
+    // The check may still be reading rows that were left.
+    Arena storage_;
 };
 
 }  // namespace headroom::gateway

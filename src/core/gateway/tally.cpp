@@ -15,11 +15,11 @@ void Tally::clear() {
     loose_ = HUGE_VAL;
 }
 
-void Tally::add(const model::CellLosses& losses, const model::CellMap& cells) {
+void Tally::add(const model::RoughCells& losses, const model::CellMap& cells) {
     model::add(use_, losses, cells);
     const auto [least, most] = model::range_of(losses);
-    growth_ += std::max(most, 0.0);
-    loose_ += std::max(most, 0.0) - std::min(least, 0.0);
+    growth_ += std::max(most, 0.0F);
+    loose_ += std::max(most, 0.0F) - std::min(least, 0.0F);
     size_ += losses[model::worst_cell];
     error_ +=
         static_cast<float>(0x1p-24 * (std::abs(size_) + 2 * (std::abs(most) + std::abs(least))));
@@ -29,7 +29,7 @@ void Tally::add(const model::CellLosses& losses, const model::CellMap& cells) {
 float Tally::most_over_slack(const model::RoughLosses& use) const {
     const float step = lent_step();
     const float error = 2 * error_;
-    return model::most_of([&](std::size_t scenario) {
+    return model::most_of([this, step, error, &use](std::size_t scenario) {
         const float lost = use[scenario];
         return lost + (lost != 0 ? error : 0) - step * slack_.steps[scenario];
     });
@@ -46,9 +46,10 @@ Weight Tally::shed_weight(Weight keep) {
     double needed = 0;
     if (counts_ && !slack_.empty()) {
         const double used = to_double(this->used(cash_max));
-        const double per_step = model::most_of([&](std::size_t scenario) {
+        const float error = 2 * error_;
+        const double per_step = model::most_of([this, used, error](std::size_t scenario) {
             const double steps = slack_.steps[scenario];
-            return (use_[scenario] + (use_[scenario] != 0 ? 2 * error_ : 0) - used) /
+            return (use_[scenario] + (use_[scenario] != 0 ? error : 0) - used) /
                    (steps > 1 ? steps : 1);
         });
         needed = per_step > 1e-6 ? std::ceil(per_step / slack_.step * whole_weight) : 0;
@@ -58,7 +59,7 @@ Weight Tally::shed_weight(Weight keep) {
     return std::exchange(weight_, kept) - kept;
 }
 
-double Tally::cost_of(const model::CellLosses& losses, const model::CellMap& cells,
+double Tally::cost_of(const model::RoughCells& losses, const model::CellMap& cells,
                       Money used) const {
     model::RoughLosses use = use_;
     if (!counts_) use.fill(float_above(to_double(used)));
@@ -69,7 +70,7 @@ double Tally::cost_of(const model::CellLosses& losses, const model::CellMap& cel
 Probes Tally::use_in(const model::Model& model) const {
     Probes use{};
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        use[probe] = std::max(0.0F, use_[model.probes[probe]] - error_);
+        use[probe] = use_in(model.probes[probe]);
     }
     return use;
 }
@@ -77,7 +78,7 @@ Probes Tally::use_in(const model::Model& model) const {
 void Tally::fill_gaps(Money used, Gaps& gaps) const {
     const float step = lent_step();
     const float level = counts_ ? float_below(to_double(used)) - 2 * error_ : 0;
-    model::for_scenarios([&](std::size_t scenario) {
+    model::for_scenarios([this, step, level, &gaps](std::size_t scenario) {
         const float lent = step * slack_.steps[scenario];
         const float gap = (level + lent) * (1 - 0x1p-21F) - use_[scenario];
         gaps[scenario] = std::copysign(gap > 0 ? gap : 0.0F, lent > 0 ? 1.0F : -1.0F);

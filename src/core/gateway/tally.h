@@ -16,12 +16,7 @@ public:
     // Until it counts, every order is taken to lose its whole charge in every scenario.
     [[nodiscard]] bool counts() const { return counts_; }
     void set_counting(bool counts);
-    void add(const model::CellLosses& losses, const model::CellMap& cells);
-    void prefetch() const {
-        for (std::size_t offset = 0; offset < sizeof(Tally); offset += 2 * cache_line_bytes) {
-            prefetch_to_read(reinterpret_cast<const char*>(this) + offset);
-        }
-    }
+    void add(const model::RoughCells& losses, const model::CellMap& cells);
     // Rounding has taken so much that its orders should be added up afresh.
     [[nodiscard]] bool is_worn() const { return error_ > worn_part * size_; }
     // Clears what rounding has left of orders that have all ended.
@@ -48,8 +43,11 @@ public:
     // `charges` is the sum of the open orders' charges.
     [[nodiscard]] Money used(Money charges) const;
     // How much an order with these losses would add to `used`.
-    [[nodiscard]] double cost_of(const model::CellLosses& losses, const model::CellMap& cells,
+    [[nodiscard]] double cost_of(const model::RoughCells& losses, const model::CellMap& cells,
                                  Money used) const;
+    [[nodiscard]] float use_in(std::size_t scenario) const {
+        return std::max(0.0F, use_[scenario] - error_);
+    }
     [[nodiscard]] Probes use_in(const model::Model& model) const;
 
     void fill_gaps(Money used, Gaps& gaps) const;

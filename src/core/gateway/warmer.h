@@ -1,6 +1,6 @@
 // Keeps what the next check will read in the check thread's cache.
 //
-// Much of a check's time is spent waiting for its two lines of the Board. The agent takes a line
+// Much of a check's time is spent waiting for its lines of the Board. The agent takes a line
 // away whenever it writes there, and the records that stream through the cache push out the rest.
 // Nobody knows the next order, so the time between orders goes to fetching the lines of the latest
 // ones again, which favours accounts as much as they trade. These are only hints, and change no
@@ -18,24 +18,33 @@ class Warmer {
 public:
     explicit Warmer(const Board& board) : board_(board) {}
 
-    // Starts both of this order's misses at once. Its ids need not be valid.
+    // Starts all of an order's misses at once. Its ids need not be valid.
+    void expect(const Order& order) const {
+        fetch({order.account, order.instrument});
+        // Where underlyings are listed first, this is its slot.
+        const std::size_t slot =
+            std::min<std::size_t>(index_of(order.instrument), board_.moves.slots_max - 1);
+        prefetch_to_read(board_.moves.copy(0) + slot);
+        prefetch_to_read(board_.moves.guesses.data() + slot);
+    }
     void on_order(const Order& order) {
-        const Lines lines{order.account, order.instrument};
-        fetch(lines);
-        recent_[orders_++ % recent_.size()] = lines;
+        expect(order);
+        recent_[orders_++ % recent_.size()] = {order.account, order.instrument};
     }
 
-    // A few instructions, for each poll. Instruments are spread too thinly for the latest orders to
-    // name them all, so they also take turns.
+    // A few instructions, for each poll. The agent writes prices all the time, so they take turns.
     void step() {
         fetch(recent_[steps_++ % recent_.size()]);
-        if (++next_instrument_ >= board_.instrument_count.load(std::memory_order_relaxed)) {
-            next_instrument_ = 0;
+        for (int lines = 0; lines < price_lines_per_step; ++lines) {
+            next_slot_ += cache_line_bytes / sizeof(float);
+            if (next_slot_ >= board_.moves.slots.load(std::memory_order_relaxed)) next_slot_ = 0;
+            prefetch_to_read(board_.moves.copy(0) + next_slot_);
         }
-        prefetch_to_read(board_.instruments.data() + next_instrument_);
     }
 
 private:
+    static constexpr int price_lines_per_step = 2;
+
     struct Lines {
         AccountId account{};
         InstrumentId instrument{};
@@ -53,7 +62,7 @@ private:
     const Board& board_;
     std::uint32_t orders_ = 0;
     std::uint32_t steps_ = 0;
-    std::uint32_t next_instrument_ = 0;
+    std::uint32_t next_slot_ = 0;
     std::array<Lines, 1024> recent_{};
 };
 

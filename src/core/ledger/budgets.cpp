@@ -18,11 +18,12 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       leveller_(office, sessions, allotments_, policies, marks_.model),
       closings_(office, sessions),
       states_(std::move(understudy.states)),
-      turn_due_(now) {
+      turn_due_(now),
+      reviews_max_(std::min(reviews_per_call, policies.slice_max)) {
     on_standing_changed(now);
 }
 
-void Budgets::on_standing_changed(Instant now) {
+void Budgets::on_standing_changed(Instant /*now*/) {
     const Books& books = office_.books;
     marks_.take_in(books.reference(), market_);
     lookout_.resize(books.size());
@@ -34,15 +35,38 @@ void Budgets::on_standing_changed(Instant now) {
             if (sessions_.all()[seat].number != 0) leveller_.on_session(seat, id, added);
         }
     }
-    for (std::size_t place = 0; place < books.size(); ++place) {
-        if (books.is_outdated(books.account_at(place))) {
-            Limits::on_book_changed(states_[place].safety);
-            closings_.on_position_changed(books.account_at(place));
-        }
-        review(now, books.account_at(place));
-        finish_review(now, books.account_at(place));
-    }
+    swept_ = books.size() == 0 ? 0 : swept_ % books.size();
+    unswept_ = books.size();
     rules_changed_ = true;
+}
+
+// New contracts must reach no gateway ahead of the stops that go with them, and neither must a
+// session's first update.
+void Budgets::sweep(Instant now) {
+    const Books& books = office_.books;
+    std::ptrdiff_t holdings_left = holdings_valued_per_call;
+    for (std::size_t left = reviews_max_; left > 0 && unswept_ > 0 && holdings_left > 0; --left) {
+        const AccountId id = books.account_at(swept_++ % books.size());
+        --unswept_;
+        if (books.is_outdated(id)) {
+            Limits::on_book_changed(edit(id).safety);
+            closings_.on_position_changed(id);
+        }
+        holdings_left -= std::ssize(books.account(id).holdings);
+        review(now, id);
+        finish_review(now, id);
+    }
+    sessions_.hold_version(unswept_ > 0);
+    if (swept_edition_ != books.reference().edition()) rules_changed_ = false;
+    if (unswept_ == 0) {
+        swept_edition_ = books.reference().edition();
+        rules_changed_ = true;  // Gateways confirm the version with them.
+        return;
+    }
+    for (Session& session : sessions_.all()) {
+        if (!session.owes_everything) continue;
+        session.seeded_at_review = std::max(session.seeded_at_review, reviews_ + 1);
+    }
 }
 
 void Budgets::revalue(Instant now, AccountId id) {
@@ -60,45 +84,59 @@ void Budgets::on_account_changed(Instant now, AccountId id) {
 
 void Budgets::book_loans(Instant now) {
     while (const std::optional<Loan> loan = allotments_.next_loan()) {
-        leveller_.on_loan(now, *loan, edit(loan->account).allocation);
+        leveller_.on_loan(*loan, edit(loan->account).allocation);
         office_.append_if_large(now);
     }
 }
 
-void Budgets::on_report(Instant now, Seat seat, const BudgetReport& report) {
+void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
+                       std::span<const Usage> usages, bool is_first) {
     const Books& books = office_.books;
-    Session& session = sessions_.all()[seat];
-    const bool is_first = report.sequence == 0;
     book_loans(now);
-    if (is_first) {
-        ahead().all(seat,
-                    [&](AccountId id) { leveller_.on_session(seat, id, edit(id).allocation); });
-        if (std::exchange(session.joined_now, false)) {
-            session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
-        }
-    }
-    ahead().each(report.fills, seat, &FillUsage::account, [&](const FillUsage& fills) {
-        leveller_.on_fills(seat, fills, edit(fills.account).allocation);
+    ahead().each(fills, seat, &FillUsage::account, [&](const FillUsage& filled) {
+        leveller_.on_fills(seat, filled, edit(filled.account).allocation);
+        limits_.on_fills(seat, filled);
+        awaited_fills_.on_reported(now, {filled.account, {seat, filled.exchange, filled.filled}});
     });
-    ahead().each(report.usage, seat, &Usage::account, [&](const Usage& usage) {
+    ahead().each(usages, seat, &Usage::account, [&](const Usage& usage) {
         AccountState& state = edit(usage.account);
         const WideMicros claimed = books.account(usage.account).claimed;
-        leveller_.on_usage(now, seat, usage, is_first, state.allocation);
-        limits_.on_usage(usage, state.safety);
-        if (books.account(usage.account).claimed > claimed)
-            lookout_.make_due(books.place_of(usage.account));
-        if (!is_first) touch(now, usage.account);
+        const bool is_pressing = leveller_.on_usage(now, seat, usage, is_first, state.allocation);
+        // As for a fill: what it adds, and as much again for a move.
+        const double added = to_double(books.account(usage.account).claimed - claimed);
+        const std::uint32_t place = books.place_of(usage.account);
+        if (added > 0 && !lookout_.bears_debt(place, 2 * added) &&
+            !std::exchange(state.safety.has_new_debt, true)) {
+            debtors_.push_back(place);
+        }
+        if (!is_first && (is_pressing || !state.safety.fit.is_open)) touch(now, usage.account);
     });
+}
+
+void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) {
+    const Books& books = office_.books;
+    Session& session = sessions_.all()[seat];
+    session.marked = report.marked;
+    if (std::exchange(session.joined_now, false)) {
+        session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
+    }
+    for (const DeficitUsage& usage : report.deficits) {
+        if (!books.owns(usage.account)) continue;
+        edit(usage.account).safety.deficit_uses[report.incarnation] = usage;
+        touch(now, usage.account);
+    }
     for (const Shortage& shortage : report.shortages) {
         if (!books.owns(shortage.account)) continue;
         leveller_.on_shortage(now, seat, shortage, edit(shortage.account));
         agenda_.add(now, books.place_of(shortage.account));
     }
     closings_.on_report(now, seat, report.closings);
+    covers_.on_report(seat, report.closings);
 }
 
 void Budgets::on_run(Instant now, records::RunCompleted run) {
     const AccountId id = run.account;
+    if (office_.books.is_outdated(id)) closings_.on_position_changed(id);
     Limits::on_run(std::move(run), edit(id).safety);
     revalue(now, id);
 }
@@ -131,9 +169,9 @@ void Budgets::on_reclaimed(Seat seat) {
     hurry_until_review_ = reviews_ + states_.size();
 }
 
-void Budgets::review(Instant now, AccountId id, bool must_look) {
+void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
     AccountState& state = edit(id);
-    limits_.review(now, id, state, must_look);
+    limits_.review(now, id, state, occasion);
     if (std::exchange(limits_.has_new_slack, false)) leveller_.on_new_slack(id, state.allocation);
 }
 
@@ -147,49 +185,103 @@ void Budgets::finish_review(Instant now, AccountId id) {
 
 void Budgets::level(Instant now, AccountId id) {
     AccountState& state = edit(id);
-    review(now, id, /*must_look=*/false);
+    allotments_.settle_inheritance(id, state.allocation);
+    review(now, id, Limits::Occasion::levelling);
     if (office_.books.account(id).run_completed != 0) {
         leveller_.level(now, id, state.safety, state.allocation);
     }
     finish_review(now, id);
 }
 
-// Every account that is due gets its look in one call, since gateways are then told that all have.
-void Budgets::follow_prices(Instant now) {
-    if (now < look_due_) return;
-    look_due_ = now + look_interval;
-    std::size_t stopped = 0;
-    const auto id_at = [&](std::uint32_t place) { return office_.books.account_at(place); };
-    const auto due = lookout_.look(marks_, blind_spots_.stretch_max());
-    ahead().each(due, Lookahead::every_seat, id_at, [&](std::uint32_t place) {
-        const AccountId id = id_at(place);
-        const auto& [safety, allocation] = states_[place];
-        const Fit before = safety.fit;
-        review(now, id);
-        finish_review(now, id);
-        const Fit& fit = safety.fit;
-        stopped += before.is_open && !fit.is_open ? 1 : 0;
-        const bool holds_too_much =
-            fit.claimed - to_double(allocation.allotted) > fit.ceiling + fit.cushion / 2;
-        const bool may_grant = fit.is_sure && (!before.is_sure || fit.is_open != before.is_open);
-        const bool has_gained = fit.capacity > before.capacity + fit.cushion;
-        const bool is_wanted = allocation.advice.watching || !allocation.wants.all().empty();
-        if ((holds_too_much && allocation.free > 0) || may_grant || (has_gained && is_wanted)) {
-            touch(now, id);
-        }
-    });
-    if (stopped * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
-    guarded_ = marks_.place();
+void Budgets::review_for_prices(Instant now, std::uint32_t place) {
+    const AccountId id = office_.books.account_at(place);
+    const auto& [safety, allocation] = states_[place];
+    const Fit before = safety.fit;
+    review(now, id, Limits::Occasion::look);
+    finish_review(now, id);
+    const Fit& fit = safety.fit;
+    stopped_by_look_ += before.is_open && !fit.is_open ? 1 : 0;
+    const bool holds_too_much =
+        fit.claimed - to_double(allocation.allotted) > fit.ceiling + fit.cushion / 2;
+    const bool is_unpledged = before.awaits_pledge && fit.pledged < before.pledged;
+    const bool may_grant =
+        fit.is_sure && (!before.is_sure || fit.is_open != before.is_open || is_unpledged);
+    const bool has_gained = fit.capacity > before.capacity + fit.cushion;
+    const bool is_wanted = allocation.advice.watching || !allocation.wants.all().empty();
+    if ((holds_too_much && allocation.free > 0) || may_grant || (has_gained && is_wanted)) {
+        touch(now, id);
+    }
 }
 
-bool Budgets::work(Instant now, bool exchanges_heard) {
+void Budgets::review_for_prices(Instant now, std::span<const std::uint32_t> places) {
+    const auto id_at = [&](std::uint32_t place) { return office_.books.account_at(place); };
+    ahead().each(places, Lookahead::to_review, id_at,
+                 [&](std::uint32_t place) { review_for_prices(now, place); });
+}
+
+// Gateways are told of a look only once every account that it found has been reviewed.
+void Budgets::follow_prices(Instant now) {
+    if (looked_.empty()) {
+        if (now < look_due_) return;
+        look_due_ = now + look_interval;
+        looked_ = lookout_.look(marks_, blind_spots_.stretch_max());
+        looked_at_ = marks_.place();
+        stopped_by_look_ = 0;
+    }
+    const auto slice = looked_.first(std::min(looked_.size(), reviews_max_));
+    looked_ = looked_.subspan(slice.size());
+    review_for_prices(now, slice);
+    if (stopped_by_look_ * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
+    if (looked_.empty()) vouched_.guarded = looked_at_;
+}
+
+// A look may be long, and gateways stop once open orders are not settled. So these don't wait for
+// it.
+void Budgets::settle_open_orders(Instant now) {
+    const Books& books = office_.books;
+    const double stretch = blind_spots_.stretch_max();
+    const auto id_at = [&](std::uint32_t place) { return books.account_at(place); };
+    const auto try_spots = [&](std::uint32_t place) {
+        auto& [safety, allocation] = states_[place];
+        const double hidden = blind_spots_.of(books.account(id_at(place)), allocation).held;
+        if (!lookout_.bears_blindness(place, stretch, hidden) &&
+            !std::exchange(safety.has_new_debt, true)) {
+            debtors_.push_back(place);
+        }
+    };
+    ahead().each(lookout_.exposed_to(stretch), Lookahead::blind_seats, id_at, try_spots);
+    const std::size_t count = std::min(debtors_.size(), reviews_max_);
+    for (const std::uint32_t place : std::span(debtors_).first(count)) {
+        states_[place].safety.has_new_debt = false;
+    }
+    review_for_prices(now, std::span(debtors_).first(count));
+    debtors_.erase(debtors_.begin(), debtors_.begin() + static_cast<std::ptrdiff_t>(count));
+    // Those that were waiting when `settling_` was taken come first.
+    debtors_to_settle_ -= std::min(debtors_to_settle_, count);
+    if (debtors_to_settle_ > 0) return;
+    const FeedPlace settled = debtors_.empty() ? blind_spots_.settled() : settling_;
+    vouched_.settled = settled.covers(vouched_.guarded) ? vouched_.guarded : settled;
+    settling_ = blind_spots_.settled();
+    debtors_to_settle_ = debtors_.size();
+}
+
+bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     book_loans(now);
-    if (allotments_.settle_inheritance(now)) hurry_until_review_ = reviews_ + states_.size();
+    if (allotments_.hear_heirs()) hurry_until_review_ = reviews_ + states_.size();
     leveller_.begin_round(now);
     limits_.begin_round();
-    if (blind_spots_.on_tick(now, exchanges_heard)) lookout_.make_all_due();
-    follow_prices(now);
+    for (const AccountId id : covers_.work(now)) revalue(now, id);
+    const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
+    lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
+    const bool has_swept_once = swept_edition_.has_value();
+    if (unswept_ > 0) sweep(now);
+    if (has_swept_once || unswept_ == 0) {
+        follow_prices(now);
+        settle_open_orders(now);
+    }
     closings_.trim(now);
+    // Every gateway is waiting for the word on this look.
+    if (!looked_.empty() || !debtors_.empty()) return true;
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
     batch_.clear();
     for (std::size_t left = levels_per_call; left > 0; --left) {
@@ -197,8 +289,8 @@ bool Budgets::work(Instant now, bool exchanges_heard) {
         if (!place) break;
         batch_.push_back(office_.books.account_at(*place));
     }
-    const bool hurries = add_turns(now);
-    ahead().each(batch_, Lookahead::every_seat, std::identity{},
+    const bool hurries = unswept_ == 0 && add_turns(now);
+    ahead().each(batch_, Lookahead::to_level, std::identity{},
                  [&](AccountId id) { level(now, id); });
     return hurries || !agenda_.empty();
 }
@@ -215,135 +307,6 @@ bool Budgets::add_turns(Instant now) {
         batch_.push_back(office_.books.account_at(place));
     }
     return reviews_ < hurry_until_review_;
-}
-
-Rules Budgets::take_rules(Session& session) const {
-    const Standing& standing = office_.books.standing();
-    Rules rules{.controls = standing.controls,
-                .restricted = office_.books.restricted(),
-                .closable = office_.books.closable(),
-                .own_controls = standing.own_controls,
-                .additions = office_.books.reference().since(session.told),
-                .edition = office_.books.reference().revised_since(session.edition)};
-    session.edition = std::max(session.edition, rules.edition.number);
-    session.told = rules.additions.end();
-    const auto halt = standing.gateways.find(gateway_of(session.incarnation));
-    rules.gateway_killed = halt != standing.gateways.end() && halt->second != Halt::none;
-    return rules;
-}
-
-void Budgets::send_first_update(Instant now, Seat seat) {
-    Session& session = sessions_.all()[seat];
-    session.sheets_sent = 0;
-    BudgetUpdate update{.guarded = guarded_,
-                        .confirm = 1,
-                        .lends = allotments_.has_lender(),
-                        .rules = {take_rules(session)}};
-    ahead().all(seat, [&](AccountId id) {
-        update.terms.push_back({.account = id, .terms = state(id).safety.terms});
-        leveller_.add_budget(seat, id, edit(id), update);
-        for (const ClosingStake& stake : office_.books.account(id).closings) {
-            if (stake.incarnation == session.incarnation) {
-                update.closings.push_back({stake.key, stake.granted});
-            }
-        }
-    });
-    sessions_.send(now, session, update);
-}
-
-// The look rests on books that are not saved, so a stalled journal ends the words too.
-bool Budgets::can_speak_ahead(Instant now, const Session& session) const {
-    return !office_.is_saved(office_.appended()) &&
-           Sessions::held_for(now, session) < office_.settings.price_grace;
-}
-
-// A sync takes about as long as `price_grace`, so neither stops nor the look can wait for it.
-void Budgets::send_word(Instant now, Session& session) {
-    const bool has_bounds = !word_.bounds.empty();
-    word_.after = session.updates_with_stops;
-    if (has_bounds) session.updates_with_stops = session.updates;
-    if (office_.is_saved(office_.appended())) return;
-    const bool vouches = can_speak_ahead(now, session);
-    const bool owes_look = vouches && session.worded != guarded_ &&
-                           now - session.word_at >= office_.settings.price_grace / words_per_grace;
-    if (!has_bounds && !owes_look) return;
-    if (vouches) session.worded = guarded_;
-    session.word_at = now;
-    word_.shard = office_.shard;
-    word_.incarnation = session.incarnation;
-    word_.session = session.number;
-    word_.updates = session.updates;
-    word_.guarded = session.worded;
-    office_.host.send(session.gateway, word_);
-}
-
-// They would make a new leader's first updates several times larger, so they follow those.
-void Budgets::add_first_sheets(Session& session, std::ptrdiff_t& rows_left) {
-    for (; session.sheets_sent < states_.size() && rows_left > 0; ++session.sheets_sent) {
-        const Listing& listing = states_[session.sheets_sent].safety.listing;
-        if (!listing.is_sent) continue;
-        update_.sheets.push_back(listing.sheet);
-        rows_left -= std::ssize(listing.sheet.rows) + 1;
-    }
-}
-
-void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
-    Session& session = sessions_.all()[seat];
-    const bool owes_look = session.guarded != guarded_ && !can_speak_ahead(now, session) &&
-                           now - session.sent_at >= office_.settings.price_grace / words_per_grace;
-    if (!rules_changed_ && update_.terms.empty() && update_.sheets.empty() &&
-        !session.owes_answer && !owes_look && session.changed_budgets.empty() &&
-        session.closings.empty()) {
-        return;
-    }
-    update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
-    update_.budgets.clear();
-    update_.slacks.clear();
-    ahead().each(session.changed_budgets, seat, std::identity{},
-                 [&](AccountId id) { leveller_.add_budget(seat, id, edit(id), update_); });
-    update_.repayments = session.repayments;
-    update_.closings = session.closings;
-    // A renewal's confirmation keeps the round trip measured.
-    update_.confirm = rules_changed_ || has_stops || !update_.slacks.empty() || session.owes_answer;
-    sessions_.send(now, session, update_);
-}
-
-void Budgets::send_updates(Instant now) {
-    update_.terms.swap(limits_.changed_terms);
-    update_.sheets.swap(limits_.sheets().changed);
-    const std::size_t changed_sheets = update_.sheets.size();
-    word_.bounds.swap(limits_.early_bounds);
-    update_.guarded = guarded_;
-    const bool has_stops = std::exchange(limits_.has_new_stops, false);
-    sessions_.publish_version();
-    allotments_.on_appended();
-
-    std::size_t first_updates = 0;
-    std::ptrdiff_t rows_left = first_rows_per_call;
-    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
-        Session& session = sessions_.all()[seat];
-        if (!session.open || reviews_ < session.seeded_at_review) continue;
-        if (!session.owes_everything) {
-            add_first_sheets(session, rows_left);
-            send_update(now, seat, has_stops);
-            update_.sheets.resize(changed_sheets);
-            send_word(now, session);
-        } else if (++first_updates <= first_updates_per_call) {
-            send_first_update(now, seat);
-        } else {
-            continue;
-        }
-        session.changed_budgets.clear();
-        session.repayments.clear();
-        session.closings.clear();
-    }
-    update_.terms.clear();
-    update_.sheets.clear();
-    word_.bounds.clear();
-    rules_changed_ = false;
-
-    for (const DeficitCancel& cancel : limits_.cancels) office_.send_to_exchanges(cancel);
-    limits_.cancels.clear();
 }
 
 }  // namespace headroom::ledger

@@ -5,9 +5,11 @@
 
 #include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
+#include "ledger/covers.h"
 #include "ledger/failover/understudy.h"
 #include "ledger/limits/lookout.h"
 #include "ledger/lookahead.h"
+#include "ledger/prices/awaited_fills.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
@@ -17,9 +19,23 @@ public:
     Budgets(Office& office, Sessions& sessions, const Policies& policies, Understudy&& understudy,
             prices::Client& market, Lender* lender, Instant now);
 
-    void on_report(Instant now, Seat seat, const BudgetReport& report);
+    // The parts of a report, in this order. A session's first calls on_session() for every account.
+    void on_session(Seat seat, AccountId id) {
+        leveller_.on_session(seat, id, edit(id).allocation);
+    }
+    void on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
+                  std::span<const Usage> usages, bool is_first);
+    void on_report_end(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
         marks_.move(market_.prices(), changed, market_.place());
+    }
+    void age_prices(Instant now) {
+        marks_.beliefs.age(now, office_.settings.gain_wait, office_.books.reference(),
+                           marks_.ticks(), now < market_.fresh_until());
+    }
+    // An operator has said that its price is real.
+    void believe(InstrumentId id) {
+        marks_.beliefs.confirm(id, office_.books.reference(), marks_.ticks());
     }
     void on_run(Instant now, records::RunCompleted run);
     // The books have just taken in this event of a drop copy.
@@ -31,12 +47,17 @@ public:
     void touch(Instant now, AccountId id);
     // An operator has changed this account and no other.
     void on_account_changed(Instant now, AccountId id);
-    // An operator has changed the rules or the reference data, or halted many accounts.
+    // An operator has changed the rules or the reference data, or halted many accounts. All are
+    // reviewed, in slices, and no version is published until they have been.
     void on_standing_changed(Instant now);
     void on_reclaimed(Seat seat);
 
     // Reviews and levels what is due. True if there is more than fits in one call.
-    bool work(Instant now, bool exchanges_heard);
+    bool work(Instant now, Instant exchanges_heard_at);
+    // Stops, or the word on prices, wait for the next call.
+    [[nodiscard]] bool is_urgent() const {
+        return unswept_ > 0 || !looked_.empty() || !debtors_.empty();
+    }
     // Call it when all that was committed has been appended.
     void send_updates(Instant now);
     void on_saved() { allotments_.on_saved(); }
@@ -44,7 +65,8 @@ public:
     [[nodiscard]] const AccountState& state(AccountId id) const {
         return states_[office_.books.place_of(id)];
     }
-    [[nodiscard]] Lookahead ahead() const { return {office_.books, states_}; }
+    [[nodiscard]] Lookahead ahead() const { return {office_.books, states_, blind_spots_}; }
+    [[nodiscard]] const Covers& covers() const { return covers_; }
     [[nodiscard]] const Marks& marks() const { return marks_; }
     // Many accounts are being stopped for prices, so this is no time for a change of leader.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
@@ -52,16 +74,19 @@ public:
 private:
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
     void book_loans(Instant now);
-    void review(Instant now, AccountId id, bool must_look = true);
+    void review(Instant now, AccountId id, Limits::Occasion occasion = Limits::Occasion::change);
     void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
     bool add_turns(Instant now);
+    void sweep(Instant now);
+    void review_for_prices(Instant now, std::span<const std::uint32_t> places);
     void follow_prices(Instant now);
+    void settle_open_orders(Instant now);
+    void review_for_prices(Instant now, std::uint32_t place);
     Rules take_rules(Session& session) const;
     void send_first_update(Instant now, Seat seat);
     void add_first_sheets(Session& session, std::ptrdiff_t& rows_left);
     void send_update(Instant now, Seat seat, bool has_stops);
-    [[nodiscard]] bool can_speak_ahead(Instant now, const Session& session) const;
     void send_word(Instant now, Session& session);
 
     Office& office_;
@@ -69,14 +94,23 @@ private:
     prices::Client& market_;
     Marks marks_;
     BlindSpots blind_spots_;
+    AwaitedFills awaited_fills_{office_.books};
     Allotments allotments_;
     Limits limits_;
     Leveller leveller_;
     Closings closings_;
     std::deque<AccountState> states_;
+    Covers covers_{office_, sessions_, marks_, states_};
     Lookout lookout_;
     Instant look_due_;
-    FeedPlace guarded_;
+    std::span<const std::uint32_t>
+        looked_;  // Those that the last look found, and are not reviewed.
+    FeedPlace looked_at_;
+    std::size_t stopped_by_look_ = 0;
+    Vouched vouched_;
+    std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
+    FeedPlace settling_;
+    std::size_t debtors_to_settle_ = 0;
     Instant stormy_until_;
 
     // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
@@ -86,6 +120,11 @@ private:
     std::uint64_t reviews_ = 0;  // Every account also has its turn.
     std::uint64_t hurry_until_review_ = 0;
     Instant turn_due_;
+
+    const std::size_t reviews_max_;  // In one slice.
+    std::size_t swept_ = 0;
+    std::size_t unswept_ = 0;
+    std::optional<std::uint32_t> swept_edition_;
 
     bool rules_changed_ = false;
     BudgetUpdate update_;

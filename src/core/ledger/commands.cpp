@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "ledger/tuning.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -36,12 +38,12 @@ bool has_desk(const Reference& reference, const std::string& desk) {
 }
 
 Result<> check_own_controls(const Books& books, const Command& command) {
-    const Extent extent = books.reference().extent();
     if (command.scope == Scope::desk && !has_desk(books.reference(), command.desk)) {
         return failure("there is no desk '{}'", command.desk);
     }
     if (command.scope != Scope::desk &&
-        !(command.scope == Scope::account && command.target < extent.accounts) &&
+        !(command.scope == Scope::account &&
+          books.reference().is_current(AccountId{command.target})) &&
         !(command.scope == Scope::instrument &&
           books.reference().is_listed(InstrumentId{command.target}))) {
         return failure("controls are for the firm, or for a known account, desk or instrument");
@@ -150,12 +152,24 @@ Result<> Commands::check_revision(const Revision& revision) const {
     if (revision.needs_closed_day() && !books.standing().day_closed) {
         return failure("the day is open; close it first");
     }
+    for (const Reassignment& each : revision.reassignments) {
+        if (auto valid = check_import(each.account); !valid) return valid;
+    }
+    // The other shards follow shard 0. Any revision since may have reopened a former holder.
+    if (office_.shard == 0 && !revision.reassignments.empty() &&
+        std::ranges::count(books.commands().kept_from(revision.commands_seen), CommandKind::revise,
+                           &Command::kind) != 0) {
+        return failure("another change of the books came first; give the command again");
+    }
     const Extent& next = revision.extent;
     Reference trial = books.reference();
     return revise(trial, revision)
         .and_then([&](const Reference&) {
+            for (const auto& [id, symbol, sector] : revision.labels) {
+                std::ignore = trial.relabel(id, symbol, sector);
+            }
             return check_additions({.kind = CommandKind::add_instruments,
-                                    .target = next.listings(),
+                                    .target = trial.extent().listings(),
                                     .instruments = revision.instruments},
                                    trial);
         })
@@ -189,7 +203,8 @@ Result<> Commands::check_one(const Command& command) const {
         (!command.instruments.empty() && command.kind != CommandKind::add_instruments)) {
         return failure("the command carries more than its kind may");
     }
-    if (names_one_account(command) && !books.owns(AccountId{command.target})) {
+    if (names_one_account(command) && !(books.owns(account_in(command)) &&
+                                        books.reference().is_current(AccountId{command.target}))) {
         return failure("shard {} has no account {}", office_.shard, command.target);
     }
     switch (command.kind) {
@@ -204,7 +219,7 @@ Result<> Commands::check_one(const Command& command) const {
             return {};
         }
         case CommandKind::transfer:
-            return check_transfer(books.account(AccountId{command.target}), command.amount);
+            return check_transfer(books.account(account_in(command)), command.amount);
         case CommandKind::cap_limit:
             if (command.amount < Money{} || command.amount > money_max) {
                 return failure("a cap must be from 0 to {}", to_double(money_max));
@@ -261,11 +276,35 @@ Result<> Commands::check(const CommandRequest& request) const {
 
 bool Commands::is_in_force(const Command& command) const {
     if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit) {
-        return budgets_.state(AccountId{command.target}).safety.step == Step::in_force;
+        return budgets_.state(account_in(command)).safety.step == Step::in_force;
     }
     const auto found = versions_.find(command.id);
     return (found == versions_.end() ? first_version_ : found->second) <=
            sessions_.confirmed_version();
+}
+
+// A deposit or a fill may have come since the sender looked, and its own output may be lost.
+void Commands::alert_dropped(const Reassignment& reassignment) const {
+    const Books& books = office_.books;
+    const AccountId id = reassignment.place();
+    if (!books.owns(id)) return;
+    const AccountBook& book = books.account(id);
+    const std::size_t positions = book.positions().size();
+    const bool has_held = books.held_counts().contains(id);
+    if (book.cash == Money{} && positions == 0 && !has_held) return;
+    office_.host.log(
+        Severity::alert,
+        fmt::format("account {} leaves the books with {:.2f} of cash and {} positions{}",
+                    reassignment.former_name, to_double(book.cash), positions,
+                    has_held ? ", and with held fills" : ""));
+}
+
+void Commands::settle_leftovers() {
+    const Books& books = office_.books;
+    for (std::size_t place = 0; place < books.size(); ++place) {
+        const auto record = books.leftovers_of(books.account_at(place));
+        if (!record.prices.empty()) office_.commit(record);
+    }
 }
 
 void Commands::carry_out(Instant now, Command command) {
@@ -273,7 +312,20 @@ void Commands::carry_out(Instant now, Command command) {
                   [&](const auto& each) { return each.second <= sessions_.confirmed_version(); });
     versions_[command.id] = sessions_.next_version();
     command.saved_from = office_.appended() + 1;
+    if (command.kind == CommandKind::close_day && !office_.books.standing().day_closed) {
+        Date today = office_.books.reference().date();
+        if (today == Date::unknown) today = Date{} + command.wall_ns * 1ns / std::chrono::days(1);
+        closed_through_ = next_weekday(today) + -1;
+    }
+    for (const Revision& revision : command.revision) {
+        // What an expired option delivers must be there to be split.
+        if (!revision.splits.empty()) settle_leftovers();
+        for (const Reassignment& each : revision.reassignments) alert_dropped(each);
+    }
     office_.commit(command);
+    if (command.kind == CommandKind::restrict && command.flag == raw(Restriction::none)) {
+        budgets_.believe(InstrumentId{command.target});
+    }
     if ((command.kind == CommandKind::kill && command.flag != 0) ||
         command.kind == CommandKind::close_day || command.kind == CommandKind::revise) {
         cancel_version_ = sessions_.next_version();
@@ -294,7 +346,7 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
         carry_out(now, command);
         office_.append_if_large(now);
         if (names_one_account(command)) {
-            budgets_.on_account_changed(now, AccountId{command.target});
+            budgets_.on_account_changed(now, account_in(command));
         } else {
             budgets_.on_standing_changed(now);
         }
@@ -313,24 +365,36 @@ void Commands::on_tick(Instant now) {
             cancel_due_ = now;
         }
     }
-    if (now < cancel_due_) return;
+    if (now >= cancel_due_ && uncancelled_ == 0) {
+        uncancelled_ = office_.books.size() + 1;
+        cancel_due_ = Instant::max();
+    }
+    if (uncancelled_ > 0) cancel_some(now);
+}
+
+// The last step of a pass is for the gateways.
+void Commands::cancel_some(Instant now) {
     const Books& books = office_.books;
+    // A load moves the date on while the day is closed, so today itself is not known to be over.
+    const auto last_day_over = static_cast<std::uint32_t>(
+        std::max({1, closed_through_ - Date{}, books.reference().date() - Date{} - 1}));
     MassCancel cancel;
-    for (std::size_t place = 0; place < books.size(); ++place) {
-        const AccountId id = books.account_at(place);
+    for (std::size_t left = tuning::cancels_per_call; left > 0 && uncancelled_ > 1; --left) {
+        const AccountId id = books.account_at(--uncancelled_ - 1);
         if (books.halt_of(id) == Halt::stop_and_cancel) {
             const bool day_closes = books.own_halt_of(id) != Halt::stop_and_cancel;
-            cancel.accounts.push_back({id, day_closes, money_max});
+            cancel.accounts.push_back({id, day_closes ? last_day_over : 0, money_max});
         }
     }
-    for (const auto& [gateway, halt] : books.standing().gateways) {
-        if (halt == Halt::stop_and_cancel) cancel.gateways.push_back(gateway);
+    if (uncancelled_ == 1) {
+        uncancelled_ = 0;
+        for (const auto& [gateway, halt] : books.standing().gateways) {
+            if (halt == Halt::stop_and_cancel) cancel.gateways.push_back(gateway);
+        }
     }
-    if (cancel.accounts.empty() && cancel.gateways.empty()) {
-        cancel_due_ = Instant::max();
-        return;
-    }
-    cancel_due_ = now + (now < hurry_until_ ? cancel_interval_at_first : cancel_interval);
+    if (cancel.accounts.empty() && cancel.gateways.empty()) return;
+    const Duration interval = now < hurry_until_ ? cancel_interval_at_first : cancel_interval;
+    cancel_due_ = std::min(cancel_due_, now + interval);
     office_.send_to_exchanges(cancel);
 }
 

@@ -18,7 +18,10 @@ private:
     Result<> check_one(const Command& command) const;
     Result<> check_additions(const Command& command, Reference& trial) const;
     Result<> check_revision(const Revision& revision) const;
+    void alert_dropped(const Reassignment& reassignment) const;
+    void settle_leftovers();
     void carry_out(Instant now, Command command);
+    void cancel_some(Instant now);
     bool is_in_force(const Command& command) const;
 
     Office& office_;
@@ -30,6 +33,9 @@ private:
     std::uint64_t cancel_version_;       // Zero once it is confirmed.
     Instant hurry_until_;
     Instant cancel_due_;
+    Date closed_through_{};        // By the last close that this leader took. A Friday's takes the
+                                   // weekend.
+    std::size_t uncancelled_ = 0;  // Steps that are left of the present pass.
 };
 
 }  // namespace headroom::ledger

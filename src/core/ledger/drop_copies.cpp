@@ -3,7 +3,7 @@
 #include <set>
 
 #include "ledger/failover/detour.h"
-#include "model/charge.h"
+#include "model/lot.h"
 #include "protocol/stream.h"
 
 namespace headroom::ledger {
@@ -60,7 +60,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     record.wall_ns = office_.host.wall_ns();
     std::vector<std::pair<Incarnation, Seat>> closing;
     for (DropEvent& event : record.events) {
-        if (event.kind == DropKind::fill) charge_if_tokenless(event);
+        if (event.kind == DropKind::fill) prepare(event);
         if (!closes_login(event.kind)) continue;
         if (const auto seat = books.seat_of(event.token.incarnation)) {
             closing.emplace_back(event.token.incarnation, *seat);
@@ -69,39 +69,56 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     std::vector<DropEvent> news;
     DropCursor cursor = books.cursor(exchange);
     std::ranges::copy_if(record.events, std::back_inserter(news), [&](const DropEvent& event) {
-        return event.kind == DropKind::fill ? cursor.note_fill(event.id)
-                                            : event.kind == DropKind::released;
+        return event.kind == DropKind::fill
+                   ? cursor.note_fill(event.id)
+                   : event.kind == DropKind::released || event.kind >= DropKind::doubted;
     });
     office_.commit(record);
     for (const auto& [incarnation, seat] : closing) {
         if (!books.seat_of(incarnation)) budgets_.on_reclaimed(seat);
     }
     // A review must find every new fill in the room, or none.
-    budgets_.ahead().each(news, Lookahead::every_seat, &DropEvent::account,
+    budgets_.ahead().each(news, Lookahead::to_review, &DropEvent::account,
                           [&](const DropEvent& event) {
                               if (books.can_book(event)) budgets_.on_booked(now, event);
                           });
     for (const DropEvent& event : news) {
-        if (!books.can_book(event) && books.can_hold(event) && books.owns(event.account)) {
+        const bool is_held = !books.can_book(event) && books.can_hold(event);
+        if ((is_held || event.kind >= DropKind::doubted) && books.owns(event.account)) {
             budgets_.on_account_changed(now, event.account);
         }
     }
     office_.append_if_large(now);
 }
 
-void DropCopies::charge_if_tokenless(DropEvent& event) {
+void DropCopies::alert_unbooked(const DropEvent& fill) const {
+    const Books& books = office_.books;
+    std::string_view fate = "can't be booked, and is only kept in the journal";
+    if (books.is_for_former_holder(fill)) {
+        fate = "is for a closed account that has left its place, and is only kept in the journal";
+    } else if (books.can_hold(fill)) {
+        fate = fill.is_left_to_operator()
+                   ? "is held, as its instrument has ended or split; book what it came "
+                     "to with `correct`, and then `revive` the account"
+                   : "is held until its account and instrument are imported";
+    }
+    const std::uint8_t generation =
+        fill.generation().value_or(books.reference().generation_at(fill.account));
+    office_.host.log(
+        Severity::alert,
+        fmt::format("fill {} {}: account {}, instrument {}, quantity {}", fill.id, fate,
+                    raw(full_id(fill.account, generation)), raw(fill.instrument), fill.quantity));
+}
+
+// Notes in a fill what the books can't decide: who is to book it, and its charge if it has no
+// token.
+void DropCopies::prepare(DropEvent& event) {
     const Books& books = office_.books;
     if (event.token.unit_charge < Money{}) event.token = {};
-    if (!books.can_book(event)) {
-        const std::string_view fate = books.can_hold(event)
-                                          ? "is held until its account and instrument are imported"
-                                          : "can't be booked, and is only kept in the journal";
-        office_.host.log(
-            Severity::alert,
-            fmt::format("fill {} {}: account {}, instrument {}, quantity {}", event.id, fate,
-                        raw(event.account), raw(event.instrument), event.quantity));
-        return;
+    if (books.is_past_settling(event.instrument) || books.is_just_split(event.instrument)) {
+        event.leave_to_operator();
     }
+    if (!books.can_book(event)) return alert_unbooked(event);
     const Incarnation incarnation = event.token.incarnation;
     if (books.seat_of(incarnation) || books.was_reclaimed(incarnation)) return;
     event.token = {.unit_charge = unit_charge_of(event)};
@@ -110,14 +127,15 @@ void DropCopies::charge_if_tokenless(DropEvent& event) {
 Money DropCopies::unit_charge_of(const DropEvent& event) const {
     const Contract& contract = office_.books.reference().contract(event.instrument);
     const Marks& marks = budgets_.marks();
-    const model::Quote quote =
-        model::quote_for(contract, marks.price(marks.underlyings().slot_of(event.instrument)));
-    return model::unit_charge(quote.of(event.side), contract.multiplier, event.side, event.price);
+    const Price price = marks.price(marks.underlyings().slot_of(event.instrument));
+    return model::unit_charge(marks.live(event.instrument, contract), price, event.side,
+                              event.price);
 }
 
 void DropCopies::book_held(Instant now) {
     const Books& books = office_.books;
-    if (held_tried_at_ == books.reference().extent()) return;
+    const std::pair known{books.reference().extent(), books.reference().edition()};
+    if (held_tried_at_ == known) return;
     records::HeldFillsBooked record;
     std::set<AccountId> accounts;
     for (const HeldFill& fill : books.held_fills()) {
@@ -127,7 +145,7 @@ void DropCopies::book_held(Instant now) {
         if (record.unit_charges.size() == events_per_record_max) break;
     }
     if (accounts.empty()) {
-        held_tried_at_ = books.reference().extent();
+        held_tried_at_ = known;
         return;
     }
     office_.commit(record);
@@ -151,6 +169,10 @@ std::size_t DropCopies::exchanges_heard(Instant now) const {
     return std::count_if(streams_.begin(), streams_.end(), [&](const Stream& stream) {
         return now - stream.heard_at <= silence_max;
     });
+}
+
+Instant DropCopies::all_heard_at() const {
+    return std::ranges::min_element(streams_, {}, &Stream::heard_at)->heard_at;
 }
 
 bool DropCopies::is_stranded(Instant now) const {

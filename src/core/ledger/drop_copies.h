@@ -15,6 +15,7 @@ public:
     void book_held(Instant now);
     void confirm(Instant now);
     [[nodiscard]] std::size_t exchanges_heard(Instant now) const;
+    [[nodiscard]] Instant all_heard_at() const;
     // Neither an exchange nor any standby answers, so the fault is most likely this node's.
     [[nodiscard]] bool is_stranded(Instant now) const;
 
@@ -37,14 +38,15 @@ private:
 
     void choose_route(Instant now, Stream& stream) const;
     void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events);
-    void charge_if_tokenless(DropEvent& event);
+    void prepare(DropEvent& event);
+    void alert_unbooked(const DropEvent& fill) const;
     [[nodiscard]] Money unit_charge_of(const DropEvent& event) const;
 
     Office& office_;
     Budgets& budgets_;
     std::uint32_t node_;
     Instant standby_heard_at_;
-    std::optional<Extent> held_tried_at_;
+    std::optional<std::pair<Extent, std::uint32_t>> held_tried_at_;  // With the edition.
     std::vector<Stream> streams_;
 };
 

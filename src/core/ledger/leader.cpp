@@ -4,6 +4,8 @@
 
 namespace headroom::ledger {
 
+using tuning::urgent_per_tick;
+
 Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
                const Policies& policies, prices::Client& prices, Lender* lender, std::uint32_t node,
                Instant now)
@@ -13,6 +15,7 @@ Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
       roll_call_(office_, sessions_),
       recovery_(office_, sessions_),
       budgets_(office_, sessions_, policies, std::move(understudy), prices, lender, now),
+      intake_(office_, sessions_, budgets_, recovery_, policies),
       runs_(office_, budgets_, policies),
       drop_copies_(office_, budgets_, node, now),
       commands_(office_, sessions_, budgets_),
@@ -52,17 +55,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
-    if (report.incarnation == Incarnation{}) return office_.host.reject_frame();
-    const std::optional<Seat> seat = sessions_.on_report(now, from, report);
-    if (!seat) return;
-    if (report.sequence == 0) recovery_.on_proven_dead(report.predecessor);
-    budgets_.on_report(now, *seat, report);
-    reports_ += report.usage.empty() ? 0 : 1;
-    office_.append_if_large(now);
-    if (unannounced_node_) {
-        office_.trace(make_trace(TraceKind::leading, office_.shard, *unannounced_node_));
-        unannounced_node_.reset();
-    }
+    intake_.on_report(now, from, report);
 }
 
 void Leader::on_drop_batch(Instant now, NodeId from, const DropBatch& batch) {
@@ -102,11 +95,12 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
 void Leader::answer(Instant now, NodeId to, const ShardQuery& query, ShardView sums) {
     ShardView view = views_.of_shard(query, std::move(sums));
     view.opened = runs_.opened();
-    view.reports = reports_;
+    view.reports = intake_.reports_of_use();
     revisions_.add_to(now, view,
                       drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
     view.prices_fresh = now < prices_.fresh_until();
     view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
+    view.runs_failing = static_cast<std::uint32_t>(runs_.failing());
     office_.send(to, view);
 }
 
@@ -118,14 +112,18 @@ void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& quer
 }
 
 Instant Leader::on_tick(Instant now) {
+    const bool is_reading = intake_.on_tick(now);
+    if (unannounced_node_ && intake_.has_heard_any()) {
+        office_.trace(make_trace(TraceKind::leading, office_.shard, *unannounced_node_));
+        unannounced_node_.reset();
+    }
     if (now >= work_due_) {
         sessions_.on_tick(now);
         drop_copies_.book_held(now);
         revisions_.on_tick(now);
         if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
         const bool opening = runs_.on_tick(now);
-        const bool behind = budgets_.work(
-            now, drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
+        const bool behind = budgets_.work(now, drop_copies_.all_heard_at());
         office_.append(now);
         budgets_.send_updates(now);
         drop_copies_.confirm(now);
@@ -137,11 +135,13 @@ Instant Leader::on_tick(Instant now) {
             answer(now, pass.asker, pass.query, std::move(pass.sums));
             passes_.pop_front();
         }
-        work_due_ = now + office_.settings.tick / (opening || behind ? 4 : 1);
+        work_due_ = now + office_.settings.tick / (budgets_.is_urgent() ? urgent_per_tick
+                                                   : opening || behind  ? 4
+                                                                        : 1);
     }
     budgets_.on_saved();
     office_.release();
-    return work_due_;
+    return is_reading ? now + office_.settings.tick / urgent_per_tick : work_due_;
 }
 
 }  // namespace headroom::ledger

@@ -4,6 +4,7 @@
 #include "ledger/commands.h"
 #include "ledger/drop_copies.h"
 #include "ledger/failover/detour.h"
+#include "ledger/intake.h"
 #include "ledger/leases/roll_call.h"
 #include "ledger/limits/runs.h"
 #include "ledger/revisions.h"
@@ -53,6 +54,7 @@ private:
     RollCall roll_call_;
     Recovery recovery_;
     Budgets budgets_;
+    Intake intake_;
     Runs runs_;
     DropCopies drop_copies_;
     Commands commands_;
@@ -60,7 +62,6 @@ private:
     Views views_;
     std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;
-    std::uint64_t reports_ = 0;
     Instant work_due_;
 };
 

@@ -1,6 +1,6 @@
 #include "ledger/lookahead.h"
 
-#include "ledger/books/prefetch.h"
+#include "base/prefetch.h"
 
 namespace headroom::ledger {
 
@@ -8,26 +8,27 @@ void Lookahead::ask_headers(AccountId id, Seat seat) const {
     if (!books_.owns(id)) return;
     const AccountBook& book = books_.account(id);
     const auto& [safety, allocation] = states_[books_.place_of(id)];
-    prefetch_between(&book, &book.slack_lent);
+    prefetch_between(&book, &book.slack_lent.step + 1);
     prefetch_between(&allocation, &allocation + 1);
-    if (seat != every_seat) {
+    if (seat < to_review) {
         prefetch_to_read(&book.closings);
-        prefetch_to_read(&safety.terms);
-        return prefetch_to_read(&safety.risen_in_transit);
+        return prefetch_to_read(&safety.terms);
     }
     prefetch_between(&book.closings, &book + 1);
     prefetch_between(&safety, &safety.room.by_scenario());
+    prefetch_whole(safety.listing);
 }
 
 void Lookahead::ask_arrays(AccountId id, Seat seat) const {
     if (!books_.owns(id)) return;
     const AccountBook& book = books_.account(id);
     const auto& [safety, allocation] = states_[books_.place_of(id)];
-    if (seat == every_seat) {
+    if (seat >= to_review) {
         safety.room.gauge().prefetch();
         if (safety.loan) prefetch_to_read(safety.loan.get());
-        return prefetch_start(allocation.seats);
+        if (seat == to_level) prefetch_start(allocation.seats);
     }
+    if (seat >= blind_seats) return spots_.prefetch(book, allocation);
     prefetch_item(book.stakes, seat);
     prefetch_item(book.fills, book.fills_near(seat));
     prefetch_item(allocation.seats, seat);

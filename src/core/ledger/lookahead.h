@@ -10,16 +10,19 @@
 
 #include "ledger/account_state.h"
 #include "ledger/books/books.h"
+#include "ledger/prices/blind_spots.h"
 
 namespace headroom::ledger {
 
 class Lookahead {
 public:
-    // For a review, which reads most of an account. Otherwise only one seat's part is asked for.
-    static constexpr Seat every_seat = UINT32_MAX;
+    // Given a seat, only its part of an account is asked for. Or else:
+    static constexpr Seat to_level = UINT32_MAX;         // most of the account, and its seats;
+    static constexpr Seat to_review = UINT32_MAX - 1;    // most of the account;
+    static constexpr Seat blind_seats = UINT32_MAX - 2;  // what blind spots hide of it.
 
-    Lookahead(const Books& books, const std::deque<AccountState>& states)
-        : books_(books), states_(states) {}
+    Lookahead(const Books& books, const std::deque<AccountState>& states, const BlindSpots& spots)
+        : books_(books), states_(states), spots_(spots) {}
 
     // Calls visit(item) in order for each item whose account the shard has.
     template <class List, class AccountOf, class Visit>
@@ -27,7 +30,7 @@ public:
         const auto at = [&](std::size_t index) -> AccountId {
             return std::invoke(account_of, list[index]);
         };
-        const std::size_t lead = seat == every_seat ? 1 : 4;
+        const std::size_t lead = seat >= to_review ? 1 : 4;
         const std::size_t size = std::size(list);
         for (std::size_t next = 0; size > 0 && next < size + 2 * lead; ++next) {
             if (next < size) ask_headers(at(next), seat);
@@ -37,18 +40,20 @@ public:
         }
     }
 
-    // Calls visit(id) for each of the shard's accounts.
+    // Calls visit(id) for so many accounts, from a place on.
     template <class Visit>
-    void all(Seat seat, Visit visit) const {
-        each(AllAccounts{books_}, seat, std::identity{}, visit);
+    void range(std::size_t first, std::size_t count, Seat seat, Visit visit) const {
+        each(Range{books_, first, count}, seat, std::identity{}, visit);
     }
 
 private:
-    struct AllAccounts {
+    struct Range {
         const Books& books;
+        std::size_t first;
+        std::size_t count;
 
-        [[nodiscard]] std::size_t size() const { return books.size(); }
-        AccountId operator[](std::size_t place) const { return books.account_at(place); }
+        [[nodiscard]] std::size_t size() const { return count; }
+        AccountId operator[](std::size_t place) const { return books.account_at(first + place); }
     };
 
     void ask_headers(AccountId id, Seat seat) const;
@@ -56,6 +61,7 @@ private:
 
     const Books& books_;
     const std::deque<AccountState>& states_;
+    const BlindSpots& spots_;
 };
 
 }  // namespace headroom::ledger

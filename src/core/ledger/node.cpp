@@ -119,6 +119,7 @@ public:
     }
 
     [[nodiscard]] bool leads() const { return leader_ != nullptr; }
+    [[nodiscard]] bool is_standing_by() const { return !leader_ && !understudy_; }
 
     Instant on_tick(Instant now, std::span<const InstrumentId> changed_prices) {
         Instant next = now + premises_.settings.tick;
@@ -240,6 +241,10 @@ public:
         premises_.shards_led = std::ranges::count_if(shards_, &Shard::leads);
         for (Shard& shard : shards_) shard.offer_back(now, premises_.shards_led > share);
         return next;
+    }
+
+    [[nodiscard]] bool is_standing_by() const override {
+        return std::ranges::all_of(shards_, &Shard::is_standing_by);
     }
 
 private:

@@ -13,10 +13,11 @@ namespace headroom::ledger {
 // One gateway's part in the split of one account.
 struct Share {
     double free = 0;
-    double spent = 0;       // By its open orders.
-    double weight = 0;      // The account's recent orders here.
-    double popularity = 0;  // The chance that an account which tries a new gateway tries this one.
-    double wanted = 0;      // An order that it had to refuse, and that is expected again.
+    double spent = 0;        // By its open orders.
+    double weight = 0;       // The account's recent orders here.
+    double wanted = 0;       // An order that it had to refuse, and that is expected again.
+    bool is_idle = false;    // It is one of many, and has had no order lately.
+    bool has_right = false;  // Under a position limit, its wanted order may pass.
 
     double target = 0;      // The answer: the free budget that it should hold,
     double low = HUGE_VAL;  // and how low that may run before a refill is worth its messages.
@@ -24,10 +25,17 @@ struct Share {
     [[nodiscard]] double low_mark() const { return std::min(low, target); }
 };
 
+enum class Loans : std::uint8_t {
+    far,    // There are none, or they come no sooner than a burst ends.
+    near,   // They refill a gateway during a burst.
+    quick,  // They come within an order's deadline.
+};
+
 struct Pot {
     double spare = 0;  // The shares' free budget and the ledger's pool. The targets must fit in it.
     double round_trip_s = 0;
     Flow flow;
+    Loans loans = Loans::far;
 };
 
 struct RunCandidate {
@@ -46,11 +54,16 @@ struct Policies {
     void (*split)(const Pot& pot, std::span<Share> shares);
     double (*run_priority)(const RunCandidate& candidate);
     const model::Model* model = &model::stand_in;
+    // The most accounts in one slice of a long job. The simulator's firm is too small to fill one.
+    std::size_t slice_max = SIZE_MAX;
 };
 
-void level_by_demand(const Pot& pot, std::span<Share> shares);
+// The start of a split: it sets each target to the wanted order that is served, and returns the
+// sum.
+double serve_wanted(double spare, std::span<Share> shares);
+void stock_by_demand(const Pot& pot, std::span<Share> shares);
 double orders_unblocked_per_cpu_second(const RunCandidate& candidate);
 
-inline constexpr Policies best_policies{level_by_demand, orders_unblocked_per_cpu_second};
+inline constexpr Policies best_policies{stock_by_demand, orders_unblocked_per_cpu_second};
 
 }  // namespace headroom::ledger

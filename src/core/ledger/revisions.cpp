@@ -14,6 +14,7 @@ void Revisions::on_tick(Instant now) {
     bool changed = turnover.unconfirmed != 0 && version_ <= sessions_.confirmed_by_all() &&
                    old_fills_are_booked();
     if (changed) office_.commit(records::EditionConfirmed{edition});
+    changed |= watch_.on_tick(now);
     for (const AwaitedPrice& each : std::vector(turnover.awaited)) {
         if (now < market_.fresh_until() &&
             each.is_met_by(market_.prices()[index_of(each.underlying)])) {
@@ -36,13 +37,7 @@ bool Revisions::old_fills_are_booked() {
             }
         }
     }
-    std::erase_if(*old_fills_, [&](const Awaited& old) {
-        return std::ranges::none_of(books.account(old.account).fills, [&](const FillTotals& now) {
-            return now.seat == old.totals.seat && now.exchange == old.totals.exchange &&
-                   old.totals.reported - now.booked > Money{} &&
-                   now.reported - now.booked > Money{};
-        });
-    });
+    std::erase_if(*old_fills_, [&](const ReportedFills& old) { return old.are_booked(books); });
     return old_fills_->empty();
 }
 
@@ -62,21 +57,21 @@ bool Revisions::is_at_rest() const {
     return books.standing().day_closed;
 }
 
-void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const {
+void Revisions::add_to(Instant /*now*/, ShardView& view, bool exchanges_heard) const {
     const Reference& reference = office_.books.reference();
     view.day_is_dated = office_.books.standing().turnover.day_is_dated;
     if (view.query.with_additions != 0 && view.additions.end() == reference.extent()) {
         view.edition = reference.revised_since(view.query.edition);
+        view.restated = reference.restated_since(view.query.edition);
     }
     if (view.query.with_market == 0) return;
     view.at_rest = exchanges_heard && is_at_rest();
-    if (now >= market_.fresh_until()) return;
     const auto prices = market_.prices().first(reference.instruments().size());
     view.prices.assign(prices.begin(), prices.end());
-    // The feed's price is still for the old shares, and the strikes are for the new.
-    for (const AwaitedPrice& each : office_.books.standing().turnover.awaited) {
-        view.prices[index_of(each.underlying)] = reference.contract(each.underlying).opening_price;
-    }
+    const Standing& standing = office_.books.standing();
+    view.awaited = standing.turnover.awaited;
+    view.closes = standing.closes;
+    view.has_closes = standing.has_closes;
 }
 
 }  // namespace headroom::ledger

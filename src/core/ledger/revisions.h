@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/budgets.h"
+#include "ledger/night_watch.h"
 
 namespace headroom::ledger {
 
@@ -9,17 +10,16 @@ class Revisions {
 public:
     Revisions(Office& office, const Sessions& sessions, Budgets& budgets,
               const prices::Client& market)
-        : office_(office), sessions_(sessions), budgets_(budgets), market_(market) {}
+        : office_(office),
+          sessions_(sessions),
+          budgets_(budgets),
+          market_(market),
+          watch_(office, market) {}
 
     void on_tick(Instant now);
     void add_to(Instant now, ShardView& view, bool exchanges_heard) const;
 
 private:
-    struct Awaited {
-        AccountId account{};
-        FillTotals totals;
-    };
-
     bool old_fills_are_booked();
     [[nodiscard]] bool is_at_rest() const;
 
@@ -27,9 +27,11 @@ private:
     const Sessions& sessions_;
     Budgets& budgets_;
     const prices::Client& market_;
+    NightWatch watch_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;  // Gateways that have confirmed it have that edition.
-    std::optional<std::vector<Awaited>> old_fills_;  // On their way when the last one confirmed.
+    std::optional<std::vector<ReportedFills>>
+        old_fills_;  // On their way when the last one confirmed.
 };
 
 }  // namespace headroom::ledger

@@ -8,11 +8,19 @@
 namespace headroom::ledger::tuning {
 
 // The work of one call is bounded, so that renewals and fills never wait long behind it.
-inline constexpr std::size_t levels_per_call = 192;
-inline constexpr std::size_t turns_per_call = 64;
+inline constexpr std::size_t levels_per_call = 96;
+inline constexpr std::size_t turns_per_call = 24;
 inline constexpr std::size_t first_updates_per_call = 4;
-inline constexpr std::ptrdiff_t holdings_valued_per_call = 16384;
+// Each of them takes in so many accounts for each of `reviews_per_call`.
+inline constexpr std::size_t drafts_per_review = 8;
+inline constexpr std::ptrdiff_t holdings_valued_per_call = 6144;
 inline constexpr std::size_t passes_waiting_max = 64;
+inline constexpr std::size_t usages_per_message = 256;
+inline constexpr std::size_t usages_per_call = 8192;
+inline constexpr std::size_t reviews_per_call = 512;
+inline constexpr std::size_t cancels_per_call = 4096;
+// What gateways are waiting for goes on after this part of a tick.
+inline constexpr int urgent_per_tick = 16;
 
 // Every account has its turn this often, whatever happens to it.
 inline constexpr Duration turn_interval = 500ms;
@@ -21,7 +29,7 @@ inline constexpr double wait_s_max = 0.05;
 
 // Prices are looked at no more often than this.
 inline constexpr Duration look_interval = 1500us;
-// Gateways are told so at least so many times in each `price_grace`.
+// Gateways are told of each look, but on a slow network only so many times in a `price_grace`.
 inline constexpr int words_per_grace = 4;
 // A look that stops one account in so many is a storm.
 inline constexpr std::size_t stormy_one_in = 50;
@@ -35,14 +43,21 @@ inline constexpr double stretch_between_looks_max = 0.5;
 inline constexpr double growth_between_looks = 1.3;
 // An account that is stopped anyway can wait for this much.
 inline constexpr double stretch_between_looks_stopped = 0.07;
-// These parts of what an account can lose before its next review are set aside for its fills and
-// for the drift that looks find. The rest is for what prices do between two looks.
+// These parts of what an account can lose before its next review are set aside for its fills, for
+// the drift that looks find, and for a new blind spot. The rest is for what prices do between two
+// looks.
 inline constexpr double leeway_for_fills = 0.15;
-inline constexpr double leeway_for_drift = 0.5;
+inline constexpr double leeway_for_drift = 0.4;
+inline constexpr double leeway_for_blindness = 0.1;
 
 // A new leader waits for gateways' first reports as for any other, unless prices have stretched
 // this far from those that their orders may be marked at.
 inline constexpr double stretch_awaiting_reports_max = 0.1;
+
+// With more blind gateways than this, all that an account has is taken to be with them.
+inline constexpr std::size_t blind_spots_apart_max = 12;
+// The prices that a successor would count from are journalled this often.
+inline constexpr Duration marks_noted_interval = 400ms;
 
 // A room is valued again once its bound may be off by this part of the spare, but unless a stop
 // depends on it, after a rest that grows with its holdings, and at the latest after
@@ -63,33 +78,28 @@ inline constexpr Duration cushion_memory = 300ms;
 // that is larger, at least this part is leased. The rest is the account's allowance.
 inline constexpr double ample_orders = 4;
 inline constexpr double ample_part_min = 0.6;
+// But no more than so many times what is ample and in use, so that an account with far more room
+// than it needs can bear a fall while its shard is away.
+inline constexpr double ample_times_max = 4;
+// And never less than this part, as small orders say nothing of a large one or a burst to come.
+inline constexpr double burst_part_min = 0.1;
 
-// While loans are quick, the lender keeps this part of what is leased and free, and all of it up to
-// so many mean orders.
-inline constexpr double lender_part = 0.3;
-inline constexpr double lender_orders = 3;
-// It keeps more before an account's first order, and for a while after a loan of so many orders.
-inline constexpr double lender_burst_part = 0.65;
+// The lender of an account whose use surges by so many mean orders also gets this part of what is
+// not worth leasing.
 inline constexpr double burst_orders = 12;
-inline constexpr Duration burst_memory = 2s;
-// It then also gets this part of what is not worth leasing.
 inline constexpr double lender_extra_part = 0.5;
-// Gateways are recalled once it has less than this part of its share.
-inline constexpr double lender_low_part = 0.7;
-// A gateway returns unasked what is beyond so many times its target.
-inline constexpr double free_max_targets = 3;
 // An allotment is changed once it is off by this part.
 inline constexpr double allotment_band = 0.1;
 // A loan is at most its need and one part in so many of what the lender has beyond that.
-inline constexpr std::int64_t extra_one_in = 4;
+inline constexpr std::int64_t extra_one_in = 2;
 
 // The amounts in an account's terms are set with this factor to spare, so that they seldom change.
-// An allowance has its square, and is cut when it has less than the factor itself.
-inline constexpr double terms_spare = 1.4;
+// An allowance is cut when it has less than `allowance_spare_min`.
+inline constexpr double terms_spare = 1.7;
+inline constexpr double allowance_spare_min = 1.3;
+inline constexpr double unlisted_spare = 1.2;
 inline constexpr double gross_spare = 1.1;  // It changes least.
 inline constexpr Duration terms_rest = 250ms;
-// Open orders come and go, so at least this part of what is left is said to be in them.
-inline constexpr double unlisted_part_min = 1.0 / 16;
 // An allowance is not worth its messages below this stretch of all that is at stake, or this part
 // of a large order.
 inline constexpr double allowance_stretch_min = 1.0 / 4096;
@@ -99,7 +109,7 @@ inline constexpr double allowance_orders_min = 0.1;
 // and allowance, and after `sheet_age_max` if it is off at all.
 inline constexpr double sheet_off_part = 0.25;
 inline constexpr Duration sheet_rest = 50ms;
-inline constexpr Duration sheet_age_max = 1s;
+inline constexpr Duration sheet_age_max = 4s;
 // A shard sends gateways a row no more often than this, but for a burst. Each costs all their
 // agents.
 inline constexpr Duration sheet_row_time = 50us;
@@ -136,8 +146,9 @@ inline constexpr Duration trim_again_after = 50ms;
 // After an order has lacked the right to trade, no gateway is stocked with any for this long.
 inline constexpr Duration no_stocks_for = 100ms;
 
-// Gateways charge up to this part too much, so only the rest of their use proves an account full.
-inline constexpr double overcharge_part = 0.02;
+// A hold is never below its token's charge, and its price may have come back since it was marked.
+// So only the rest of gateways' use, beyond this part, proves an account full.
+inline constexpr double overcharge_part = 0.01;
 
 static_assert(slack_kept_min < slack_kept_max && cushion_part_max < 1 && terms_spare > 1);
 

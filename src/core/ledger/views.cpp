@@ -25,6 +25,12 @@ constexpr double move_shown_max = 1e6;
 // It hides the margin that the room keeps for rounding.
 Money money_near(double amount) { return money_above(std::round(amount * 1e4) / 1e4 - 1e-7); }
 
+AdoptedRow adopted_row(const Lot& lot) {
+    const auto [low, high] =
+        std::minmax({sign_of(lot.side) * lot.bid_min, sign_of(lot.side) * lot.bid_max});
+    return {price_near(low), price_near(high), lot.quantity, lot.instrument, lot.side};
+}
+
 void drop_vacant(std::vector<HolderRow>& rows) {
     std::erase_if(rows, [](const HolderRow& row) {
         return row.incarnation == Incarnation{} && row.held == Money{};
@@ -121,7 +127,8 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
             .move = std::min(safety.room.largest_move(), move_shown_max),
             .held_fills = held_fills == office_.books.held_counts().end() ? 0 : held_fills->second,
             .stop = is_reviewed ? safety.terms.stop : Reason::none,
-            .valued = book.run_completed != 0};
+            .valued = book.run_completed != 0,
+            .closed = book.closed};
 }
 
 std::vector<HolderRow> Views::empty_holders(Instant now) const {
@@ -180,6 +187,7 @@ ShardView Views::of_shard(const ShardQuery& query, ShardView sums) const {
         for (Marks::Slot slot = 0; slot < view.marks.size(); ++slot) {
             view.marks[slot] = marks.price(slot);
         }
+        view.volatilities = marks.ticked_volatilities(books.reference());
     }
     if (query.brief != 0) return view;
     view.notes = notes_of(books);
@@ -225,6 +233,13 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
         for (const Holding& holding : office_.books.account(id).holdings) {
             if (holding.quantity == 0) continue;
             detail.run_prices.push_back(holding.in_run == 0 ? Price{} : holding.run_price);
+        }
+        for (const Lot& lot : office_.books.account(id).resting) {
+            detail.adopted.push_back(adopted_row(lot));
+        }
+        if (const Safety& safety = budgets_.state(id).safety; safety.step != Step::frozen) {
+            const Room::ByRun& by_run = safety.room.by_run();
+            detail.adopted_use = money_near(by_run.least_without_adopted - by_run.least);
         }
         add_to_holders(id, detail.holders);
         drop_vacant(detail.holders);

@@ -35,9 +35,13 @@ void value_by_cell(const Contract& contract, Price underlying_price, double lots
 const CellValues::Lines& CellValues::lines_near(InstrumentId id, const Contract& contract,
                                                 Price underlying_price) {
     std::unique_ptr<Lines>& lines = options_[id];
-    if (lines && move_between(lines->centre, underlying_price) <= lines_reach) return *lines;
+    if (lines && lines->volatility == contract.volatility &&
+        move_between(lines->centre, underlying_price) <= lines_reach) {
+        return *lines;
+    }
     if (!lines) lines = std::make_unique<Lines>();
     lines->centre = underlying_price;
+    lines->volatility = contract.volatility;
     for (int cell = 0; cell < cell_count; ++cell) {
         const Pricer pricer(contract, underlying_price, shock_of(cell));
         const Valuation centre = pricer.at();

@@ -20,6 +20,7 @@ public:
 private:
     struct Lines {
         Price centre;
+        double volatility = 0;
         ByCell values{};  // At the centre.
         ByCell tangents{};
         ByCell chords_down{};

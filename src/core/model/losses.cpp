@@ -27,8 +27,6 @@ namespace {
     }
 }
 
-using RoughCells = std::array<float, cells_max>;
-
 [[gnu::target("avx512f")]] void add_by_permutes(RoughLosses& sum, const RoughCells& losses,
                                                 const CellMap& map) {
     const __m512 lower = _mm512_loadu_ps(&losses[0]);
@@ -41,59 +39,93 @@ using RoughCells = std::array<float, cells_max>;
     }
 }
 
-// A permute reaches only eight cells here, and a cell's next two bits choose among four of them.
-[[gnu::target("avx2")]] void add_by_blends(RoughLosses& sum, const RoughCells& losses,
-                                           const CellMap& map) {
-    const __m256 first = _mm256_loadu_ps(&losses[0]);
-    const __m256 second = _mm256_loadu_ps(&losses[8]);
-    const __m256 third = _mm256_loadu_ps(&losses[16]);
-    const __m256 fourth = _mm256_loadu_ps(&losses[24]);
-    for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 8) {
-        const __m256i cells = _mm256_cvtepu8_epi32(_mm_loadu_si64(&map[scenario]));
-        const __m256 odd = _mm256_castsi256_ps(_mm256_slli_epi32(cells, 28));
-        const __m256 high = _mm256_castsi256_ps(_mm256_slli_epi32(cells, 27));
-        const __m256 lower = _mm256_blendv_ps(_mm256_permutevar8x32_ps(first, cells),
-                                              _mm256_permutevar8x32_ps(second, cells), odd);
-        const __m256 upper = _mm256_blendv_ps(_mm256_permutevar8x32_ps(third, cells),
-                                              _mm256_permutevar8x32_ps(fourth, cells), odd);
-        _mm256_store_ps(&sum[scenario],
-                        _mm256_load_ps(&sum[scenario]) + _mm256_blendv_ps(lower, upper, high));
+// AVX2 has a quick look-up only for bytes. So words of 32 bits are taken apart into a table for
+// each of their bytes, looked up for 32 scenarios at once, and put together again.
+class ByteTables {
+public:
+    struct Words {
+        __m256i
+            eights[4];  // NOLINT(*-avoid-c-arrays): a template would drop the type's attributes.
+    };
+
+    // One word for each cell, `stride` bytes apart.
+    [[gnu::target("avx2")]] ByteTables(const void* words, std::size_t stride) {
+        for (std::size_t cell = 0; cell < cells_max; ++cell) {
+            for (std::size_t byte = 0; byte < 4; ++byte) {
+                tables_[byte][cell] = static_cast<const std::uint8_t*>(words)[cell * stride + byte];
+            }
+        }
+    }
+
+    [[nodiscard, gnu::target("avx2")]] Words look_up(const Cell* scenarios) const {
+        const __m256i cells = _mm256_permutevar8x32_epi32(
+            _mm256_load_si256(reinterpret_cast<const __m256i*>(scenarios)),
+            _mm256_setr_epi32(0, 2, 4, 6, 1, 3, 5, 7));
+        const __m256i first = byte_of(0, cells);
+        const __m256i second = byte_of(1, cells);
+        const __m256i third = byte_of(2, cells);
+        const __m256i fourth = byte_of(3, cells);
+        const __m256i early_lows = _mm256_unpacklo_epi8(first, second);
+        const __m256i late_lows = _mm256_unpackhi_epi8(first, second);
+        const __m256i early_highs = _mm256_unpacklo_epi8(third, fourth);
+        const __m256i late_highs = _mm256_unpackhi_epi8(third, fourth);
+        return {{_mm256_unpacklo_epi16(early_lows, early_highs),
+                 _mm256_unpackhi_epi16(early_lows, early_highs),
+                 _mm256_unpacklo_epi16(late_lows, late_highs),
+                 _mm256_unpackhi_epi16(late_lows, late_highs)}};
+    }
+
+private:
+    [[nodiscard, gnu::target("avx2")]] __m256i byte_of(std::size_t byte, __m256i cells) const {
+        const auto* halves = reinterpret_cast<const __m128i*>(tables_[byte].data());
+        return _mm256_blendv_epi8(
+            _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(halves[0]), cells),
+            _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(halves[1]), cells),
+            _mm256_slli_epi16(cells, 3));
+    }
+
+    alignas(32) std::array<std::array<std::uint8_t, cells_max>, 4> tables_;
+};
+
+[[gnu::target("avx2")]] void add_by_shuffles(RoughLosses& sum, const RoughCells& losses,
+                                             const CellMap& map) {
+    const ByteTables tables(losses.data(), sizeof(float));
+    float* next = sum.data();
+    for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 32) {
+        for (const __m256i words : tables.look_up(&map[scenario]).eights) {
+            _mm256_store_ps(next, _mm256_load_ps(next) + _mm256_castsi256_ps(words));
+            next += 8;
+        }
+    }
+}
+
+[[gnu::target("avx2")]] void add_by_shuffles(Losses& sum, const CellLosses& losses,
+                                             const CellMap& map) {
+    const ByteTables lows(losses.data(), sizeof(double));
+    const ByteTables highs(reinterpret_cast<const std::uint8_t*>(losses.data()) + 4,
+                           sizeof(double));
+    double* next = sum.data();
+    for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 32) {
+        const ByteTables::Words low = lows.look_up(&map[scenario]);
+        const ByteTables::Words high = highs.look_up(&map[scenario]);
+        for (std::size_t eight = 0; eight < 4; ++eight, next += 8) {
+            const __m256d even =
+                _mm256_castsi256_pd(_mm256_unpacklo_epi32(low.eights[eight], high.eights[eight]));
+            const __m256d odd =
+                _mm256_castsi256_pd(_mm256_unpackhi_epi32(low.eights[eight], high.eights[eight]));
+            _mm256_store_pd(next, _mm256_load_pd(next) + _mm256_permute2f128_pd(even, odd, 0x20));
+            _mm256_store_pd(next + 4,
+                            _mm256_load_pd(next + 4) + _mm256_permute2f128_pd(even, odd, 0x31));
+        }
     }
 }
 #endif
 
-}  // namespace
-
-void add(RoughLosses& sum, const CellLosses& losses, const CellMap& map) {
-    std::array<float, cells_max> rough;
-    std::copy(losses.begin(), losses.end(), rough.begin());
-#ifdef __x86_64__
-    if (has_avx512) return add_by_permutes(sum, rough, map);
-    if (has_avx2) return add_by_blends(sum, rough, map);
-#endif
-    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
-        sum[scenario] += rough[map[scenario]];
-    }
-}
-
-void CellLosses::set_worst() {
-    std::fill(begin() + worst_cell, end(), front());
-    std::fill(begin() + worst_cell, end(), range_of(*this).second);
-}
-
-void add(Losses& sum, const CellLosses& losses, const CellMap& map) {
-#ifdef __x86_64__
-    if (has_avx512) return add_by_permutes(sum, losses, map);
-#endif
-    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
-        sum[scenario] += losses[map[scenario]];
-    }
-}
-
-std::pair<double, double> range_of(const CellLosses& losses) {
+template <class Number>
+std::pair<Number, Number> ends_of(const std::array<Number, cells_max>& losses) {
     return vectorised([&] {
-        std::array<double, cells_max / 2> low;
-        std::array<double, cells_max / 2> high;
+        std::array<Number, cells_max / 2> low;
+        std::array<Number, cells_max / 2> high;
         for (std::size_t lane = 0; lane < cells_max / 2; ++lane) {
             low[lane] = std::min(losses[lane], losses[lane + cells_max / 2]);
             high[lane] = std::max(losses[lane], losses[lane + cells_max / 2]);
@@ -107,6 +139,36 @@ std::pair<double, double> range_of(const CellLosses& losses) {
         return std::pair{low[0], high[0]};
     });
 }
+
+}  // namespace
+
+void add(RoughLosses& sum, const RoughCells& losses, const CellMap& map) {
+#ifdef __x86_64__
+    if (has_avx512) return add_by_permutes(sum, losses, map);
+    if (has_avx2) return add_by_shuffles(sum, losses, map);
+#endif
+    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+        sum[scenario] += losses[map[scenario]];
+    }
+}
+
+void CellLosses::set_worst() {
+    std::fill(begin() + worst_cell, end(), front());
+    std::fill(begin() + worst_cell, end(), range_of(*this).second);
+}
+
+void add(Losses& sum, const CellLosses& losses, const CellMap& map) {
+#ifdef __x86_64__
+    if (has_avx512) return add_by_permutes(sum, losses, map);
+    if (has_avx2) return add_by_shuffles(sum, losses, map);
+#endif
+    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+        sum[scenario] += losses[map[scenario]];
+    }
+}
+
+std::pair<double, double> range_of(const CellLosses& losses) { return ends_of<double>(losses); }
+std::pair<float, float> range_of(const RoughCells& losses) { return ends_of<float>(losses); }
 
 double least(const Losses& values) {
     return -most_of([&](std::size_t scenario) { return -values[scenario]; });

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "model/pricing.h"
@@ -28,11 +29,14 @@ struct alignas(64) CellLosses : std::array<double, cells_max> {
     void set_worst();
 };
 
+struct alignas(64) RoughCells : std::array<float, cells_max> {};
+
 void add(Losses& sum, const CellLosses& losses, const CellMap& map);
-void add(RoughLosses& sum, const CellLosses& losses, const CellMap& map);
+void add(RoughLosses& sum, const RoughCells& losses, const CellMap& map);
 
 // The least and the most.
 std::pair<double, double> range_of(const CellLosses& losses);
+std::pair<float, float> range_of(const RoughCells& losses);
 
 double least(const Losses& values);
 
@@ -62,10 +66,12 @@ auto vectorised(Work work) {
     return work();
 }
 
-// The largest of value(s). Separate maxima are what lets a compiler use vectors for it.
+// The largest of value(s). Separate maxima are what lets a compiler use vectors for it. It must
+// capture numbers by value, as a load that is only sometimes made keeps the loop scalar.
 template <class Value>
-auto most_of(Value value) {
+auto most_of(Value captured) {
     return vectorised([&] {
+        const Value value = captured;
         using Number = decltype(value(0));
         constexpr std::size_t width = 64 / sizeof(Number);
         std::array<Number, scenarios_max> all;
@@ -80,6 +86,19 @@ auto most_of(Value value) {
         fold(128), fold(64), fold(32), fold(16);
         if constexpr (width < 16) fold(8);
         return *std::max_element(all.begin(), all.begin() + width);
+    });
+}
+
+// The largest of `count` floats, of which none is negative. Such floats are in the same order as
+// their bits, whose maximum a compiler may take in any order.
+template <class Value>
+float largest_of(std::size_t count, Value value) {
+    return vectorised([&] {
+        std::int32_t largest = 0;
+        for (std::size_t index = 0; index < count; ++index) {
+            largest = std::max(largest, std::bit_cast<std::int32_t>(value(index)));
+        }
+        return std::bit_cast<float>(largest);
     });
 }
 

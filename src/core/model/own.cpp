@@ -1,11 +1,16 @@
 #include "model/own.h"
 
+#include <map>
 #include <numeric>
+#include <set>
 
 #include "model/cell_values.h"
+#include "model/groups.h"
 
 namespace headroom::model {
 namespace {
+
+constexpr std::size_t unheld_members_max = 1000;
 
 CellMap worst_cells(InstrumentId /*underlying*/, std::uint32_t /*sector*/) {
     CellMap map;
@@ -19,13 +24,61 @@ CellMap same_cells(InstrumentId /*underlying*/, std::uint32_t /*sector*/) {
     return map;
 }
 
+Result<> check_slack(std::span<const double> slack) {
+    if (slack.size() != cell_count) {
+        return failure("it has slack for {} scenarios, not {}", slack.size(), cell_count);
+    }
+    const auto negative = std::ranges::find_if(slack, [](double each) { return !(each >= 0); });
+    if (negative == slack.end()) return {};
+    return failure("slack {} is negative", negative - slack.begin());
+}
+
+std::map<std::string_view, std::vector<Holding>> by_underlying(const Portfolio& portfolio,
+                                                               const RunNames& names) {
+    std::map<std::string_view, std::vector<Holding>> held;
+    for (std::size_t place = 0; place < names.holdings.size(); ++place) {
+        held[names.holdings[place].underlying].push_back(portfolio.holdings[place]);
+    }
+    return held;
+}
+
+Result<Outcome> with_groups(Outcome outcome, std::span<const GroupFigures> groups,
+                            const Portfolio& portfolio, const RunNames& names) {
+    const auto held = by_underlying(portfolio, names);
+    std::set<std::string_view> seen;
+    for (const GroupFigures& figures : groups) {
+        if (auto valid = check_slack(figures.slack); !valid) {
+            return failure("in group {}, {}", &figures - groups.data(), valid.error());
+        }
+        Group group;
+        Portfolio part;
+        for (const std::string& name : figures.underlyings) {
+            if (!seen.insert(name).second)
+                return failure("it names {:?} twice", name.substr(0, 64));
+            const auto found = held.find(name);
+            if (found == held.end()) continue;
+            group.members.push_back(found->second.front().contract.underlying);
+            part.holdings.insert(part.holdings.end(), found->second.begin(), found->second.end());
+        }
+        const ByCell losses = losses_by_cell(part);
+        const double worst = std::ranges::max(losses);
+        for (int cell = 0; cell < cell_count; ++cell) {
+            group.slack[cell] = slack_within(std::min(figures.slack[cell], worst - losses[cell]));
+        }
+        if (!group.members.empty()) append(group, outcome);
+    }
+    return outcome;
+}
+
 }  // namespace
 
+const Model own_groups{worst_cells, {}, nullptr, Source::groups};
 const Model own_limit{worst_cells, {}, nullptr, Source::limit};
 const Model own_slack{same_cells, corner_cells, nullptr, Source::slack};
 
 const Model& model_of(Source source) {
     if (source == Source::built_in) return stand_in;
+    if (source == Source::groups) return own_groups;
     return source == Source::limit ? own_limit : own_slack;
 }
 
@@ -52,30 +105,67 @@ ByCell losses_by_cell(const Portfolio& portfolio) {
     return losses;
 }
 
-Result<Outcome> outcome_from(const Figures& figures, const Portfolio& portfolio, Source source) {
+Result<Outcome> outcome_from(const Figures& figures, const Portfolio& portfolio, Source source,
+                             const RunNames& names) {
     if (!figures.refusal.empty()) return failure("it says {}", figures.refusal);
     const std::optional<Money> equity = equity_of(portfolio);
     if (!equity) return Outcome{.limit = Money{} - money_max};
-    const double rounding = 0.01 + 1e-9 * std::abs(to_double(*equity));
-    if (!(figures.limit <= to_double(*equity) + rounding)) {
+    if (!(figures.limit <= to_double(*equity) + rounding_of(*equity))) {
         return failure("its limit of {} is above the equity of {:.2f}", figures.limit,
                        to_double(*equity));
     }
     Outcome outcome{*equity, std::min(*equity, money_below(figures.limit))};
-    if (source != Source::slack) return outcome;
+    outcome.source = source;
+    if (source == Source::limit) return outcome;
     // Taking it for no slack would make a resting sale of a holding look like a deficit.
-    if (figures.slack.size() != cell_count) {
-        return failure("it has slack for {} scenarios, not {}", figures.slack.size(), cell_count);
+    if (source == Source::groups) {
+        if (!figures.groups) return tl::unexpected(figures.groups.error());
+        return with_groups(std::move(outcome), *figures.groups, portfolio, names);
     }
+    if (auto valid = check_slack(figures.slack); !valid) return tl::unexpected(valid.error());
     const double margin = to_double(outcome.equity - outcome.limit);
     const ByCell losses = losses_by_cell(portfolio);
     for (int cell = 0; cell < cell_count; ++cell) {
-        if (!(figures.slack[cell] >= 0)) return failure("slack {} is negative", cell);
-        const double most = std::clamp(margin - losses[cell], 0.0, to_double(money_max));
-        outcome.slack.push_back(float_below(std::min(figures.slack[cell], most)));
+        outcome.slack.push_back(slack_within(std::min(figures.slack[cell], margin - losses[cell])));
     }
     outcome.slack.resize(scenarios_max, outcome.slack.front());
     return outcome;
+}
+
+std::vector<UnheldMember> unheld_members(const Figures& figures, const Portfolio& portfolio,
+                                         const RunNames& names) {
+    std::vector<UnheldMember> members;
+    if (!figures.groups) return members;
+    const auto held = by_underlying(portfolio, names);
+    const auto is_held = [&](const std::string& name) { return held.contains(name); };
+    for (const GroupFigures& group : *figures.groups) {
+        const auto first = std::ranges::find_if(group.underlyings, is_held);
+        if (first == group.underlyings.end()) continue;
+        for (const std::string& name : group.underlyings) {
+            if (is_held(name) || members.size() == unheld_members_max) continue;
+            members.push_back({name, held.at(*first).front().contract.underlying});
+        }
+    }
+    return members;
+}
+
+void add_members(std::span<const UnheldMember> members, const Reference& reference,
+                 Outcome& outcome) {
+    if (members.empty() || outcome.source != Source::groups) return;
+    auto groups = groups_of(outcome);
+    if (!groups) return;
+    std::map<InstrumentId, Group*> group_of;
+    for (Group& group : *groups) {
+        for (const InstrumentId id : group.members) group_of[id] = &group;
+    }
+    for (const auto& [symbol, beside] : members) {
+        const std::optional<InstrumentId> id = reference.find_instrument(symbol);
+        const auto found = group_of.find(beside);
+        if (!id || reference.contract(*id).is_option() || found == group_of.end()) continue;
+        if (group_of.emplace(*id, found->second).second) found->second->members.push_back(*id);
+    }
+    outcome.slack.clear();
+    for (const Group& group : *groups) append(group, outcome);
 }
 
 }  // namespace headroom::model

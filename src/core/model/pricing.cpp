@@ -60,10 +60,11 @@ Pricer::Pricer(const Contract& contract, Price underlying_price, Shock shock)
       price_(to_double(underlying_price)),
       floor_(price_floor(contract)),
       move_(contract.scan_range * shock.price_level / price_level_max),
-      strike_(contract.strike) {
+      strike_(contract.strike),
+      part_(contract.delivered_part()) {
     if (!contract.is_option()) return;
     const double volatility = contract.volatility * (1 + volatility_shock * shock.volatility_level);
-    deviation_ = volatility * std::sqrt(contract.expiry_days / 365);
+    deviation_ = volatility * std::sqrt(days_left(contract) / 365);
 }
 
 Valuation Pricer::at(double ratio) const {
@@ -71,9 +72,9 @@ Valuation Pricer::at(double ratio) const {
     const double price = price_ * ratio + std::max(size, floor_) * move_;
     const double slope = price_ + (size >= floor_ ? std::abs(price_) * move_ : 0);
     if (kind_ < InstrumentKind::call) return {price, slope};
-    const Valuation call = call_value(price, strike_, deviation_);
-    if (kind_ == InstrumentKind::call) return {call.value, call.slope * slope};
-    return {call.value - (price - strike_), (call.slope - 1) * slope};
+    const Valuation call = call_value(part_ * price, strike_, deviation_);
+    if (kind_ == InstrumentKind::call) return {call.value, call.slope * part_ * slope};
+    return {call.value - (part_ * price - strike_), (call.slope - 1) * part_ * slope};
 }
 
 }  // namespace headroom::model

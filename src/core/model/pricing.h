@@ -41,6 +41,11 @@ inline double price_floor(const Contract& contract) {
     return floored ? std::abs(to_double(contract.opening_price)) / 2 : 0;
 }
 
+// On its last day an option still has that day's trading ahead of it.
+inline double days_left(const Contract& option) {
+    return option.expiry_days > 0 || option.retired != 0 ? option.expiry_days : 0.5;
+}
+
 // How far the widest scenarios move the underlying from `price`.
 inline double scan_size(const Contract& contract, double price) {
     return contract.scan_range * std::max(std::abs(price), price_floor(contract));
@@ -67,6 +72,7 @@ private:
     double floor_;
     double move_;  // Of the price or the floor, whichever is larger.
     double strike_;
+    double part_;           // Of a unit of the underlying, that an option delivers.
     double deviation_ = 0;  // Of the logarithm of the price at expiry.
 };
 

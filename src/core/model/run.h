@@ -33,7 +33,8 @@ struct Outcome {
     Money equity;
     Money limit;  // Equity less margin. It may be negative.
     // For each scenario, how much less the portfolio loses there than its margin. It has
-    // scenarios_max entries, or none if there is no slack to tell of.
+    // scenarios_max entries, or none if there is no slack to tell of. If the source has_groups(),
+    // it holds those instead: see model/groups.h.
     std::vector<float> slack;
     std::uint8_t slack_unknown = 0;  // A version 1 record, which kept none, is all there is.
     Source source = Source::built_in;

@@ -1,8 +1,6 @@
 #include "model/underlyings.h"
 
-#include <bit>
-
-#include "model/charge.h"
+#include "model/lot.h"
 
 namespace headroom::model {
 
@@ -12,7 +10,11 @@ void Underlyings::revise(const Reference& reference) {
         if (!reference.is_listed(id)) continue;
         const Contract& contract = reference.contract(id);
         const Slot slot = slots_[index];
-        stalenesses_[slot] = std::max(stalenesses_[slot], static_cast<float>(staleness(contract)));
+        if (std::exchange(sectors_[slot], contract.sector) != contract.sector) {
+            cells_[slot] = model_.cells_of(contract.underlying, contract.sector);
+        }
+        stalenesses_[slot] =
+            std::max(stalenesses_[slot], static_cast<float>(staleness(contract.scan_range)));
         floors_[slot] =
             std::min(floors_[slot], static_cast<float>(std::max(price_floor(contract), 1e-6)));
     }
@@ -24,10 +26,12 @@ void Underlyings::add_underlying(InstrumentId id, const Contract& contract, Pric
         is_underlying_[index_of(id)] = true;
         slots_[index_of(id)] = static_cast<Slot>(prices_.size());
         cells_.emplace_back();
+        sectors_.emplace_back();
         for (auto* each : {&prices_, &floors_, &stalenesses_, &far_factors_}) each->push_back(0);
     }
     const Slot slot = slot_of(id);
     cells_[slot] = model_.cells_of(id, contract.sector);
+    sectors_[slot] = contract.sector;
     prices_[slot] = static_cast<float>(to_double(price));
     floors_[slot] = static_cast<float>(std::max(price_floor(contract), 1e-6));
     stalenesses_[slot] = far_factors_[slot] = 0;
@@ -47,7 +51,7 @@ std::vector<InstrumentId> Underlyings::extend(const Reference& reference,
         if (!contract.is_option()) add_underlying(id, contract, prices[index_of(id)]);
         const Slot slot = slots_[index_of(id)] = slot_of(contract.underlying);
         // Infinity times a move of zero would be NaN, which no reach is below.
-        const auto finite = static_cast<float>(std::min(staleness(contract), 1e38));
+        const auto finite = static_cast<float>(std::min(staleness(contract.scan_range), 1e38));
         stalenesses_[slot] = std::max(stalenesses_[slot], finite);
         if (contract.is_option()) far_factors_[slot] = 1 / least_loss_part;
     }
@@ -56,36 +60,26 @@ std::vector<InstrumentId> Underlyings::extend(const Reference& reference,
 
 void Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId id : changed) {
-        if (is_underlying(id))
-            prices_[slot_of(id)] = static_cast<float>(to_double(prices[index_of(id)]));
+        if (is_underlying(id)) move(slot_of(id), prices[index_of(id)]);
     }
 }
 
 // An option's charge allows for a move by a part of the price itself, even below a future's floor.
 // But it is never under its least part of the range at the floor.
-double Underlyings::stretch_since(const Snapshot& earlier) const {
-    return vectorised([&] {
-        const auto stretch_of = [&](std::size_t slot) {
-            const float size = std::abs(earlier[slot]);
-            const float distance = std::abs(prices_[slot] - earlier[slot]);
-            const float move = distance / (size > 1e-6F ? size : 1e-6F);
-            const float beyond = move - static_cast<float>(staleness_move_max);
-            const float by_size = move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2;
-            const float at_most =
-                (1 + far_factors_[slot]) * distance / (size > floors_[slot] ? size : floors_[slot]);
-            return stalenesses_[slot] * (by_size < at_most ? by_size : at_most);
-        };
-        // Floats that are not negative are in the same order as their bits, whose maximum a
-        // compiler may take in any order.
-        std::int32_t largest = 0;
-        for (std::size_t slot = 0; slot < earlier.size(); ++slot) {
-            largest = std::max(largest, std::bit_cast<std::int32_t>(stretch_of(slot)));
-        }
-        return std::bit_cast<float>(largest);
+double Underlyings::stretch_since(std::span<const float> earlier) const {
+    return largest_of(earlier.size(), [&](std::size_t slot) {
+        const float size = std::abs(earlier[slot]);
+        const float distance = std::abs(prices_[slot] - earlier[slot]);
+        const float move = distance / (size > 1e-6F ? size : 1e-6F);
+        const float beyond = move - static_cast<float>(staleness_move_max);
+        const float by_size = move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2;
+        const float at_most =
+            (1 + far_factors_[slot]) * distance / (size > floors_[slot] ? size : floors_[slot]);
+        return stalenesses_[slot] * (by_size < at_most ? by_size : at_most);
     });
 }
 
-double Underlyings::mean_stretch_since(const Snapshot& earlier) const {
+double Underlyings::mean_stretch_since(std::span<const float> earlier) const {
     // A sample will do, and a sum of floats takes no vector steps.
     const std::size_t step = earlier.size() / 256 + 1;
     double sum = 0;

@@ -13,6 +13,19 @@
 
 namespace headroom::model {
 
+// An option's tick is its volatility. Until one has come, its contract's stands.
+inline double volatility_of(const Contract& contract, Price tick) {
+    return contract.is_option() && tick > Price{} ? to_double(tick) : contract.volatility;
+}
+inline Contract at_tick(Contract contract, Price tick) {
+    contract.volatility = volatility_of(contract, tick);
+    return contract;
+}
+// Changes that follow each other add up to no less than the whole.
+inline double volatility_change(double from, double to) { return std::abs(std::log(to / from)); }
+// A change by the scenarios' own shock stretches by one.
+inline double volatility_stretch(double change) { return std::expm1(change) / volatility_shock; }
+
 class Underlyings {
 public:
     using Slot = std::uint32_t;
@@ -27,11 +40,14 @@ public:
     void revise(const Reference& reference);
 
     void move(std::span<const Price> prices, std::span<const InstrumentId> changed);
+    float move(Slot slot, Price price) {
+        return prices_[slot] = static_cast<float>(to_double(price));
+    }
 
     // The largest stretch from those prices to the present ones.
-    [[nodiscard]] double stretch_since(const Snapshot& earlier) const;
+    [[nodiscard]] double stretch_since(std::span<const float> earlier) const;
     // How far the market as a whole has stretched. Rises and falls cancel.
-    [[nodiscard]] double mean_stretch_since(const Snapshot& earlier) const;
+    [[nodiscard]] double mean_stretch_since(std::span<const float> earlier) const;
     [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
 
     [[nodiscard]] bool is_underlying(InstrumentId id) const {
@@ -64,6 +80,7 @@ private:
     std::vector<Slot> slots_;  // These two are by index, and the rest by slot.
     std::vector<bool> is_underlying_;
     std::deque<CellMap> cells_;
+    std::vector<std::uint32_t> sectors_;
     Snapshot prices_;
     std::vector<float> floors_;
     std::vector<float> stalenesses_;

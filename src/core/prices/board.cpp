@@ -2,69 +2,59 @@
 
 namespace headroom::prices {
 
+Board::Board(std::vector<Price> opening)
+    : prices_(std::move(opening)),
+      flags_(prices_.size() / 64 + 1),
+      generations_(prices_.size()),
+      changed_(prices_.size() + 1) {}
+
+// It has no branch, as one on a price that is still on its way from memory would stall the rest.
+inline void Board::note(std::uint32_t index, bool has_changed) {
+    std::uint64_t& changed = flags_[index / 64].changed;
+    const std::uint64_t added = std::uint64_t{has_changed} << index % 64 & ~changed;
+    changed |= added;
+    changed_[changed_count_] = index;
+    changed_count_ += added != 0;
+}
+
+inline bool Board::admits(InstrumentId id) {
+    if (index_of(id) >= prices_.size()) return false;
+    return (generation_of(id) == 0 && !is_reused(index_of(id))) || admits_reused(id);
+}
+
 // A later generation starts afresh. An earlier one has departed, and its price is nobody's.
-Board::Mark* Board::mark_for(InstrumentId id) {
-    if (index_of(id) >= marks_.size() || generation_of(id) >= generations_max) return nullptr;
-    Mark& mark = marks_[index_of(id)];
-    if (generation_of(id) > mark.generation) [[unlikely]] {
-        if (!mark.changed) changed_.push_back(id);
-        mark = {.generation = generation_of(id), .changed = 1};
+bool Board::admits_reused(InstrumentId id) {
+    const std::uint32_t index = index_of(id);
+    if (generation_of(id) > generations_[index] && generation_of(id) < generations_max) {
+        generations_[index] = generation_of(id);
+        flags_[index / 64].reused |= bit_of(index);
+        flags_[index / 64].ticked &= ~bit_of(index);
+        note(index, true);
     }
-    return generation_of(id) == mark.generation ? &mark : nullptr;
+    return generation_of(id) == generations_[index];
 }
 
-void Board::apply(std::uint64_t sequence, std::span<const Tick> ticks) {
-    place_.sequence = std::max(place_.sequence, sequence);
-    for (const Tick& tick : ticks) {
-        Mark* const kept = mark_for(tick.underlying);
-        if (kept == nullptr || sequence < kept->sequence) continue;
-        Price& price = prices_[index_of(tick.underlying)];
-        Mark mark = *kept;
-        if (!mark.changed && price != tick.price) {
-            mark.changed = 1;
-            changed_.push_back(tick.underlying);
-        }
-        mark.sequence = sequence;
-        mark.ticked = 1;
-        *kept = mark;
-        price = tick.price;
-    }
-}
-
-void Board::begin_feed(std::uint64_t life) {
-    place_ = {life, 0};
-    for (Mark& mark : marks_) mark.sequence = 0;
-}
-
-void Board::grow(std::size_t size) {
-    if (size <= prices_.size()) return;
-    prices_.resize(size);
-    marks_.resize(size);
+void Board::apply(const ChangesView& changes) {
+    changes.for_each([&](const Tick& tick) {
+        if (!admits(tick.underlying)) return;
+        const std::uint32_t index = index_of(tick.underlying);
+        flags_[index / 64].ticked |= bit_of(index);
+        note(index, std::exchange(prices_[index], tick.price) != tick.price);
+    });
 }
 
 void Board::set_opening(InstrumentId underlying, Price price) {
-    Mark* const mark = mark_for(underlying);
-    if (mark == nullptr || mark->ticked || prices_[index_of(underlying)] == price) return;
-    prices_[index_of(underlying)] = price;
-    if (!mark->changed) changed_.push_back(underlying);
-    mark->changed = 1;
+    const std::uint32_t index = index_of(underlying);
+    if (!admits(underlying) || (flags_[index / 64].ticked & bit_of(index)) != 0) return;
+    note(index, std::exchange(prices_[index], price) != price);
 }
 
 void Board::take_changed(std::vector<InstrumentId>& changed) {
-    changed.clear();
-    changed.swap(changed_);
-    for (InstrumentId& id : changed) {
-        marks_[index_of(id)].changed = 0;
-        id = id_at(index_of(id));
+    changed.resize(std::exchange(changed_count_, 0));
+    for (std::size_t place = 0; place < changed.size(); ++place) {
+        flags_[changed_[place] / 64].changed = 0;
+        changed[place] = id_at(changed_[place]);
     }
-}
-
-std::vector<Tick> Board::snapshot() const {
-    std::vector<Tick> ticks;
-    for (std::uint32_t index = 0; index < marks_.size(); ++index) {
-        if (marks_[index].ticked) ticks.push_back({id_at(index), 0, prices_[index]});
-    }
-    return ticks;
 }
 
 }  // namespace headroom::prices

@@ -1,50 +1,52 @@
-// The latest known price of each underlying.
+// A subscriber's latest price of each underlying.
+//
+// A gateway's caches are cold at each turn, so a tick touches only its price and a few bits.
 #pragma once
 
 #include <span>
+#include <utility>
 #include <vector>
 
-#include "prices/protocol.h"
+#include "prices/changes_view.h"
 
 namespace headroom::prices {
 
 class Board {
 public:
-    explicit Board(std::vector<Price> opening = {})
-        : prices_(std::move(opening)), marks_(prices_.size()) {}
+    explicit Board(std::vector<Price> opening);
 
-    // Keeps those ticks that are no older than what it has, and ignores ids beyond its size.
-    void apply(std::uint64_t sequence, std::span<const Tick> ticks);
-    // Sequences of different lives of the feed can't be compared, so all count as old from here.
-    void begin_feed(std::uint64_t life);
-    void grow(std::size_t size);
+    // It ignores ids beyond its size.
+    void apply(const ChangesView& changes);
     void set_opening(InstrumentId underlying, Price price);
 
     void take_changed(std::vector<InstrumentId>& changed);
-    // Every price that has come from the feed.
-    [[nodiscard]] std::vector<Tick> snapshot() const;
     [[nodiscard]] std::span<const Price> prices() const { return prices_; }
     // Whose price is at this index.
     [[nodiscard]] InstrumentId id_at(std::uint32_t index) const {
-        return instrument_id(index, marks_[index].generation);
+        return instrument_id(index, is_reused(index) ? generations_[index] : 0);
     }
-    [[nodiscard]] FeedPlace place() const { return place_; }
 
 private:
-    struct Mark {
-        std::uint64_t sequence : 53 = 0;
-        std::uint64_t generation : 9 = 0;
-        std::uint64_t ticked : 1 = 0;
-        std::uint64_t changed : 1 = 0;
+    // A bit for each of 64 names.
+    struct Flags {
+        std::uint64_t ticked = 0;
+        std::uint64_t changed = 0;
+        std::uint64_t reused = 0;  // Its generation is not the first.
     };
-    static_assert(generations_max == 1 << 9);
+    static constexpr std::uint64_t bit_of(std::uint32_t index) { return 1ULL << index % 64; }
 
-    Mark* mark_for(InstrumentId id);
+    [[nodiscard]] bool is_reused(std::uint32_t index) const {
+        return (flags_[index / 64].reused & bit_of(index)) != 0;
+    }
+    bool admits(InstrumentId id);
+    bool admits_reused(InstrumentId id);
+    void note(std::uint32_t index, bool has_changed);
 
     std::vector<Price> prices_;
-    std::vector<Mark> marks_;
-    std::vector<InstrumentId> changed_;
-    FeedPlace place_;
+    std::vector<Flags> flags_;
+    std::vector<std::uint16_t> generations_;
+    std::vector<std::uint32_t> changed_;  // With room for every index and one more.
+    std::uint32_t changed_count_ = 0;
 };
 
 }  // namespace headroom::prices

@@ -1,46 +1,53 @@
 #include "prices/client.h"
 
+#include "prices/board.h"
 #include "prices/follower.h"
 
 namespace headroom::prices {
 
 struct Client::State {
+    Board board;
     Follower follower;
     Duration age_max;
 };
 
 Client::Client(Host& host, const Settings& settings, std::vector<Price> opening)
-    : state_(
-          new State{{host, Role::prices, settings.topology.price_relays, Board(std::move(opening))},
-                    settings.price_age_max}) {}
+    : state_(new State{Board(std::move(opening)),
+                       {host, Role::prices, settings.topology.price_relays,
+                        [this](FeedPlace /*until*/, const ChangesView& changes) {
+                            state_->board.apply(changes);
+                        }},
+                       settings.price_age_max}) {}
 
 Client::~Client() = default;
 
-bool Client::on_message(Instant /*now*/, NodeId from, Frame frame) {
-    return state_->follower.on_message(from, frame);
+bool Client::on_message(Instant now, NodeId from, Frame frame) {
+    return state_->follower.on_message(now, from, frame);
 }
 
 Instant Client::on_tick(Instant now) { return state_->follower.on_tick(now); }
 
 void Client::set_opening(InstrumentId underlying, Price price) {
-    state_->follower.board().set_opening(underlying, price);
+    state_->board.set_opening(underlying, price);
 }
 
-std::span<const Price> Client::prices() const { return state_->follower.board().prices(); }
+std::span<const Price> Client::prices() const { return state_->board.prices(); }
 
-InstrumentId Client::id_at(std::uint32_t index) const {
-    return state_->follower.board().id_at(index);
-}
+InstrumentId Client::id_at(std::uint32_t index) const { return state_->board.id_at(index); }
 
-FeedPlace Client::place() const { return state_->follower.board().place(); }
+FeedPlace Client::place() const { return state_->follower.place(); }
 
 Instant Client::fresh_until() const {
-    const auto complete_at = state_->follower.complete_at();
-    return complete_at ? *complete_at + state_->age_max : Instant{};
+    const auto proof = state_->follower.proof();
+    return proof ? proof->alive_at + state_->age_max : Instant{};
+}
+
+Instant Client::complete_at() const {
+    return state_->follower.proof().value_or(Proof{}).complete_at;
 }
 
 void Client::take_changed(std::vector<InstrumentId>& changed) {
-    state_->follower.board().take_changed(changed);
+    state_->board.take_changed(changed);
 }
 
 }  // namespace headroom::prices

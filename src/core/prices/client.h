@@ -1,4 +1,4 @@
-// Follows the latest prices through all relays at once, so that losing one costs nothing.
+// Follows the latest prices through one relay, and checks it against the others, which stand by.
 #pragma once
 
 #include <memory>
@@ -11,13 +11,6 @@
 
 namespace headroom::prices {
 
-// How far a client's price may be from the feed's, as a fraction, once messages have travelled:
-//   - within prompt_move + conflation after one Settings::tick at each hop,
-//   - within conflation after small_move_wait more. This is the bound behind fresh_until().
-inline constexpr double conflation = 0.0004;
-inline constexpr double prompt_move = 0.001;
-inline constexpr Duration small_move_wait = 5ms;
-
 class Client {
 public:
     // `opening` is by index, and its size is the most instruments there will ever be.
@@ -26,7 +19,7 @@ public:
 
     // False if the frame belongs to another protocol.
     bool on_message(Instant now, NodeId from, Frame frame);
-    // Call it again no later than the instant that it returns, which is at most 25 ms away.
+    // Call it again no later than the instant that it returns.
     Instant on_tick(Instant now);
 
     // For an underlying added or revised while trading. It has no effect once a tick has come.
@@ -39,6 +32,8 @@ public:
     // Until then, prices() is no more than price_age_max behind the feed. It counts from when this
     // client sent a ping, so heartbeats that sat in a queue prove nothing.
     [[nodiscard]] Instant fresh_until() const;
+    // It has all that the feed had published by then.
+    [[nodiscard]] Instant complete_at() const;
     // Replaces `changed` with the underlyings that moved since the last call, each once.
     void take_changed(std::vector<InstrumentId>& changed);
 

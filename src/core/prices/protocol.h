@@ -1,9 +1,13 @@
 // What the feed, the relays and their subscribers say to each other.
 //
-// Both hops work alike. A follower pings a publisher, which subscribes it. The publisher sends
-// numbered Moves to all its subscribers, and answers each ping with an Echo. An echo proves that
-// prices are fresh only to a follower that holds every message before it. One that doesn't asks for
-// a snapshot, so nothing is ever kept for resending.
+// Both hops work alike. Moves hold the latest price of every name that changed between two places
+// in the feed, so they bring anyone who is between those places up to the second. Nothing is
+// queued for a slow link or kept for resending: a later message just covers a longer stretch, and
+// a snapshot is the stretch from the start.
+//
+// A follower pings each publisher with its place, and the Echo has the Moves from there. It asks
+// one of them to go on sending Moves between pings. Echoes also relate the two clocks, so that all
+// Moves prove how fresh they are, having made only one trip.
 #pragma once
 
 #include <vector>
@@ -13,9 +17,19 @@
 
 namespace headroom::prices {
 
-inline constexpr Duration ping_interval = 25ms;
-inline constexpr std::uint32_t instruments_max = 1U << 24;
+// While nothing moves, a proof of prices is as old as both hops' pings together, and a gateway
+// stops once it is `blind_max` old. Snapshots are large, and are asked for less often.
+inline constexpr Duration ping_interval = 8ms;
+inline constexpr Duration relay_ping_interval = 4ms;
+inline constexpr Duration snapshot_interval = 25ms;
+// Moves stop for a follower that has been silent for this long.
+inline constexpr Duration subscription_term = 4 * snapshot_interval;
+// A follower turns to another relay once that one proves prices newer by this much.
+inline constexpr Duration relay_lag_max = 10ms;
+static_assert(relay_lag_max > ping_interval * 5 / 8 + relay_ping_interval,
+              "or a quiet market would look like a lag");
 
+// An option's has its volatility for a price.
 struct Tick {
     InstrumentId underlying{};
     std::uint32_t padding = 0;
@@ -23,35 +37,66 @@ struct Tick {
 };
 static_assert(sizeof(Tick) == 16);
 
-// A place in what one publisher has sent.
-struct StreamPlace {
-    std::uint64_t life = 0;  // Random, for each start of the publisher.
-    std::uint64_t messages = 0;
+// A tick of the first generation, with a price under 8.7 million: its micros, and then its index.
+struct ShortTick {
+    std::int64_t bits = 0;
 
-    friend constexpr bool operator==(StreamPlace, StreamPlace) = default;
+    static constexpr ShortTick of(const Tick& tick) {
+        return {tick.price.micros << index_bits | index_of(tick.underlying)};
+    }
+    [[nodiscard]] constexpr Tick whole() const {
+        return {instrument_id(bits & ((1 << index_bits) - 1), 0), 0, Price{bits >> index_bits}};
+    }
+    static constexpr bool holds(const Tick& tick) {
+        const Tick back = of(tick).whole();
+        return back.underlying == tick.underlying && back.price == tick.price;
+    }
+};
+
+struct Proof {
+    Instant complete_at;  // What has been sent is all that the feed had published by then,
+    Instant alive_at;     // and the feed had all that its source had by then.
 };
 
 struct Ping {
     static constexpr MessageType type = 300;
     std::uint64_t follower = 0;  // Random, so that a restarted follower ignores older echoes.
     Instant sent;
-    std::uint64_t wants_snapshot = 0;
+    FeedPlace held;
+    Duration pace{};            // The least time that it wants between Moves.
+    std::uint32_t streams = 0;  // It wants Moves between pings.
+    std::uint32_t in_step = 0;  // It has missed none, so those on their way needn't be repeated.
+};
+
+struct Stretch {
+    std::uint64_t publisher = 0;  // Random, for each start of it.
+    std::uint64_t since = 0;      // A sequence in the same life of the feed. Zero for a snapshot.
+    FeedPlace until;
+    Proof proof;  // On the publisher's clock.
+};
+
+// Each list is in the order of subscribers' tables, which lets their processors fetch ahead.
+struct Changes {
+    std::vector<ShortTick> short_ticks;
+    std::vector<Tick> other_ticks;
 };
 
 struct Moves {
     static constexpr MessageType type = 301;
-    StreamPlace stream;  // Counting this message.
-    FeedPlace feed;
-    std::vector<Tick> ticks;
+    Stretch stretch;
+    Changes changes;
+};
+
+struct Receipt {
+    std::uint64_t follower = 0;  // These two are the ping's.
+    Instant sent;
+    Instant at;  // When it came, on the publisher's clock.
 };
 
 struct Echo {
     static constexpr MessageType type = 302;
-    Ping ping;
-    Duration age{};  // When the ping came, what had been sent was at most this far behind the feed.
-    StreamPlace stream;
-    FeedPlace feed;
-    std::vector<Tick> snapshot;  // Every price, if the ping wanted that.
+    Receipt receipt;
+    Moves moves;
 };
 
 }  // namespace headroom::prices

@@ -1,25 +1,59 @@
 #include "prices/publisher.h"
 
+#include <utility>
+
 namespace headroom::prices {
 
-void Publisher::on_ping(Instant now, NodeId from, const Ping& ping, Duration age) {
-    pinged_at_[from] = now;
-    Echo echo{ping, age, moves_.stream, board_.place()};
-    if (ping.wants_snapshot != 0) echo.snapshot = board_.snapshot();
-    host_.send(from, echo);
+void Publisher::on_ping(Instant now, NodeId from, const Ping& ping, Proof proof) {
+    Subscriber& subscriber = subscribers_[from];
+    const bool has_more_coming = ping.in_step != 0 && subscriber.told.covers(ping.held);
+    if (!has_more_coming) subscriber.told = ping.held;
+    subscriber.ping = ping;
+    subscriber.pinged_at = now;
+    tell(now, from, subscriber, Echo::type, proof);
 }
 
-void Publisher::publish(Instant now, std::span<const Tick> ticks) {
-    ++moves_.stream.messages;
-    moves_.feed = board_.place();
-    moves_.ticks.assign(ticks.begin(), ticks.end());
-    encoded_.clear();
-    wire::put(encoded_, moves_);
-    std::erase_if(pinged_at_,
-                  [&](const auto& entry) { return now - entry.second > subscription_term; });
-    for (const auto& [subscriber, pinged_at] : pinged_at_) {
-        host_.send_frame(subscriber, {Moves::type, encoded_});
+bool Publisher::publish(Instant now, Proof proof) {
+    std::erase_if(subscribers_, [&](const auto& entry) {
+        return now - entry.second.pinged_at > subscription_term;
+    });
+    bool has_told_all = true;
+    for (auto& [node, subscriber] : subscribers_) {
+        if (subscriber.ping.streams == 0 || subscriber.told.covers(tape_.place())) continue;
+        if (now - subscriber.told_at < subscriber.ping.pace) {
+            has_told_all = false;
+        } else {
+            tell(now, node, subscriber, Moves::type, proof);
+        }
     }
+    return has_told_all;
+}
+
+void Publisher::tell(Instant now, NodeId to, Subscriber& subscriber, MessageType type,
+                     Proof proof) {
+    const FeedPlace place = tape_.place();
+    const std::uint64_t since = subscriber.told.life == place.life ? subscriber.told.sequence : 0;
+    message_.clear();
+    if (type == Echo::type) {
+        wire::put(message_, Receipt{subscriber.ping.follower, subscriber.ping.sent, now});
+    }
+    wire::put(message_, Stretch{id_, since, place, proof});
+    const Buffer& changes = encoded_since(std::min(since, place.sequence));
+    wire::put_bytes(message_, changes.data(), changes.size());
+    host_.send_frame(to, {type, message_});
+    if (subscriber.told.covers(place)) return;
+    subscriber.told = place;
+    subscriber.told_at = now;
+}
+
+const Buffer& Publisher::encoded_since(std::uint64_t sequence) {
+    if (std::exchange(encoded_at_, tape_.place()) != tape_.place()) encoded_.clear();
+    const auto [entry, is_new] = encoded_.try_emplace(sequence);
+    if (is_new) {
+        tape_.changes_since(sequence, changes_);
+        wire::put(entry->second, changes_);
+    }
+    return entry->second;
 }
 
 }  // namespace headroom::prices

@@ -3,28 +3,40 @@
 
 #include <map>
 
-#include "prices/board.h"
+#include "prices/tape.h"
 
 namespace headroom::prices {
 
 class Publisher {
 public:
-    static constexpr Duration subscription_term = 2s;
+    Publisher(Host& host, const Tape& tape) : host_(host), tape_(tape), id_(host.random() | 1) {}
 
-    Publisher(Host& host, const Board& board)
-        : host_(host), board_(board), moves_{{host.random(), 0}} {}
-
-    // What has been published so far must be at most `age` behind the feed.
-    void on_ping(Instant now, NodeId from, const Ping& ping, Duration age);
-    // The last tick of each underlying must be the board's price.
-    void publish(Instant now, std::span<const Tick> ticks);
+    // A proof must hold for the tape as it is now.
+    void on_ping(Instant now, NodeId from, const Ping& ping, Proof proof);
+    // Brings up to date each subscriber whose pace allows it. False if some must wait for a later
+    // call.
+    bool publish(Instant now, Proof proof);
 
 private:
+    struct Subscriber {
+        Ping ping;
+        Instant pinged_at;
+        FeedPlace told;  // It gets this far if nothing is lost.
+        Instant told_at;
+    };
+
+    void tell(Instant now, NodeId to, Subscriber& subscriber, MessageType type, Proof proof);
+    const Buffer& encoded_since(std::uint64_t sequence);
+
     Host& host_;
-    const Board& board_;
-    std::map<NodeId, Instant> pinged_at_;
-    Moves moves_;
-    Buffer encoded_;
+    const Tape& tape_;
+    std::uint64_t id_;
+    std::map<NodeId, Subscriber> subscribers_;
+    // Subscribers are at only a few places, so they share the Changes from each to `encoded_at_`.
+    std::map<std::uint64_t, Buffer> encoded_;
+    FeedPlace encoded_at_;
+    Changes changes_;  // These two are kept to save allocations.
+    Buffer message_;
 };
 
 }  // namespace headroom::prices

@@ -1,4 +1,4 @@
-// A price relay takes the full feed and passes conflated moves on to every Client that pings it.
+// A price relay takes the full feed and passes every change on to each Client that pings it.
 #pragma once
 
 #include <memory>

@@ -44,6 +44,10 @@ struct AccountSlack {
 // there.
 inline constexpr double report_band = 0.25;
 
+// A gateway asks for more below this part of its target, and its `free_max` is so many targets.
+inline constexpr double low_mark_part = 0.55;
+inline constexpr double free_max_targets = 1.7;
+
 // Amounts that are only advice travel as floats, and may be off by this part.
 inline constexpr double float_error = 1e-6;
 
@@ -57,7 +61,8 @@ struct Budget {
     std::uint32_t watched = 0;          // If set, report every change.
     // Unless it is negative: whenever much more than this is free, return the excess unasked.
     float free_max = -1;
-    std::uint32_t padding = 0;
+    // The account's room beside this gateway's free budget. Only for telling a blocked client.
+    float spare_elsewhere = 0;
 };
 
 struct Usage {
@@ -66,12 +71,12 @@ struct Usage {
     Total returned;            // Recalled, or spent on fills, which the ledger nets from then on.
     Money used;                // By open orders, at present prices. Beyond the budget it is a debt.
     Probes open{};             // Their losses, or zeros if they are not counted by scenario.
-    float risen = 0;           // What the new fills held above their tokens' charges.
     float demand = 0;          // The sum of the orders' charges,
     float demand_squares = 0;  // and of their squares.
     Weight weight_granted = 0;
     Weight weight = 0;
-    std::uint64_t recalled = 0;  // It answers a recall.
+    std::uint16_t recalled = 0;  // It answers a recall.
+    std::uint16_t blocked = 0;   // A client has been told the room.
 };
 
 // An account's fills at one exchange, at their tokens' charges, as the drop copy has them. It comes
@@ -80,6 +85,15 @@ struct FillUsage {
     AccountId account{};
     std::uint32_t exchange = 0;
     Total filled;
+    Total risen;  // What they held beyond that, as prices moved while their orders rested.
+};
+
+// What the open orders of an account in deficit lose in Terms::full_in, which may be no probe. It
+// comes with each Usage of such an account.
+struct DeficitUsage {
+    AccountId account{};
+    std::uint32_t scenario = 0;
+    float open = 0;
 };
 
 // The dearest order since the last report that was refused for want of budget.
@@ -95,6 +109,7 @@ enum class Errand : std::uint64_t {
     answer,  // It is kept for the retry of the order that asked.
     stock,   // It is kept while orders keep coming,
     recall,  // or until this says otherwise.
+    cover,   // An answer that has a new Bid.
 };
 struct ClosingGrant {
     ClosingKey key;
@@ -102,6 +117,7 @@ struct ClosingGrant {
     Quantity order_max = any_quantity;  // A larger order is beyond the position or its limit.
     Quantity keep = any_quantity;       // What is unspent beyond this goes back at once.
     Errand errand = Errand::answer;
+    Bid bid;  // What all the cover is good for, or with an `order_max`, what was refused.
 };
 struct ClosingUsage {
     ClosingKey key;
@@ -110,6 +126,7 @@ struct ClosingUsage {
     Quantity wanted = 0;
     Quantity wanted_min = 0;   // Less would serve no order.
     std::uint64_t spends = 0;  // It has spent some since its last report.
+    Bid bid;                   // Of the cover that is wanted.
 };
 
 // A gateway that hears nothing asks all of the shard's nodes who leads.
@@ -142,8 +159,10 @@ struct BudgetReport {
     std::uint8_t asks_late = 0;  // The lender's replies don't come within an order's deadline.
     std::uint32_t edition = 0;   // Of the contracts that it has.
     Instant lease_request;       // If set, the gateway's time of asking for a renewal.
+    FeedPlace marked;            // It has reported every debt at prices up to here.
     std::vector<FillUsage> fills;
     std::vector<Usage> usage;
+    std::vector<DeficitUsage> deficits;
     std::vector<Shortage> shortages;
     std::vector<ClosingUsage> closings;
 };
@@ -156,8 +175,8 @@ struct BudgetUpdate {
     std::uint64_t session = 0;
     std::uint64_t sequence = 0;
     std::uint64_t journal_index = 0;
-    Instant lease_renewed;     // If set, the request that this answers.
-    FeedPlace guarded;         // The terms allow for every price up to here.
+    Instant lease_renewed;  // If set, the request that this answers.
+    Vouched vouched;
     std::uint8_t confirm = 0;  // The leader waits to hear that this was applied.
     std::uint8_t lends = 0;    // In a session's first: the leader's node has a lender.
     std::vector<Rules> rules;  // One, if they have changed.
@@ -179,7 +198,7 @@ struct PriceWord {
     std::uint64_t after = 0;  // It holds only for a gateway with the stops of so many updates.
     std::uint64_t updates =
         0;  // So many have been made. The last has new terms for these accounts.
-    FeedPlace guarded;
+    Vouched vouched;
     std::vector<AccountTerms> bounds;
 };
 

@@ -1,6 +1,8 @@
 // Quantities that are escrowed like money, for one side of one instrument in one account.
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace headroom {
@@ -10,6 +12,31 @@ inline constexpr Quantity any_quantity = INT64_MAX;
 enum class Right : std::uint8_t {
     close,  // A reduce-only order needs it.
     trade,  // Any other order needs it, if its account has a position limit.
+    // Under a firm's model that has no scenarios, it stands in for an order's budget: the ledger
+    // has found that these lots raise no margin, and counts them itself while the right is out.
+    cover,
+    // No right, but the Bid of the cover beside it. It is kept as a stake, with the two amounts as
+    // its totals, so that it is journalled with that cover and ends with it.
+    bid,
+};
+
+// The unit charge of an order that has cover. Every other order's is higher.
+inline constexpr Money covered_charge{1};
+
+// The worst that an order may pay for one unit, in millionths, with a sale's sign turned.
+struct Bid {
+    static constexpr std::int64_t lowest = -1'000'000'000'000'000;
+
+    std::int64_t price = lowest;
+    std::int64_t slip = 0;  // A stop may also pay this much more than the market of its day.
+
+    [[nodiscard]] constexpr bool covers(const Bid& other) const {
+        return price >= other.price && slip >= other.slip;
+    }
+    [[nodiscard]] constexpr Bid with(const Bid& other) const {
+        return {std::max(price, other.price), std::max(slip, other.slip)};
+    }
+    friend constexpr bool operator==(const Bid&, const Bid&) = default;
 };
 
 struct ClosingKey {
@@ -19,12 +46,17 @@ struct ClosingKey {
     Right right = Right::close;
     std::uint8_t padding[6]{};
 
+    [[nodiscard]] constexpr ClosingKey with(Right other) const {
+        return {account, instrument, side, other};
+    }
     friend constexpr auto operator<=>(const ClosingKey&, const ClosingKey&) = default;
 };
 
 struct Closable {
     ClosingKey key;
     Quantity quantity = 0;
+    // It leaves out a buy above this price, and a sale below it with its sign turned.
+    Price bid_max{INT64_MAX};
 };
 
 }  // namespace headroom

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "protocol/closing.h"
@@ -47,6 +48,9 @@ constexpr bool has_expired(std::uint32_t expiry, Instant now, Duration lease_ter
 struct OrderRequest {
     static constexpr std::uint8_t market = 1;
     static constexpr std::uint8_t reduce_only = 2;  // An amend may drop it.
+    // The other flags are the low bits of the account's generation. An adapter that has yet to hear
+    // of that one would send the order under a former holder's name.
+    static constexpr std::uint8_t flags_for(std::uint8_t generation) { return generation << 2; }
 
     std::uint64_t serial = 0;  // The token's. A cancel names the order's token here.
     std::uint64_t replaces =
@@ -79,11 +83,11 @@ struct PlacedHandling {
 constexpr bool can_be_worked(const Order& order) {
     const Handling& handling = order.handling;
     const TimeInForce life = handling.time_in_force;
-    if (life > TimeInForce::at_the_close || handling.padding != 0) return false;
-    if (handling.is_stop() && (life == TimeInForce::at_the_close || handling.post_only)) {
-        return false;
-    }
-    const bool rests = life <= TimeInForce::good_till_cancelled && order.price != market_price;
+    if (life > TimeInForce::at_the_open) return false;
+    if ((life == TimeInForce::good_till_date) != (handling.last_day != 0)) return false;
+    const bool in_auction = life == TimeInForce::at_the_close || life == TimeInForce::at_the_open;
+    if (handling.is_stop() && (in_auction || handling.post_only)) return false;
+    const bool rests = handling.may_rest() && order.price != market_price;
     return handling.display_quantity >= 0 &&
            (rests || (handling.display_quantity == 0 && !handling.post_only));
 }
@@ -128,6 +132,17 @@ struct OrderBatch {
         return found != handlings.end() && found->place == place ? found->handling : Handling{};
     }
 };
+struct PlacedLabels {
+    std::uint64_t place = 0;
+    std::string packed;
+};
+// In place of an OrderBatch, if some of its orders have labels for the venue. It is a message of
+// its own because an exchange's books hold messages as they came.
+struct LabelledBatch {
+    static constexpr MessageType type = 429;
+    OrderBatch batch;
+    std::vector<PlacedLabels> labels;  // Ascending.
+};
 struct ReportBatch {
     static constexpr MessageType type = 401;
     Incarnation login{};
@@ -150,6 +165,10 @@ enum class DropKind : std::uint8_t {
     resting_sum,  // open orders of one account, instrument and side, at their mean price and
                   // charge,
     sums_ended,   // and then this, which frees the budget. The ledger only keeps the list after it.
+    // These have only the account. It is stopped from the first until the second, as the exchange
+    // has a report that it can't book, or an order that isn't charged.
+    doubted,
+    cleared,
 };
 
 constexpr bool closes_login(DropKind kind) {
@@ -169,6 +188,34 @@ struct DropEvent {
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
     std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
+
+    // A release replaces nothing, and holds its cause there. Earlier releases left a zero.
+    void set_cause(CancelCause cause, std::uint16_t asker) {
+        replaces = std::uint32_t{asker} << 8 | (raw(cause) + 1U);
+    }
+    [[nodiscard]] CancelCause cause() const {
+        return replaces == 0 ? CancelCause::unrecorded
+                             : static_cast<CancelCause>((replaces & 255) - 1);
+    }
+    [[nodiscard]] std::uint16_t asker() const { return static_cast<std::uint16_t>(replaces >> 8); }
+
+    // A fill replaces nothing, and has two notes in the bits that no serial reaches. An adapter
+    // says which holder of the account's place it means, as it hears of a new one before or after
+    // the shard does. And the shard's leader marks a fill that only an operator can book.
+    static constexpr int generation_shift = 37;
+    static constexpr std::uint64_t for_operator = 1ULL << 45;
+    void set_generation(std::uint8_t generation) {
+        replaces = (generation + 1ULL) << generation_shift;
+    }
+    [[nodiscard]] std::optional<std::uint8_t> generation() const {
+        const auto stated = static_cast<std::uint8_t>(std::uint64_t{replaces} >> generation_shift);
+        if (kind != DropKind::fill || stated == 0) return std::nullopt;
+        return static_cast<std::uint8_t>(stated - 1);
+    }
+    void leave_to_operator() { replaces |= for_operator; }
+    [[nodiscard]] bool is_left_to_operator() const {
+        return kind == DropKind::fill && (replaces & for_operator) != 0;
+    }
 
     // A sum has no serial and no id. They hold the range of its orders' prices instead.
     [[nodiscard]] Price lowest_price() const { return {static_cast<std::int64_t>(token.serial)}; }
@@ -190,8 +237,8 @@ struct DropConfirm {
     std::uint64_t saved = 0;
 };
 // Sent at least this often, empty if need be, so that a leader can tell a quiet stream from a cut.
-inline constexpr Duration drop_heartbeat = 100ms;
-inline constexpr Duration drop_silence_max = 4 * drop_heartbeat;
+inline constexpr Duration drop_heartbeat = 5ms;  // Well within `price_grace`.
+inline constexpr Duration drop_silence_max = 400ms;
 struct DropBatch {
     static constexpr MessageType type = 403;
     std::uint32_t shard = 0;
@@ -220,7 +267,8 @@ struct SumLogin {
 // charge. With money_max it cancels all of them.
 struct AccountCancel {
     AccountId account{};
-    // The only cause is the close of the day, which spares good-till-cancelled orders.
+    // Unless it is zero, the only cause is the close of the day, which spares orders that outlive
+    // it. It is the last Date that is over, or 1 if that isn't known.
     std::uint32_t day_closes = 0;
     Money charge;
 };

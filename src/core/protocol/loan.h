@@ -16,8 +16,8 @@ struct LoanAsk {
     Incarnation incarnation{};
     std::uint64_t epoch = 0;   // Of the leader that the gateway has its session with.
     std::uint64_t number = 0;  // Ascending. One that has been overtaken is dropped.
-    Money need;                // Less would serve no order. Zero is a ping.
-    Money want;
+    Money need;                // Less would serve no order. Zero if none is waiting.
+    Money want;                // Zero in a ping.
 };
 
 struct LoanReply {

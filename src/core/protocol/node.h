@@ -74,8 +74,15 @@ public:
     template <class Message, class Handler>
     bool dispatch(Frame frame, Handler&& handler) {
         if (frame.type != Message::type) return false;
-        if (auto message = wire::decode<Message>(frame.body)) {
-            handler(*message);
+        Message message{};
+        return dispatch(frame, message, handler);
+    }
+    // The same into a message that the caller keeps, so that its lists need no new memory.
+    template <class Message, class Handler>
+    bool dispatch(Frame frame, Message& message, Handler&& handler) {
+        if (frame.type != Message::type) return false;
+        if (wire::take(frame.body, message) && frame.body.empty()) {
+            handler(message);
         } else {
             reject_frame();
         }
@@ -97,6 +104,8 @@ public:
     // Called after each batch of messages or disk completions, and no later than the instant that
     // it last returned. Returning `now` asks to be called again at once.
     virtual Instant on_tick(Instant now) = 0;
+    // Nothing waits for it just now, so its messages may wait for the instant that it returned.
+    [[nodiscard]] virtual bool is_standing_by() const { return false; }
 };
 
 }  // namespace headroom

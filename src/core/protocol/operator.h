@@ -85,10 +85,20 @@ inline bool names_one_account(const Command& command) {
            (halts && command.scope == Scope::account);
 }
 
+// The `target` of a command about one account is its full id.
+inline AccountId account_in(const Command& command) {
+    return without_generation(AccountId{command.target});
+}
+
+// The `target` of a set_own_controls' entry.
+inline std::uint32_t owner_in(const Command& command) {
+    return command.scope == Scope::account ? raw(account_in(command)) : command.target;
+}
+
 // The entry that a set_own_controls changes, or the list's size if it adds one.
 inline std::size_t place_in(const std::vector<OwnControls>& list, const Command& command) {
     const auto found = std::ranges::find_if(list, [&](const OwnControls& each) {
-        return each.scope == command.scope && each.target == command.target &&
+        return each.scope == command.scope && each.target == owner_in(command) &&
                each.desk == command.desk;
     });
     if (found != list.end() || command.scope != Scope::instrument) return found - list.begin();
@@ -143,7 +153,8 @@ struct AccountRow {
     std::uint32_t held_fills = 0;
     Reason stop = Reason::none;
     std::uint8_t valued = 0;  // Until its first run, it has no figures.
-    std::uint8_t padding[2]{};
+    std::uint8_t closed = 0;
+    std::uint8_t padding = 0;
 };
 
 enum class HolderState : std::uint8_t {
@@ -205,6 +216,7 @@ struct ShardView {
     std::uint64_t runs = 0;
     std::uint64_t reports = 0;  // Messages from gateways that asked for or returned budget.
     std::uint32_t risk_workers = 0;
+    std::uint32_t runs_failing = 0;  // Accounts whose last run failed.
     std::uint32_t accounts_shocked = 0;
     std::uint32_t accounts_in_deficit = 0;
     Controls controls;
@@ -220,13 +232,18 @@ struct ShardView {
     std::vector<InstrumentId> closable;
     std::vector<OwnControls> own_controls;
     std::vector<Price> marks;  // The stocks' and futures' prices, in order, even if stale.
+    std::vector<UnderlyingPrice> volatilities;  // With those, the options that have had a tick.
     std::uint8_t prices_fresh = 0;
     ShardQuery query;  // What this answers.
     Edition edition;
+    std::vector<RestatedAccount> restated;
     std::uint8_t day_is_dated = 0;  // The day is closed, and the next one's date is set.
     // Only with_market: the day is closed, with no order open and no fill on its way,
     std::uint8_t at_rest = 0;
-    std::vector<Price> prices;  // and the underlyings' prices by id, unless they are stale.
+    std::vector<Price> prices;  // and the underlyings' prices by id, even if they are stale.
+    std::vector<AwaitedPrice> awaited;
+    std::vector<UnderlyingPrice> closes;  // See records::ClosesNoted.
+    std::uint8_t has_closes = 0;          // They are of the day that is now closed.
 };
 
 // Answered for each of the accounts that belongs to the shard.
@@ -235,12 +252,23 @@ struct AccountQuery {
     std::uint32_t shard = 0;
     std::vector<AccountId> accounts;
 };
+// The open orders of ended gateways, in one instrument and side.
+struct AdoptedRow {
+    Price price_min;
+    Price price_max;
+    Quantity open = 0;
+    InstrumentId instrument{};
+    Side side = Side::buy;
+    std::uint8_t padding[3]{};
+};
 struct AccountDetail {
     AccountRow row;
     std::vector<HolderRow> holders;
     std::vector<Position> positions;
     std::vector<Price>
         run_prices;  // Of each position's underlying. Zero if the run did not see it.
+    std::vector<AdoptedRow> adopted;
+    Money adopted_use;  // Their part of `unabsorbed`.
 };
 struct AccountView {
     static constexpr MessageType type = 605;

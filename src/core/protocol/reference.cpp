@@ -27,15 +27,39 @@ Result<> check_contract(const Contract& contract) {
     if (!(contract.scan_range > 0 && contract.scan_range <= 1)) {
         return failure("scan_range must be above 0 and at most 1, not {}", contract.scan_range);
     }
-    if (!contract.is_option()) return {};
-    if (!(contract.strike > 0 && contract.strike < 1e12)) return failure("strike must be above 0");
+    if (!contract.is_option() && !contract.has_last_day) return {};
     if (!(contract.expiry_days >= 0 && contract.expiry_days <= 36'500)) {
         return failure("expiry_days must be from 0 to 36500, not {}", contract.expiry_days);
+    }
+    if (!contract.is_option()) return {};
+    if (!(contract.strike > 0 && contract.strike < 1e12)) return failure("strike must be above 0");
+    if (!(contract.delivered_part() > 0 && contract.delivered_part() <= 1)) {
+        return failure("deliverable must be above 0 and at most the multiplier");
     }
     if (!(contract.volatility > 0 && contract.volatility <= 10)) {
         return failure("volatility must be above 0 and at most 10, not {}", contract.volatility);
     }
     return {};
+}
+
+bool set_delivered_part(Contract& option, double part) {
+    if (!(part * UINT16_MAX >= 1 && part < 1 + 1e-9)) return false;
+    option.part_over = option.part_under = 0;
+    for (int over = 1; over <= UINT8_MAX && over / part <= UINT16_MAX; ++over) {
+        const double under = std::round(over / part);
+        if (std::abs(over / under - part) >= std::abs(option.delivered_part() - part)) continue;
+        option.part_over = static_cast<std::uint8_t>(over);
+        option.part_under = static_cast<std::uint16_t>(under);
+    }
+    return true;
+}
+
+Contract in_delivered_units(Contract option) {
+    if (option.part_under == 0) return option;
+    option.multiplier = option.multiplier * option.part_over / option.part_under;
+    option.strike = option.strike * option.part_under / option.part_over;
+    option.part_over = option.part_under = 0;
+    return option;
 }
 
 Result<> check_exchange(const Instrument& instrument, const Topology& topology) {
@@ -65,7 +89,9 @@ void Reference::take(Turn turn) {
     if (turn.instrument.symbol.empty() && generation_of(turn.id) + 1 < generations_max) {
         vacancies.insert(turn.id);
     }
-    tenures_[index] = {turn.id, turn.number};
+    const Tenure last = tenure_at(index);
+    const bool relabels = last.id == turn.id && !turn.instrument.symbol.empty();
+    tenures_[index] = {turn.id, turn.number, relabels ? last.began : turn.number};
     turns_ = turn.number;
     std::string symbol = turn.instrument.symbol;
     instruments_.replace(index, instruments_[index].symbol, std::move(symbol),
@@ -73,6 +99,13 @@ void Reference::take(Turn turn) {
 }
 
 void Reference::vacate(InstrumentId id) { take({id, turns_ + 1, {.contract = contract(id)}}); }
+
+Result<> Reference::relabel(InstrumentId id, const std::string& symbol, const std::string& sector) {
+    if (!is_listed(id)) return failure("there is no instrument {}", raw(id));
+    return check_name("symbol", symbol).map([&] {
+        take({id, turns_ + 1, {symbol, sector, instrument(id).contract}});
+    });
+}
 
 Result<InstrumentId> Reference::add(Instrument instrument) {
     Contract& added = instrument.contract;
@@ -104,7 +137,7 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
         if (added.exchange_number == 0) {
             added.exchange_number = contract(added.underlying).exchange_number;
         }
-        added.retired = contract(added.underlying).retired;
+        added.retired = std::max(added.retired, contract(added.underlying).retired);
         added.opening_price = contract(added.underlying).opening_price;
         added.sector = contract(added.underlying).sector;
         added.on_future = contract(added.underlying).kind == InstrumentKind::future;
@@ -140,7 +173,7 @@ std::vector<InstrumentId> Reference::ids_beyond(Extent extent) const {
     std::vector<InstrumentId> ids;
     if (extent.turns < turns_) {
         for (const auto& [index, tenure] : tenures_) {
-            if (index < extent.instruments && tenure.turn > extent.turns) ids.push_back(tenure.id);
+            if (index < extent.instruments && tenure.began > extent.turns) ids.push_back(tenure.id);
         }
         std::ranges::sort(ids);
     }
@@ -152,12 +185,17 @@ std::vector<InstrumentId> Reference::ids_beyond(Extent extent) const {
     return ids;
 }
 
-Result<AccountId> Reference::add(Account account) {
-    const auto id = static_cast<AccountId>(accounts_.size());
-    const auto valid = check_name("account", account.name).and_then([&] {
+std::optional<std::string> Reference::name_of(AccountId full) const {
+    if (is_current(full)) return account(without_generation(full)).name;
+    const auto found = former_names_.find(full);
+    return found != former_names_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+Result<> Reference::check_new(const Account& account) const {
+    auto valid = check_name("account", account.name).and_then([&] {
         return check_name("desk", account.desk);
     });
-    if (!valid) return tl::unexpected(valid.error());
+    if (!valid) return valid;
     if (find_account(account.name)) return failure("the account '{}' exists already", account.name);
     if (account.equity > money_max || account.equity < Money{} - money_max) {
         return failure("the equity of '{}' is beyond {}", account.name, to_double(money_max));
@@ -170,6 +208,12 @@ Result<AccountId> Reference::add(Account account) {
             return failure("'{}' holds an unknown instrument", account.name);
         }
     }
+    return {};
+}
+
+Result<AccountId> Reference::add(Account account) {
+    if (auto valid = check_new(account); !valid) return tl::unexpected(valid.error());
+    const auto id = static_cast<AccountId>(accounts_.size());
     std::string name = account.name;
     accounts_.add(std::move(name), std::move(account));
     return id;
@@ -211,16 +255,22 @@ Result<> Reference::add(const Additions& additions) {
         append(instrument);
         return Result<>{};
     };
+    // Its name may be that of one which has left its place since.
+    const auto add_account = [&](const Account& account) {
+        if (additions.has_turned == 0) return add_checked(account);
+        accounts_.add(account.name, account);
+        return Result<>{};
+    };
     const Extent first = additions.first;
     return add_from(additions.instruments, first.instruments, instruments_.size(), add_instrument)
         .and_then([&] { return take_turns(additions); })
         .and_then([&] {
-            return add_from(additions.accounts, first.accounts, accounts_.size(), add_checked);
+            return add_from(additions.accounts, first.accounts, accounts_.size(), add_account);
         });
 }
 
 Additions Reference::since(Extent first, std::uint32_t count_max) const {
-    Additions additions{.first = first, .has_turned = turns_ != 0};
+    Additions additions{.first = first, .has_turned = turns_ != 0 || !restatements_.empty()};
     for (std::size_t id = first.instruments;
          id < instruments_.size() && additions.instruments.size() < count_max; ++id) {
         additions.instruments.push_back(instruments_[id]);
@@ -248,12 +298,13 @@ void Reference::take(const Edition& edition) {
         all.push_back({id, edition_of(id), contract(id)});
     }
     for (const Revised& each : edition.contracts) all.at(index_of(each.instrument)) = each;
-    // An option follows its underlying in these two.
+    // An option follows its underlying in these three.
     for (Revised& each : all) {
         const Revised& underlying = all[index_of(each.contract.underlying)];
         if (underlying.instrument != each.contract.underlying) continue;
         const Contract before = each.contract;
         each.contract.opening_price = underlying.contract.opening_price;
+        each.contract.sector = underlying.contract.sector;
         if (each.contract.retired == 0) each.contract.retired = underlying.contract.retired;
         if (each.contract != before) each.edition = edition.number;
     }
@@ -265,15 +316,38 @@ void Reference::take(const Edition& edition) {
 Edition Reference::revised_since(std::uint32_t edition) const {
     Edition since{.number = edition_, .date = date_};
     if (edition >= edition_) return since;
+    const auto is_later = [&](const Revised& each) { return each.edition > edition; };
+    since.contracts.reserve(std::ranges::count_if(*revised_, is_later));
     std::ranges::copy_if(*revised_, std::back_inserter(since.contracts), [&](const Revised& each) {
-        return each.edition > edition && each.instrument == id_at(index_of(each.instrument));
+        return is_later(each) && each.instrument == id_at(index_of(each.instrument));
     });
     return since;
 }
 
-std::size_t Reference::revised_count() const {
-    if (!revised_) return 0;
-    return std::ranges::count_if(*revised_, [](const Revised& each) { return each.edition != 0; });
+void Reference::take(const std::vector<RestatedAccount>& accounts) {
+    for (const RestatedAccount& each : accounts) {
+        if (raw(each.id) >= accounts_.size() || each.edition < restatements_[each.id].edition)
+            continue;
+        restatements_[each.id] = {each.edition, each.generation};
+        Account next = account(each.id);
+        const std::string old_name = std::exchange(next.name, each.name);
+        next.desk = each.desk;
+        next.kind = each.kind;
+        next.cancel_on_deficit = each.cancel_on_deficit;
+        accounts_.replace(raw(each.id), old_name, each.name, std::move(next));
+    }
+}
+
+std::vector<RestatedAccount> Reference::restated_since(std::uint32_t edition) const {
+    std::vector<RestatedAccount> since;
+    for (const auto& [id, latest] : restatements_) {
+        const Account& each = account(id);
+        if (latest.edition > edition) {
+            since.push_back({id, latest.edition, each.desk, each.kind, each.cancel_on_deficit,
+                             each.name, latest.generation});
+        }
+    }
+    return since;
 }
 
 std::optional<InstrumentId> Reference::find_instrument(std::string_view symbol) const {
@@ -290,7 +364,7 @@ std::vector<Price> Reference::opening_prices(std::size_t spare) const {
     std::vector<Price> prices;
     prices.reserve(instruments_.size());
     for (std::uint32_t index = 0; index < instruments_.size(); ++index) {
-        prices.push_back(contract(id_at(index)).opening_price);
+        prices.push_back(opening_tick(contract(id_at(index))));
     }
     prices.resize(prices.size() + spare);
     return prices;

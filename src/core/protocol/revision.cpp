@@ -11,8 +11,8 @@ Result<> check_change(const Reference& reference, const Revised& change) {
     const Contract& before = reference.contract(change.instrument);
     const Contract& after = change.contract;
     if (after.kind != before.kind || after.underlying != before.underlying ||
-        after.sector != before.sector || after.on_future != before.on_future) {
-        return failure("the kind, underlying and sector of '{}' can't change", symbol);
+        after.on_future != before.on_future) {
+        return failure("the kind and underlying of '{}' can't change", symbol);
     }
     if (after.exchange_number != before.exchange_number) {
         return failure("the exchange_node of '{}' can't change", symbol);
@@ -51,6 +51,53 @@ Result<> check_books(const Reference& reference, const Revision& revision) {
     return failure("the change names an unknown account or instrument, or a size is out of range");
 }
 
+// Symbols may change hands, so only the outcome must be free of twins.
+Result<> relabel(Reference& reference, const std::vector<Label>& labels) {
+    std::map<std::string_view, std::optional<InstrumentId>> holders;
+    for (const Label& each : labels) {
+        if (!holders.emplace(each.symbol, reference.find_instrument(each.symbol)).second) {
+            return failure("the symbol '{}' is given twice", each.symbol);
+        }
+    }
+    for (const auto& [id, symbol, sector] : labels) {
+        if (auto done = reference.relabel(id, symbol, sector); !done) return done;
+        if (!reference.contract(id).is_option()) reference.number_sector(sector);
+    }
+    for (const auto& [symbol, holder] : holders) {
+        if (!holder || reference.instrument(*holder).symbol != symbol) continue;
+        if (reference.find_instrument(symbol) != holder) {
+            return failure("the symbol '{}' exists already", symbol);
+        }
+    }
+    return {};
+}
+
+Result<> restate(Reference& reference, std::vector<RestatedAccount> accounts) {
+    for (RestatedAccount& each : accounts) {
+        if (raw(each.id) >= reference.extent().accounts || each.kind > AccountKind::house) {
+            return failure("account {} or its kind is unknown", raw(each.id));
+        }
+        each.edition = reference.edition();
+        each.name = reference.account(each.id).name;
+        each.generation = reference.generation_at(each.id);
+    }
+    reference.take(accounts);
+    return {};
+}
+
+Result<> reassign(Reference& reference, const std::vector<Reassignment>& reassignments) {
+    for (const Reassignment& each : reassignments) {
+        if (!reference.is_current(each.former) || each.generation() >= account_generations_max) {
+            return failure("account {} can't give its place back", raw(each.former));
+        }
+        const Account& next = each.account;
+        if (auto valid = reference.check_new(next); !valid) return valid;
+        reference.take({{each.place(), reference.edition(), next.desk, next.kind,
+                         next.cancel_on_deficit, next.name, each.generation()}});
+    }
+    return {};
+}
+
 Result<> depart(Reference& reference, const Revision& revision) {
     if (revision.departures.empty()) return {};
     for (const auto& [id, underlying, symbol] : revision.departures) {
@@ -72,10 +119,37 @@ Result<> depart(Reference& reference, const Revision& revision) {
 Contract aged(Contract contract, std::uint32_t days) {
     if (contract.retired != 0 && days != 0) contract.retired = long_retired;
     if (contract.retired != 0) return contract;
-    if (!contract.is_option()) return contract;
+    if (contract.kind == InstrumentKind::stock && days != 0) contract.strike = 0;
+    if (!contract.is_option() && !contract.has_last_day) return contract;
     if (contract.expiry_days < days) contract.retired = 1;
     contract.expiry_days = std::max(0.0, contract.expiry_days - days);
     return contract;
+}
+
+std::optional<Price> price_among(std::span<const UnderlyingPrice> prices, InstrumentId id) {
+    const auto found = std::ranges::lower_bound(prices, id, {}, &UnderlyingPrice::underlying);
+    if (found == prices.end() || found->underlying != id) return std::nullopt;
+    return found->price;
+}
+
+bool is_near(Price one, Price other) {
+    return to_double(std::max(one, other)) <= 1.15 * to_double(std::min(one, other));
+}
+
+bool halves_or_doubles(Price from, Price to) {
+    return to_double(std::max(from, to)) >= 1.9 * to_double(std::min(from, to));
+}
+
+// Few stocks halve or double in one step, and 3:2 is the only common split that is smaller.
+bool looks_like_split(Price from, Price to) {
+    const double factor = to_double(std::max(from, to)) / to_double(std::min(from, to));
+    return halves_or_doubles(from, to) || std::abs(factor - 1.5) < 0.03;
+}
+
+AwaitedPrice awaiting(InstrumentId stock, Price before, Price after) {
+    return {.underlying = stock,
+            .is_below = after < before ? 1U : 0U,
+            .border = price_near(std::sqrt(to_double(before) * to_double(after)))};
 }
 
 Result<Reference> revise(Reference reference, const Revision& revision) {
@@ -87,12 +161,14 @@ Result<Reference> revise(Reference reference, const Revision& revision) {
     }
     Edition next{.number = reference.edition() + 1,
                  .date = revision.date == Date::unknown ? reference.date() : revision.date};
+    if (revision.days != 0) next.contracts.reserve(revision.extent.instruments);
     for (std::uint32_t at = 0; revision.days != 0 && at < revision.extent.instruments; ++at) {
         const InstrumentId id = reference.id_at(at);
         const Contract contract = aged(reference.contract(id), revision.days);
         if (contract != reference.contract(id))
             next.contracts.push_back({id, next.number, contract});
     }
+    if (auto done = relabel(reference, revision.labels); !done) return tl::unexpected(done.error());
     for (const Instrument& instrument : revision.instruments) {
         if (const auto id = reference.add(instrument); !id) return tl::unexpected(id.error());
     }
@@ -101,17 +177,18 @@ Result<Reference> revise(Reference reference, const Revision& revision) {
             return tl::unexpected(valid.error());
         }
         next.contracts.push_back({change.instrument, next.number, change.contract});
+        if (change.contract.is_option()) continue;
+        next.contracts.back().contract.sector =
+            reference.number_sector(reference.instrument(change.instrument).sector);
     }
     if (revision.makes_edition()) reference.take(next);
-    if (reference.revised_count() > revised_contracts_max) {
-        return failure("at most {} contracts may differ from their first listing",
-                       revised_contracts_max);
-    }
     for (const Account& account : revision.accounts) {
         const auto id = reference.add(without_positions(account));
         if (!id) return tl::unexpected(id.error());
     }
     return check_books(reference, revision)
+        .and_then([&] { return restate(reference, revision.restated); })
+        .and_then([&] { return reassign(reference, revision.reassignments); })
         .and_then([&] { return depart(reference, revision); })
         .map([&] { return std::move(reference); });
 }

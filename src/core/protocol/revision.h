@@ -5,6 +5,8 @@
 // meanwhile is kept. journal/changing-reference-data.md has the reasons.
 #pragma once
 
+#include <span>
+
 #include "protocol/reference.h"
 
 namespace headroom {
@@ -42,6 +44,25 @@ struct AwaitedPrice {
     }
 };
 
+// New names for an instrument, as in Instrument.
+struct Label {
+    InstrumentId instrument{};
+    std::string symbol;
+    std::string sector;
+};
+
+// A new account in the place of a closed one, of which nothing stays.
+struct Reassignment {
+    AccountId former{};  // Its full id.
+    std::string former_name;
+    Money former_cash;  // Only for the record.
+    Account account;
+    Money cash;
+
+    [[nodiscard]] AccountId place() const { return without_generation(former); }
+    [[nodiscard]] std::uint8_t generation() const { return generation_of(former) + 1; }
+};
+
 // The parts take effect in this order.
 struct Revision {
     Extent extent;              // With `edition`, the reference data that it was worked out from.
@@ -49,9 +70,13 @@ struct Revision {
     std::uint8_t starts_day = 0;
     std::uint32_t days = 0;  // How many have passed. Options decay by them, and expire.
     Date date = Date::unknown;
+    std::vector<Label> labels;            // A new sector needs an entry in `contracts` too.
     std::vector<Instrument> instruments;  // New ones.
     std::vector<Revised> contracts;
     std::vector<Account> accounts;  // New ones.
+    std::vector<RestatedAccount> restated;
+    std::vector<Reassignment> reassignments;
+    std::uint64_t commands_seen = 0;  // With those: shard 0's count when their books were read.
     std::vector<Split> splits;
     std::vector<Adjustment> adjustments;
     // Ascending. Positions in retired instruments on these underlyings end at these prices.
@@ -60,25 +85,42 @@ struct Revision {
     std::vector<AccountId> closed;
     std::vector<AccountId> reopened;
     std::vector<Departed> departures;  // Only at the start of a day. They give their places back.
+    // Version 2 let an option on a future lapse unless it was a cent in the money. Its entries must
+    // still give the books that its checkpoints have.
+    std::uint8_t needs_a_cent = 0;
 
-    [[nodiscard]] bool makes_edition() const { return starts_day != 0 || !contracts.empty(); }
+    [[nodiscard]] bool makes_edition() const {
+        return starts_day != 0 || !contracts.empty() || !restated.empty() || !reassignments.empty();
+    }
     // An open order or a fill on its way would be in the old shares, or missing from a statement.
     [[nodiscard]] bool needs_closed_day() const {
         return starts_day != 0 || !splits.empty() || !settlements.empty();
     }
 };
 
-// The first update of a session may carry every contract, and must fit in a message.
-inline constexpr std::size_t revised_contracts_max = 300'000;
 inline constexpr std::uint32_t split_ratio_max = 10'000;
 inline constexpr Quantity adjusted_quantity_max = 1'000'000'000'000;
 
 // Contract::retired becomes this when another day starts. Its last fills then have a whole day to
 // arrive, before the next start lets it depart.
-inline constexpr std::uint16_t long_retired = 2;
+inline constexpr std::uint8_t long_retired = 2;
 
-// An option trades through its last day, on which it has no days left.
+// An option, or a future with a last day, trades through its last day, on which it has no days
+// left.
 Contract aged(Contract contract, std::uint32_t days);
+
+// From a list that is ascending.
+[[nodiscard]] std::optional<Price> price_among(std::span<const UnderlyingPrice> prices,
+                                               InstrumentId id);
+
+// Whether two prices of a stock are too close for any split to lie between them.
+[[nodiscard]] bool is_near(Price one, Price other);
+[[nodiscard]] bool halves_or_doubles(Price from, Price to);
+// Whether the move from one price of a stock to the next is more likely a split than a market's.
+[[nodiscard]] bool looks_like_split(Price from, Price to);
+
+// For a stock whose price goes from `before` to about `after`.
+[[nodiscard]] AwaitedPrice awaiting(InstrumentId stock, Price before, Price after);
 
 // Gives the reference data after the revision, or says why no shard may take it.
 Result<Reference> revise(Reference reference, const Revision& revision);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/node.h"
+#include "protocol/reference.h"
 
 namespace headroom {
 
@@ -26,6 +27,13 @@ struct RunNames {
     std::vector<HoldingNames> holdings;
 };
 
+// An underlying that a model puts in a group, though the account has nothing in it. Only the ledger
+// knows its id.
+struct UnheldMember {
+    std::string symbol;
+    InstrumentId beside{};  // Another member.
+};
+
 struct RunRequest {
     static constexpr MessageType type = 501;
     std::uint64_t job = 0;
@@ -33,6 +41,9 @@ struct RunRequest {
     Buffer portfolio;  // A model::Portfolio.
     RunNames names;
     std::uint8_t overnight = 0;  // It wants the model's opening run, which takes no slot.
+    // The account's last run was given up, so this one is not to hold up any other.
+    std::uint8_t is_suspect = 0;
+    std::vector<Position> closings;  // See model::Inquiry.
 };
 
 struct RunReply {
@@ -42,6 +53,7 @@ struct RunReply {
     Duration cpu{};
     Buffer outcome;     // A model::Outcome.
     std::string error;  // Why there is none.
+    std::vector<UnheldMember> unheld;
 };
 
 }  // namespace headroom

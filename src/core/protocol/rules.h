@@ -32,6 +32,7 @@ struct Rules {
     // Those that the session has not carried yet. They end at the last that the shard knows.
     Additions additions;
     Edition edition;  // The shard's, with the contracts that the gateway lacks of it.
+    std::vector<RestatedAccount> restated;  // Likewise.
 };
 
 }  // namespace headroom

@@ -84,7 +84,11 @@ struct Settings {
     double price_threshold = 0.0025;
     double market_collar = 0.01;
     Duration price_age_max = 250ms;
-    Duration price_grace = 20ms;  // How long a gateway waits for a shard to look at a move.
+    Duration price_grace = 15ms;  // How long a shard waits to hear what a move did to open orders.
+    // No fault lets a gateway approve for longer than this as if a move had not happened.
+    Duration blind_max = 45ms;
+    // What an account gains by a large jump of a price becomes room once it has lasted this long.
+    Duration gain_wait = 60s;
 
     // An order whose budget is elsewhere waits this long for a loan. With zero, nobody asks.
     Duration loan_wait = 40us;
@@ -126,6 +130,8 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
     visit("market_collar", settings.market_collar);
     visit("price_age_max", settings.price_age_max);
     visit("price_grace", settings.price_grace);
+    visit("blind_max", settings.blind_max);
+    visit("gain_wait", settings.gain_wait);
     visit("loan_wait", settings.loan_wait);
     visit("answer_when", settings.answer_when);
     visit("answer_deadline", settings.answer_deadline);

@@ -43,12 +43,14 @@ private:
 struct alignas(8) Terms {
     Coarse allowance;  // Prices may cost the account this much, and every budget still holds.
     Coarse gross;      // The most that a stretch of one in every price can cost its holdings,
-    Coarse unlisted;   // and what its sheet leaves out: open orders, and the latest fills.
+    Coarse vega;       // in every volatility,
+    Coarse unlisted;   // and all else that it has or may yet be granted: orders and later fills.
     Reason stop = Reason::recalled;  // Unless it is none, no order may use a budget's money alone.
     std::uint8_t reduces = 0;  // In spite of a stop, one that loses only where slack is lent may.
     std::uint8_t full_in = 0;  // For a stop that blocks: a scenario with no room at all.
-    std::uint16_t padding = 0;
+    std::uint8_t padding = 0;
 
+    [[nodiscard]] constexpr bool lets_trade() const { return stop == Reason::none || reduces != 0; }
     friend constexpr bool operator==(const Terms&, const Terms&) = default;
 };
 static_assert(sizeof(Terms) == 8);
@@ -57,6 +59,7 @@ static_assert(sizeof(Terms) == 8);
 constexpr Terms stricter_of(Terms terms, Terms bound) {
     terms.allowance = std::min(terms.allowance, bound.allowance);
     terms.gross = std::max(terms.gross, bound.gross);
+    terms.vega = std::max(terms.vega, bound.vega);
     terms.unlisted = std::max(terms.unlisted, bound.unlisted);
     if (bound.stop == Reason::none) return terms;
     terms.reduces = bound.reduces != 0 && (terms.stop == Reason::none || terms.reduces != 0);

@@ -5,7 +5,7 @@
 namespace headroom::records {
 namespace {
 
-constexpr std::size_t record_bytes_max = 160;
+constexpr std::size_t record_bytes_max = 192;  // Without its labels.
 
 // A record's first byte: its kind in the low two bits, and these.
 constexpr std::uint8_t kind_mask = 3;
@@ -15,12 +15,16 @@ constexpr std::uint8_t amends = 1 << 4;
 constexpr std::uint8_t new_connection = 1 << 5;
 constexpr std::uint8_t own_charge = 1 << 6;  // The charge is not quantity x unit charge.
 constexpr std::uint8_t new_incarnation = 1 << 7;
-constexpr int report_shift = 2;  // Reports use bits 2 to 4 for their kind.
-constexpr std::uint8_t fill_tag = raw(Kind::report) | raw(ReportKind::fill) << report_shift;
-// An answer's first byte has no bit to spare, so a short sale or an order with a handling has one
-// more byte in front. It is the first byte of a voiding, with these where a report has its kind.
+constexpr int report_shift = 2;          // Reports use bits 2 to 5 for their kind.
+constexpr std::uint8_t caused = 1 << 6;  // For a report: somebody asked for this cancel.
+// An answer's first byte has no bit to spare, so a record that needs any of these has one more
+// byte in front. It is the first byte of a voiding, with them set.
 constexpr std::uint8_t mark_mask = 3 << report_shift;
-constexpr std::uint8_t handled = 1 << 4;  // The handling follows the record.
+constexpr std::uint8_t handled = 1 << 4;   // The handling follows the record.
+constexpr std::uint8_t labelled = 1 << 5;  // And then the labels.
+// In front of an answer, it has no market price. In front of a report, that is a cancel request.
+constexpr std::uint8_t unusual = 1 << 6;
+constexpr std::uint8_t front_mask = mark_mask | handled | labelled | unusual;
 
 constexpr std::uint64_t zigzag(std::uint64_t number) { return number << 1 ^ (0 - (number >> 63)); }
 
@@ -102,8 +106,6 @@ struct Take {
     }
 };
 
-bool is_answer(Kind kind) { return kind == Kind::approval || kind == Kind::denial; }
-
 std::int64_t plain_charge(const Record& record) {
     return times(record.token.unit_charge, record.quantity).value_or(money_max).micros;
 }
@@ -116,10 +118,16 @@ template <class Code, class RecordType>
         previous.token.incarnation = record.token.incarnation;
     }
     code(record.token.serial, previous.token.serial);
-    if (!is_answer(record.kind)) {
-        if ((tag & ~new_incarnation) == fill_tag) {
+    if (!record.is_answer()) {
+        if (record.kind == Kind::cancel_request) {
+            code(record.account);
+            code(record.instrument);
+        } else if (record.is_trade()) {
             code(record.quantity);
             code(record.price.micros);
+        } else if (tag & caused) {
+            code(record.cause);
+            code(record.asker);
         }
         return;
     }
@@ -134,6 +142,7 @@ template <class Code, class RecordType>
     if (record.kind == Kind::denial) code(record.reason);
     if (tag & amends) code(record.replaces, record.token.serial);
     if (tag & own_charge) code(record.charge.micros);
+    if (record.market) code(record.market->micros, record.price.micros);
     previous.token.serial = record.token.serial;
     previous.connection = record.connection;
     previous.sequence = record.sequence;
@@ -148,13 +157,38 @@ void transcribe_handling(Code& code, HandlingType& handling) {
     code(handling.display_quantity);
     code(handling.time_in_force);
     code(handling.post_only);
-    code(handling.cancel_on_disconnect);
+    std::uint32_t rest = handling.last_day << 1 | handling.cancel_on_disconnect;
+    code(rest);
+    if constexpr (!std::is_const_v<HandlingType>) {
+        handling.cancel_on_disconnect = rest & 1;
+        handling.last_day = rest >> 1;
+    }
+}
+
+std::uint8_t front_of(const Record& record) {
+    std::uint8_t front = record.handling.is_plain() ? 0 : handled;
+    if (record.short_sale <= ShortSale::exempt) front |= raw(record.short_sale) << report_shift;
+    if (!record.labels.empty()) front |= labelled;
+    if (record.is_answer() ? !record.market : record.kind == Kind::cancel_request) front |= unusual;
+    return front;
+}
+
+void take_labels(Take& take, std::string& labels) {
+    std::size_t size = 0;
+    take(size);
+    take.whole = take.whole && size <= take.in.size();
+    if (!take.whole) return;
+    labels.resize(size);
+    take.whole = wire::take_bytes(take.in, labels.data(), size);
 }
 
 std::uint8_t tag_of(const Record& record, const Record& previous) {
-    std::uint8_t tag = raw(record.kind);
+    std::uint8_t tag = raw(std::min(record.kind, Kind::report));
     if (record.token.incarnation != previous.token.incarnation) tag |= new_incarnation;
-    if (!is_answer(record.kind)) return tag | raw(record.report) << report_shift;
+    if (!record.is_answer()) {
+        return tag | raw(record.report) << report_shift |
+               (record.cause != CancelCause::exchange) * caused;
+    }
     tag |= (record.side == Side::sell) * sells | record.is_market * at_market;
     if (record.replaces != 0) tag |= amends;
     if (record.connection != previous.connection) tag |= new_connection;
@@ -162,27 +196,33 @@ std::uint8_t tag_of(const Record& record, const Record& previous) {
     return tag;
 }
 
-Record read_record(Take& take, Record& previous) {
+Record read_record(Take& take, Record& previous, bool has_trail) {
     std::uint8_t tag = 0;
     take.whole = wire::take(take.in, tag);
     std::uint8_t front = 0;
-    if ((tag & kind_mask) == raw(Kind::voided) && (tag & (mark_mask | handled)) != 0) {
+    if ((tag & kind_mask) == raw(Kind::voided) && (tag & front_mask) != 0) {
         front = tag;
         take.whole = wire::take(take.in, tag);
     }
     const auto mark = static_cast<ShortSale>((front & mark_mask) >> report_shift);
     Record record{.kind = static_cast<Kind>(tag & kind_mask), .short_sale = mark};
     record.token.incarnation = previous.token.incarnation;
-    if (is_answer(record.kind)) {
+    if (record.is_answer()) {
+        if (has_trail && !(front & unusual)) record.market.emplace();
         record.side = tag & sells ? Side::sell : Side::buy;
         record.is_market = tag & at_market;
         record.connection = previous.connection;
+    } else if (front & unusual) {
+        record.kind = Kind::cancel_request;
     } else {
-        record.report = static_cast<ReportKind>(tag >> report_shift & 7);
+        record.report = static_cast<ReportKind>(tag >> report_shift & 15);
+        if (!has_trail && record.report == ReportKind::cancelled)
+            record.cause = CancelCause::unrecorded;
     }
     transcribe(take, tag, record, previous);
     if (front & handled) transcribe_handling(take, record.handling);
-    if (is_answer(record.kind) && !(tag & own_charge)) record.charge.micros = plain_charge(record);
+    if (front & labelled) take_labels(take, record.labels);
+    if (record.is_answer() && !(tag & own_charge)) record.charge.micros = plain_charge(record);
     return record;
 }
 
@@ -196,9 +236,9 @@ void EntryWriter::begin(Incarnation incarnation) {
 }
 
 void EntryWriter::add(const Record& record) {
-    if (bytes_.size() < size_ + record_bytes_max) bytes_.resize(2 * size_ + record_bytes_max);
-    std::uint8_t front = record.handling.is_plain() ? 0 : handled;
-    if (record.short_sale <= ShortSale::exempt) front |= raw(record.short_sale) << report_shift;
+    const std::size_t room = record_bytes_max + record.labels.size();
+    if (bytes_.size() < size_ + room) bytes_.resize(2 * size_ + room);
+    const std::uint8_t front = front_of(record);
     if (front != 0) bytes_[size_++] = raw(Kind::voided) | front;
     const std::uint8_t tag = tag_of(record, previous_);
     bytes_[size_] = tag;
@@ -206,6 +246,10 @@ void EntryWriter::add(const Record& record) {
     Put put{&bytes_[size_ + 1]};
     transcribe(put, tag, record, previous_);
     if (front & handled) transcribe_handling(put, record.handling);
+    if (front & labelled) {
+        put(record.labels.size());
+        put.out = std::ranges::copy(record.labels, put.out).out;
+    }
     size_ = static_cast<std::size_t>(put.out - bytes_.data());
 }
 
@@ -232,7 +276,7 @@ Result<> visit_entry(Bytes entry, const std::function<void(const Record&)>& visi
     Take take{entry.subspan(sizeof(EntryHeader))};
     Record previous{.token = {.incarnation = header->incarnation}};
     while (!take.in.empty()) {
-        const Record record = read_record(take, previous);
+        const Record record = read_record(take, previous, header->version >= 3);
         if (!take.whole) return failure("a gateway's journal entry ends inside a record");
         visit(record);
     }

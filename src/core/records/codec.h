@@ -1,7 +1,7 @@
 // What an incarnation's journal holds: every answer, and what became of each approval.
 //
 // An entry is a header and its records. Numbers are variable-length and mostly differences from the
-// record before, which keeps an order and its release to about 24 bytes.
+// record before, which keeps an order and its release to about 26 bytes.
 #pragma once
 
 #include <functional>
@@ -17,7 +17,10 @@ enum class Kind : std::uint8_t {
     approval,
     denial,
     voided,  // A stricter answer setting ran out of time: the client got a refusal for `token`.
-    report,  // The exchange's word on `token`. A fill has a quantity and a price.
+    report,  // The exchange's word on `token`. A trade has a quantity and a price.
+    // Somebody asked to cancel `token`. With a serial of zero, it was for all of `account`'s orders
+    // in `instrument`. Only a request with labels is recorded.
+    cancel_request,
 };
 
 // A record whose token names another incarnation was salvaged from that one's ring. It may be in
@@ -40,12 +43,24 @@ struct Record {
     Money charge;
     std::int64_t wall_us = 0;  // For approvals and denials. The others have their entry's.
     Handling handling;         // For approvals and denials.
+    // The feed's price at the check, which for an option is its underlying's.
+    std::optional<Price> market;
+    std::string labels;  // Packed. For approvals, denials and cancel requests.
+    CancelCause cause = CancelCause::exchange;  // These two as in a Report.
+    std::uint16_t asker = 0;
+
+    [[nodiscard]] bool is_trade() const {
+        return kind == Kind::report && Report{.kind = report}.is_trade();
+    }
+    [[nodiscard]] bool is_answer() const { return kind == Kind::approval || kind == Kind::denial; }
 
     friend bool operator==(const Record&, const Record&) = default;
 };
 
 struct EntryHeader {
-    std::uint64_t version : 8 = 2;  // Version 1 is the same, but has no marks, handling or time.
+    // Version 2 has no market prices, labels, causes or last days, and 1 no marks, handling or
+    // time.
+    std::uint64_t version : 8 = 3;
     // When the entry was closed, which is within a few ticks of its reports' arrival.
     std::int64_t wall_us : 56 = 0;
     Incarnation incarnation{};

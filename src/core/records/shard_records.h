@@ -1,6 +1,6 @@
 // What a shard's journal holds. An entry is a version byte and then records, each a tag (its place
 // in ShardRecord, so only ever add to the end) and its fields. A journal may hold entries of
-// older versions, which v1/ turns into these.
+// older versions, which v1/ and v2/ turn into these.
 #pragma once
 
 #include <utility>
@@ -14,7 +14,7 @@
 
 namespace headroom::records {
 
-inline constexpr std::uint8_t shard_format = 2;
+inline constexpr std::uint8_t shard_format = 3;
 
 // A shard keeps each incarnation that it leases to in a numbered seat, until it has reclaimed it.
 using Seat = std::uint32_t;
@@ -48,6 +48,15 @@ struct Reported {
 
 // Fills that have left a gateway's budget, at their tokens' charges.
 struct FillsReported {
+    AccountId account{};
+    Seat seat = 0;
+    std::uint64_t exchange = 0;
+    Money amount;
+};
+
+// What fills that have been reported held beyond their charges, as prices moved while their orders
+// rested.
+struct FillsRisen {
     AccountId account{};
     Seat seat = 0;
     std::uint64_t exchange = 0;
@@ -102,7 +111,8 @@ struct RunCompleted {
     std::int64_t snapshot_wall_ns = 0;
     Money limit;
     model::Outcome outcome;
-    std::vector<RunPrice> prices;  // Of each underlying that it saw, ascending.
+    // Of each underlying that it saw, and each volatility that was not its contract's, ascending.
+    std::vector<RunPrice> prices;
 };
 // A transfer or a cap has taken effect.
 struct LimitChanged {
@@ -129,6 +139,22 @@ struct PriceArrived {
     InstrumentId underlying{};
 };
 
+// A stock's price has jumped as if it had split, and nobody has said that it has.
+struct PriceDoubted {
+    AwaitedPrice return_to;
+};
+// Fills that came after an expiry or a delisting have left the account positions, which end like
+// the others.
+struct LeftoversSettled {
+    AccountId account{};
+    std::vector<UnderlyingPrice>
+        prices;  // Of each one's underlying then, under its own id, ascending.
+};
+// The underlyings' prices when the day closed, ascending.
+struct ClosesNoted {
+    std::vector<UnderlyingPrice> closes;
+};
+
 // An underlying, by its place among them.
 struct PriceSpan {
     std::uint32_t slot = 0;
@@ -142,10 +168,21 @@ struct MarksNoted {
     std::vector<Incarnation> silent;
 };
 
+struct Volatility {
+    std::uint32_t index = 0;
+    float volatility = 0;
+};
+// Those that have changed, and how far from all that are noted orders may be marked.
+struct VolatilitiesNoted {
+    std::vector<Volatility> volatilities;
+    float change = 0;
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
-                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided>;
+                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
+                 PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

@@ -12,19 +12,22 @@ namespace headroom::risk {
 struct Task {
     model::Portfolio portfolio;
     RunNames names;
+    std::vector<Position> closings;
+    bool is_suspect = false;
 };
 
 struct FinishedRun {
     std::uint64_t ticket = 0;
     Duration cpu{};
     Result<model::Outcome> outcome;
+    std::vector<UnheldMember> unheld;
 };
 
 // Called from one thread. No call waits for a run.
 class Executor {
 public:
     virtual ~Executor() = default;
-    // How many runs it does at once. The caller never has more started and not yet taken.
+    // How many runs it does at once. The caller starts none beyond that. It may change.
     [[nodiscard]] virtual std::uint32_t slots() const = 0;
     virtual void start(Instant now, std::uint64_t ticket, Task task) = 0;
     virtual std::vector<FinishedRun> take_finished(Instant now) = 0;

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "model/inquiry.h"
 #include "risk/executor.h"
 
 namespace headroom::risk {
@@ -18,9 +19,15 @@ public:
 
     void start(Instant now, std::uint64_t ticket, Task task) override {
         const model::Portfolio& portfolio = task.portfolio;
-        const Duration cpu =
+        const Duration each =
             base_ + per_holding_ * std::min(std::ssize(portfolio.holdings), costly_holdings_max);
-        by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, model_.opening_run(portfolio)});
+        model::Inquiry inquiry(portfolio, task.closings);
+        for (Duration cpu = each;; cpu += each) {
+            auto outcome = inquiry.take(model_.opening_run(inquiry.question()));
+            if (!outcome) continue;
+            by_end_.emplace(now + cpu, FinishedRun{ticket, cpu, std::move(*outcome)});
+            return;
+        }
     }
 
     std::vector<FinishedRun> take_finished(Instant now) override {

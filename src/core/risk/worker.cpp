@@ -63,7 +63,9 @@ private:
         auto& queue = queues_[request.shard];
         if (queue.size() >= queued_per_shard_max) return;
         jobs_.emplace(++last_ticket_, Job{request.job, request.shard, from});
-        queue.push_back({last_ticket_, {std::move(*portfolio), request.names}});
+        queue.push_back(
+            {last_ticket_,
+             {std::move(*portfolio), request.names, request.closings, request.is_suspect != 0}});
     }
 
     bool send_finished(Instant now) {
@@ -75,6 +77,7 @@ private:
             RunReply reply{job.id, job.shard, run.cpu};
             if (run.outcome) {
                 reply.outcome = wire::encode(*run.outcome);
+                reply.unheld = run.unheld;
             } else {
                 reply.error = run.outcome.error();
             }

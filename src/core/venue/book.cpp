@@ -4,7 +4,11 @@ namespace headroom::venue {
 
 Slot Book::add(const OpenOrder& order) {
     Slot& newest = newest_[raw(order.account)];
-    const Slot slot = entries_.add({order, newest, no_slot});
+    const Slot slot = entries_.take();
+    Entry& entry = entries_[slot];
+    entry.order = order;
+    entry.older = newest;
+    entry.newer = no_slot;
     if (newest != no_slot) entries_[newest].newer = slot;
     newest = slot;
     return slot;

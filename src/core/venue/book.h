@@ -32,7 +32,9 @@ struct OpenOrder {
     ShortSale short_sale = ShortSale::none;
     std::uint8_t reduce_only = 0;
     std::uint8_t is_handled = 0;  // Handlings has the rest.
-    std::uint8_t padding[2]{};
+    // Of the first wish to cancel it, as in a Report. A real venue confirms that only later.
+    std::uint16_t cause : 4 = 0;
+    std::uint16_t asker : 12 = 0;
 
     [[nodiscard]] std::int32_t open_quantity() const { return quantity - filled; }
 };
@@ -65,7 +67,8 @@ public:
     [[nodiscard]] std::vector<OpenOrder> orders() const;
 
 private:
-    struct Entry {
+    // So that it lies in two cache lines, and never in three.
+    struct alignas(32) Entry {
         OpenOrder order;
         Slot older = no_slot;
         Slot newer = no_slot;

@@ -24,6 +24,7 @@ void Clearing::on_fill(Instant now, const DropEvent& fill) {
 void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
     DropCopy& copy = drop_copies_[topology_.shard_of(fill.account)];
     fill.id = copy.take_fill_id();
+    if (reference_ != nullptr) fill.set_generation(reference_->generation_at(fill.account));
     net_fill(fill.account, fill.instrument) += signed_quantity(fill.side, fill.quantity);
     observer_.on_event(now, {fill.token, fill.price, fill.id, 0, fill.account, fill.instrument,
                              fill.quantity, kind, fill.side});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/split_map.h"
+#include "protocol/reference.h"
 #include "protocol/settings.h"
 #include "venue/control.h"
 #include "venue/drop_copy.h"
@@ -18,6 +19,8 @@ public:
 
     Clearing(Host& host, const Topology& topology, ExchangeObserver& observer);
 
+    // Each fill then says which holder of its account's place `reference` has.
+    void name_holders_by(const Reference& reference) { reference_ = &reference; }
     // `fill` has no id yet.
     void on_fill(Instant now, const DropEvent& fill);
     DropCopy& drop_copy(std::uint32_t shard) { return drop_copies_[shard]; }
@@ -44,6 +47,7 @@ private:
     Host& host_;
     Topology topology_;
     ExchangeObserver& observer_;
+    const Reference* reference_ = nullptr;
     std::vector<DropCopy> drop_copies_;
     SplitMap<Quantity> net_fills_;
     Mischief mischief_;

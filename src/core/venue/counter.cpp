@@ -32,6 +32,9 @@ Counter::Counter(Host& host, const Settings& settings, ExchangeObserver* observe
 
 void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<OrderBatch>(frame, [&](const auto& batch) { on_orders(now, from, batch); });
+    host_.dispatch<LabelledBatch>(frame, [&](const LabelledBatch& whole) {
+        on_orders(now, from, whole.batch, whole.labels);
+    });
     host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
         if (confirm.shard >= settings_.topology.shards) return host_.reject_frame();
         clearing_.drop_copy(confirm.shard).on_confirm(now, from, confirm);
@@ -40,7 +43,7 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
     host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
     host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
-        orders().cancel_account(now, request.cancel, request.spared);
+        orders().cancel_account(now, request.cancel, CancelCause::deficit, request.spared);
     });
     host_.dispatch<TrimReduceOnly>(frame, [&](const TrimReduceOnly& trim) {
         for (const Closable& limit : trim.limits) orders().trim_reduce_only(now, limit);
@@ -107,7 +110,8 @@ std::uint64_t Counter::drop_backlog() const {
     return clearing_.backlog() + orders().loose_ends() + orders().unlisted();
 }
 
-void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch) {
+void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
+                        std::span<const PlacedLabels> labels) {
     const auto is_known = [](const OrderRequest& each) {
         return each.kind <= RequestKind::mass_cancel;
     };
@@ -125,7 +129,11 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch) {
     }
     for (const OrderRequest& request :
          fresh_part(login.requests_wanted, batch.first, batch.requests)) {
-        orders().on_request(now, login, request, batch.handling_at(login.requests_wanted));
+        const auto own =
+            std::ranges::lower_bound(labels, login.requests_wanted, {}, &PlacedLabels::place);
+        const bool has_own = own != labels.end() && own->place == login.requests_wanted;
+        orders().on_request(now, login, request, batch.handling_at(login.requests_wanted),
+                            has_own ? own->packed : std::string_view());
         ++login.requests_wanted;
     }
 }
@@ -156,7 +164,9 @@ void Counter::say_closed(NodeId to, const Login& login) {
 }
 
 void Counter::on_cancel(Instant now, const MassCancel& request) {
-    for (const AccountCancel& account : request.accounts) orders().cancel_account(now, account);
+    for (const AccountCancel& account : request.accounts) {
+        orders().cancel_account(now, account, CancelCause::kill_switch);
+    }
     for (const std::uint32_t gateway : request.gateways) cancel_gateway(now, gateway);
 }
 
@@ -164,7 +174,9 @@ void Counter::on_cancel(Instant now, const MassCancel& request) {
 void Counter::cancel_gateway(Instant now, std::optional<std::uint32_t> gateway) {
     for (std::uint32_t place = 0; place < logins_.size(); ++place) {
         const Login& login = logins_[place];
-        if (!gateway || gateway == gateway_of(login.id)) orders().cancel_login(now, login);
+        if (gateway && gateway != gateway_of(login.id)) continue;
+        orders().cancel_login(now, login,
+                              gateway ? CancelCause::kill_switch : CancelCause::exchange_control);
     }
 }
 

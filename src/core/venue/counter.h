@@ -35,7 +35,8 @@ protected:
 
 private:
     [[nodiscard]] std::uint64_t drop_backlog() const;
-    void on_orders(Instant now, NodeId from, const OrderBatch& batch);
+    void on_orders(Instant now, NodeId from, const OrderBatch& batch,
+                   std::span<const PlacedLabels> labels = {});
     void on_close(Instant now, const CloseLogin& request, bool with_sums);
     void say_closed(NodeId to, const Login& login);
     void on_cancel(Instant now, const MassCancel& request);

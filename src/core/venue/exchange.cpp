@@ -3,6 +3,7 @@
 #include <set>
 
 #include "model/run.h"
+#include "model/underlyings.h"
 #include "prices/client.h"
 #include "venue/counter.h"
 #include "venue/market.h"
@@ -113,7 +114,7 @@ private:
     [[nodiscard]] std::optional<Price> latest_price(InstrumentId id) const {
         const std::span<const Price> prices = prices_.prices();
         if (raw(id) < contracts_.size() && contracts_[raw(id)].is_option()) {
-            const Contract& option = contracts_[raw(id)];
+            const Contract option = model::at_tick(contracts_[raw(id)], prices[index_of(id)]);
             return price_near(model::value_of(option, prices[index_of(option.underlying)]));
         }
         const std::uint32_t index = index_of(id);

@@ -21,7 +21,8 @@ public:
           tick_(settings.tick),
           source_(std::move(source)),
           observer_(observer),
-          publisher_(host, board_),
+          tape_(host.random() | 1),
+          publisher_(host, tape_),
           factors_(reference.instruments().size() + settings.additions_max, 1.0) {
         std::vector<Tick> opening;
         for (const Instrument& each : reference.instruments()) {
@@ -29,18 +30,17 @@ public:
             if (contract.is_option()) continue;
             opening.push_back({contract.underlying, 0, contract.opening_price});
         }
-        board_.grow(factors_.size());
-        board_.begin_feed(host.random() | 1);
-        board_.apply(1, opening);
+        tape_.open(opening);
     }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        host_.dispatch<prices::Ping>(
-            frame, [&](const prices::Ping& ping) { publisher_.on_ping(now, from, ping, 0ns); });
+        host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
+            publisher_.on_ping(now, from, ping, {now, now});
+        });
         host_.dispatch<MovePrices>(frame, [&](const MovePrices& move) {
             if (!is_valid(move)) return host_.reject_frame();
             if (moves_done_.insert(move.id).second) on_move(now, move);
-            host_.send(from, PricesMoved{move.id, board_.place().sequence - 1});
+            host_.send(from, PricesMoved{move.id, tape_.place().sequence - 1});
         });
     }
 
@@ -55,7 +55,7 @@ public:
             if (factor != 1) tick.price = scaled(tick.price, factor);
         }
         play(now, ticks_);
-        play_at_ = std::max(now + tick_, std::min(next_due, now + prices::ping_interval));
+        play_at_ = std::max(now + tick_, std::min(next_due, now + prices::snapshot_interval));
         return play_at_;
     }
 
@@ -72,7 +72,7 @@ private:
     }
 
     void on_move(Instant now, const MovePrices& move) {
-        std::vector<Tick> moved = move.factor == 1 ? std::vector<Tick>{} : board_.snapshot();
+        std::vector<Tick> moved = move.factor == 1 ? std::vector<Tick>{} : tape_.snapshot();
         const std::set<InstrumentId> chosen(move.underlyings.begin(), move.underlyings.end());
         std::erase_if(moved, [&](const Tick& tick) {
             return !chosen.empty() && !chosen.contains(tick.underlying);
@@ -85,7 +85,7 @@ private:
     void play_lasting(Instant now, std::span<const Tick> ticks) {
         for (const Tick& tick : ticks) {
             const double ratio =
-                to_double(tick.price) / to_double(board_.prices()[index_of(tick.underlying)]);
+                to_double(tick.price) / to_double(tape_.price_at(index_of(tick.underlying)));
             // A move to, from or across zero has no factor, so it lasts only until the next tick.
             if (std::isfinite(ratio) && ratio > 0) factors_[index_of(tick.underlying)] *= ratio;
         }
@@ -95,21 +95,15 @@ private:
     void play(Instant now, std::span<const Tick> ticks) {
         if (ticks.empty()) return;
         if (observer_) observer_->on_played(now, ticks);
-        // A backlog goes in parts, to keep each message small.
-        for (std::span<const Tick> part; !ticks.empty(); ticks = ticks.subspan(part.size())) {
-            part = ticks.first(std::min(ticks.size(), message_ticks_max));
-            board_.apply(board_.place().sequence + part.size(), part);
-            publisher_.publish(now, part);
-        }
+        tape_.append(ticks);
+        publisher_.publish(now, {now, now});
     }
-
-    static constexpr std::size_t message_ticks_max = 16'384;
 
     Host& host_;
     Duration tick_;
     std::unique_ptr<TickSource> source_;
     FeedObserver* observer_;
-    prices::Board board_;
+    prices::Tape tape_;
     prices::Publisher publisher_;
     std::vector<double> factors_;  // What moves by hand have done to each underlying.
     std::set<std::uint64_t> moves_done_;

@@ -6,9 +6,10 @@ namespace {
 constexpr std::int32_t fill_parts_max = 4;
 constexpr std::size_t prefetch_distance = 8;
 
-// An order that may not rest plays its whole script at once.
+// An order that may not rest plays its whole script at once. There is no opening auction, so the
+// script of an order at the open stands for that.
 Script script_under(const Handling& handling, Script script, const OpenOrder& order) {
-    if (handling.time_in_force <= TimeInForce::good_till_cancelled) return script;
+    if (handling.may_rest() || handling.time_in_force == TimeInForce::at_the_open) return script;
     const bool is_short = static_cast<std::int32_t>(script.fill_quantity) < order.quantity;
     const bool killed = handling.time_in_force == TimeInForce::fill_or_kill && is_short;
     return {Fate::fill, 0, script.fate == Fate::rest || killed ? 0 : script.fill_quantity};

@@ -27,15 +27,16 @@ Orders::Orders(const Settings& settings, std::size_t accounts, Logins& logins, C
       observer_(observer) {}
 
 void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
-                        const Handling& handling) {
+                        const Handling& handling, std::string_view labels) {
     if (request.kind == RequestKind::cancel) {
         // An order that has ended needs no answer: the report of its end is on its way.
         const Slot slot = login.find(request.serial);
-        if (slot != no_slot) cancel(now, slot);
+        if (slot != no_slot) cancel_because(now, slot, CancelCause::request, &login);
         return;
     }
     if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
     if (request.kind == RequestKind::mass_cancel) return on_mass_cancel(now, login, request);
+    labels_ = labels;
     login.recent->add(now, remember_for_, request);
     if (request.kind == RequestKind::amend) return on_amend(now, login, request, handling);
     on_order(now, login, request, handling);
@@ -109,7 +110,7 @@ void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& reque
         if (request.instrument != any_instrument && request.instrument != book_[slot].instrument) {
             continue;
         }
-        cancel(now, slot);
+        cancel_because(now, slot, CancelCause::mass_request, &asker);
         ++count;
     }
     report(asker, {{asker.id, request.serial}, {}, count, ReportKind::mass_cancelled});
@@ -123,7 +124,20 @@ void Orders::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& re
         (request.account != any_account && request.account != book_[slot].account)) {
         return report(asker, {.token = token, .kind = ReportKind::cancel_rejected});
     }
+    note_cause(slot, CancelCause::request, &asker);
     cancel_for(now, slot, asker, token);
+}
+
+void Orders::note_cause(Slot slot, CancelCause cause, const Login* asker) {
+    OpenOrder& order = book_[slot];
+    if (order.cause != raw(CancelCause::exchange)) return;
+    order.cause = raw(cause);
+    order.asker = asker != nullptr ? gateway_of(asker->id) : 0;
+}
+
+void Orders::cancel_because(Instant now, Slot slot, CancelCause cause, const Login* asker) {
+    note_cause(slot, cause, asker);
+    cancel(now, slot);
 }
 
 bool Orders::is_acceptable(Instant now, const Login& login, const OrderRequest& request,
@@ -146,12 +160,16 @@ void Orders::answer(Instant now, Login& login, const OrderRequest& request, Even
 }
 
 void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
-    const DropEvent event = drop_event(order, DropKind::released);
+    const bool rejects = kind == EventKind::rejected;
+    const auto cause = rejects ? CancelCause::exchange : static_cast<CancelCause>(order.cause);
+    const std::uint16_t asker = rejects ? 0 : order.asker;
+    DropEvent event = drop_event(order, DropKind::released);
+    event.set_cause(cause, asker);
     observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
                              event.quantity, kind, order.side});
     Login& login = logins_[order.login];
     report(login, {event.token, order.price, event.quantity,
-                   kind == EventKind::rejected ? ReportKind::rejected : ReportKind::cancelled});
+                   rejects ? ReportKind::rejected : ReportKind::cancelled, 0, raw(cause), asker});
     if (!login.session) {
         // A shard that has yet to close the login will just not find the order resting.
         const std::uint32_t shard = topology_.shard_of(order.account);
@@ -185,8 +203,8 @@ std::vector<Slot> Orders::slots_beyond(AccountId account, std::span<const Closab
                                        bool only_reduce_only) const {
     std::vector<Slot> slots;
     if (raw(account) >= book_.accounts()) return slots;
-    std::map<ClosingKey, Quantity> left;
-    for (const Closable& each : limits) left[each.key] = each.quantity;
+    std::map<ClosingKey, Closable> left;
+    for (const Closable& each : limits) left[each.key] = each;
     const auto limit_of = [&](Slot slot) {
         return left.find({account, book_[slot].instrument, book_[slot].side});
     };
@@ -198,14 +216,18 @@ std::vector<Slot> Orders::slots_beyond(AccountId account, std::span<const Closab
     for (auto next = slots.rbegin(); next != slots.rend(); ++next) {
         Slot& slot = *next;
         const auto limit = limit_of(slot);
-        if (limit == left.end() || limit->second < book_[slot].open_quantity()) continue;
-        limit->second -= book_[std::exchange(slot, no_slot)].open_quantity();
+        const OpenOrder& order = book_[slot];
+        if (limit == left.end() || limit->second.quantity < order.open_quantity()) continue;
+        const bool has_bid = order.is_market == 0 && !handling_of(slot).is_stop();
+        const Price bid{signed_quantity(order.side, 1) * (has_bid ? order.price.micros : 0)};
+        if (has_bid && bid > limit->second.bid_max) continue;
+        limit->second.quantity -= book_[std::exchange(slot, no_slot)].open_quantity();
     }
     std::erase(slots, no_slot);
     return slots;
 }
 
-void Orders::cancel_account(Instant now, const AccountCancel& request,
+void Orders::cancel_account(Instant now, const AccountCancel& request, CancelCause cause,
                             std::span<const Closable> spared) {
     const bool all = request.charge >= money_max;
     Money wanted = request.charge;
@@ -214,10 +236,14 @@ void Orders::cancel_account(Instant now, const AccountCancel& request,
         const OpenOrder& order = book_[slot];
         if (!all && order.unit_charge <= Money{}) continue;
         if (!all) wanted -= times(order.unit_charge, order.open_quantity()).value_or(money_max);
+        const Handling handling = handling_of(slot);
         if (request.day_closes == 0) {
-            cancel(now, slot);
-        } else if (handling_of(slot).time_in_force != TimeInForce::good_till_cancelled) {
+            cancel_because(now, slot, cause);
+        } else if (!handling.outlives_the_day()) {
+            note_cause(slot, CancelCause::day_closed);
             close_for_the_day(now, slot);
+        } else if (handling.last_day != 0 && handling.last_day <= request.day_closes) {
+            cancel_because(now, slot, CancelCause::date_passed);
         }
     }
 }
@@ -229,30 +255,32 @@ void Orders::cancel_on_disconnect(Instant now, const Login& login) {
             slots.push_back(slot);
         }
     }
-    for (const Slot slot : slots) cancel(now, slot);
+    for (const Slot slot : slots) cancel_because(now, slot, CancelCause::gateway_lost);
 }
 
 std::uint64_t Orders::keep_lasting(Instant now, std::span<const InstrumentId> ending) {
     std::vector<Slot> slots;
     std::uint64_t kept = 0;
     for (const auto& [slot, each] : handlings_.all()) {
-        if (each.handling.time_in_force != TimeInForce::good_till_cancelled) continue;
+        if (!each.handling.outlives_the_day()) continue;
         if (std::ranges::binary_search(ending, book_[slot].instrument)) {
             slots.push_back(slot);
         } else {
             ++kept;
         }
     }
-    for (const Slot slot : slots) cancel(now, slot);
+    for (const Slot slot : slots) cancel_because(now, slot, CancelCause::contract_changed);
     return kept;
 }
 
 void Orders::trim_reduce_only(Instant now, const Closable& limit) {
-    for (const Slot slot : slots_beyond(limit.key.account, {&limit, 1}, true)) cancel(now, slot);
+    for (const Slot slot : slots_beyond(limit.key.account, {&limit, 1}, true)) {
+        cancel_because(now, slot, CancelCause::position_closed);
+    }
 }
 
-void Orders::cancel_login(Instant now, const Login& login) {
-    for (const Slot slot : slots_of(login)) cancel(now, slot);
+void Orders::cancel_login(Instant now, const Login& login, CancelCause cause) {
+    for (const Slot slot : slots_of(login)) cancel_because(now, slot, cause);
 }
 
 // The shards ask at about the same time, and one pass over millions of orders sorts them for all.

@@ -22,13 +22,13 @@ public:
 
     // The login must be open.
     void on_request(Instant now, Login& login, const OrderRequest& request,
-                    const Handling& handling);
-    void cancel_account(Instant now, const AccountCancel& request,
+                    const Handling& handling, std::string_view labels = {});
+    void cancel_account(Instant now, const AccountCancel& request, CancelCause cause,
                         std::span<const Closable> spared = {});
     void trim_reduce_only(Instant now, const Closable& limit);
-    void cancel_login(Instant now, const Login& login);
+    void cancel_login(Instant now, const Login& login, CancelCause cause);
     void cancel_on_disconnect(Instant now, const Login& login);
-    // Cancels the good-till-cancelled orders in `ending`, and counts the others of that kind.
+    // Of the orders that outlive a day, cancels those in `ending` and counts the others.
     std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
     // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left
     // to continue_lists(), which adds to it as fast as the shard saves it.
@@ -84,6 +84,7 @@ protected:
     Clearing& clearing_;
     Book book_;
     Handlings handlings_;
+    std::string_view labels_;  // Of the order or amend, during start() and amend(). Packed.
 
 private:
     // The orders that a login had in one shard when that closed it.
@@ -101,6 +102,8 @@ private:
     [[nodiscard]] bool is_acceptable(Instant now, const Login& login, const OrderRequest& request,
                                      const Handling& handling) const;
     Slot add(const OpenOrder& order);
+    void note_cause(Slot slot, CancelCause cause, const Login* asker = nullptr);
+    void cancel_because(Instant now, Slot slot, CancelCause cause, const Login* asker = nullptr);
     // Oldest first. The visitor must leave the orders open.
     template <class Visitor>
     void for_each_order(const Login& login, Visitor&& visit) const {

@@ -11,10 +11,18 @@ void RecentOrders::add(Instant now, Duration keep, const OrderRequest& request) 
         chunks_.emplace_back().entries.reserve(chunk_entries);
     }
     chunks_.back().last_at = now;
-    chunks_.back().entries.push_back({request.serial, request.unit_charge, request.price,
-                                      request.client_sequence, request.connection, request.account,
-                                      raw(request.instrument), raw(request.short_sale),
-                                      request.side == Side::sell, request.quantity});
+    // In place: a copy of fields that were just written waits for every earlier store that missed.
+    Entry& entry = chunks_.back().entries.emplace_back();
+    entry.serial = request.serial;
+    entry.unit_charge = request.unit_charge;
+    entry.price = request.price;
+    entry.client_sequence = request.client_sequence;
+    entry.connection = request.connection;
+    entry.account = request.account;
+    entry.instrument = raw(request.instrument);
+    entry.short_sale = raw(request.short_sale);
+    entry.is_sell = request.side == Side::sell;
+    entry.quantity = request.quantity;
     if (request.kind == RequestKind::amend) {
         chunks_.back().amends.emplace_back(request.serial, request.replaces);
     }

@@ -50,6 +50,8 @@ public:
     }
 
 private:
+    static constexpr std::size_t first_capacity = 32;  // It spares five allocations a slot.
+
     static std::int64_t slot_at(Instant at) { return at.time_since_epoch() / slot_width; }
 
     std::vector<Timer>& slot_for(const Timer& timer) {
@@ -61,7 +63,11 @@ private:
         for (const Timer& timer : unfiled_) prefetch_to_read(&slot_for(timer));
         for (const Timer& timer : unfiled_)
             prefetch_to_read(std::to_address(slot_for(timer).end()));
-        for (const Timer& timer : unfiled_) slot_for(timer).push_back(timer);
+        for (const Timer& timer : unfiled_) {
+            std::vector<Timer>& slot = slot_for(timer);
+            if (slot.empty()) slot.reserve(first_capacity);
+            slot.push_back(timer);
+        }
         unfiled_.clear();
         unfiled_due_ = Instant::max();
     }

@@ -11,6 +11,7 @@ std::optional<Cause> cause_stated_by(Reason reason) {
     switch (reason) {
         case unknown_account:
         case unknown_instrument:
+        case invalid_order:
         case kill_switch:
         case restricted:
         case order_too_large:
@@ -146,6 +147,7 @@ bool Causes::is_behind_fault(std::int64_t time_ns, std::uint32_t gateway) const 
 Cause Causes::find(std::int64_t time_ns, const Check& check, const Swap& swap, Room& room) {
     const Reason reason = check.order->reason;
     if (const auto stated = cause_stated_by(reason)) return *stated;
+    if (room.awaits_run()) return Cause::fault;
     forget_before(time_ns);
     const Margin margin = evidence_.setup.counts_by_scenario
                               ? by_scenario(time_ns, swap, room)

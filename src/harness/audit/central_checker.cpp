@@ -10,8 +10,8 @@ Lot CentralChecker::fill_of(const Ending& ending) const {
     if (!ending.is_market) return fill;
     const Contract& contract = evidence_.reference.contract(fill.instrument);
     std::size_t hint = 0;
-    const Price price = price_near(model::value_of(
-        contract, evidence_.tape[raw(contract.underlying)].at(ending.time_ns, hint)));
+    const Price price = price_near(
+        value_at(contract, evidence_.chart_of(fill.instrument).at(ending.time_ns, hint)));
     fill.price = fill.quantity < 0 ? std::max(price, fill.price) : std::min(price, fill.price);
     return fill;
 }

@@ -13,24 +13,28 @@ constexpr std::uint32_t option_sample = 32;
 constexpr double rounding = 1e-5;
 
 // The worst loss of one lot, traded at the order's price by an account that holds nothing else.
-double need_of(const OrderRecord& order, const Contract& contract, Price underlying_price) {
+double need_of(const OrderRecord& order, const Contract& contract, Quote quote) {
     const Quantity lot = signed_quantity(order.side(), 1);
     const double cash = -static_cast<double>(lot) * contract.multiplier * to_double(order.price);
     return -to_double(model::limit_from_tables(
-        {money_above(cash), {{order.instrument, 0, lot, underlying_price, contract}}}));
+        {money_above(cash),
+         {{order.instrument, 0, lot, quote.price, model::at_tick(contract, quote.volatility)}}}));
 }
 
 }  // namespace
 
-Price Charges::price_at(std::int64_t time_ns, const Contract& contract) {
-    return evidence_.tape[raw(contract.underlying)].at(time_ns, hints_[raw(contract.underlying)]);
+Quote Charges::quote_at(std::int64_t time_ns, InstrumentId instrument) {
+    const InstrumentId underlying = evidence_.reference.contract(instrument).underlying;
+    return evidence_.chart_of(instrument).at(time_ns, hints_[raw(underlying)]);
 }
 
 Lot Charges::lot_of(std::int64_t time_ns, const OrderRecord& order) {
     Lot lot{order.instrument, signed_quantity(order.side(), order.quantity), order.price};
-    if (lot.price != market_price) return lot;
+    // A gateway whose price is wrong could otherwise make what it denies look too dear.
+    const bool is_denied_at_market = order.has(OrderRecord::market) && order.reason != Reason::none;
+    if (lot.price != market_price && !is_denied_at_market) return lot;
     const Contract& contract = evidence_.reference.contract(order.instrument);
-    const double value = model::value_of(contract, price_at(time_ns, contract));
+    const double value = value_at(contract, quote_at(time_ns, order.instrument));
     lot.price =
         price_near(value + sign_of(lot) * std::abs(value) * evidence_.settings.market_collar);
     return lot;
@@ -38,20 +42,20 @@ Lot Charges::lot_of(std::int64_t time_ns, const OrderRecord& order) {
 
 double Charges::worth_of(std::int64_t time_ns, const Swap& swap) {
     const Contract& contract = evidence_.reference.contract(swap.after.instrument);
-    const Price price = price_at(time_ns, contract);
+    const Quote quote = quote_at(time_ns, swap.after.instrument);
     return std::max(
-        0.0, worst_loss(swap.after, contract, price) - worst_loss(swap.before, contract, price));
+        0.0, worst_loss(swap.after, contract, quote) - worst_loss(swap.before, contract, quote));
 }
 
 void Charges::check(std::int64_t time_ns, const OrderRecord& order, std::uint32_t ordinal,
                     Findings& findings) {
     const Contract& contract = evidence_.reference.contract(order.instrument);
     if (contract.is_option() && ordinal >= option_sample && ordinal % option_sample != 0) return;
-    const Price price = price_at(time_ns, contract);
+    const Quote quote = quote_at(time_ns, order.instrument);
     const double charged = to_double(order.unit_charge);
     if (!contract.is_option()) {
         const double product =
-            contract.multiplier * std::abs(to_double(price)) * contract.scan_range;
+            contract.multiplier * std::abs(to_double(quote.price)) * contract.scan_range;
         if (!order.has(OrderRecord::amend)) {
             findings.linear_charge += charged * order.quantity;
             findings.linear_product += product * order.quantity;
@@ -59,23 +63,26 @@ void Charges::check(std::int64_t time_ns, const OrderRecord& order, std::uint32_
     }
     // This is at least what it needs, and far quicker to work out.
     const Lot one{order.instrument, signed_quantity(order.side(), 1), order.price};
-    if (charged >= worst_loss(one, contract, price)) return;
-    const auto covers = [&](Price underlying_price) {
-        return charged + rounding >= need_of(order, contract, underlying_price) * (1 - rounding);
+    if (charged >= worst_loss(one, contract, quote)) return;
+    const auto covers = [&](Quote then) {
+        return charged + rounding >= need_of(order, contract, then) * (1 - rounding);
     };
-    if (!evidence_.tape_is_whole || covers(price)) return;
+    if (!evidence_.tape_is_whole || covers(quote)) return;
 
-    // A gateway may act on old prices.
-    const Duration age = evidence_.settings.price_age_max + evidence_.settings.lease_term;
+    // While an account has room for what they may have done, a gateway may act on old prices.
+    const std::int64_t age_ns = evidence_.settings.price_age_max.count() + blind_ns_max;
     const std::int64_t doubt_ns = evidence_.clocks.tape_doubt_ns;
     std::size_t hint = hints_[raw(contract.underlying)];
-    const auto [lowest, highest] = evidence_.tape[raw(contract.underlying)].range(
-        time_ns - age.count() - doubt_ns, time_ns + doubt_ns, hint);
-    if (covers(lowest) || covers(highest)) return;
+    const auto [prices, volatilities] =
+        evidence_.chart_of(order.instrument)
+            .range(time_ns - age_ns - doubt_ns, time_ns + doubt_ns, hint);
+    for (const Price volatility : {volatilities.first, volatilities.second}) {
+        if (covers({prices.first, volatility}) || covers({prices.second, volatility})) return;
+    }
     findings.add(
         Violation::undercharge, time_ns, "{}: {} was charged {:.6f} a lot, but needs {:.6f}",
         evidence_.name_of(order.account), evidence_.setup.instruments[raw(order.instrument)].symbol,
-        charged, need_of(order, contract, price));
+        charged, need_of(order, contract, quote));
 }
 
 }  // namespace headroom::audit

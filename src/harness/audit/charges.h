@@ -11,7 +11,7 @@ public:
     explicit Charges(const Evidence& evidence)
         : evidence_(evidence), hints_(evidence.tape.size()) {}
 
-    // A market order that no gateway priced gets the collar that one would have given it.
+    // A market order that was denied gets the tape's price, with the collar.
     Lot lot_of(std::int64_t time_ns, const history::OrderRecord& order);
     // How much the swap adds to its order's worst loss.
     double worth_of(std::int64_t time_ns, const Swap& swap);
@@ -21,7 +21,7 @@ public:
                Findings& findings);
 
 private:
-    Price price_at(std::int64_t time_ns, const Contract& contract);
+    Quote quote_at(std::int64_t time_ns, InstrumentId instrument);
 
     const Evidence& evidence_;
     std::vector<std::size_t> hints_;

@@ -1,5 +1,9 @@
 #include "audit/evidence.h"
 
+#include <nlohmann/json.hpp>
+
+#include "protocol/threshold.h"
+
 namespace headroom::audit {
 
 using namespace history;
@@ -27,6 +31,31 @@ Partition<Record> by_account(const History& history, const Clocks& clocks, const
             }};
 }
 
+std::int64_t floor_trip_ns_of(const History& history) {
+    constexpr double trip_ns_max = 60e9;
+    const auto facts = nlohmann::json::parse(history.facts, nullptr, false);
+    const nlohmann::json::json_pointer key("/links/floor_trip_us");
+    if (!facts.contains(key) || !facts.at(key).is_number()) return network_trip_ns;
+    return std::llround(
+        std::clamp<double>(facts.at(key).get<double>() * 1000, network_trip_ns, trip_ns_max));
+}
+
+// A change in a volatility by the scenarios' shock counts as a move of one scan range.
+std::vector<Chart> charts_of(const Setup& setup, const Reference& reference, const Tape& tape) {
+    const double threshold = setup.settings.price_threshold;
+    std::vector<Chart> charts;
+    charts.reserve(tape.size());
+    for (std::uint32_t id = 0; id < tape.size(); ++id) {
+        const Contract& contract = reference.contract(InstrumentId{id});
+        charts.push_back(
+            {&tape[raw(contract.underlying)],
+             contract.is_option() && tape[id].has_ticks() ? &tape[id] : nullptr,
+             setup.scales_threshold ? threshold_for(threshold, contract.scan_range) : threshold,
+             threshold * model::volatility_shock / threshold_scan_range});
+    }
+    return charts;
+}
+
 }  // namespace
 
 Evidence::Evidence(const History& history, Reference reference_data, const Options& options)
@@ -38,6 +67,7 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
       outages(read_outages(history, clocks)),
       clients(read_clients(history, clocks)),
       tape(read_tape(history, clocks, options.threads)),
+      charts(charts_of(setup, reference, tape)),
       tape_is_whole(std::ranges::all_of(sources_of<TickRecord>(history),
                                         [](const auto& log) { return log.header->omitted == 0; })),
       orders(by_account<OrderRecord>(history, clocks, options)),
@@ -46,6 +76,7 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
       approvals(by_account<ApprovalRecord>(history, clocks, options)),
       traces(by_account<TraceRecord>(history, clocks, options)),
       lives(settings.topology, traces.sources(), clients, outages),
+      floor_trip_ns(floor_trip_ns_of(history)),
       entries(traces.sources().size()) {
     in_parallel(options.threads, entries.size(), [&](std::size_t log, unsigned) {
         entries[log].resize(settings.topology.shards);

@@ -2,10 +2,9 @@
 #pragma once
 
 #include "audit/audit.h"
+#include "audit/chart.h"
 #include "audit/lives.h"
-#include "audit/lots.h"
 #include "audit/partition.h"
-#include "audit/tape.h"
 
 namespace headroom::audit {
 
@@ -24,6 +23,7 @@ struct Evidence {
     [[nodiscard]] const std::string& name_of(AccountId id) const {
         return reference.account(id).name;
     }
+    [[nodiscard]] const Chart& chart_of(InstrumentId id) const { return charts[raw(id)]; }
     [[nodiscard]] EntryStart entry_of(const history::TraceRecord& record, std::size_t log) const;
 
     const history::Setup& setup;
@@ -34,13 +34,15 @@ struct Evidence {
     std::vector<Outage> outages;
     std::vector<Client> clients;  // In the order of orders.sources().
     Tape tape;
-    bool tape_is_whole;  // No tick was dropped when the history was cut.
+    std::vector<Chart> charts;  // By instrument.
+    bool tape_is_whole;         // No tick was dropped when the history was cut.
     Partition<history::OrderRecord> orders;
     Partition<history::OrderEvent> order_events;
     Partition<history::FillRecord> fills;
     Partition<history::ApprovalRecord> approvals;
     Partition<history::TraceRecord> traces;  // Those whose subject is an account.
     Lives lives;
+    std::int64_t floor_trip_ns;                                 // A round trip on the run's links.
     std::vector<std::vector<std::vector<EntryStart>>> entries;  // By log of traces, then shard.
 };
 

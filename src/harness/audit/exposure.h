@@ -5,8 +5,8 @@
 //                                        `real`, for "had room"   `reserved`, for violations
 //   an approval that never got out       ends when its gateway    ends when the shard reclaims
 //                                        dies                     the budget
-//   a surprise: a fill with no token,    counts once it is saved  binds one lease later, when
-//   after a cancel, or beyond the order                           every recall must have landed
+//   a surprise: a fill with no token,    counts once it is saved  binds once every recall
+//   after a cancel, or beyond the order                           must have landed
 #pragma once
 
 #include "audit/orders.h"

@@ -68,9 +68,10 @@ void Findings::merge(const Findings& other) {
     linear_charge += other.linear_charge;
     linear_product += other.linear_product;
     for (const auto histogram :
-         {&Findings::check_ns, &Findings::answer_ns, &Findings::asked_answer_ns,
-          &Findings::saved_ns, &Findings::fill_lag_ns, &Findings::run_age_ns, &Findings::run_cpu_ns,
-          &Findings::reaction_ns, &Findings::recomputed_ns}) {
+         {&Findings::check_ns, &Findings::local_check_ns, &Findings::answer_ns,
+          &Findings::asked_answer_ns, &Findings::saved_ns, &Findings::fill_lag_ns,
+          &Findings::run_age_ns, &Findings::run_cpu_ns, &Findings::reaction_ns,
+          &Findings::recomputed_ns}) {
         (this->*histogram).merge(other.*histogram);
     }
 }

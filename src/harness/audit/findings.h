@@ -37,7 +37,11 @@ inline constexpr std::array cause_names{"on_another_gateway", "in_a_release",   
 inline constexpr std::int64_t never = INT64_MAX / 2;
 inline constexpr std::int64_t window_ns = 100'000'000;
 inline constexpr std::int64_t answer_ns_max = 50'000;
+// How long after a tick an approval may rest on older prices: with no fault, and with any.
 inline constexpr std::int64_t reaction_allowed_ns = 5'000'000;
+inline constexpr std::int64_t blind_ns_max = 50'000'000;
+// How old the prices behind a close verdict may be.
+inline constexpr std::int64_t price_resolution_ns = 1'000'000;
 // The least that a round trip between two machines takes.
 inline constexpr std::int64_t network_trip_ns = 10'000;
 
@@ -103,7 +107,7 @@ struct Findings {
     double linear_charge = 0;   // For approved stocks and futures, with the product that it is
     double linear_product = 0;  // compared with.
     Histogram check_ns, answer_ns, saved_ns, fill_lag_ns, run_age_ns, run_cpu_ns;
-    Histogram asked_answer_ns;
+    Histogram local_check_ns, asked_answer_ns;
     Histogram reaction_ns;  // Of each unsound approval on a connected gateway.
     std::string slowest_reaction;
     Histogram recomputed_ns;  // From the shock to each shocked account's next calm run.

@@ -3,10 +3,12 @@
 namespace headroom::audit {
 namespace {
 
-// How long changes are valued as they come. After that they only leave their instrument unvalued.
-constexpr std::int64_t watch_ns = 50'000'000;
+// The relays of the releases that didn't scale the threshold kept back smaller moves than this.
+constexpr double untold_move = 0.0004;
 // So many steps to a scan range miss the peak of an option's fall by very little.
 constexpr double option_steps_per_scan = 16;
+// The same for the volatility's shock.
+constexpr double steps_per_volatility_shock = 8;
 // A sum of orders has a corner at each one's price.
 constexpr int order_steps = 16;
 
@@ -19,21 +21,35 @@ void keep_least(ByCell& losses, const ByCell& others) {
 // A value is monotonic in the price. Its fall need not be: an option's peaks near the strike, and a
 // future's is least at a price of zero.
 template <class Visitor>
-void each_sample(const Contract& contract, std::pair<Price, Price> range, int steps_min,
-                 Visitor&& visit) {
+void each_sample(const Contract& contract, std::pair<Price, Price> range, Price volatility,
+                 int steps_min, Visitor&& visit) {
     const auto [low, high] = range;
-    visit(Values(contract, low));
+    const auto sample = [&](Price price) { visit(Values(contract, {price, volatility})); };
+    sample(low);
     if (low == high) return;
-    visit(Values(contract, high));
-    if (low < Price{} && Price{} < high) visit(Values(contract, {}));
+    sample(high);
+    if (low < Price{} && Price{} < high) sample({});
     const double width = to_double(high) - to_double(low);
     int steps = steps_min;
     if (contract.is_option()) {
         const double step = contract.scan_range * contract.strike / option_steps_per_scan;
         steps = std::max(steps, static_cast<int>(std::clamp(std::ceil(width / step), 2.0, 64.0)));
     }
-    for (int i = 1; i < steps; ++i) {
-        visit(Values(contract, price_near(to_double(low) + width * i / steps)));
+    for (int i = 1; i < steps; ++i) sample(price_near(to_double(low) + width * i / steps));
+}
+
+template <class Visitor>
+void each_sample(const Contract& contract, const Box& range, int steps_min, Visitor&& visit) {
+    const auto [low, high] = range.volatilities;
+    each_sample(contract, range.prices, low, steps_min, visit);
+    if (low == high) return;
+    const double ratio = to_double(high) / to_double(low);
+    const double shocks = std::log(ratio) / model::volatility_shock;
+    const int steps =
+        static_cast<int>(std::clamp(std::ceil(shocks * steps_per_volatility_shock), 1.0, 32.0));
+    for (int i = 1; i <= steps; ++i) {
+        const Price volatility = price_near(to_double(low) * std::pow(ratio, 1.0 * i / steps));
+        each_sample(contract, range.prices, volatility, steps_min, visit);
     }
 }
 
@@ -51,7 +67,7 @@ __int128 cost_of(const Lot& fill) {
 
 }  // namespace
 
-Extremes::Extremes(const Contract& contract, std::pair<Price, Price> range) {
+Extremes::Extremes(const Contract& contract, const Box& range) {
     lowest.fill(INFINITY);
     least_fall.fill(INFINITY);
     highest.fill(-INFINITY);
@@ -86,7 +102,7 @@ ByCell Extremes::open_loss(const Lot& order, const Contract& contract) const {
 LenientUse::Line& LenientUse::line_of(std::int64_t time_ns, InstrumentId instrument) {
     Line& line = lines_[instrument];
     line.instrument = instrument;
-    if (time_ns - valued_ns_ > watch_ns) {
+    if (!holds_at(time_ns)) {
         line.is_valued = false;
     } else if (!line.is_valued) {
         value(line, time_ns);
@@ -94,25 +110,34 @@ LenientUse::Line& LenientUse::line_of(std::int64_t time_ns, InstrumentId instrum
     return line;
 }
 
-std::pair<Price, Price> LenientUse::range_before(std::int64_t time_ns, const Line& line,
-                                                 std::size_t& hint) const {
+// A stray print excuses only what a node with no fault may do, or one in each 50 ms would excuse
+// all.
+std::pair<Price, Price> LenientUse::range_of(const Track& track, std::int64_t from_ns,
+                                             std::int64_t to_ns, std::size_t& hint) const {
     const std::int64_t doubt_ns = evidence_.clocks.tape_doubt_ns;
-    const InstrumentId underlying = evidence_.reference.contract(line.instrument).underlying;
-    const auto [low, high] = evidence_.tape[raw(underlying)].range(
-        time_ns - evidence_.settings.lease_term.count() - doubt_ns, time_ns + doubt_ns, hint);
+    auto range =
+        track.steady().range_told(from_ns - doubt_ns, to_ns + doubt_ns,
+                                  evidence_.setup.scales_threshold ? 0 : untold_move, hint);
+    if (&track.steady() != &track) {
+        std::size_t near = hint;
+        const std::int64_t soon_ns = std::max(from_ns, to_ns - reaction_allowed_ns);
+        widen(range, track.range(soon_ns - doubt_ns, to_ns + doubt_ns, near));
+    }
     const auto dropped = [&](Price price) {
         return price_near(std::abs(to_double(price)) * evidence_.setup.tick_step).micros;
     };
+    const auto [low, high] = range;
     return {{low.micros - dropped(low)}, {high.micros + dropped(high)}};
 }
 
-// A run has prices only for what it holds.
-Price LenientUse::run_price(const Contract& contract) const {
-    const auto found = run_prices_.find(raw(contract.underlying));
-    if (found != run_prices_.end()) return found->second;
-    std::size_t hint = 0;
-    return evidence_.tape[raw(contract.underlying)].at(run_ != nullptr ? run_->started_ns : -never,
-                                                       hint);
+Box LenientUse::range_of(const Line& line, std::int64_t from_ns, std::int64_t to_ns,
+                         std::size_t& hint) const {
+    const Chart& chart = evidence_.chart_of(line.instrument);
+    Box box{range_of(*chart.prices, from_ns, to_ns, hint)};
+    if (std::size_t own = 0; chart.volatilities != nullptr) {
+        box.volatilities = range_of(*chart.volatilities, from_ns, to_ns, own);
+    }
+    return box;
 }
 
 ByCell LenientUse::loss_of(const Line& line, Order& order) const {
@@ -121,24 +146,67 @@ ByCell LenientUse::loss_of(const Line& line, Order& order) const {
     if (test_ == Test::truly) return losses;
     if (!order.at_approval) {
         std::size_t hint = line.hint;
-        const auto range = range_before(order.approved_ns, line, hint);
-        order.at_approval = std::make_unique<ByCell>(
-            range == line.range ? losses
-                                : Extremes(contract, range).open_loss(order.lot, contract));
+        const auto range =
+            range_of(line, order.approved_ns - blind_ns_max, order.approved_ns, hint);
+        order.at_approval = std::make_unique<AtApproval>(AtApproval{
+            range, range == line.range ? losses
+                                       : Extremes(contract, range).open_loss(order.lot, contract)});
     }
-    keep_least(losses, *order.at_approval);
-    keep_least(losses, line.at_run.open_loss(order.lot, contract));
+    const auto [prices, volatilities] = order.at_approval->range;
+    const auto is_near = [&](Quote base) {
+        return !evidence_.chart_of(line.instrument).is_past(base, line.range);
+    };
+    if (test_ == Test::unmoved || (is_near({prices.first, volatilities.first}) &&
+                                   is_near({prices.second, volatilities.second}))) {
+        keep_least(losses, order.at_approval->losses);
+    }
     return losses;
 }
 
 ByCell LenientUse::loss_of(const Line& line, Quantity net, __int128 cost) const {
     const Contract& contract = evidence_.reference.contract(line.instrument);
-    const auto within = [&](const Extremes& extremes) {
-        return fill_loss(contract, net, cost, net < 0 ? extremes.lowest : extremes.highest);
-    };
-    ByCell losses = within(line.lately);
-    if (test_ == Test::run) keep_least(losses, within(line.at_run));
-    return losses;
+    return fill_loss(contract, net, cost, net < 0 ? line.lately.lowest : line.lately.highest);
+}
+
+// Whoever has not heard of the fill holds its order, at older prices that can give it no gain.
+ByCell LenientUse::worth_of(const Line& line, const Trade& trade, std::int64_t time_ns) const {
+    const Contract& contract = evidence_.reference.contract(line.instrument);
+    std::size_t hint = line.hint;
+    const auto range = range_of(line, std::max(trade.time_ns, time_ns - span_ns_),
+                                std::max(trade.time_ns, time_ns), hint);
+    const Extremes since = range == line.range ? line.lately : Extremes(contract, range);
+    const double sign = sign_of(trade.lot);
+    ByCell worth = line.lately.open_loss(trade.lot, contract);
+    for (int cell = 0; cell < model::cell_count; ++cell) {
+        const double as_order =
+            to_double(trade.lot.price) - sign * worth[cell] / units_of(trade.lot, contract);
+        worth[cell] = sign < 0 ? std::min(as_order, since.lowest[cell])
+                               : std::max(as_order, since.highest[cell]);
+    }
+    return worth;
+}
+
+// Of the net position, each new fill answers for the lots that have been held only since it traded.
+LenientUse::Fills LenientUse::fills_of(const Line& line) const {
+    const Contract& contract = evidence_.reference.contract(line.instrument);
+    ByCell losses = loss_of(line, line.net, line.cost);
+    const Quantity sign = line.net < 0 ? -1 : 1;
+    const ByCell& best = line.net < 0 ? line.lately.lowest : line.lately.highest;
+    Quantity older = sign * line.net;
+    Quantity held = older;
+    for (auto trade = line.trades.rbegin(); trade != line.trades.rend() && older > 0; ++trade) {
+        held -= sign * trade->lot.quantity;
+        const Quantity own = older - std::clamp<Quantity>(held, 0, older);
+        older -= own;
+        const double units = static_cast<double>(sign * own) * contract.multiplier;
+        for (int cell = 0; cell < model::cell_count; ++cell) {
+            losses[cell] += units * (best[cell] - trade->worth[cell]);
+        }
+    }
+    if (line.when_traded) {
+        keep_least(losses, fill_loss(contract, line.net, line.cost, line.when_traded->shocked));
+    }
+    return {losses, sign * older};
 }
 
 void LenientUse::count(Line& line, Order& order, double times) const {
@@ -150,7 +218,8 @@ void LenientUse::count(Line& line, Order& order, double times) const {
 
 void LenientUse::publish(Line& line) {
     if (line.orders.empty()) line.order_losses = {};
-    ByCell change = loss_of(line, line.net, line.cost);
+    auto [change, older] = fills_of(line);
+    if (test_ == Test::truly) hedges_.set(line.instrument, older, line.range);
     for (int cell = 0; cell < model::cell_count; ++cell) {
         const double loss = change[cell] + line.order_losses[cell];
         change[cell] = loss - std::exchange(line.spread[cell], loss);
@@ -159,18 +228,24 @@ void LenientUse::publish(Line& line) {
 }
 
 void LenientUse::value(Line& line, std::int64_t time_ns) {
-    const auto range = range_before(time_ns, line, line.hint);
-    if (line.is_valued && range == line.range) return;
+    const auto range = range_of(line, time_ns - span_ns_, time_ns, line.hint);
     const Contract& contract = evidence_.reference.contract(line.instrument);
-    if (!line.is_valued && test_ == Test::run) {
-        const Price price = run_price(contract);
-        line.at_run = Extremes(contract, {price, price});
+    if (evidence_.chart_of(line.instrument)
+            .has_stray(time_ns - reaction_allowed_ns, time_ns, line.hint)) {
+        holds_until_ns_ = std::min(holds_until_ns_, time_ns + price_resolution_ns);
     }
-    line.is_valued = true;
-    line.range = range;
-    line.lately = Extremes(contract, range);
-    line.order_losses = {};
-    for (auto& [name, order] : line.orders) count(line, order, 1);
+    const bool is_same = line.is_valued && range == line.range;
+    if (is_same && line.trades.empty()) return;
+    if (!is_same) {
+        line.is_valued = true;
+        line.range = range;
+        line.lately = Extremes(contract, range);
+        line.order_losses = {};
+        for (auto& [name, order] : line.orders) count(line, order, 1);
+    }
+    std::erase_if(line.trades,
+                  [&](const Trade& trade) { return trade.time_ns <= time_ns - blind_ns_max; });
+    for (Trade& trade : line.trades) trade.worth = worth_of(line, trade, time_ns);
     publish(line);
 }
 
@@ -197,23 +272,41 @@ void LenientUse::add_fill(std::int64_t time_ns, const Lot& fill) {
     if (line.is_valued) publish(line);
 }
 
-void LenientUse::set_run(const Run& run) {
-    run_ = &run;
-    run_prices_.clear();
-    for (const model::Holding& holding : run.holdings) {
-        run_prices_[raw(holding.contract.underlying)] = holding.underlying_price;
+void LenientUse::add_trade(std::int64_t time_ns, const Lot& fill) {
+    if (fill.quantity == 0) return;
+    Line& line = line_of(time_ns, fill.instrument);
+    Trade& trade = line.trades.emplace_back(Trade{time_ns, fill});
+    if (line.is_valued) trade.worth = worth_of(line, trade, time_ns);
+    if (test_ == Test::unmoved) {
+        const Contract& contract = evidence_.reference.contract(fill.instrument);
+        std::size_t hint = line.hint;
+        line.when_traded.emplace(contract, evidence_.chart_of(fill.instrument).at(time_ns, hint));
     }
-    for (auto& [instrument, line] : lines_) line.is_valued = false;
-    valued_ns_ = -never;
+    add_fill(time_ns, fill);
 }
 
-const ByScenario& LenientUse::losses(std::int64_t time_ns, std::int64_t age_ns) {
-    if (time_ns - valued_ns_ <= std::min(age_ns, watch_ns)) return losses_;
+void LenientUse::set_run(const Run& run) {
+    run_ = &run;
+    valued_ns_ = holds_until_ns_ = -never;
+    run_prices_.clear();
+    run_volatilities_.clear();
+    for (auto& [instrument, line] : lines_) line.is_held = false;
+    for (const model::Holding& holding : run.holdings) {
+        const auto [price, volatility] = evidence_.chart_of(holding.instrument).quote_of(holding);
+        run_prices_[raw(holding.contract.underlying)] = price;
+        if (volatility != Price{}) run_volatilities_[holding.instrument] = volatility;
+        if (test_ == Test::truly) line_of(never, holding.instrument).is_held = true;
+    }
+}
+
+void LenientUse::value_all(std::int64_t time_ns, std::int64_t span_ns) {
     valued_ns_ = time_ns;
+    holds_until_ns_ = time_ns + std::max(blind_ns_max - span_ns, price_resolution_ns);
+    span_ns_ = span_ns;
     stayed_past_.reset();
     for (auto entry = lines_.begin(); entry != lines_.end();) {
         Line& line = entry->second;
-        if (line.orders.empty() && line.net == 0 && line.cost == 0) {
+        if (line.orders.empty() && line.net == 0 && line.cost == 0 && !line.is_held) {
             publish(line);
             entry = lines_.erase(entry);
         } else {
@@ -221,7 +314,6 @@ const ByScenario& LenientUse::losses(std::int64_t time_ns, std::int64_t age_ns) 
             ++entry;
         }
     }
-    return losses_;
 }
 
 void LenientUse::add_order_to(ByScenario& losses, std::uint32_t order, InstrumentId instrument,
@@ -241,12 +333,20 @@ void LenientUse::add_fill_to(ByScenario& losses, const Lot& fill, bool binding) 
     spread(losses, by_cell, evidence_.cells[raw(fill.instrument)]);
 }
 
+void LenientUse::add_gains_to(ByScenario& losses, std::int64_t traded_ns, const Lot& fill) {
+    const ByCell worth =
+        worth_of(line_of(valued_ns_, fill.instrument), {traded_ns, fill}, valued_ns_);
+    ByCell by_cell = fill_loss(evidence_.reference.contract(fill.instrument), fill.quantity,
+                               cost_of(fill), worth);
+    keep_least(by_cell, {});
+    spread(losses, by_cell, evidence_.cells[raw(fill.instrument)]);
+}
+
 std::vector<Values> LenientUse::samples_of(const Line& line) const {
     const Contract& contract = evidence_.reference.contract(line.instrument);
     std::vector<Values> samples;
     each_sample(contract, line.range, line.orders.empty() ? 1 : order_steps,
                 [&](const Values& values) { samples.push_back(values); });
-    if (test_ == Test::run) samples.emplace_back(contract, run_price(contract));
     return samples;
 }
 
@@ -285,23 +385,55 @@ ByScenario LenientUse::most_beyond(std::size_t other, std::span<const Lot> unsur
     return gaps;
 }
 
+// A run has prices only for what it holds.
+bool LenientUse::is_past(const Line& line, const Box& range) const {
+    if (line.net == 0 && !line.is_held) return false;
+    const Chart& chart = evidence_.chart_of(line.instrument);
+    std::size_t hint = line.hint;
+    Quote base = chart.at(std::max(line.filled_ns, run_->started_ns), hint);
+    const auto price =
+        run_prices_.find(raw(evidence_.reference.contract(line.instrument).underlying));
+    if (price != run_prices_.end()) base.price = price->second;
+    const auto volatility = run_volatilities_.find(line.instrument);
+    if (volatility != run_volatilities_.end()) base.volatility = volatility->second;
+    return chart.is_past(base, range);
+}
+
+bool LenientUse::is_past_threshold_at(std::int64_t time_ns) const {
+    return std::ranges::any_of(lines_, [&](const auto& entry) {
+        std::size_t hint = entry.second.hint;
+        return is_past(entry.second, range_of(entry.second, time_ns, time_ns, hint));
+    });
+}
+
+double LenientUse::within_threshold(const Run& run) const {
+    const auto cost = [&](InstrumentId instrument, Quantity quantity, Quote quote) {
+        const Contract& contract = evidence_.reference.contract(instrument);
+        const Chart& chart = evidence_.chart_of(instrument);
+        const double by_price =
+            steepness(contract) * std::abs(to_double(quote.price)) * chart.price_threshold;
+        const double by_volatility = volatility_steepness(contract) * to_double(quote.volatility) *
+                                     chart.volatility_threshold;
+        return static_cast<double>(std::abs(quantity)) * contract.multiplier *
+               (by_price + by_volatility);
+    };
+    double most = 0;
+    for (const model::Holding& holding : run.holdings) {
+        most += cost(holding.instrument, holding.quantity,
+                     evidence_.chart_of(holding.instrument).quote_of(holding));
+    }
+    for (const auto& [instrument, line] : lines_) {
+        const Quote highest{line.range.prices.second, line.range.volatilities.second};
+        for (const auto& [name, order] : line.orders)
+            most += cost(instrument, order.lot.quantity, highest);
+    }
+    return most;
+}
+
 bool LenientUse::has_stayed_past_threshold() {
     if (stayed_past_) return *stayed_past_;
-    const auto stayed_past = [&](const Line& line, Price base) {
-        return has_moved(base, std::clamp(base, line.range.first, line.range.second),
-                         evidence_.settings.price_threshold);
-    };
-    stayed_past_ = std::ranges::any_of(lines_, [&](const auto& entry) {
-        const Line& line = entry.second;
-        if (line.net == 0) return false;
-        const Contract& contract = evidence_.reference.contract(line.instrument);
-        if (run_prices_.contains(raw(contract.underlying))) {
-            return stayed_past(line, run_price(contract));
-        }
-        std::size_t hint = line.hint;
-        const std::int64_t since_ns = std::max(line.filled_ns, run_->started_ns);
-        return stayed_past(line, evidence_.tape[raw(contract.underlying)].at(since_ns, hint));
-    });
+    stayed_past_ = std::ranges::any_of(
+        lines_, [&](const auto& entry) { return is_past(entry.second, entry.second.range); });
     return *stayed_past_;
 }
 

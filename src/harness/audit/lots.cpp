@@ -2,14 +2,11 @@
 
 namespace headroom::audit {
 
-using model::Pricer;
-
-Values::Values(const Contract& contract, Price underlying_price) {
+Values::Values(const Contract& contract, Quote quote) {
     for (int cell = 0; cell < model::cell_count; ++cell) {
         const bool repeats = cell >= model::price_levels && !contract.is_option();
-        shocked[cell] = repeats
-                            ? shocked[cell - model::price_levels]
-                            : Pricer(contract, underlying_price, model::shock_of(cell)).at().value;
+        shocked[cell] = repeats ? shocked[cell - model::price_levels]
+                                : value_at(contract, quote, model::shock_of(cell));
     }
     now = shocked[model::cell_of({})];
 }
@@ -34,10 +31,10 @@ ByCell OpenLosses::total() const {
     return losses;
 }
 
-double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price) {
+double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Quote quote) {
     if (order.quantity == 0) return 0;
-    const double now = Pricer(contract, price).at().value;
-    const double shocked = Pricer(contract, price, model::shock_of(cell)).at().value;
+    const double now = value_at(contract, quote);
+    const double shocked = value_at(contract, quote, model::shock_of(cell));
     double loss = 0;
     for (const Lot& part : order.parts()) {
         loss += units_of(part, contract) *
@@ -47,11 +44,11 @@ double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract
 }
 
 // A value is monotonic in each level of the shock, so the worst cell is a corner.
-double worst_loss(const Lot& order, const Contract& contract, Price price) {
+double worst_loss(const Lot& order, const Contract& contract, Quote quote) {
     const int dearer = order.quantity < 0 ? 1 : -1;
     const int level = contract.kind == InstrumentKind::put ? -dearer : dearer;
     return open_loss_in(model::cell_of({level * model::price_level_max, dearer}), order, contract,
-                        price);
+                        quote);
 }
 
 std::vector<model::Cells> cells_by_instrument(const Reference& reference) {

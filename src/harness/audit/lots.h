@@ -2,6 +2,7 @@
 #pragma once
 
 #include "model/scenarios.h"
+#include "model/underlyings.h"
 
 namespace headroom::audit {
 
@@ -33,10 +34,22 @@ struct Swap {
     Lot after;
 };
 
-// One unit of an instrument, before the multiplier, at one price of its underlying.
+// An underlying's price, and its option's volatility. Zero stands for the contract's.
+struct Quote {
+    Price price;
+    Price volatility{};
+
+    friend bool operator==(Quote, Quote) = default;
+};
+
+inline double value_at(const Contract& contract, Quote quote, model::Shock shock = {}) {
+    return model::Pricer(model::at_tick(contract, quote.volatility), quote.price, shock).at().value;
+}
+
+// One unit of an instrument, before the multiplier, at one quote.
 struct Values {
     Values() = default;
-    Values(const Contract& contract, Price underlying_price);
+    Values(const Contract& contract, Quote quote);
 
     double now = 0;
     ByCell shocked{};
@@ -77,14 +90,21 @@ private:
     std::array<Lot, 2> passive_{Lot{.price = {INT64_MIN}}, Lot{.price = {INT64_MAX}}};
 };
 
-// The loss of an open order in one cell, with its underlying at `price`.
-double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Price price);
+// The loss of an open order in one cell.
+double open_loss_in(model::Cell cell, const Lot& order, const Contract& contract, Quote quote);
 // The most that an open order loses in any cell: its charge, if it stood alone.
-double worst_loss(const Lot& order, const Contract& contract, Price price);
+double worst_loss(const Lot& order, const Contract& contract, Quote quote);
 
 // No loss of one unit moves faster than this with its underlying's price. An option's delta is at
 // most one, and no scenario moves an underlying by more than twice its scan range.
 inline double steepness(const Contract& contract) { return 1 + 2 * contract.scan_range; }
+
+// The same for an option's volatility. Black's vega is at most 0.4 x strike x sqrt(years), and a
+// loss may be the difference of a shocked value and the present one.
+inline double volatility_steepness(const Contract& option) {
+    return 0.4 * (2 + model::volatility_shock) * option.strike *
+           std::sqrt(model::days_left(option) / 365);
+}
 
 // The cell of each instrument in each scenario.
 std::vector<model::Cells> cells_by_instrument(const Reference& reference);

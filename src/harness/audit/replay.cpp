@@ -32,7 +32,10 @@ Flow count_answer(const OrderRecord& order, Findings& findings) {
     // An answer given in a dead gateway's place took no check, and would flatter the timings.
     if (order.reason != Reason::gateway_down &&
         (order.reason != Reason::stale_connection || answer_ns > 0)) {
-        findings.check_ns.add(std::int64_t{order.called_before_ns} + order.answered_after_ns);
+        const std::int64_t check_ns =
+            std::int64_t{order.called_before_ns} + order.answered_after_ns;
+        findings.check_ns.add(check_ns);
+        if (!order.has(OrderRecord::asked)) findings.local_check_ns.add(check_ns);
         findings.answer_ns.add(answer_ns);
     }
     return {.orders = 1, .late = answer_ns > answer_ns_max ? 1U : 0U};
@@ -57,10 +60,10 @@ public:
           orders_(read_orders(evidence, account, story, findings)),
           exposure_(story, orders_),
           use_(evidence),
-          room_(evidence),
+          room_(evidence, account),
           causes_(evidence, account, orders_, exposure_, use_),
           ideal_(evidence, 0),
-          floor_(evidence, network_trip_ns) {}
+          floor_(evidence, evidence.floor_trip_ns) {}
 
     Replayed play() {
         sort_steps();
@@ -136,6 +139,7 @@ private:
             events_.push_back({step.time_ns, change.real, change.fill, opened_ns(step, change)});
         }
         add_to_all(step.time_ns, change.saved);
+        if (change.saved.quantity != 0) surprises_.push_back({step.time_ns, {}, change.saved});
         causes_.note(step, change);
     }
 
@@ -179,21 +183,21 @@ private:
         if (pending_ && pending_->run <= limit.run) pending_.reset();
         classed_ns_ = -never;
         over_ = {};
-        events_.clear();
     }
 
-    // The ledger's prices may be up to a lease term old, and it may be read a lease term later.
+    // The ledger's prices may be old, and it may be read a lease term later.
     void note_exposure(std::int64_t time_ns) {
-        const std::int64_t span_ns =
-            evidence_.settings.lease_term.count() + evidence_.clocks.tape_doubt_ns;
-        const std::int64_t from_ns = time_ns - span_ns;
-        const std::int64_t to_ns = time_ns + span_ns;
+        const std::int64_t doubt_ns = evidence_.clocks.tape_doubt_ns;
+        const std::int64_t from_ns = time_ns - blind_ns_max - doubt_ns;
+        const std::int64_t to_ns = time_ns + evidence_.settings.lease_term.count() + doubt_ns;
         const double error = price_error + evidence_.setup.tick_step;
         use_.mark(time_ns, 0);
         const double drift =
             use_.drift_over(from_ns, to_ns, error) + 100 * rounding_of(room_.by_run());
         const double limit = to_double(room_.limit());
-        const double by_run = limit + excess_of(use_.losses(), room_.by_run());
+        const double by_run = in_force_ == nullptr
+                                  ? largest(use_.losses())
+                                  : limit + excess_of(use_.losses(), room_.by_run());
         result_.exposure.include(by_run - drift, by_run + drift);
         if (in_force_ == nullptr) return;
 
@@ -207,16 +211,27 @@ private:
         }
     }
 
+    // A gateway's word for this is taken only where the history leaves it possible. An account that
+    // opens with nothing may have been added while trading, and the history doesn't say when.
+    [[nodiscard]] bool names_nothing(const Check& check) {
+        if (check.order->reason == Reason::unknown_account) {
+            return in_force_ == nullptr && evidence_.reference.account(account_).positions.empty();
+        }
+        return check.order->reason == Reason::invalid_order &&
+               check.order->has(OrderRecord::amend) &&
+               (check.replaces == no_approval ||
+                exposure_.open_lot(exposure_.order_of(check.replaces)).quantity == 0);
+    }
+
     void judge(const Step& step, const Check& check) {
         const std::int64_t time_ns = step.time_ns;
         const OrderRecord& order = *check.order;
         Flow flow = count_answer(order, findings_);
-        const bool is_valid = evidence_.knows(order.instrument) && order.quantity > 0 &&
-                              order.reason != Reason::invalid_order;
+        const bool is_valid = evidence_.knows(order.instrument) && order.quantity > 0;
         const bool is_approved = check.approval != no_approval;
         const bool is_first =
             is_approved || (order.reason != Reason::none && !order.has(OrderRecord::repeated));
-        if (is_valid && is_first) {
+        if (is_valid && is_first && !names_nothing(check)) {
             const Swap swap = exposure_.proposed(check, charges_.lot_of(time_ns, order));
             const Fit fit = room_.fit(use_, time_ns, swap);
             weigh(time_ns, order, swap, fit, flow);
@@ -292,17 +307,20 @@ private:
         }
         if (!exposure_.holds(check)) return;
 
-        if (!fit.truly && ++second_looks_ <= second_looks_max) {
-            fit.truly = room_.fit(use_, time_ns, swap, 0).truly;
+        if (in_force_ == nullptr) fit = {.by_run = false};
+        if (!fit && !room_.awaits_run() && ++second_looks_ <= second_looks_max) {
+            fit = room_.fit(use_, time_ns, swap, 0);
         }
         if (fit.by_run && pending_ && !room_.fits_in(pending_->room, use_, time_ns, swap)) {
             findings_.add(Count::over_pending_limit);
         }
+        // A move in what is only on order takes no holding past the threshold.
+        const bool is_over = !fit.truly || (!fit.by_run && !room_.fits_truly(use_, time_ns, swap));
         apply(step);
         if (const bool by_run = !fit.by_run || exposure_.readings_differ(); by_run || !fit.truly) {
             suspicions_.push_back({step_, by_run, !fit.truly, exposure_.holds_any_free()});
         }
-        if (!fit.truly) time_reaction(time_ns, evidence_.clients[check.client].gateway());
+        if (is_over) time_reaction(time_ns, evidence_.clients[check.client].gateway());
     }
 
     // Both times are the gateway's own, so no alignment of clocks enters the lease's length.
@@ -326,7 +344,8 @@ private:
         findings_.add(Count::over_true_limit);
         const std::int64_t last_ns = over_.judged_ns - over_.since_ns;
         if (time_ns - over_.judged_ns >= std::max(price_resolution_ns, last_ns / 16)) {
-            over_ = {time_ns, time_ns - room_.over_for_ns(use_, time_ns)};
+            const Room::Past past{findings_.start_ns, story_.completed, surprises_};
+            over_ = {time_ns, time_ns - room_.over_for_ns(use_, time_ns, past)};
         }
         std::int64_t over_ns = time_ns - over_.since_ns;
         if (over_ns > reaction_allowed_ns && ++second_looks_ <= second_looks_max) {
@@ -379,6 +398,7 @@ private:
     std::uint64_t second_looks_ = 0;
     Over over_;
     Events events_{events_kept};
+    std::vector<Event> surprises_;
     std::size_t scarcity_ = 0;
     std::int64_t classed_ns_ = -never;
     double mean_charge_ = 0;

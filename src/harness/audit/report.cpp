@@ -1,7 +1,6 @@
 #include <nlohmann/json.hpp>
 
 #include "audit/audit.h"
-#include "audit/room.h"
 
 namespace headroom::audit {
 namespace {
@@ -98,6 +97,7 @@ void add_service(Json& report, const history::Setup& setup, const Findings& find
         if (!yield.is_null() && (worst_yield.is_null() || yield < worst_yield)) worst_yield = yield;
     }
     report["check_ns"] = spread(findings.check_ns, 1, {"p50", "p99", "p999", "max"});
+    report["local_check_ns"] = spread(findings.local_check_ns, 1, {"p50", "p99", "p999", "max"});
     report["asked_answer_ns"] = spread(findings.asked_answer_ns, 1, {"p50", "p99"});
     report["answer_ns"] = spread(findings.answer_ns, 1, {"p50", "p99", "p999", "max"});
     report["late_ppm"] = ratio(total.late, total.orders, 1e6);
@@ -138,7 +138,8 @@ void add_safety(Json& report, const Findings& findings) {
     report["shock_at_s"] =
         if_shocked(ratio(findings.shock_ns.value_or(0) - findings.start_ns, per_s));
     report["shock_yield_1s"] = optional(findings.shock_second.yield());
-    report["shock_reaction_ms"] = if_shocked(ratio(findings.reaction_ns.max(), per_ms));
+    const bool had_to_react = findings.shock_ns || findings.reaction_ns.count() > 0;
+    report["shock_reaction_ms"] = had_to_react ? ratio(findings.reaction_ns.max(), per_ms) : Json();
     report["shock_reaction_slowest"] =
         findings.slowest_reaction.empty() ? Json() : Json(findings.slowest_reaction);
     report["shock_accounts"] = if_shocked(shocked);
@@ -196,6 +197,7 @@ void add_verdict(Json& report, const history::History& history, const Findings& 
                        {"tape_doubt_ms", ratio(findings.tape_doubt_ns, per_ms)},
                        {"true_limit_resolution_ms", ratio(price_resolution_ns, per_ms)},
                        {"reaction_allowed_ms", ratio(reaction_allowed_ns, per_ms)},
+                       {"blind_allowed_ms", ratio(blind_ns_max, per_ms)},
                        {"overspend_in_doubt", findings.count(Count::overspend_in_doubt)},
                        {"approvals_unseen_by_client", findings.count(Count::unseen_by_client)},
                        {"runs_below_model", findings.count(Count::runs_below_model)}};
@@ -266,9 +268,13 @@ std::string summary(const history::History& history, const Findings& findings) {
                             shown(*floor, 0));
     }
     if (findings.shock_ns) {
-        text += fmt::format("shock   yield {} in its first second, reaction {} ms\n",
-                            shown(optional(findings.shock_second.yield()), 4),
-                            shown(ratio(findings.reaction_ns.max(), per_ms), 2));
+        const std::string reaction =
+            findings.reaction_ns.count() == 0
+                ? "no approval over the true limit on a sound gateway"
+                : fmt::format("reaction {} ms",
+                              shown(ratio(findings.reaction_ns.max(), per_ms), 2));
+        text += fmt::format("shock   yield {} in its first second, {}\n",
+                            shown(optional(findings.shock_second.yield()), 4), reaction);
     }
     if (findings.clean()) return text + "audit   no violations\n";
     for (std::size_t kind = 0; kind < violation_kinds; ++kind) {

@@ -4,6 +4,10 @@ namespace headroom::audit {
 namespace {
 
 constexpr std::int64_t probe_step_ns = 1 << 16;
+// Longer steps back could miss a short while in which an account fitted.
+constexpr double probe_growth = 0.25;
+// These probes take every scenario, and can only shorten the answer.
+constexpr double deficit_probe_growth = 3;
 
 ByScenario with_trial(ByScenario losses, const Use::Trial& trial) {
     spread(losses, trial.losses, *trial.cells);
@@ -15,12 +19,13 @@ struct Turn {
     std::int64_t over_ns = 0;
 };
 
-// Steps back ever further until it passed, and then halves the last step.
+// Steps back by a `growth` of the way so far until it passed, and then halves the last step.
 template <class Passed>
-Turn last_turn(std::int64_t time_ns, Passed passed_at) {
+Turn last_turn(std::int64_t time_ns, double growth, Passed passed_at) {
     Turn turn{time_ns, time_ns};
-    for (std::int64_t step_ns = probe_step_ns;; step_ns *= 4) {
-        turn.sound_ns = turn.over_ns - step_ns;
+    for (;;) {
+        const double step_ns = growth * static_cast<double>(time_ns - turn.over_ns);
+        turn.sound_ns = turn.over_ns - probe_step_ns - static_cast<std::int64_t>(step_ns);
         if (passed_at(turn.sound_ns)) break;
         turn.over_ns = turn.sound_ns;
     }
@@ -36,7 +41,7 @@ Turn last_turn(std::int64_t time_ns, Passed passed_at) {
 ByScenario run_room(const Evidence& evidence, const Run& run, Money limit) {
     ByScenario losses{};
     for (const model::Holding& holding : run.holdings) {
-        const Values values(holding.contract, holding.underlying_price);
+        const Values values(holding.contract, {holding.underlying_price});
         const double units = static_cast<double>(holding.quantity) * holding.contract.multiplier;
         ByCell by_cell;
         for (int cell = 0; cell < model::cell_count; ++cell) {
@@ -72,21 +77,30 @@ double rounding_of(const ByScenario& room) {
 }
 
 Room::Room(const Evidence& evidence, const Run& run, const Limit& limit)
-    : limit_(&limit), portfolio_(evidence), by_run_(run_room(evidence, run, limit.limit)) {
+    : limit_(limit), portfolio_(evidence), by_run_(run_room(evidence, run, limit.limit)) {
     for (const model::Holding& holding : run.holdings) {
         portfolio_.add_fill(limit.time_ns, {holding.instrument, holding.quantity, {}});
-        portfolio_.rebase(holding.instrument, holding.underlying_price);
+        portfolio_.rebase(holding);
     }
     static_cast<void>(truly(limit.time_ns, 0));
 }
 
+Room::Room(const Evidence& evidence, AccountId account)
+    : limit_{.time_ns = -never}, awaits_run_(true), portfolio_(evidence) {
+    limit_.cash = model::opening_cash(evidence.reference, evidence.reference.account(account));
+    for (const Position& position : evidence.reference.account(account).positions) {
+        portfolio_.add_fill(-never, {position.instrument, position.quantity, {}});
+    }
+    rounding_ = rounding_of(truly(-never, 0));
+}
+
 double Room::true_room(double loss, double calm_loss) const {
-    const double cash = to_double(limit_->cash);
-    return cash - loss - std::max(0.0, cash - calm_loss - limit_->equity_cap);
+    const double cash = to_double(limit_.cash);
+    return cash - loss - std::max(0.0, cash - calm_loss - limit_.equity_cap);
 }
 
 const ByScenario& Room::truly(std::int64_t time_ns, std::int64_t age_ns) {
-    if (limit_ == nullptr || time_ns - marked_ns_ < age_ns) return truly_;
+    if (time_ns - marked_ns_ < age_ns) return truly_;
     marked_ns_ = time_ns;
     portfolio_.mark(time_ns, 0);
     const ByScenario& losses = portfolio_.losses();
@@ -103,16 +117,16 @@ Money Room::limit_at(std::int64_t time_ns) {
 }
 
 bool Room::surely_fits(Use& use, std::int64_t time_ns, const Swap& swap) {
-    if (limit_ == nullptr) return false;
     const Use::Trial trial = use.try_swap(time_ns, swap);
     portfolio_.survey(time_ns);
     const double drift = use.drift() + trial.drift;
     const double true_drift = drift_for(portfolio_.drift());
-    const double limit = std::min(to_double(limit_->limit), true_limit_ - true_drift);
+    const double by_run_limit = awaits_run_ ? INFINITY : to_double(limit());
+    const double limit = std::min(by_run_limit, true_limit_ - true_drift);
     if (use.worst_sum() + trial.worst + drift < limit) return true;
 
     const ByScenario losses = with_trial(use.losses(), trial);
-    return excess_of(losses, by_run_) + drift < 0 &&
+    return excess_of(losses, by_run()) + drift < 0 &&
            excess_of(losses, truly_) + drift + true_drift < 0;
 }
 
@@ -126,9 +140,8 @@ Fit Room::fit(Use& use, std::int64_t time_ns, const Swap& swap, std::int64_t age
     use.mark(time_ns, age_ns);
     const ByScenario& true_room = truly(time_ns, age_ns);
     const Use::Trial trial = use.try_swap(time_ns, swap);
-    const bool is_past =
-        limit_ != nullptr && (portfolio_.was_past_threshold() || use.was_past_threshold());
-    return {passes(by_run_, use, trial), !is_past || passes(true_room, use, trial)};
+    const bool is_past = portfolio_.was_past_threshold() || use.was_past_threshold();
+    return {passes(by_run(), use, trial), !is_past || passes(true_room, use, trial)};
 }
 
 bool Room::fits_in(const ByScenario& room, Use& use, std::int64_t time_ns, const Swap& swap) const {
@@ -155,22 +168,35 @@ Room::Tightest Room::tightest(Use& use, std::int64_t time_ns, const Swap& swap) 
     return truly.left < by_run.left ? truly : by_run;
 }
 
-bool Room::fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario) const {
-    if (time_ns < limit_->time_ns) return true;
-    if (!portfolio_.is_past_threshold_at(time_ns) && !use.is_past_threshold_at(time_ns))
-        return true;
-    const double room = true_room(portfolio_.loss_at(time_ns, scenario),
-                                  portfolio_.loss_at(time_ns, calm_scenario));
-    return use.loss_at(time_ns, scenario) <= room + rounding_;
+bool Room::was_past_threshold(const Use& use, std::int64_t time_ns, const Past& past) const {
+    if (use.is_past_threshold_at(time_ns)) return true;
+    if (time_ns >= limit_.time_ns) return portfolio_.is_past_threshold_at(time_ns);
+    const auto next = std::ranges::upper_bound(past.limits, time_ns, {}, &Limit::time_ns);
+    return next != past.limits.begin() && next[-1].crossed_ns <= time_ns;
 }
 
-std::int64_t Room::over_for_ns(Use& use, std::int64_t time_ns) {
+bool Room::fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario,
+                     const Past& past) const {
+    if (time_ns < past.start_ns) return true;
+    ByScenario undone{};
+    for (auto surprise = std::ranges::upper_bound(past.surprises, time_ns, {}, &Event::time_ns);
+         surprise != past.surprises.end(); ++surprise) {
+        use.undo_at(time_ns, surprise->swap, surprise->fill, undone);
+    }
+    const double loss = use.loss_at(time_ns, scenario) + undone[scenario] - rounding_;
+    if (loss <= by_run_[scenario] && !was_past_threshold(use, time_ns, past)) return true;
+    const double calm_loss =
+        std::isinf(limit_.equity_cap) ? 0 : portfolio_.loss_at(time_ns, calm_scenario);
+    return loss <= true_room(portfolio_.loss_at(time_ns, scenario), calm_loss);
+}
+
+std::int64_t Room::over_for_ns(Use& use, std::int64_t time_ns, const Past& past) {
     const std::size_t scenario = tightest_scenario(use.losses(), truly_);
-    const auto [sound_ns, over_ns] =
-        last_turn(time_ns, [&](std::int64_t at_ns) { return fitted_at(use, at_ns, scenario); });
-    const std::int64_t tick_ns =
-        std::min({over_ns, use.next_tick_ns(sound_ns), portfolio_.next_tick_ns(sound_ns)});
-    return time_ns - std::max(tick_ns, limit_->time_ns);
+    const auto [sound_ns, over_ns] = last_turn(time_ns, probe_growth, [&](std::int64_t at_ns) {
+        return fitted_at(use, at_ns, scenario, past);
+    });
+    return time_ns -
+           std::min({over_ns, use.next_tick_ns(sound_ns), portfolio_.next_tick_ns(sound_ns)});
 }
 
 bool Room::was_within_deficit(const Use& use, std::int64_t time_ns, const Events& events) const {
@@ -189,7 +215,7 @@ bool Room::was_within_deficit(const Use& use, std::int64_t time_ns, const Events
 
 std::int64_t Room::deepening_for_ns(const Use& use, std::int64_t time_ns, const Events& events,
                                     std::int64_t over_ns) const {
-    const Turn turn = last_turn(time_ns, [&](std::int64_t at_ns) {
+    const Turn turn = last_turn(time_ns, deficit_probe_growth, [&](std::int64_t at_ns) {
         return at_ns < time_ns - over_ns || was_within_deficit(use, at_ns, events);
     });
     return std::min(over_ns, time_ns - turn.sound_ns);

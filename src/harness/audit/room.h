@@ -15,9 +15,6 @@
 
 namespace headroom::audit {
 
-// How old the prices behind a close verdict may be.
-inline constexpr std::int64_t price_resolution_ns = 1'000'000;
-
 // What the run test allows in each scenario.
 ByScenario run_room(const Evidence& evidence, const Run& run, Money limit);
 
@@ -35,7 +32,7 @@ struct Fit {
     explicit operator bool() const { return by_run && truly; }
 };
 
-// The latest changes of an account's orders and fills under one run, oldest first.
+// The latest changes of an account's orders and fills, oldest first.
 struct Event {
     std::int64_t time_ns = 0;
     Swap swap;
@@ -48,13 +45,17 @@ using Events = boost::circular_buffer<Event>;
 
 class Room {
 public:
-    // Before its first run, an account has none.
-    explicit Room(const Evidence& evidence) : portfolio_(evidence) {}
+    // While an account waits for its first run, the true test alone applies, to what it opens with.
+    Room(const Evidence& evidence, AccountId account);
     Room(const Evidence& evidence, const Run& run, const Limit& limit);
 
     // Prices may be up to `age_ns` old.
     [[nodiscard]] Fit fit(Use& use, std::int64_t time_ns, const Swap& swap,
                           std::int64_t age_ns = price_resolution_ns);
+    // The true test alone, whether or not anything is past the threshold.
+    [[nodiscard]] bool fits_truly(Use& use, std::int64_t time_ns, const Swap& swap) {
+        return fits_in(truly(time_ns, price_resolution_ns), use, time_ns, swap);
+    }
     // The run test alone, against any room.
     [[nodiscard]] bool fits_in(const ByScenario& room, Use& use, std::int64_t time_ns,
                                const Swap& swap) const;
@@ -66,36 +67,47 @@ public:
     };
     [[nodiscard]] Tightest tightest(Use& use, std::int64_t time_ns, const Swap& swap);
 
+    // What came before this instant, under any run.
+    struct Past {
+        std::int64_t start_ns = 0;
+        std::span<const Limit> limits;
+        std::span<const Event> surprises;  // As they were saved.
+    };
     // For `use` that has just failed the true test with its last order in it: for how long the
-    // scenario has been over, counted from the tick (or the completion) that put it there.
-    [[nodiscard]] std::int64_t over_for_ns(Use& use, std::int64_t time_ns);
+    // scenario has been over, counted from the tick (or the surprise) that put it there.
+    [[nodiscard]] std::int64_t over_for_ns(Use& use, std::int64_t time_ns, const Past& past);
     // A deficit may be far older than what made an order deepen it: a tick, or a fill or the
     // end of an adopted order that made it shallower. This is how long ago it was last as deep as
     // that order leaves it, or `over_ns` if that is less. The order is the last of `events`.
     [[nodiscard]] std::int64_t deepening_for_ns(const Use& use, std::int64_t time_ns,
                                                 const Events& events, std::int64_t over_ns) const;
 
-    [[nodiscard]] Money limit() const { return limit_ != nullptr ? limit_->limit : Money{}; }
+    [[nodiscard]] bool awaits_run() const { return awaits_run_; }
+    [[nodiscard]] Money limit() const { return limit_.limit; }
     // The lower of that and, if the holdings are past the threshold, the true limit.
     [[nodiscard]] Money limit_at(std::int64_t time_ns);
-    [[nodiscard]] const ByScenario& by_run() const { return by_run_; }
+    [[nodiscard]] const ByScenario& by_run() const { return awaits_run_ ? truly_ : by_run_; }
     // At this instant's prices, whether or not they are past the threshold.
     [[nodiscard]] const ByScenario& truly(std::int64_t time_ns, std::int64_t age_ns);
     [[nodiscard]] const Use& portfolio() const { return portfolio_; }
     // How far the true room can be off, if the portfolio's losses are off by so much.
     [[nodiscard]] double drift_for(double drift) const {
-        return std::isinf(limit_->equity_cap) ? drift : 2 * drift;
+        return std::isinf(limit_.equity_cap) ? drift : 2 * drift;
     }
 
 private:
     [[nodiscard]] bool surely_fits(Use& use, std::int64_t time_ns, const Swap& swap);
     [[nodiscard]] bool passes(const ByScenario& room, Use& use, const Use::Trial& trial) const;
     [[nodiscard]] double true_room(double loss, double calm_loss) const;
-    [[nodiscard]] bool fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario) const;
+    [[nodiscard]] bool fitted_at(const Use& use, std::int64_t time_ns, std::size_t scenario,
+                                 const Past& past) const;
+    [[nodiscard]] bool was_past_threshold(const Use& use, std::int64_t time_ns,
+                                          const Past& past) const;
     [[nodiscard]] bool was_within_deficit(const Use& use, std::int64_t time_ns,
                                           const Events& events) const;
 
-    const Limit* limit_ = nullptr;
+    Limit limit_;
+    bool awaits_run_ = false;
     Use portfolio_;  // The run's holdings, as fills that cost nothing.
     ByScenario by_run_{};
     ByScenario truly_{};

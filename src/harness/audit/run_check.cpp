@@ -7,6 +7,13 @@ namespace {
 constexpr double relative_tolerance = 1e-7;
 constexpr double absolute_tolerance = 0.001;
 
+std::optional<Price> tick_in(const Run& run, InstrumentId instrument) {
+    const std::pair<std::int64_t, Price> first{raw(instrument), {INT64_MIN}};
+    const auto found = std::ranges::lower_bound(run.prices, first);
+    if (found == run.prices.end() || found->first != first.first) return std::nullopt;
+    return found->second;
+}
+
 class RunChecker {
 public:
     RunChecker(const Evidence& evidence, AccountId account, Story& story, Findings& findings)
@@ -61,15 +68,16 @@ private:
         for (const auto& [instrument, quantity] : story_.final_positions) {
             if (quantity == 0) continue;
             const Contract& contract = evidence_.reference.contract(instrument);
-            const std::pair<std::int64_t, Price> first{raw(contract.underlying), {INT64_MIN}};
-            const auto price = std::lower_bound(run.prices.begin(), run.prices.end(), first);
-            const bool is_priced = price != run.prices.end() && price->first == first.first;
-            if (!is_priced) {
+            const std::optional<Price> price = tick_in(run, contract.underlying);
+            if (!price) {
                 findings_.add(Violation::wrong_limit, limit.time_ns, "{}: run {} left out {}",
                               name_, run.id, evidence_.setup.instruments[raw(instrument)].symbol);
             }
-            run.holdings.push_back({instrument, 0, quantity,
-                                    is_priced ? price->second : contract.opening_price, contract});
+            const bool has_ticks = evidence_.chart_of(instrument).volatilities != nullptr;
+            const Price volatility =
+                has_ticks ? tick_in(run, instrument).value_or(Price{}) : Price{};
+            run.holdings.push_back({instrument, 0, quantity, price.value_or(contract.opening_price),
+                                    model::at_tick(contract, volatility)});
         }
         run.prices = {};
     }
@@ -114,10 +122,9 @@ private:
         std::int64_t until_ns = never;
         for (auto limit = story_.completed.rbegin(); limit != story_.completed.rend(); ++limit) {
             for (const model::Holding& holding : story_.runs[limit->run].holdings) {
-                const std::int64_t crossed_ns =
-                    evidence_.tape[raw(holding.contract.underlying)].first_past(
-                        holding.underlying_price, evidence_.settings.price_threshold,
-                        limit->time_ns, std::min(until_ns, limit->crossed_ns));
+                const Chart& chart = evidence_.chart_of(holding.instrument);
+                const std::int64_t crossed_ns = chart.first_past(
+                    chart.quote_of(holding), limit->time_ns, std::min(until_ns, limit->crossed_ns));
                 limit->crossed_ns = std::min(limit->crossed_ns, crossed_ns);
             }
             until_ns = limit->time_ns;

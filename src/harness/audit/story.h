@@ -9,7 +9,7 @@ namespace headroom::audit {
 struct Run {
     std::int64_t id = 0;
     std::int64_t started_ns = never;
-    std::vector<std::pair<std::int64_t, Price>> prices;  // By underlying.
+    std::vector<std::pair<std::int64_t, Price>> prices;  // And volatilities, by instrument.
     // What the exchanges' own fills imply, at the run's prices. Only for a completed run.
     std::vector<model::Holding> holdings;
 };

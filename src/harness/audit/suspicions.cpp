@@ -18,7 +18,7 @@ constexpr double relative_tolerance = 1e-7;
 // has clearly broken its promise gets no more of those excuses, and prices of the last millisecond.
 constexpr std::uint32_t convictions_weighed_max = 10;
 
-// One of the two tests, over the whole of an account's steps.
+// One of the tests, over the whole of an account's steps.
 class Court {
 public:
     Court(const Evidence& evidence, const Story& story, const Orders& orders, Test test)
@@ -39,16 +39,24 @@ public:
         for (; next_ < step; ++next_) take(orders_.steps[next_]);
         const Step& now = orders_.steps[next_++];
         const Change change = exposure_.take(now);
-        const std::int64_t called_ns =
-            now.time_ns - orders_.checks[now.index].order->called_before_ns - margin_ns();
+        const Check& check = orders_.checks[now.index];
+        const std::int64_t called_ns = now.time_ns - check.order->called_before_ns - margin_ns();
         bind_surprises(now.time_ns, called_ns);
         if (change.order == no_approval) return {};
-        // A valuation that is at hand will do to clear an approval, but not to convict it.
-        Verdict verdict = judge(now, change, called_ns, never);
-        if (verdict.excess > 0) {
-            use_.hold(now.time_ns, change.order, change.reserved.before, false);
-            verdict = judge(now, change, called_ns, is_clearly_guilty() ? price_resolution_ns : 0);
-        }
+        const std::uint32_t gateway = evidence_.clients[check.client].gateway();
+        if (std::exchange(gateway_, gateway) != gateway && !evidence_.outages.empty())
+            floor_ns_ = -never;
+        // Some bind this gateway already, and not yet one that had a fault.
+        const std::vector<Surprise> all = surprises_;
+        std::vector<Lot> bound;
+        std::erase_if(surprises_, [&](const Surprise& surprise) {
+            if (known_ns(surprise.fill, gateway_) > called_ns) return false;
+            use_.add_fill(now.time_ns, bound.emplace_back(surprise.lot));
+            return true;
+        });
+        const Verdict verdict = value_and_judge(now, change, called_ns);
+        for (const Lot& lot : bound) use_.add_fill(now.time_ns, lot.reversed());
+        surprises_ = all;
         return verdict;
     }
 
@@ -73,9 +81,38 @@ private:
 
     [[nodiscard]] bool is_clearly_guilty() const { return convictions_ >= convictions_weighed_max; }
     [[nodiscard]] std::int64_t margin_ns() const { return 2 * evidence_.clocks.doubt_ns; }
-    [[nodiscard]] std::int64_t known_ns(std::uint32_t fill) const {
+    // A gateway that a fault keeps the news from may go on until its lease ends. With none named,
+    // this is for the last to hear.
+    [[nodiscard]] std::int64_t known_ns(std::uint32_t fill,
+                                        std::optional<std::uint32_t> gateway) const {
+        const std::int64_t saved_ns = story_.fills[fill].saved_ns;
         const Duration lease = evidence_.settings.lease_term + evidence_.settings.lease_margin;
-        return std::min(story_.fills[fill].saved_ns + lease.count(), never);
+        const bool is_hindered = std::ranges::any_of(evidence_.outages, [&](const Outage& outage) {
+            using Target = history::FaultTarget;
+            const bool is_on_the_way = outage.target == Target::ledger ||
+                                       outage.target == Target::keeper ||
+                                       outage.hits(Target::gateway, gateway.value_or(outage.index));
+            return is_on_the_way &&
+                   outage.overlaps(saved_ns - lease.count(), saved_ns + blind_ns_max);
+        });
+        return std::min(saved_ns + (is_hindered ? lease.count() : blind_ns_max), never);
+    }
+
+    Verdict value_and_judge(const Step& now, const Change& change, std::int64_t called_ns) {
+        // Half of the prices will do to clear an approval, and such a valuation holds for long.
+        if (!use_.holds_at(now.time_ns)) {
+            use_.value_all(now.time_ns,
+                           now.time_ns < close_until_ns_ ? blind_ns_max : blind_ns_max / 2);
+        }
+        const std::int64_t age_ns = is_clearly_guilty() ? price_resolution_ns : 0;
+        Verdict verdict = judge(now, change, called_ns, use_.is_exact_since(now.time_ns - age_ns));
+        if (verdict.excess > 0 && !use_.is_exact_since(now.time_ns - age_ns)) {
+            use_.hold(now.time_ns, change.order, change.reserved.before, false);
+            use_.value_all(now.time_ns, blind_ns_max);
+            close_until_ns_ = now.time_ns + blind_ns_max / 2;
+            verdict = judge(now, change, called_ns, true);
+        }
+        return verdict;
     }
 
     void take(const Step& step) {
@@ -85,9 +122,10 @@ private:
             use_.hold(step.time_ns, change.order, change.reserved.after,
                       step.kind == StepKind::check);
         }
-        use_.add_fill(step.time_ns, change.fill);
+        use_.add_trade(step.time_ns, change.fill);
+        if (step.kind == StepKind::fill) floor_ns_ = -never;
         if (change.surprise.quantity == 0) return;
-        surprises_.push_back({step.index, change.surprise, known_ns(step.index)});
+        surprises_.push_back({step.index, change.surprise, known_ns(step.index, {})});
     }
 
     void bind_surprises(std::int64_t time_ns, std::int64_t called_ns) {
@@ -100,7 +138,7 @@ private:
 
     // For the true test, the run's holdings count as fills that cost nothing, against its cash.
     void hold_portfolio(std::int64_t time_ns, Quantity times) {
-        if (test_ == Test::run || completed_ == 0) return;
+        if (test_ != Test::truly || completed_ == 0) return;
         for (const model::Holding& holding : story_.runs[limit().run].holdings) {
             use_.add_fill(time_ns, {holding.instrument, times * holding.quantity, {}});
         }
@@ -108,6 +146,9 @@ private:
 
     void complete(const Step& step) {
         const Limit& next = story_.completed[step.index];
+        if (test_ == Test::truly && completed_ > 0 && !use_.is_past_threshold_at(step.time_ns)) {
+            calm_until_ns_ = step.time_ns;
+        }
         use_.set_run(story_.runs[next.run]);
         // A surprise that the run has seen is taken out below like any other.
         std::erase_if(surprises_, [&](const Surprise& surprise) {
@@ -141,18 +182,36 @@ private:
         return entry->second;
     }
 
-    ByScenario true_room() {
-        double room = to_double(limit().cash);
-        if (!std::isinf(limit().equity_cap)) {
-            ByScenario debts{};
-            for (const model::Holding& holding : story_.runs[limit().run].holdings) {
-                use_.add_fill_to(debts, {holding.instrument, -holding.quantity, {}}, true);
+    // Runs differ in this only by transfers and caps. The check may have met any limit of its time.
+    ByScenario true_room(std::int64_t called_ns, std::int64_t time_ns) {
+        ByScenario debts{};
+        bool has_debts = false;
+        double most = -INFINITY;
+        std::size_t first = completed_ - 1;
+        while (first > 0 && story_.completed[first].time_ns >= called_ns) --first;
+        for (std::size_t each = first;
+             each < story_.completed.size() &&
+             (each < completed_ || story_.completed[each].time_ns <= time_ns + margin_ns());
+             ++each) {
+            const Limit& then = story_.completed[each];
+            double room = to_double(limit().cash + (then.transferred - limit().transferred));
+            if (!std::isinf(then.equity_cap)) {
+                if (!std::exchange(has_debts, true)) add_holdings_as_debts(debts);
+                room -= std::max(0.0, room + debts[calm_scenario] - then.equity_cap);
             }
-            room -= std::max(0.0, room + debts[calm_scenario] - limit().equity_cap);
+            // Its holdings may be within the threshold.
+            if (each >= completed_) room += use_.within_threshold(story_.runs[then.run]);
+            most = std::max(most, room);
         }
         ByScenario all;
-        all.fill(room);
+        all.fill(most + let_pass(called_ns));
         return all;
+    }
+
+    void add_holdings_as_debts(ByScenario& debts) {
+        for (const model::Holding& holding : story_.runs[limit().run].holdings) {
+            use_.add_fill_to(debts, {holding.instrument, -holding.quantity, {}}, true);
+        }
     }
 
     static double tolerance_for(const View& view, const ByScenario& room) {
@@ -160,44 +219,53 @@ private:
         return absolute_tolerance + relative_tolerance * size;
     }
 
-    static double excess_in(const View& view, const ByScenario& room, double deficit_known = 0) {
+    static double excess_in(const View& view, const ByScenario& room) {
         return excess_of(view.after, room) - tolerance_for(view, room) -
-               std::max({0.0, excess_of(view.before, room), deficit_known});
+               std::max(0.0, excess_of(view.before, room));
     }
 
-    Verdict judge(const Step& now, const Change& change, std::int64_t called_ns,
-                  std::int64_t age_ns) {
-        View view{use_.losses(now.time_ns, age_ns)};
+    Verdict judge(const Step& now, const Change& change, std::int64_t called_ns, bool may_convict) {
+        View view{use_.losses()};
         use_.hold(now.time_ns, change.order, change.reserved.after, true);
-        view.after = use_.losses(now.time_ns, age_ns);
+        view.after = use_.losses();
         ByScenario gains{};
-        for (const Surprise& surprise : surprises_) use_.add_fill_to(gains, surprise.lot, false);
+        for (const Surprise& surprise : surprises_) {
+            use_.add_gains_to(gains, story_.fills[surprise.fill].time_ns, surprise.lot);
+        }
         view.add(gains);
-        if (test_ == Test::truly && !is_stale(now.time_ns)) return {};
+        if (test_ == Test::truly && (completed_ == 0 || !use_.has_stayed_past_threshold()))
+            return {};
 
-        const ByScenario room = test_ == Test::run ? room_after(completed_) : true_room();
+        const ByScenario room =
+            test_ == Test::truly ? true_room(called_ns, now.time_ns) : room_after(completed_);
         const double excess = excess_in(view, room);
         if (excess <= 0) return {.awaits_recall = !surprises_.empty()};
-        if (age_ns == never) return {excess};
-        if (!is_clearly_guilty() &&
-            (excess_in(view, room, recent_deficit(now.time_ns, room)) <= 0 ||
-             may_be_within_deficit(view, room) ||
-             may_be_within_recent_deficit(now.time_ns, view, room))) {
+        if (!may_convict) return {excess};
+        if (!is_clearly_guilty() && (is_within_recent_deficit(now.time_ns, view, room) ||
+                                     may_be_within_deficit(view, room) ||
+                                     may_be_within_recent_deficit(now.time_ns, view, room))) {
             return {};
         }
 
         View later = view;
         later.add(released_soon(now.time_ns, change.order));
         const bool is_excused = excess_in(later, room) <= 0 ||
-                                (test_ == Test::run && fits_another_run(later, called_ns, now));
+                                (test_ != Test::truly && fits_another_run(later, called_ns, now));
         convictions_ += is_excused ? 0 : 1;
         return {is_excused ? 0 : excess, is_excused};
     }
 
-    [[nodiscard]] bool is_stale(std::int64_t time_ns) {
-        const std::int64_t lease_ns = evidence_.settings.lease_term.count();
-        return completed_ > 0 && time_ns - limit().time_ns - margin_ns() > lease_ns &&
-               use_.has_stayed_past_threshold();
+    // Budgets that the last run let stand take time to cut. Any others were to be cut already.
+    [[nodiscard]] double let_pass(std::int64_t called_ns) const {
+        const std::int64_t from_ns = called_ns - blind_ns_max;
+        if (calm_until_ns_ < from_ns) return 0;
+        double most = 0;
+        for (std::size_t last = completed_ - 1;
+             last > 0 && story_.completed[last].time_ns >= from_ns; --last) {
+            most =
+                std::max(most, use_.within_threshold(story_.runs[story_.completed[last - 1].run]));
+        }
+        return most;
     }
 
     // Favourable prices also shrink the deficit, within which an order may end. Granting the
@@ -221,36 +289,62 @@ private:
         return false;
     }
 
-    // A fill that eases a deficit takes up to a lease to be known everywhere. Until then, an order
-    // may end as deep as the fills alone were before it.
-    double recent_deficit(std::int64_t time_ns, const ByScenario& room) {
+    // A fill that eases a deficit takes time to be known everywhere. Until then, an order may end
+    // as deep as the fills alone were at any point, but it can't also spend what they have gained
+    // since, or what a surprise that doesn't bind yet had lost then.
+    const ByScenario& recent_deficit(std::int64_t time_ns, const ByScenario& room) {
         if (time_ns - floor_ns_ < price_resolution_ns) return floor_;
         floor_ns_ = time_ns;
+        floor_ = {};
         LenientUse known(evidence_, test_);
         if (completed_ > 0) known.set_run(story_.runs[limit().run]);
         std::vector<std::pair<std::int64_t, Lot>> recent;
         exposure_.each_fill_seen_by(UINT32_MAX, [&](std::uint32_t fill, const auto& parts) {
             for (const Lot& lot : {parts.fill, parts.surprise}) {
-                if (known_ns(fill) <= time_ns) {
-                    known.add_fill(time_ns, lot);
-                } else if (lot.quantity != 0) {
-                    recent.emplace_back(known_ns(fill), lot);
-                }
+                if (lot.quantity == 0) continue;
+                known.add_fill(time_ns, lot);
+                if (known_ns(fill, gateway_) > time_ns)
+                    recent.emplace_back(known_ns(fill, gateway_), lot);
             }
         });
-        if (recent.empty()) return floor_ = 0;
+        if (recent.empty()) return floor_;
         if (test_ == Test::truly) {
             for (const model::Holding& holding : story_.runs[limit().run].holdings) {
                 known.add_fill(time_ns, {holding.instrument, holding.quantity, {}});
             }
         }
         std::ranges::stable_sort(recent, {}, [](const auto& each) { return each.first; });
-        floor_ = 0;
-        for (const auto& [known_ns, lot] : recent) {
-            floor_ = std::max(floor_, excess_of(known.losses(time_ns, 0), room));
-            known.add_fill(time_ns, lot);
+        known.value_all(time_ns, blind_ns_max);
+        const ByScenario counted = as_counted(known, time_ns);
+        for (;; recent.pop_back()) {
+            const double depth = excess_of(known.losses(), room);
+            for (std::size_t scenario = 0; scenario < room.size(); ++scenario) {
+                const double gained = std::max(0.0, known.losses()[scenario] - counted[scenario]);
+                floor_[scenario] = std::max(floor_[scenario], depth - gained);
+            }
+            if (recent.empty()) return floor_;
+            known.add_fill(time_ns, recent.back().second.reversed());
         }
-        return floor_ = std::max(floor_, excess_of(known.losses(time_ns, 0), room));
+    }
+
+    // What `all` fills lose, with only the gains of the surprises that don't bind yet.
+    ByScenario as_counted(LenientUse& all, std::int64_t time_ns) const {
+        for (const Surprise& surprise : surprises_) all.add_fill(time_ns, surprise.lot.reversed());
+        ByScenario losses = all.losses();
+        for (const Surprise& surprise : surprises_) {
+            all.add_fill_to(losses, surprise.lot, false);
+            all.add_fill(time_ns, surprise.lot);
+        }
+        return losses;
+    }
+
+    bool is_within_recent_deficit(std::int64_t time_ns, const View& view, const ByScenario& room) {
+        const double deficit = excess_of(view.before, room);
+        ByScenario allowed = recent_deficit(time_ns, room);
+        for (std::size_t scenario = 0; scenario < room.size(); ++scenario) {
+            allowed[scenario] = room[scenario] + std::max(allowed[scenario], deficit);
+        }
+        return excess_of(view.after, allowed) <= tolerance_for(view, room);
     }
 
     // That floor is at the most favourable prices too, at which there may have been no deficit at
@@ -260,8 +354,8 @@ private:
                                       const ByScenario& room) {
         std::vector<std::pair<std::int64_t, Lot>> recent;
         exposure_.each_fill_seen_by(UINT32_MAX, [&](std::uint32_t fill, const auto& parts) {
-            if (known_ns(fill) <= time_ns || parts.fill.quantity == 0) return;
-            recent.emplace_back(known_ns(fill), parts.fill);
+            if (known_ns(fill, gateway_) <= time_ns || parts.fill.quantity == 0) return;
+            recent.emplace_back(known_ns(fill, gateway_), parts.fill);
         });
         std::ranges::stable_sort(recent, {}, [](const auto& each) { return each.first; });
         const double tolerance = tolerance_for(view, room);
@@ -340,12 +434,15 @@ private:
     Exposure exposure_;
     LenientUse use_;
     std::size_t next_ = 0;
+    std::uint32_t gateway_ = 0;  // Of the approval under judgement.
     std::size_t completed_ = 0;
     std::vector<Surprise> surprises_;         // Those that don't bind yet.
     std::vector<std::vector<Lot>> absorbed_;  // By completion.
     std::map<std::size_t, ByScenario> rooms_;
+    std::int64_t calm_until_ns_ = -never;   // The last completion with nothing past the threshold.
+    std::int64_t close_until_ns_ = -never;  // Until then, verdicts will likely need all the prices.
     std::int64_t floor_ns_ = -never;
-    double floor_ = 0;
+    ByScenario floor_{};
     std::uint32_t convictions_ = 0;
 };
 
@@ -356,6 +453,7 @@ void judge_suspicions(const Evidence& evidence, AccountId account, const Story& 
                       Findings& findings) {
     if (suspicions.empty()) return;
     Court by_run(evidence, story, orders, Test::run);
+    Court unmoved(evidence, story, orders, Test::unmoved);
     Court truly(evidence, story, orders, Test::truly);
     for (const Suspicion& suspicion : suspicions) {
         const Step& step = orders.steps[suspicion.step];
@@ -377,8 +475,10 @@ void judge_suspicions(const Evidence& evidence, AccountId account, const Story& 
                          evidence.name_of(account), evidence.clients[check.client].gateway(),
                          excess, what);
         };
-        report(Violation::overspend, run.excess, "the limit");
-        report(Violation::stale_approval, stale, "what prices had allowed for a whole lease");
+        const double overspent = run.excess > 0 ? unmoved.judge(suspicion.step).excess : 0;
+        report(Violation::overspend, overspent, "the limit");
+        report(Violation::stale_approval, overspent > 0 ? stale : std::max(stale, run.excess),
+               "what prices had allowed for 50 ms");
     }
 }
 

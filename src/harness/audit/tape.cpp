@@ -3,6 +3,7 @@
 #include "audit/findings.h"
 #include "audit/partition.h"
 #include "audit/search.h"
+#include "model/underlyings.h"
 
 namespace headroom::audit {
 
@@ -10,13 +11,30 @@ namespace {
 
 constexpr std::size_t block_points = 32;
 
-void widen(std::pair<Price, Price>& range, std::pair<Price, Price> more) {
-    range = {std::min(range.first, more.first), std::max(range.second, more.second)};
+// A scan range over this is a large jump: 1.2% for an ordinary stock.
+constexpr double stray_jumps_per_scan = 10;
+
+std::vector<Track::Point> without_strays(std::span<const Track::Point> points, double jump) {
+    std::vector<Track::Point> kept{points.front()};
+    for (auto point = points.begin() + 1; point != points.end(); ++point) {
+        const Price before = kept.back().price;
+        if (has_moved(before, point->price, jump)) {
+            const auto is_late = [&](const Track::Point& next) {
+                return next.time_ns - point->time_ns > reaction_allowed_ns;
+            };
+            const auto back = std::find_if(point, points.end(), [&](const Track::Point& next) {
+                return is_late(next) || !has_moved(before, next.price, jump / 2);
+            });
+            if (back != points.end() && !is_late(*back)) point = back;
+        }
+        kept.push_back(*point);
+    }
+    return kept;
 }
 
 }  // namespace
 
-Track::Track(std::vector<Point> points)
+Track::Track(std::vector<Point> points, double stray_jump)
     : points_(std::move(points)), lowest_(points_.front().price), highest_(lowest_) {
     const auto earlier = [](const Point& a, const Point& b) { return a.time_ns < b.time_ns; };
     if (!std::is_sorted(points_.begin(), points_.end(), earlier)) {
@@ -29,6 +47,9 @@ Track::Track(std::vector<Point> points)
         lowest_ = std::min(lowest_, point.price);
         highest_ = std::max(highest_, point.price);
     }
+    if (std::isinf(stray_jump)) return;
+    std::vector<Point> kept = without_strays(points_, stray_jump);
+    if (kept.size() < points_.size()) steady_ = std::make_unique<Track>(std::move(kept));
 }
 
 std::size_t Track::find(std::int64_t time_ns, std::size_t hint) const {
@@ -56,6 +77,26 @@ std::pair<Price, Price> Track::range(std::int64_t from_ns, std::int64_t to_ns,
     return range;
 }
 
+// The node may still hold an earlier price, if all since have been within a step of it.
+std::pair<Price, Price> Track::range_told(std::int64_t from_ns, std::int64_t to_ns, double step,
+                                          std::size_t& hint) const {
+    std::pair told = range(from_ns, to_ns, hint);
+    const Price first = points_[hint].price;
+    const std::int64_t reach = price_near(std::abs(to_double(first)) * step).micros;
+    std::pair<Price, Price> possible{{first.micros - reach}, {first.micros + reach}};
+    for (std::size_t i = hint; i > 0 && possible.first <= possible.second; --i) {
+        if (hint - i == block_points) {
+            widen(told, possible);
+            break;
+        }
+        const Price price = points_[i - 1].price;
+        if (possible.first <= price && price <= possible.second) widen(told, {price, price});
+        possible = {std::max(possible.first, {price.micros - reach}),
+                    std::min(possible.second, {price.micros + reach})};
+    }
+    return told;
+}
+
 std::int64_t Track::first_past(Price base, double threshold, std::int64_t from_ns,
                                std::int64_t to_ns) const {
     const auto is_past = [&](Price price) { return has_moved(base, price, threshold); };
@@ -76,11 +117,16 @@ Tape read_tape(const history::History& history, const Clocks& clocks, unsigned t
     in_parallel(threads, tape.size(), [&](std::size_t id, unsigned) {
         std::vector<Track::Point> points;
         points.reserve(ticks.count(id) + 1);
-        points.push_back({-never, instruments[id].contract.opening_price});
+        const Contract& contract = instruments[id].contract;
+        const bool is_option = contract.is_option();
+        points.push_back(
+            {-never, is_option ? price_near(contract.volatility) : contract.opening_price});
         ticks.each(id, [&](const TickRecord& tick, std::size_t source) {
+            if (is_option && tick.price <= Price{}) return;
             points.push_back({tick.time_ns + ticks.sources()[source].offset_ns, tick.price});
         });
-        tape[id] = Track(std::move(points));
+        const double scan = is_option ? model::volatility_shock : contract.scan_range;
+        tape[id] = Track(std::move(points), scan / stray_jumps_per_scan);
     });
     return tape;
 }

@@ -13,11 +13,17 @@ double distance(Price from, std::pair<Price, Price> range) {
 
 }  // namespace
 
-double Use::Line::slope(Quantity quantity) const {
-    return static_cast<double>(quantity) * contract->multiplier * steepness(*contract);
+double Use::Line::drift_of(Quantity quantity, const Box& box, double error) const {
+    const auto reach = [&](Price from, std::pair<Price, Price> within) {
+        const double moved = distance(from, within);
+        return moved + error * (moved + std::abs(to_double(from)));
+    };
+    double unit = steepness(*contract) * reach(mark.price, box.prices);
+    if (chart->volatilities != nullptr) {
+        unit += volatility_steepness(*contract) * reach(mark.volatility, box.volatilities);
+    }
+    return static_cast<double>(quantity) * contract->multiplier * unit;
 }
-
-double Use::Line::reach() const { return distance(mark, range); }
 
 double Use::Line::fills_loss(double shocked) const {
     return contract->multiplier *
@@ -41,17 +47,17 @@ Use::Line& Use::line_of(std::int64_t time_ns, InstrumentId instrument) {
     const auto [entry, is_new] = by_instrument_.try_emplace(raw(instrument));
     if (is_new) {
         const Contract& contract = evidence_->reference.contract(instrument);
-        entry->second = &lines_.emplace_back(
-            Line{&contract, &evidence_->tape[raw(contract.underlying)], instrument});
+        entry->second =
+            &lines_.emplace_back(Line{&contract, &evidence_->chart_of(instrument), instrument});
     }
     Line& line = *entry->second;
     if (line.is_active) return line;
     line.is_active = true;
     active_.push_back(&line);
-    const Price price = line.track->at(time_ns, line.hint);
-    line.range = line.track->range(time_ns, surveyed_until_ns_, line.hint);
-    if (is_new || price != line.mark) line.values = Values(*line.contract, price);
-    line.mark = price;
+    const Quote quote = line.chart->at(time_ns, line.hint);
+    line.range = line.chart->range(time_ns, surveyed_until_ns_, line.hint);
+    if (is_new || quote != line.mark) line.values = Values(*line.contract, quote);
+    line.mark = quote;
     return line;
 }
 
@@ -70,6 +76,7 @@ void Use::hold(Line& line, const Lot& order, Quantity times) {
 void Use::swap(std::int64_t time_ns, const Swap& swap) {
     if (swap.before == swap.after) return;
     Line& line = line_of(time_ns, swap.after.instrument);
+    if (swap.after.quantity != 0) line.added_ns = time_ns;
     hold(line, swap.before, -1);
     hold(line, swap.after, 1);
     if (line.open == 0) return value(line);  // Leaves no rounding behind.
@@ -78,7 +85,8 @@ void Use::swap(std::int64_t time_ns, const Swap& swap) {
 
 void Use::add_fill(std::int64_t time_ns, const Lot& fill) {
     Line& line = line_of(time_ns, fill.instrument);
-    if (line.net == 0) line.base = line.track->at(time_ns, line.hint);
+    if (line.net == 0) line.base = line.chart->at(time_ns, line.hint);
+    line.added_ns = time_ns;
     line.net += fill.quantity;
     line.cost += static_cast<__int128>(fill.quantity) * fill.price.micros;
     if (line.open == 0) return value(line);
@@ -92,14 +100,16 @@ void Use::add_fill(std::int64_t time_ns, const Lot& fill) {
 void Use::rebase(std::int64_t time_ns) {
     for (Line* line : active_) {
         std::size_t hint = line->hint;
-        if (line->net != 0) line->base = line->track->at(time_ns, hint);
+        if (line->net != 0) line->base = line->chart->at(time_ns, hint);
     }
     marked_ns_ = -never;
 }
 
-void Use::rebase(InstrumentId instrument, Price underlying_price) {
-    const auto found = by_instrument_.find(raw(instrument));
-    if (found != by_instrument_.end()) found->second->base = underlying_price;
+void Use::rebase(const model::Holding& holding) {
+    const auto found = by_instrument_.find(raw(holding.instrument));
+    if (found == by_instrument_.end()) return;
+    found->second->base = found->second->chart->quote_of(holding);
+    found->second->added_ns = -never;
 }
 
 void Use::value(Line& line) {
@@ -115,7 +125,7 @@ void Use::note_change(Line& line) {
 }
 
 void Use::note_drift(Line& line) {
-    const double drift = line.slope(line.open + std::abs(line.net)) * line.reach();
+    const double drift = line.drift_of(line.open + std::abs(line.net), line.range);
     drift_ += drift - std::exchange(line.drift, drift);
 }
 
@@ -132,15 +142,11 @@ void Use::survey(std::int64_t time_ns) {
     retire_empty_lines();
     worst_sum_ = drift_ = 0;
     for (Line* line : active_) {
-        line->range = line->track->range(time_ns, surveyed_until_ns_, line->hint);
+        line->range = line->chart->range(time_ns, surveyed_until_ns_, line->hint);
         line->drift = 0;
         note_drift(*line);
         worst_sum_ += line->worst;
     }
-}
-
-bool Use::is_past(const Line& line, Price price) const {
-    return line.net != 0 && has_moved(line.base, price, evidence_->settings.price_threshold);
 }
 
 void Use::mark(std::int64_t time_ns, std::int64_t age_ns) {
@@ -150,11 +156,11 @@ void Use::mark(std::int64_t time_ns, std::int64_t age_ns) {
     retire_empty_lines();
     was_past_ = false;
     for (Line* line : active_) {
-        const Price price = line->track->at(time_ns, line->hint);
-        was_past_ = was_past_ || is_past(*line, price);
-        if (price == line->mark) continue;
-        line->mark = price;
-        line->values = Values(*line->contract, price);
+        const Quote quote = line->chart->at(time_ns, line->hint);
+        was_past_ = was_past_ || line->is_past(quote);
+        if (quote == line->mark) continue;
+        line->mark = quote;
+        line->values = Values(*line->contract, quote);
         value(*line);
     }
 }
@@ -165,7 +171,7 @@ Use::Trial Use::try_swap(std::int64_t time_ns, const Swap& swap) {
     add_open_loss(trial.losses, swap.before, -1, *line.contract, line.values);
     add_open_loss(trial.losses, swap.after, 1, *line.contract, line.values);
     trial.worst = largest(trial.losses);
-    trial.drift = line.slope(std::abs(swap.after.quantity)) * line.reach();
+    trial.drift = line.drift_of(std::abs(swap.after.quantity), line.range);
     return trial;
 }
 
@@ -187,9 +193,8 @@ double Use::drift_over(std::int64_t from_ns, std::int64_t to_ns, double error) c
     double drift = 0;
     for (const Line* line : active_) {
         std::size_t hint = line->hint;
-        const double reach = distance(line->mark, line->track->range(from_ns, to_ns, hint));
-        drift += line->slope(line->open + std::abs(line->net)) *
-                 (reach + error * (reach + std::abs(to_double(line->mark))));
+        drift += line->drift_of(line->open + std::abs(line->net),
+                                line->chart->range(from_ns, to_ns, hint), error);
     }
     return drift;
 }
@@ -197,31 +202,43 @@ double Use::drift_over(std::int64_t from_ns, std::int64_t to_ns, double error) c
 bool Use::may_pass_threshold(std::int64_t from_ns, std::int64_t to_ns, double error) const {
     return std::ranges::any_of(active_, [&](const Line* line) {
         std::size_t hint = line->hint;
-        const double reach = distance(line->base, line->track->range(from_ns, to_ns, hint));
-        const double threshold = evidence_->settings.price_threshold - error;
-        return line->net != 0 && reach > threshold * std::abs(to_double(line->base));
+        const Chart& chart = *line->chart;
+        const Box box = chart.range(from_ns, to_ns, hint);
+        const auto may_pass = [&](Price base, std::pair<Price, Price> range, double threshold) {
+            return distance(base, range) > (threshold - error) * std::abs(to_double(base));
+        };
+        return line->net != 0 &&
+               (may_pass(line->base.price, box.prices, chart.price_threshold) ||
+                may_pass(line->base.volatility, box.volatilities, chart.volatility_threshold));
     });
 }
 
+Quote Use::quote_at(const Line& line, std::int64_t time_ns) const {
+    std::size_t hint = line.hint;
+    const bool is_lately = marked_ns_ - time_ns <= reaction_allowed_ns;
+    return (is_lately ? *line.chart : line.chart->steady()).at(time_ns, hint);
+}
+
+double Use::Line::loss_in(model::Cell cell, Quote quote) const {
+    if (quote == mark) return losses[cell];
+    const double now = value_at(*contract, quote);
+    const double shocked = value_at(*contract, quote, model::shock_of(cell));
+    double loss = fills_loss(shocked);
+    for (const auto& [key, quantity] : orders) {
+        const Lot order{instrument, quantity, {key.first}};
+        loss += units_of(order, *contract) *
+                open_loss(sign_of(order), to_double(order.price), now, shocked);
+    }
+    return loss;
+}
+
+// What was sold after a fall would seem to lock in a loss at any price from before it.
 double Use::loss_at(std::int64_t time_ns, std::size_t scenario) const {
     double loss = 0;
     for (const Line* line : active_) {
         const model::Cell cell = evidence_->cells[raw(line->instrument)][scenario];
-        std::size_t hint = line->hint;
-        const Price price = line->track->at(time_ns, hint);
-        if (price == line->mark) {
-            loss += line->losses[cell];
-            continue;
-        }
-        const Contract& contract = *line->contract;
-        const double now = model::Pricer(contract, price).at().value;
-        const double shocked = model::Pricer(contract, price, model::shock_of(cell)).at().value;
-        loss += line->fills_loss(shocked);
-        for (const auto& [key, quantity] : line->orders) {
-            const Lot order{line->instrument, quantity, {key.first}};
-            loss += units_of(order, contract) *
-                    open_loss(sign_of(order), to_double(order.price), now, shocked);
-        }
+        const double then = line->loss_in(cell, quote_at(*line, time_ns));
+        loss += line->added_ns > time_ns ? std::min(then, line->losses[cell]) : then;
     }
     return loss;
 }
@@ -229,10 +246,9 @@ double Use::loss_at(std::int64_t time_ns, std::size_t scenario) const {
 ByScenario Use::losses_at(std::int64_t time_ns) const {
     ByScenario losses{};
     for (const Line* line : active_) {
-        std::size_t hint = line->hint;
-        const Price price = line->track->at(time_ns, hint);
+        const Quote quote = quote_at(*line, time_ns);
         spread(losses,
-               price == line->mark ? line->losses : line->losses_with({*line->contract, price}),
+               quote == line->mark ? line->losses : line->losses_with({*line->contract, quote}),
                evidence_->cells[raw(line->instrument)]);
     }
     return losses;
@@ -242,8 +258,7 @@ void Use::undo_at(std::int64_t time_ns, const Swap& swap, const Lot& fill,
                   ByScenario& losses) const {
     const InstrumentId instrument = fill.quantity != 0 ? fill.instrument : swap.after.instrument;
     const Line& line = *by_instrument_.at(raw(instrument));
-    std::size_t hint = line.hint;
-    const Values values(*line.contract, line.track->at(time_ns, hint));
+    const Values values(*line.contract, quote_at(line, time_ns));
     const double units = static_cast<double>(fill.quantity) * line.contract->multiplier;
     ByCell by_cell;
     for (int cell = 0; cell < model::cell_count; ++cell) {
@@ -256,15 +271,14 @@ void Use::undo_at(std::int64_t time_ns, const Swap& swap, const Lot& fill,
 
 bool Use::is_past_threshold_at(std::int64_t time_ns) const {
     return std::ranges::any_of(active_, [&](const Line* line) {
-        std::size_t hint = line->hint;
-        return line->net != 0 && is_past(*line, line->track->at(time_ns, hint));
+        return line->net != 0 && line->is_past(quote_at(*line, time_ns));
     });
 }
 
 std::int64_t Use::next_tick_ns(std::int64_t after_ns) const {
     std::int64_t tick_ns = never;
     for (const Line* line : active_) {
-        tick_ns = std::min(tick_ns, line->track->next_tick_ns(after_ns, line->hint));
+        tick_ns = std::min(tick_ns, line->chart->next_tick_ns(after_ns, line->hint));
     }
     return tick_ns;
 }

@@ -30,7 +30,7 @@ public:
     void add_fill(std::int64_t time_ns, const Lot& fill);
     // Measures the moves of what is held from this instant's prices, or from the holding's own.
     void rebase(std::int64_t time_ns);
-    void rebase(InstrumentId instrument, Price underlying_price);
+    void rebase(const model::Holding& holding);
 
     // Brings drift() up to date.
     void survey(std::int64_t time_ns);
@@ -51,7 +51,8 @@ public:
     [[nodiscard]] bool may_pass_threshold(std::int64_t from_ns, std::int64_t to_ns,
                                           double error) const;
 
-    // The present orders and fills at another instant's prices.
+    // The present orders and fills at an earlier instant's prices, which leave out stray prints
+    // from over reaction_allowed_ns before the marking.
     [[nodiscard]] double loss_at(std::int64_t time_ns, std::size_t scenario) const;
     [[nodiscard]] ByScenario losses_at(std::int64_t time_ns) const;
     // Takes a swap and a fill, which it has had, out of such losses.
@@ -63,14 +64,15 @@ private:
     // One instrument.
     struct Line {
         const Contract* contract = nullptr;
-        const Track* track = nullptr;
+        const Chart* chart = nullptr;
         InstrumentId instrument{};
         bool is_active = false;
         bool is_dirty = false;
-        Price mark;
-        Price base;  // What the threshold is measured from, if `net` is not zero.
-        std::pair<Price, Price> range;  // Until the next survey.
+        Quote mark;
+        Quote base;  // What the threshold is measured from, if `net` is not zero.
+        Box range;   // Until the next survey.
         std::size_t hint = 0;
+        std::int64_t added_ns = -never;  // Its latest order or fill.
         Quantity open = 0;
         Quantity net = 0;
         __int128 cost = 0;  // Of the fills: quantity x price in millionths, so it cancels exactly.
@@ -83,9 +85,13 @@ private:
         ByCell spread{};  // What `losses_` has of them.
 
         [[nodiscard]] bool is_empty() const { return open == 0 && net == 0 && cost == 0; }
-        [[nodiscard]] double slope(Quantity quantity) const;
-        [[nodiscard]] double reach() const;
+        [[nodiscard]] bool is_past(Quote quote) const {
+            return net != 0 && chart->is_past(base, quote);
+        }
+        // The most that a loss of so many lots differs from the mark's, within the box.
+        [[nodiscard]] double drift_of(Quantity quantity, const Box& box, double error = 0) const;
         [[nodiscard]] double fills_loss(double shocked) const;
+        [[nodiscard]] double loss_in(model::Cell cell, Quote quote) const;
         [[nodiscard]] ByCell losses_with(const Values& at) const;
     };
 
@@ -95,7 +101,7 @@ private:
     void note_change(Line& line);
     void note_drift(Line& line);
     void retire_empty_lines();
-    [[nodiscard]] bool is_past(const Line& line, Price price) const;
+    [[nodiscard]] Quote quote_at(const Line& line, std::int64_t time_ns) const;
 
     const Evidence* evidence_;
     std::deque<Line> lines_;

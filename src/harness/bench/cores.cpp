@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <numeric>
 #include <sstream>
+#include <utility>
 
 namespace headroom::bench {
 namespace {
 
 constexpr std::uint32_t cores_to_divide_min = 8;
 constexpr std::uint32_t risk_cores_max = 8;
+constexpr std::uint32_t floor_cores = 1;
 
 // The busiest gateway first, each to the core with the fewest orders so far.
 std::vector<int> deal(std::span<const int> cpus, std::span<const std::uint64_t> orders) {
@@ -43,8 +45,16 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
     const auto gateways = static_cast<std::uint32_t>(orders_by_gateway.size());
     CorePlan plan{.cores = cores};
     plan.check_cpu.assign(gateways, any_cpu);
-    plan.risk_cores = wishes.risk_cores != 0 ? std::min(wishes.risk_cores, cores)
-                                             : std::clamp(cores / 4, 1U, risk_cores_max);
+    plan.risk_cores =
+        wishes.risk_cores != 0 ? std::min(wishes.risk_cores, cores) : usual_risk_cores(cores);
+    plan.shared_cores_min = std::max(plan.risk_cores, cores_to_divide_min);
+    if (wishes.agent_cores != 0) {
+        plan.shared_cores_min = wishes.agent_cores;
+        if (wishes.risk_cores == 0) plan.risk_cores = std::min(plan.risk_cores, wishes.agent_cores);
+        const std::uint32_t taken = wishes.agent_cores + wishes.exchange_cores +
+                                    wishes.centre_cores + wishes.lender_cores + floor_cores;
+        if (wishes.check_cores == 0) wishes.check_cores = cores > taken ? cores - taken : 1;
+    }
     if (cores < 2 || (cores < cores_to_divide_min && wishes.check_cores == 0)) return plan;
 
     const std::uint32_t own_cores_max = cores * 7 / 16;
@@ -64,9 +74,33 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
     return plan;
 }
 
+CorePlan plan_host(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
+                   const std::vector<bool>& here, std::uint32_t check_cores) {
+    std::vector<std::uint64_t> orders;
+    for (std::size_t gateway = 0; gateway < here.size(); ++gateway) {
+        if (here[gateway]) orders.push_back(orders_by_gateway[gateway]);
+    }
+    if (check_cores == 0 && 2 * orders.size() <= cpus.size()) check_cores = orders.size();
+    CorePlan plan{.cores = static_cast<std::uint32_t>(cpus.size())};
+    if (!orders.empty()) plan = plan_cores(cpus, orders, {.check_cores = check_cores});
+    // The floor does not take an agent's core.
+    if (plan.check_cores != 0 && plan.floor_cpu && plan.service_cpus.size() < orders.size()) {
+        plan.service_cpus.push_back(*plan.floor_cpu);
+        plan.floor_cpu.reset();
+    }
+    const std::vector<int> own = std::exchange(plan.check_cpu, {});
+    auto next = own.begin();
+    for (const bool is_here : here) plan.check_cpu.push_back(is_here ? *next++ : any_cpu);
+    return plan;
+}
+
+std::uint32_t usual_risk_cores(std::uint32_t cores) {
+    return std::clamp(cores / 4, 1U, risk_cores_max);
+}
+
 std::vector<int> set_aside_cores(CorePlan& plan, std::uint32_t count) {
     std::vector<int>& shared = plan.service_cpus;
-    const std::size_t kept = std::max(plan.risk_cores, cores_to_divide_min);
+    const std::size_t kept = plan.shared_cores_min;
     if (shared.size() < kept + (count + 1) / 2) return {};
     count = std::min<std::size_t>(count, shared.size() - kept);
     std::vector<int> taken(shared.end() - count, shared.end());

@@ -30,18 +30,34 @@ struct CorePlan {
     std::uint32_t risk_cores = 0;
     // Empty on a machine too small to divide.
     std::vector<int> risk_cpus;
-    std::vector<int> service_cpus;  // All the others. Risk runs yield to the services.
+    std::vector<int> service_cpus;       // All the others. Risk runs yield to the services.
+    std::uint32_t shared_cores_min = 0;  // So many of those are never set aside.
 };
 
 // Zero lets the plan choose.
 struct CoreWishes {
     std::uint32_t check_cores = 0;
     std::uint32_t risk_cores = 0;
+    std::uint32_t agent_cores = 0;  // Shared with the risk runs.
+    std::uint32_t exchange_cores = 0;
+    std::uint32_t centre_cores = 0;  // For ledgers, keepers, relays and the feed.
+    std::uint32_t lender_cores = 0;
 };
 
-// Check threads get the last of `cpus`, and the floor the one before.
+// Check threads get the last of `cpus`, and the floor the one before. If the agents' cores are
+// given and theirs are not, they get all that the wishes leave.
 CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
                     CoreWishes wishes = {});
+
+// For one machine of several, which has the gateways that are `here`, or else central roles. Each
+// check thread gets a core if that leaves one for its agent.
+CorePlan plan_host(const std::vector<int>& cpus, std::span<const std::uint64_t> orders_by_gateway,
+                   const std::vector<bool>& here, std::uint32_t check_cores);
+
+std::uint32_t usual_risk_cores(std::uint32_t cores);
+inline std::uint32_t risk_slots_for(std::uint32_t cores, std::uint32_t workers) {
+    return (cores + workers - 1) / workers;
+}
 
 // Takes up to `count` cores from the services, for threads that all gateways wait for. Among 60
 // agent threads each would get no more time than one of those. Empty if not even half can be

@@ -3,14 +3,13 @@
 #include <sys/utsname.h>
 
 #include <fstream>
-#include <nlohmann/json.hpp>
 
+#include "audit/histogram.h"
+#include "bench/cpu_meter.h"
 #include "bench/scratch.h"
 
 namespace headroom::bench {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 template <class Value>
 std::string name_in(const std::map<std::string, Value>& names, Value value) {
@@ -56,12 +55,65 @@ Json settings(const config::ClusterFile& file) {
     return keys;
 }
 
+Json spread_of(const std::vector<double>& times_us) {
+    if (times_us.empty()) return nullptr;
+    audit::Histogram times;
+    for (const double time_us : times_us) times.add(std::llround(time_us));
+    return {{"min", times.min()},
+            {"p50", times.quantile(0.5)},
+            {"p99", times.quantile(0.99)},
+            {"max", times.max()}};
+}
+
+void add_measures(Json& facts, const RunFacts& run) {
+    CoresUsed cores;
+    double floor_orders = 0;
+    double floor_late = 0;
+    std::vector<double> round_trips_us;
+    for (Json machine : run.machines) {
+        for (const auto& [key, used] : machine["cores_used"].items())
+            cores[key] += used.get<double>();
+        if (const Json& late_ppm = machine["floor_late_ppm"]; late_ppm.is_number()) {
+            floor_orders += machine["orders"].get<double>();
+            floor_late += machine["orders"].get<double>() * late_ppm.get<double>();
+        }
+        std::ranges::copy(machine["round_trips_us"], std::back_inserter(round_trips_us));
+        machine.erase("round_trips_us");
+        if (run.machines.size() > 1) facts["machines"].push_back(machine);
+    }
+    if (floor_orders > 0) facts["floor_late_ppm"] = floor_late / floor_orders;
+    facts["cores_used"] = cores;
+    // Runs yield to everything else, so the cores that they may use say little.
+    facts["risk_cores"] = cores["risk"];
+    Json& links = facts["links"];
+    links["idle_round_trip_us"] = spread_of(run.idle_round_trips_us);
+    links["ledger_round_trip_us"] = spread_of(round_trips_us);
+    const Json& idle = links["idle_round_trip_us"];
+    const Json& settings = facts.at("settings");
+    const double added_us = settings.at("added_round_trip_ms").get<double>() * 1e3;
+    links["floor_trip_us"] =
+        std::max(settings.at("round_trip_min_us").get<double>(),
+                 added_us + (idle.is_null() ? 0 : idle.at("p50").get<double>()));
+}
+
+void add_plan(Json& settings, const CorePlan& plan, const config::ClusterFile& file) {
+    settings["check_cores"] = plan.check_cores;
+    settings["agent_cores"] = plan.service_cpus.size();
+    settings["centre_cores"] = file.cpus_of("ledger:0").size() + file.cpus_of("leader").size();
+    settings["waiting"] = name_in(waitings_by_name(), plan.waiting);
+}
+
+}  // namespace
+
 Json workload_of(const Source& source) {
     Json keys{{"name", source.name}};
     if (!source.recipe) return keys;
     const workload::Recipe& recipe = *source.recipe;
-    keys.update(
-        {{"seed", recipe.seed}, {"rate", recipe.orders_per_s}, {"seconds", recipe.seconds}});
+    keys.update({{"seed", recipe.seed},
+                 {"rate", recipe.orders_per_s},
+                 {"seconds", recipe.seconds},
+                 {"accounts", recipe.accounts},
+                 {"tick_rate", recipe.ticks_per_s}});
     if (recipe.kind == workload::Kind::fragmentation) keys["hot_limit"] = recipe.hot_limit_orders;
     if (recipe.kind == workload::Kind::day) keys["life_speed"] = recipe.life_speed;
     if (recipe.has_shock()) {
@@ -71,27 +123,24 @@ Json workload_of(const Source& source) {
     return keys;
 }
 
-}  // namespace
-
 std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
-                       std::uint64_t journal_bytes, const std::optional<LocalFacts>& local) {
+                       std::uint64_t journal_bytes, const std::optional<RunFacts>& run) {
     Json facts{{"workload", workload_of(source)},
-               {"hardware", hardware(local ? local->plan.cores : allowed_cpus().size())},
+               {"hardware", hardware(run ? run->plan.cores : allowed_cpus().size())},
                {"settings", settings(file)},
                {"floor_late_ppm", nullptr},
-               {"risk_cores", file.settings.topology.risk_workers * file.risk_slots}};
+               {"cores_used", nullptr}};
+    facts["settings"]["risk_threads"] = file.settings.topology.risk_workers * file.risk_slots;
     if (orders != 0) {
         facts["journal_bytes_per_order"] =
             static_cast<double>(journal_bytes) / static_cast<double>(orders);
     }
-    if (local) {
-        if (local->floor_late_ppm) facts["floor_late_ppm"] = *local->floor_late_ppm;
-        if (!local->plan.risk_cpus.empty()) facts["risk_cores"] = local->plan.risk_cores;
-        facts["set_up_s"] = seconds_in(local->set_up);
+    if (run) {
+        add_measures(facts, *run);
+        facts["set_up_s"] = seconds_in(run->set_up);
         // A run in which they did has failed before it gets here.
         facts["settings"]["gateways_share_memory"] = false;
-        facts["settings"]["check_cores"] = local->plan.check_cores;
-        facts["settings"]["waiting"] = name_in(waitings_by_name(), local->plan.waiting);
+        if (run->machines.size() == 1) add_plan(facts["settings"], run->plan, file);
     }
     // A folder's name need not be UTF-8.
     return facts.dump(-1, ' ', false, Json::error_handler_t::replace);

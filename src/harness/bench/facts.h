@@ -1,20 +1,24 @@
 // The report's keys that only the driver knows.
 #pragma once
 
+#include "bench/hosts.h"
 #include "bench/prepare.h"
 #include "config/cluster_file.h"
 
 namespace headroom::bench {
 
-// What a run on one machine adds.
-struct LocalFacts {
-    CorePlan plan;
-    std::optional<double> floor_late_ppm;
+// What `bench` knows, and `settle` does not.
+struct RunFacts {
+    CorePlan plan;      // Of the first machine.
     Duration set_up{};  // From the command to time 0.
+    std::vector<double> idle_round_trips_us;
+    std::vector<Json> machines;  // What each measured.
 };
+
+Json workload_of(const Source& source);
 
 // A JSON object for Recorder::write_facts.
 std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
-                       std::uint64_t journal_bytes, const std::optional<LocalFacts>& local);
+                       std::uint64_t journal_bytes, const std::optional<RunFacts>& run);
 
 }  // namespace headroom::bench

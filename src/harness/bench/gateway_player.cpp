@@ -46,6 +46,8 @@ private:
         use(*connection);
     }
 
+    void expect(const Order& order) override { gateway_.expect(order); }
+
     // check() would spin for a loan or a safe record, and hold up the orders behind this one.
     std::optional<Answer> check(const Order& order, std::int64_t called_ns) override {
         const auto answer = gateway_.submit(order);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bench/spread.h"
 #include "runtime/clock.h"
 #include "venue/control.h"
 
@@ -73,16 +74,26 @@ Result<> Injector::take_snapshots(const std::vector<workload::Fault>& faults) {
 
 Result<std::string> Injector::resolve(const workload::Fault& fault) {
     if (fault.node != leader_name) return cluster_.resolve(fault.node);
-    // While nobody leads, the fault goes to the node that led last.
-    if (!is_repair(fault.action)) {
-        if (const auto leader = cluster_.leader(0, 1s)) last_leader_ = node_name(*leader);
-    }
+    if (is_repair(fault.action)) return last_leader_;
+    std::vector<NodeId> own = cluster_.file().replicas(0);
+    const auto is_elsewhere = [&](NodeId node) {
+        return !is_here(cluster_.file(), node_name(node));
+    };
+    const bool has_all = std::erase_if(own, is_elsewhere) == 0;
+    // Another machine may hit the leader meanwhile, and this one must not then find its successor.
+    const Duration patience = has_all ? 1s : cluster_.file().settings.leader_timeout / 3;
+    const auto reply =
+        own.empty() ? std::nullopt
+                    : cluster_.client().ask<ShardView>(own, ShardQuery{.brief = 1}, patience);
+    // While nobody leads, the fault goes to the node that led last, if one machine has them all.
+    if (reply || !has_all) last_leader_ = reply ? node_name(reply->from) : "";
     return last_leader_;
 }
 
 Result<> Injector::apply(const workload::Fault& fault) {
     const auto node = resolve(fault);
     if (!node) return tl::unexpected(node.error());
+    if (node->empty() || !is_here(cluster_.file(), *node)) return {};
     const Instant before = runtime::now();
     if (const auto done = perform(*node, fault.action, fault.amount); !done) {
         return failure("{} {}: {}", name_of(fault.action), *node, done.error());

@@ -1,4 +1,4 @@
-// Applies a workload's faults to a local cluster, and records when each really happened.
+// Applies a workload's faults to this machine's nodes, and records when each really happened.
 #pragma once
 
 #include "cluster/local_cluster.h"

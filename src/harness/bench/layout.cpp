@@ -37,7 +37,7 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
 }
 
 void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepared& prepared,
-             CorePlan& plan, const Scratch& scratch) {
+             const Scratch& scratch) {
     Topology& topology = file.settings.topology;
     topology.gateways = prepared.orders_by_gateway.size();
     const double orders_per_s =
@@ -59,7 +59,6 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     while (options.config.empty() && file.settings.ring_records < busiest * orders_per_s) {
         file.settings.ring_records *= 2;
     }
-    file.risk_slots = (plan.risk_cores + topology.risk_workers - 1) / topology.risk_workers;
 
     // The file may describe a real cluster. Nothing of that one's hosts or data is touched.
     const config::ClusterFile defaults;
@@ -71,24 +70,41 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     file.reference_folder = scratch.disk() / "reference";
     file.history_folder = scratch.bulk() / "history";
     file.ring_folder = scratch.bulk() / "rings";
-
-    // The other roles inherit the driver's cores.
     file.cpus.clear();
+}
+
+CoreWishes with_needs(CoreWishes wishes, const config::ClusterFile& file) {
+    const Topology& topology = file.settings.topology;
+    // An exchange falls seconds behind if it has to share with the agents. It needs half a core.
+    if (wishes.exchange_cores == 0) wishes.exchange_cores = (3 * topology.exchanges + 3) / 4;
+    wishes.lender_cores = file.settings.loan_wait > Duration{} ? 1 : 0;
+    // Everything waits for these, so they never queue behind the many agent threads.
+    if (wishes.centre_cores == 0) {
+        wishes.centre_cores = std::min(topology.shards, topology.ledgers) + topology.keepers + 1;
+    }
+    return wishes;
+}
+
+void place_on_cores(config::ClusterFile& file, const CoreWishes& wishes, CorePlan& plan) {
+    const Topology& topology = file.settings.topology;
+    file.risk_slots = risk_slots_for(plan.risk_cores, topology.risk_workers);
     if (!plan.risk_cpus.empty()) file.cpus["risk"] = plan.risk_cpus;
-    // An exchange is busy nearly all the time, and falls seconds behind if it has to share.
-    const std::vector<int> own = set_aside_cores(plan, topology.exchanges);
+    const std::vector<int> own = set_aside_cores(plan, wishes.exchange_cores);
     for (std::uint32_t index = 0; index < topology.exchanges && !own.empty(); ++index) {
-        file.placements[node_name({Role::exchange, index})].cpus = {own[index % own.size()]};
+        file.placements[node_name({Role::exchange, index})].cpus =
+            own.size() < topology.exchanges ? own : std::vector{own[index]};
     }
-    if (file.settings.loan_wait > Duration{}) {
-        if (const auto cpus = set_aside_cores(plan, 1); !cpus.empty()) file.cpus["lender"] = cpus;
+    if (const auto cpus = set_aside_cores(plan, wishes.lender_cores); !cpus.empty()) {
+        file.cpus["lender"] = cpus;
     }
-    // Everything waits for these, so they never queue behind the many agent threads. They share
-    // their cores, since a standby takes over the core of a leader that has stopped.
-    const std::uint32_t centre = std::min(topology.shards, topology.ledgers) + topology.keepers + 1;
-    if (const auto cpus = set_aside_cores(plan, centre); !cpus.empty()) {
-        for (const char* role : {"ledger", "keeper", "prices", "feed"}) file.cpus[role] = cpus;
+    std::vector<int> centre = set_aside_cores(plan, wishes.centre_cores);
+    if (centre.empty()) return;
+    const std::size_t leaders = std::min(topology.shards, topology.ledgers);
+    if (centre.size() >= leaders + topology.keepers) {
+        file.cpus["leader"].assign(centre.end() - std::ptrdiff_t(leaders), centre.end());
+        centre.resize(centre.size() - leaders);
     }
+    for (const char* role : {"ledger", "keeper", "prices", "feed"}) file.cpus[role] = centre;
 }
 
 }  // namespace headroom::bench

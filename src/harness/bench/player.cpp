@@ -120,9 +120,14 @@ void Player::play() {
             position = pass_over(position, resumed_ns, false);
             continue;
         }
+        if (position + 1 < orders_.size() &&
+            start_ns_ + orders_[position + 1].time_us * 1000 <= called_ns) {
+            expect(order_at(orders_, position + 1));
+        }
         order.id.connection = connection_;
-        if (orders_[position].amends)
-            order.replaces = approved_by_handle_[orders_[position].handle];
+        // An amend that overtakes its order's answer must not find the handle's last user.
+        Replaced& approved = approved_by_handle_[orders_[position].handle];
+        orders_[position].amends ? order.replaces = approved : approved = {};
         seat_.begun.set(position + 1);
         for (int retries = orders_[position].retries;; --retries, called_ns = now_ns()) {
             if (const auto answer = check(order, called_ns)) answered(order, *answer, called_ns);

@@ -28,6 +28,8 @@ protected:
     // If it returns nothing, it calls answered() later.
     virtual std::optional<Answer> check(const Order& order, std::int64_t called_ns) = 0;
     virtual void poll() = 0;
+    // Only for an order that has arrived, and waits behind the one that is about to be checked.
+    virtual void expect(const Order& /*order*/) {}
     [[nodiscard]] virtual bool has_waiting() const { return false; }
     // For a player that gives up its core at times.
     virtual void before_playing() {}

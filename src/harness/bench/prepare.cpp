@@ -62,12 +62,14 @@ private:
 
 class Schedules {
 public:
-    Schedules(const Stage* stage, std::optional<NodeId> only, std::uint32_t gateways)
-        : stage_(stage), only_(only), ticks_(writes(feed) ? stage->ticks_file() : Path()) {
+    Schedules(const Stage* stage, NodeFilter only, std::uint32_t gateways)
+        : stage_(stage),
+          only_(std::move(only)),
+          ticks_(writes(feed) ? stage->ticks_file() : Path()) {
         add_gateways(std::max(gateways, 1U));
     }
 
-    [[nodiscard]] bool wants(NodeId node) const { return !only_ || *only_ == node; }
+    [[nodiscard]] bool wants(NodeId node) const { return !only_ || only_(node); }
     [[nodiscard]] bool writes(NodeId node) const { return stage_ != nullptr && wants(node); }
 
     // Threads may call these at once for different nodes, if the gateways were known in advance.
@@ -97,7 +99,7 @@ private:
     }
 
     const Stage* stage_;
-    std::optional<NodeId> only_;
+    NodeFilter only_;
     ScheduleWriter ticks_;
     std::vector<ScheduleWriter> orders_;
 };
@@ -170,7 +172,7 @@ std::uint64_t bulk_bytes(const Source& source) {
                                       std::max(source.gateways, 4U) * gateway_bytes);
 }
 
-Result<Prepared> prepare(const Source& source, const Stage* stage, std::optional<NodeId> only) {
+Result<Prepared> prepare(const Source& source, const Stage* stage, const NodeFilter& only) {
     Path faults_file = source.faults_file;
     if (faults_file.empty() && !source.recipe) {
         faults_file = csv::find_table(source.name, "faults").value_or(Path());

@@ -30,9 +30,10 @@ struct Prepared {
 // Roughly how much room its schedules and its history will take.
 std::uint64_t bulk_bytes(const Source& source);
 
-// With `only`, it writes just that node's schedule, and may leave the others' orders uncounted.
+using NodeFilter = std::function<bool(NodeId)>;
+
+// With `only`, it writes just those nodes' schedules, and may leave the others' orders uncounted.
 // With no stage, it only counts.
-Result<Prepared> prepare(const Source& source, const Stage* stage,
-                         std::optional<NodeId> only = std::nullopt);
+Result<Prepared> prepare(const Source& source, const Stage* stage, const NodeFilter& only = {});
 
 }  // namespace headroom::bench

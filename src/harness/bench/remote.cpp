@@ -72,7 +72,8 @@ Result<> play_remote(RemoteOptions options, NodeId node, const PlayOptions& how)
     std::erase(others, how.cpu);
     Floor floor(stage);
     if (board.start_ns == 0) {
-        const auto prepared = prepare(options.source, &stage, node);
+        const auto prepared =
+            prepare(options.source, &stage, [&](NodeId each) { return each == node; });
         if (!prepared) return tl::unexpected(prepared.error());
         if (node.role == Role::gateway && how.floor_s > 0) {
             run_on(others);

@@ -1,6 +1,7 @@
-// `headroom bench`: one workload through a real cluster on this machine, audited.
+// `headroom bench`: one workload through a real cluster on this machine or on several, audited.
 #pragma once
 
+#include "bench/hosts.h"
 #include "bench/prepare.h"
 #include "config/cluster_file.h"
 
@@ -11,8 +12,10 @@ struct RunOptions {
     Source source;
     Path report;
     Path history;
+    Path logs;
     Path config;
     Path scratch;
+    HostOptions hosts;
     CoreWishes cores;
     std::optional<Waiting> waiting;
     std::optional<AnswerWhen> answer_when;
@@ -25,7 +28,8 @@ struct RunOptions {
     bool live = false;      // Starts the console, and prints a line each second.
 };
 
-// Returns whether every promise was kept. The caller must have no other thread.
+// Returns whether every promise was kept, which only the first of several machines finds out. The
+// caller must have no other thread.
 Result<bool> run(const RunOptions& options);
 
 }  // namespace headroom::bench

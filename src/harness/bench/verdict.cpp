@@ -22,13 +22,20 @@ Result<> write_file(const Path& file, std::string_view bytes) {
 std::vector<Path> history_files(const Path& folder) {
     std::vector<Path> files;
     for (const auto& entry : fs::directory_iterator(folder)) {
-        if (entry.path().extension() == ".hist") files.push_back(entry.path());
+        const Path& file = entry.path();
+        if ((file.extension() == ".zst" ? file.stem() : file).extension() == ".hist")
+            files.push_back(file);
     }
     return files;
 }
 
 // A killed writer leaves its spare room in the file, so only the records are copied.
 Result<> copy_records(const Path& file, const Path& folder) {
+    if (file.extension() == ".zst") {
+        std::error_code error;
+        fs::copy_file(file, folder / file.filename(), error);
+        return error ? failure("can't write {}: {}", folder.string(), error.message()) : Result<>();
+    }
     return history::Segment::read(file).and_then([&](const auto& segment) {
         const Bytes bytes = segment->bytes();
         return write_file(folder / file.filename(),
@@ -40,6 +47,7 @@ Result<> copy_records(const Path& file, const Path& folder) {
 
 Result<> check_outputs(const RunOptions& options) {
     if (!options.history.empty()) fs::create_directories(options.history);
+    if (!options.logs.empty()) fs::create_directories(options.logs);
     if (options.report.empty()) return {};
     if (options.report.has_parent_path()) fs::create_directories(options.report.parent_path());
     const bool existed = fs::exists(options.report);
@@ -50,15 +58,20 @@ Result<> check_outputs(const RunOptions& options) {
     return {};
 }
 
-Result<> keep_history(const config::ClusterFile& file, const Path& to) {
-    for (const Path& old : history_files(to)) fs::remove(old);
-    fs::create_directories(to / "logs");
+Result<> keep_outputs(const RunOptions& options, const config::ClusterFile& file,
+                      const Path& history) {
+    const Path& to = options.history;
+    if (to.empty() && options.logs.empty()) return {};
+    const Path logs = options.logs.empty() ? to / "logs" : options.logs;
+    fs::create_directories(logs);
     for (const std::string& name : file.process_names()) {
         const Path log = file.log_file(name);
         if (!fs::exists(log)) continue;
-        fs::copy_file(log, to / "logs" / log.filename(), fs::copy_options::overwrite_existing);
+        fs::copy_file(log, logs / log.filename(), fs::copy_options::overwrite_existing);
     }
-    const std::vector<Path> files = history_files(file.history_folder);
+    if (to.empty() || options.hosts.me != 0) return {};
+    for (const Path& old : history_files(to)) fs::remove(old);
+    const std::vector<Path> files = history_files(history);
     std::vector<Result<>> copies(files.size());
     on_all_cores(files.size(),
                  [&](std::size_t index) { copies[index] = copy_records(files[index], to); });

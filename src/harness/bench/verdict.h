@@ -8,8 +8,9 @@ namespace headroom::bench {
 // Finds out now, and not after the run, whether the report and the history can be written.
 Result<> check_outputs(const RunOptions& options);
 
-// Replaces the history in `to`, and puts the nodes' logs beside it.
-Result<> keep_history(const config::ClusterFile& file, const Path& to);
+// Copies the history and the nodes' logs to where the user asked. It replaces a history there.
+Result<> keep_outputs(const RunOptions& options, const config::ClusterFile& file,
+                      const Path& history);
 
 // Audits the history, writes the report if one is named, and prints the summary.
 Result<bool> judge(const Path& history_folder, const Path& report);

@@ -76,6 +76,7 @@ Settings small_settings() {
     Settings settings;
     settings.topology = {.gateways = 3, .risk_workers = 2, .exchanges = 2, .shards = 2};
     settings.tick = 5ms;
+    settings.gain_wait = 500ms;
     settings.ring_records = 1024;
     settings.open_orders_max = 4096;
     settings.connections_max = 4;

@@ -101,6 +101,7 @@ Result<> Cluster::settle() {
     for (int calm_rounds = 0; calm_rounds < 2;) {
         Result<> state = settled();
         if (!state && world_->now() > end + settle_time_max) return state;
+        if (!state) tool_->confirm_doubted_prices();
         calm_rounds = state ? calm_rounds + 1 : 0;
         world_->run_for(poll_interval);
     }

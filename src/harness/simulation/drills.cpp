@@ -1,7 +1,8 @@
 #include "simulation/drills.h"
 
+#include "gateway/tuning.h"
+#include "model/lot.h"
 #include "model/run.h"
-#include "prices/client.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -49,7 +50,7 @@ public:
                value * contract.multiplier * static_cast<double>(lots);
     }
 
-    // What moves that are too small to be passed on could cost, which the ledger keeps back.
+    // What the rounding of prices could cost, which the ledger keeps back.
     [[nodiscard]] double doubt() const {
         double gross = 0;
         for (const Position& each : detail_.positions) {
@@ -57,7 +58,7 @@ public:
             gross += std::abs(to_double(price(contract.underlying)) * contract.multiplier *
                               static_cast<double>(each.quantity));
         }
-        return 2 * prices::conflation * gross;
+        return 2 * model::price_doubt * gross;
     }
 
     // With no fills since its run, and every holding this near the run's prices, the run's limit is
@@ -162,11 +163,13 @@ Result<> require_denials(Cluster& cluster, const Order& order) {
         cluster.firm().account(order.account).name);
 }
 
-// For the feed, a relay and the gateway. A lost price is sent again only after a ping.
+// For the feed, a relay, the gateway and its wait for the shard's word. A lost price is sent again
+// only after a ping.
 Duration reaction_max(Cluster& cluster) {
     const Network& network = cluster.world().network();
     if (network.loss_chance > 0) return 120ms;
-    return Market::feed_interval + 3 * cluster.settings().gateway_tick() + 2 * network.delay_max;
+    return Market::feed_interval + gateway::tuning::word_wait +
+           3 * cluster.settings().gateway_tick() + 2 * network.delay_max;
 }
 
 void deafen(Cluster& cluster, NodeId gateway) {
@@ -268,7 +271,7 @@ Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& ran
 
 Result<> require_room_to_be_usable(Cluster& cluster, const Traders& traders, Random& random) {
     // A name that others have moved without would be charged for more than its last price.
-    cluster.market().move(cluster.market().underlyings(), 1 + prices::conflation);
+    cluster.market().move(cluster.market().underlyings(), 1.0004);
     cluster.world().run_for(cluster.settings().price_age_max);
     const auto details = scarce_accounts(cluster);
     if (!details) return tl::unexpected(details.error());

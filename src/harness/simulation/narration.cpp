@@ -8,7 +8,7 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
     const auto link = [&] { return node_name(from) + " > " + node_name(to); };
     const auto amount = [](Total total) { return to_double(total - Total{}); };
     world.host(to).dispatch<BudgetReport>(frame, [&](const BudgetReport& report) {
-        for (const auto& [account, exchange, filled] : report.fills) {
+        for (const auto& [account, exchange, filled, risen] : report.fills) {
             world.narrate("{}: account {} filled {:.2f} at exchange {}", link(), raw(account),
                           amount(filled), exchange);
         }

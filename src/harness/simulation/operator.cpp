@@ -79,6 +79,17 @@ std::optional<ShardView> Operator::shard(std::uint32_t shard) {
     return await<ShardView>(key);
 }
 
+void Operator::confirm_doubted_prices() {
+    for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+        const Key key{ShardView::type, shard, 0};
+        post(key, replicas_of(shard), ShardQuery{.shard = shard, .brief = 1, .with_market = 1});
+        const ShardView view = await<ShardView>(key).value_or(ShardView{});
+        for (const AwaitedPrice& each : view.awaited) {
+            command({.kind = CommandKind::restrict, .target = raw(each.underlying)});
+        }
+    }
+}
+
 std::optional<std::vector<AccountDetail>> Operator::accounts(std::size_t count) {
     AccountQuery query;
     for (std::uint32_t each = 0; each < count; ++each) query.accounts.push_back(AccountId{each});

@@ -25,6 +25,8 @@ public:
 
     // These run the world until the answer comes, so don't call them from one of its events.
     std::optional<ShardView> shard(std::uint32_t shard);
+    // Says of each stock that waits as if it had split that its move is real, as the alert asks.
+    void confirm_doubted_prices();
     std::optional<std::vector<AccountDetail>> accounts(std::size_t count);
     std::optional<GatewayView> gateway(std::uint32_t gateway);
     std::optional<venue::ExchangeView> exchange(std::uint32_t exchange,

@@ -22,6 +22,7 @@ bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
 std::uint32_t archivers_of(std::uint64_t seed) { return seed % 3 != 0 ? 0 : seed % 9 == 0 ? 2 : 1; }
 bool has_lenders(std::uint64_t seed) { return seed % 7 < 4; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
+bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
 
 Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
     Blueprint blueprint;
@@ -97,6 +98,8 @@ Result<> require_approvals(Cluster& cluster, Traders& traders) {
             } else if (cluster.world().now() > deadline) {
                 return failure("no progress: gateway:{} still answers '{}' for account {}", gateway,
                                name_of(ticket.answer.value_or(Answer{}).reason), roomy);
+            } else {
+                cluster.tool().confirm_doubted_prices();
             }
         }
     }
@@ -109,6 +112,7 @@ Result<> run_drills(Cluster& cluster, const Traders& traders, Random& random, Du
             [](const std::string& cause) { return "no progress: " + cause; });
     };
     cluster.world().run_for(std::max(still_at - cluster.world().now(), Duration{}));
+    cluster.tool().confirm_doubted_prices();
     if (random.chance(0.5)) {
         return settle().and_then([&] { return rush_at_the_limit(cluster, traders, random); });
     }
@@ -187,6 +191,7 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
     Blueprint blueprint = draw_blueprint(random, is_varied(seed), archivers_of(seed));
     if (imports_late(seed)) add_late_entries(blueprint);
     if (has_lenders(seed)) add_lenders(blueprint, seed);
+    if (works_in_slices(seed)) blueprint.policies.slice_max = 2;
     blueprint.log = log;
     Cluster cluster(random.next(), std::move(blueprint));
     const Settings& settings = cluster.settings();

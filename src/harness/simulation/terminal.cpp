@@ -152,6 +152,11 @@ Incarnation Terminal::incarnation() const {
     return process_ != nullptr ? process_->core().board().incarnation.load() : Incarnation{};
 }
 
+std::optional<Money> Terminal::room_left(const Ticket& blocked) const {
+    if (process_ == nullptr || !blocked.answer) return std::nullopt;
+    return process_->core().checker().room_left(blocked.order, *blocked.answer);
+}
+
 bool Terminal::checking() const {
     if (world_.now() < clients_away_until_) return false;
     return process_ != nullptr && (agent_only_pause_ || world_.running(id_));

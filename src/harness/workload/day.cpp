@@ -2,6 +2,7 @@
 
 #include "base/parallel.h"
 #include "workload/day_plan.h"
+#include "workload/full.h"
 #include "workload/funding.h"
 #include "workload/need.h"
 
@@ -34,14 +35,14 @@ constexpr std::array<Habits, 5> all_habits{{
 
 constexpr double tape_open_s = 30;  // How long the tape's mean order is open, without the far tail.
 
-struct Seat {
-    const Habits* habits = nullptr;
-    double orders = 0;
-};
+const Habits& habits_of(Style style) {
+    const Style like = style == Style::wholesaler ? Style::maker : style;
+    return *std::ranges::find(all_habits, like, &Habits::style);
+}
 
 // The busiest of each style first.
-std::vector<Seat> draw_seats(Dice& dice, const Recipe& recipe) {
-    std::vector<Seat> seats;
+std::vector<Part> draw_seats(Dice& dice, const Recipe& recipe, double swell) {
+    std::vector<Part> seats;
     double total = 0;
     for (const Habits& habits : all_habits) {
         const double wanted = std::ceil(habits.account_share * recipe.accounts);
@@ -49,11 +50,12 @@ std::vector<Seat> draw_seats(Dice& dice, const Recipe& recipe) {
             std::min(static_cast<std::size_t>(wanted), recipe.accounts - seats.size());
         const double share = habits.order_share * dice.heavy_tailed(0.3);
         for (const double part : zipf_shares(count, 1, 1 + static_cast<double>(count) / 15)) {
-            seats.push_back({&habits, share * part});
+            seats.push_back({habits.style, share * part});
             total += share * part;
         }
     }
-    for (Seat& seat : seats) seat.orders *= recipe.orders_per_s * recipe.seconds / total;
+    for (Part& seat : seats) seat.orders *= recipe.orders_per_s * recipe.seconds * swell / total;
+    if (recipe.kind == Kind::full) fill_a_tenth(seats);
     return seats;
 }
 
@@ -64,9 +66,10 @@ InstrumentId draw_name(Dice& dice, const Listing& listing, Style style) {
     return listing.draw_stock(dice);
 }
 
-DayTrader draw_trader(Dice& dice, const Listing& listing, const Habits& habits) {
+DayTrader draw_trader(Dice& dice, const Listing& listing, Style style) {
+    const Habits& habits = habits_of(style);
     const bool small = habits.style == Style::small;
-    DayTrader trader{.style = habits.style,
+    DayTrader trader{.style = style,
                      .order_risk = (small ? 800 : 2500) * dice.heavy_tailed(0.8),
                      .patience = habits.patience.draw(dice)};
     const std::size_t count =
@@ -99,6 +102,12 @@ double draw_limit(Dice& dice, const Need& need, double order_risk, double tight_
     return wanted * dice.spread(1.1, 6) + need.opening_margin() * dice.spread(0.05, 1);
 }
 
+// In `full`, where the others stay clear of their limits.
+double draw_full_limit(Dice& dice, const Need& need, double order_risk, bool full) {
+    if (full && need.most() > 0) return need.most() * draw_fullness(dice);
+    return 1.2 * draw_limit(dice, need, order_risk, 0);
+}
+
 }  // namespace
 
 Day::Day(const Recipe& recipe, Reference& reference)
@@ -108,7 +117,7 @@ Day::Day(const Recipe& recipe, Reference& reference)
       bursts_(recipe.gateways) {
     Dice firm(recipe.seed, Stream::firm);
     const double tight_chance = firm.spread(0.02, 0.15);
-    const std::vector<Seat> seats = draw_seats(firm, recipe);
+    const std::vector<Part> seats = draw_seats(firm, recipe, market_.swell());
     const std::vector<std::uint32_t> id_of_seat = firm.permutation(recipe.accounts);
     const Weights by_gateway(zipf_shares(recipe.gateways, 0.5, 2));
     const LossTable losses(reference, reference.opening_prices());
@@ -116,17 +125,23 @@ Day::Day(const Recipe& recipe, Reference& reference)
     std::vector<Account> accounts(recipe.accounts);
     std::vector<std::vector<Burst>> planned(recipe.accounts);
     on_all_cores(seats.size(), [&](std::size_t index) {
-        const auto& [habits, orders] = seats[index];
+        const auto& [style, orders, full] = seats[index];
+        const Habits& habits = habits_of(style);
         const std::uint32_t id = id_of_seat[index];
         Dice dice(recipe.seed, Stream::account, id);
-        const DayTrader& trader = traders_[id] = draw_trader(dice, market_.listing(), *habits);
-        const Plan plan{AccountId{id}, orders, habits->burst_orders.draw(dice),
-                        std::max(1.0, habits->gateway_share * recipe.gateways)};
+        DayTrader& trader = traders_[id] = draw_trader(dice, market_.listing(), style);
+        const Plan plan{AccountId{id}, orders, habits.burst_orders.draw(dice),
+                        std::max(1.0, habits.gateway_share * recipe.gateways),
+                        style == Style::wholesaler};
         const double open_part = std::min(1.0, trader.patience * tape_open_s / recipe.seconds);
         Account& account = accounts[id];
-        label(dice, account, id, habits->style == Style::maker ? 0.7 : 0.1);
+        label(dice, account, id, habits.style == Style::maker ? 0.7 : 0.1);
+        const double open_orders = plan.burst_orders + orders * open_part;
         account.positions =
-            draw_portfolio(dice, reference, trader, plan.burst_orders + orders * open_part);
+            style == Style::wholesaler
+                ? open_wholesaler(dice, market_, trader,
+                                  open_orders * trader.order_risk * dice.spread(0.5, 3))
+                : draw_portfolio(dice, reference, trader, open_orders);
 
         Dice timing(recipe.seed, Stream::plans, id);
         planned[id] = draw_bursts(timing, plan, market_, by_gateway, recipe.seconds);
@@ -136,7 +151,10 @@ Day::Day(const Recipe& recipe, Reference& reference)
         play_bursts(recipe, market_, traders_, planned[id], [&](const ScheduledOrder& order) {
             need.add(order, market_.value(order.instrument, order.time_us));
         });
-        set_limit(account, reference, draw_limit(dice, need, trader.order_risk, tight_chance));
+        set_limit(account, reference,
+                  recipe.kind == Kind::full
+                      ? draw_full_limit(dice, need, trader.order_risk, full)
+                      : draw_limit(dice, need, trader.order_risk, tight_chance));
     });
     enrol(std::move(accounts), reference);
 

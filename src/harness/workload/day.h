@@ -1,5 +1,5 @@
-// Makes `day`: a firm of market makers, funds, futures and option traders and small accounts, on a
-// market day whose shape comes from the seed.
+// Makes `day` and `full`: a firm of market makers, funds, futures and option traders and small
+// accounts, on a market day whose shape comes from the seed.
 #pragma once
 
 #include "workload/day_orders.h"

@@ -104,8 +104,8 @@ Listing::Listing(const Recipe& recipe, Reference& reference) {
     }
     stocks_ = Weights(stocks);
     futures_ = Weights(futures);
-    optioned_ = Weights(shares.begin(), shares.begin() + count / 10);
-    for (std::uint32_t rank = 0; rank < count / 10; ++rank) {
+    optioned_ = Weights(shares.begin(), shares.begin() + optioned_count());
+    for (std::uint32_t rank = 0; rank < optioned_count(); ++rank) {
         list_options(dice, rank, underlyings_[rank], reference);
     }
 }

@@ -31,6 +31,8 @@ public:
     InstrumentId draw_stock(Dice& dice) const { return InstrumentId{dice.pick(stocks_)}; }
     InstrumentId draw_future(Dice& dice) const { return InstrumentId{dice.pick(futures_)}; }
     InstrumentId draw_option(Dice& dice) const;
+    // So many of the first underlyings have options.
+    [[nodiscard]] std::uint32_t optioned_count() const { return underlyings_.size() / 10; }
     [[nodiscard]] InstrumentId first_option_on(InstrumentId underlying) const;
 
 private:

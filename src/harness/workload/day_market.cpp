@@ -1,6 +1,7 @@
 #include "workload/day_market.h"
 
 #include "base/parallel.h"
+#include "model/pricing.h"
 #include "model/run.h"
 
 namespace headroom::workload {
@@ -51,12 +52,16 @@ DayMarket::DayMarket(const Recipe& recipe, Reference& reference)
     const Factors factors = draw_factors();
     on_all_cores(listing_.underlyings().size(),
                  [&](std::size_t rank) { draw_prices(factors, rank); });
+    double usual = 0;
     for (std::size_t step = 0; step < steps; ++step) {
         const double minute = factors.steps[step].minute;
         const double pace = factors.breaker.covers(minute) ? 0.2 : shape_.activity_at(minute);
-        traded_[step + 1] = traded_[step] + pace;
+        traded_[step + 1] =
+            traded_[step] + pace * shape_.surge_at(static_cast<double>(step) * step_us_);
+        usual += pace;
     }
     const double total = traded_.back();
+    swell_ = total / usual;
     for (double& part : traded_) part /= total;
 }
 
@@ -130,13 +135,22 @@ double DayMarket::price(std::size_t rank, std::int64_t time_us) const {
     const Knot& last = knot(step, rank);
     if (last.halted) return last.price;
     const double part = static_cast<double>(time_us) / step_us_ - static_cast<double>(step);
-    return last.price + (knot(step + 1, rank).price - last.price) * std::min(part, 1.0);
+    const double walked =
+        last.price + (knot(step + 1, rank).price - last.price) * std::min(part, 1.0);
+    return walked * (1 + listing_.underlyings()[rank].beta * shape_.announced_at(time_us));
 }
 
 double DayMarket::value(InstrumentId instrument, std::int64_t time_us) const {
     const Contract& terms = reference_.contract(instrument);
     const double underlying = price(raw(terms.underlying), time_us);
     return terms.is_option() ? model::value_of(terms, price_near(underlying)) : underlying;
+}
+
+double DayMarket::delta(InstrumentId option, std::int64_t time_us) const {
+    const Contract& terms = reference_.contract(option);
+    const double underlying = value(terms.underlying, time_us);
+    return model::Pricer(terms, price_near(underlying)).at().slope / underlying * terms.multiplier /
+           reference_.contract(terms.underlying).multiplier;
 }
 
 std::int64_t DayMarket::time_us_after(double part) const {
@@ -170,7 +184,7 @@ void DayMarket::ticks(const TickSink& sink) const {
         }
         const Weights by_share(shares);
         const double due =
-            recipe_.ticks_per_s * recipe_.seconds * (traded_[step + 1] - traded_[step]);
+            recipe_.ticks_per_s * recipe_.seconds * swell_ * (traded_[step + 1] - traded_[step]);
         const double gap_us = (end_us - begin_us) / std::max(due, 1e-9);
         for (double at_us = begin_us; (at_us += gap_us * dice.exponential()) < end_us;) {
             print(dice.pick(by_share), static_cast<std::int64_t>(at_us));

@@ -17,11 +17,15 @@ public:
 
     // Of one unit. In a halt, it rests on the last price before it.
     [[nodiscard]] double value(InstrumentId instrument, std::int64_t time_us) const;
+    // How many lots of its underlying move like one lot of the option.
+    [[nodiscard]] double delta(InstrumentId option, std::int64_t time_us) const;
     [[nodiscard]] bool halted(InstrumentId underlying, std::int64_t time_us) const {
         return knot(step_at(time_us), raw(underlying)).halted;
     }
     // When that part, from 0 to 1, of the run's trading is done.
     [[nodiscard]] std::int64_t time_us_after(double part) const;
+    // All of the run's trading, against what it would be with no announcement.
+    [[nodiscard]] double swell() const { return swell_; }
     void ticks(const TickSink& sink) const;
 
 private:
@@ -51,6 +55,7 @@ private:
     double step_us_;
     std::vector<Knot> knots_;
     std::vector<double> traded_;  // By knot: the part of the run's trading that lies before it.
+    double swell_ = 1;
 };
 
 }  // namespace headroom::workload

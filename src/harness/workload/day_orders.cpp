@@ -2,7 +2,6 @@
 
 #include <queue>
 
-#include "model/pricing.h"
 #include "venue/script.h"
 #include "workload/trader.h"
 
@@ -26,6 +25,12 @@ constexpr double storm_fill_chance = 0.08;  // Of the orders that rest in its wa
 constexpr double storm_length_us = 5000;
 constexpr double auction_call_minutes = 10;  // Orders for a cross come so long before it.
 
+// In `full`. Of the orders that rest, which makes amends a tenth of all.
+constexpr double amend_chance = 0.135;
+constexpr double resize_chance = 0.3;  // The other amends only move the price.
+// So soon that a gateway's 65,535 handles last, at up to 6 million orders a second.
+constexpr std::int64_t amend_delay_us_max = 50'000;
+
 double quantile(const Quantiles& values, double fraction) {
     const auto next =
         std::upper_bound(tape_fractions.begin() + 1, tape_fractions.end() - 1, fraction) -
@@ -40,7 +45,9 @@ struct Later {
         return a.time_us > b.time_us;
     }
 };
-using Pending = std::priority_queue<ScheduledOrder, std::vector<ScheduledOrder>, Later>;
+struct Pending : std::priority_queue<ScheduledOrder, std::vector<ScheduledOrder>, Later> {
+    std::uint16_t last_handle = 0;
+};
 
 // Writes out one burst.
 class Sender {
@@ -51,6 +58,8 @@ public:
           trader_(trader),
           burst_(burst),
           pending_(pending),
+          names_(trader.names),
+          amends_(recipe.kind == Kind::full),
           dice_(model::scramble(recipe.seed) + raw(burst.account), Stream::orders, burst.number),
           last_us_(recipe.length_us() - 1),
           gap_us_(dice_.spread(2, 50)),
@@ -60,6 +69,10 @@ public:
         switch (trader_.style) {
             case Style::maker:
                 return quote_stocks();
+            case Style::wholesaler:
+                if (!dice_.chance(wholesale_option_chance)) return quote_stocks();
+                names_ = trader_.options;
+                return trade_options();
             case Style::fund:
                 return send_basket();
             case Style::futures:
@@ -81,11 +94,11 @@ private:
         return market_.reference().contract(id);
     }
     [[nodiscard]] InstrumentId name(std::size_t place) const {
-        return trader_.names[place % trader_.names.size()];
+        return names_[place % names_.size()];
     }
     std::size_t draw_place() {
         const double place = dice_.fraction();
-        return static_cast<std::size_t>(place * place * static_cast<double>(trader_.names.size()));
+        return static_cast<std::size_t>(place * place * static_cast<double>(names_.size()));
     }
     int draw_way() { return dice_.chance(0.5) ? 1 : -1; }
     std::int32_t draw_lots(InstrumentId id) {
@@ -185,13 +198,7 @@ private:
     }
 
     void hedge(InstrumentId option, std::int32_t lots, Fate fate) {
-        const Contract& terms = contract(option);
-        const double price = market_.value(terms.underlying, now_us());
-        const double delta = model::Pricer(terms, price_near(price)).at().slope / price;
-        const double units =
-            -delta * lots * terms.multiplier / contract(terms.underlying).multiplier;
-        const auto whole = static_cast<std::int32_t>(std::max(1.0, std::round(std::abs(units))));
-        put(terms.underlying, units < 0 ? -whole : whole, fate);
+        put(contract(option).underlying, whole_lots(-market_.delta(option, now_us()) * lots), fate);
     }
 
     [[nodiscard]] std::int64_t now_us() const {
@@ -245,13 +252,34 @@ private:
         if (!small && !fate.fills) fate = meet_storms(order, fate);
         const bool fills = fate.fills && !market_.halted(underlying, order.time_us + fate.life_us);
         order.venue_data = venue::fill_after(fate.life_us, fills ? order.quantity : 0);
+        if (amends_ && !small && !fate.fills && left_ > 1 && dice_.chance(amend_chance)) {
+            amend_later(order, fate.life_us);
+        }
         pending_.push(order);
+    }
+
+    // In the first half of the order's life. The amend is one of the burst's orders.
+    void amend_later(ScheduledOrder& order, std::int64_t life_us) {
+        const std::int64_t delay_us = 1 + dice_.below(std::min(life_us / 2, amend_delay_us_max));
+        if (order.time_us + delay_us > last_us_) return;
+        --left_;
+        order.handle = pending_.last_handle = pending_.last_handle % UINT16_MAX + 1;
+        ScheduledOrder amend = order;
+        amend.amends = true;
+        amend.time_us += delay_us;
+        if (dice_.chance(resize_chance)) amend.quantity = draw_lots(order.instrument);
+        const Fate fate = draw_fate(quote_fill_chance);
+        amend.price = draw_limit(amend, fate.fills);
+        amend.venue_data = venue::fill_after(fate.life_us, fate.fills ? amend.quantity : 0);
+        pending_.push(amend);
     }
 
     const DayMarket& market_;
     const DayTrader& trader_;
     const Burst& burst_;
     Pending& pending_;
+    std::span<const InstrumentId> names_;
+    bool amends_;
     QuickDice dice_;
     std::int64_t last_us_;
     double gap_us_;
@@ -265,6 +293,11 @@ double tape_life_s(double fraction) { return quantile(tape_lives_s, fraction); }
 
 std::int32_t lots_for(double risk, const Contract& contract) {
     return static_cast<std::int32_t>(std::clamp(std::round(risk / lot_risk(contract)), 1.0, 1e6));
+}
+
+std::int32_t whole_lots(double lots) {
+    const auto whole = static_cast<std::int32_t>(std::max(1.0, std::round(std::abs(lots))));
+    return lots < 0 ? -whole : whole;
 }
 
 void play_bursts(const Recipe& recipe, const DayMarket& market, std::span<const DayTrader> traders,

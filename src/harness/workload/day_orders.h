@@ -13,18 +13,22 @@
 namespace headroom::workload {
 
 enum class Style : std::uint8_t {
-    maker,    // Quotes both sides of hundreds of stocks.
-    fund,     // Sends baskets, and hedges some with the index future.
-    futures,  // Works ladders and spreads in a few futures.
-    options,  // Quotes whole series, and trades spreads and hedged options.
-    small,    // Opens, closes and flips positions, an order at a time.
+    maker,       // Quotes both sides of hundreds of stocks.
+    fund,        // Sends baskets, and hedges some with the index future.
+    futures,     // Works ladders and spreads in a few futures.
+    options,     // Quotes whole series, and trades spreads and hedged options.
+    small,       // Opens, closes and flips positions, an order at a time.
+    wholesaler,  // Quotes thousands of stocks and their options, on every gateway.
 };
+
+inline constexpr double wholesale_option_chance = 0.22;  // That a burst is for options.
 
 struct DayTrader {
     Style style = Style::small;
     double order_risk = 0;  // Its mean order's value x scan range, before rounding to whole lots.
     double patience = 1;    // Its orders' lifetimes, against those on the tape.
-    std::vector<InstrumentId> names;  // The favourites first.
+    std::vector<InstrumentId> names;    // The favourites first.
+    std::vector<InstrumentId> options;  // A wholesaler's.
 };
 
 struct Burst {
@@ -45,6 +49,8 @@ double tape_life_s(double fraction);
 
 // Whole lots, and at least one.
 std::int32_t lots_for(double risk, const Contract& contract);
+// The nearest number that is not zero.
+std::int32_t whole_lots(double lots);
 
 // Gives the sink all the bursts' orders, in time order. The bursts must be in that order too.
 void play_bursts(const Recipe& recipe, const DayMarket& market, std::span<const DayTrader> traders,

@@ -48,7 +48,9 @@ std::vector<Burst> draw_bursts(Dice& dice, const Plan& plan, const DayMarket& ma
     const double stint_s = plan.burst_orders > 1 ? dice.spread(0.3, 6) : dice.spread(3, 30);
     std::vector<Burst> bursts;
     std::vector<std::uint16_t> gateways;
-    for (const Stint& stint : draw_stints(dice, stint_s / seconds)) {
+    const std::size_t all_gateways = by_gateway.max() + 1;
+    for (const Stint& stint :
+         plan.everywhere ? std::vector<Stint>{{0, 1, 1}} : draw_stints(dice, stint_s / seconds)) {
         if (stint.weight == 0 || dice.chance(move_chance)) gateways.clear();
         if (gateways.empty()) {
             gateways.resize(std::lround(dice.spread(1, plan.gateways)));
@@ -65,6 +67,7 @@ std::vector<Burst> draw_bursts(Dice& dice, const Plan& plan, const DayMarket& ma
                               .number = static_cast<std::uint32_t>(bursts.size()),
                               .gateway = gateways[dice.below(gateways.size())],
                               .orders = static_cast<std::uint16_t>(orders)});
+            if (plan.everywhere) bursts.back().gateway = bursts.back().number % all_gateways;
         }
     }
     std::ranges::stable_sort(bursts, {}, &Burst::time_us);

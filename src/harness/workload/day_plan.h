@@ -10,6 +10,7 @@ struct Plan {
     double orders = 0;        // In the whole run.
     double burst_orders = 1;  // The mean.
     double gateways = 1;      // How many it uses at a time, at most.
+    bool everywhere = false;  // It uses all of them in turn instead, and is never quiet.
 };
 
 // In time order.

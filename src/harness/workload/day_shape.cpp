@@ -8,6 +8,13 @@ constexpr double calm_move = 0.0034;
 constexpr double wild_move = 0.05;
 constexpr double crash_move_min = 0.025;
 
+constexpr double announced_move = 0.025;
+constexpr double announced_move_us = 200'000;
+// Orders triple for a second, and the extra then dies away.
+constexpr double surge = 2;
+constexpr double surge_us = 1'000'000;
+constexpr double surge_decay_us = 500'000;
+
 // The part of a crash's depth that is lost, so many minutes from its lowest point.
 double crash_part(double minutes) {
     return minutes < 0 ? std::exp(minutes / 3.5) : 0.15 + 0.85 * std::exp(-minutes / 5);
@@ -39,6 +46,7 @@ DayShape::DayShape(const Recipe& recipe, const Listing& listing) {
 
     minutes_per_us_ = (last_minute - first_minute) / static_cast<double>(recipe.length_us());
     if (recipe.life_speed) choose_stretch(dice, recipe.seconds / 60);
+    if (recipe.kind == Kind::full) choose_full_stretch(dice, recipe);
 }
 
 void DayShape::draw_news(Dice& dice, const Listing& listing) {
@@ -84,6 +92,28 @@ void DayShape::choose_stretch(Dice& dice, double minutes) {
     start_minute_ = std::clamp(event - minutes / 3, first_minute, last_minute - minutes);
     minutes_per_us_ = 1 / 60e6;
     runs_minute_ = start_minute_ - dice.between(2, 10);
+}
+
+// Limits are set at the prices of the opening runs, so those are the stretch's first. Its only
+// event is the announcement.
+void DayShape::choose_full_stretch(Dice& dice, const Recipe& recipe) {
+    start_minute_ = runs_minute_ = dice.spread(5, 315);
+    minutes_per_us_ = 1 / 60e6;
+    crash.reset();
+    storms.clear();
+    announced_us_ = recipe.shock_us();
+    if (recipe.has_announcement()) announced_move_ = draw_sign(dice, 0.7) * announced_move;
+}
+
+double DayShape::announced_at(std::int64_t time_us) const {
+    const double part = static_cast<double>(time_us - announced_us_) / announced_move_us;
+    return announced_move_ * std::clamp(part, 0.0, 1.0);
+}
+
+double DayShape::surge_at(double time_us) const {
+    const double since_us = time_us - static_cast<double>(announced_us_);
+    if (announced_move_ == 0 || since_us < 0) return 1;
+    return 1 + surge * std::exp(std::min(0.0, surge_us - since_us) / surge_decay_us);
 }
 
 double DayShape::variance_between(double from, double to) const {

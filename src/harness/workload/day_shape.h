@@ -48,6 +48,10 @@ public:
     // How busy it is, against the session's mean.
     [[nodiscard]] double activity_at(double minute) const;
 
+    // What an announcement has added to the market's price by then, and its factor on the orders.
+    [[nodiscard]] double announced_at(std::int64_t time_us) const;
+    [[nodiscard]] double surge_at(double time_us) const;
+
     // The minute of the prices that the opening runs rest on.
     [[nodiscard]] double runs_minute() const { return runs_minute_; }
     [[nodiscard]] double minute_at(double time_us) const {
@@ -61,11 +65,14 @@ private:
     void draw_news(Dice& dice, const Listing& listing);
     void draw_volatility(Dice& dice);
     void choose_stretch(Dice& dice, double minutes);
+    void choose_full_stretch(Dice& dice, const Recipe& recipe);
 
     std::vector<double> volatility_;  // By minute of the session. Its mean square is one.
     double runs_minute_ = overnight_minute - 1;
     double start_minute_ = first_minute;
     double minutes_per_us_ = 0;
+    double announced_move_ = 0;
+    std::int64_t announced_us_ = 0;
 };
 
 }  // namespace headroom::workload

@@ -72,7 +72,7 @@ Funding::Funding(const Recipe& recipe, const Market& market, const Reference& re
       quotes_(reference.instruments().size()) {
     on_all_cores(quotes_.size(), [&](std::size_t index) {
         const Contract& contract = reference.instruments()[index].contract;
-        quotes_[index] = model::quote_for(contract, contract.opening_price);
+        quotes_[index] = rough_quote(contract, contract.opening_price);
     });
 }
 
@@ -80,12 +80,12 @@ Funding::Charges Funding::sample_charges(Dice& dice, const Trader& trader, int s
     Charges charges;
     for (int sample = 0; sample < samples; ++sample) {
         const ScheduledOrder order = trader.draw_order(dice, market_, 0);
-        const model::Quote& both = quotes_[raw(order.instrument)];
-        const model::SideQuote quote = order.side == Side::buy ? both.buy : both.sell;
+        const RoughQuote& both = quotes_[raw(order.instrument)];
+        const RoughSide quote = both.of(order.side);
         const Price price = order.price == market_price ? price_near(quote.mark) : order.price;
         const double multiplier = market_.contract(order.instrument).multiplier;
         const double charge =
-            to_double(model::unit_charge(quote, multiplier, order.side, price)) * order.quantity;
+            to_double(rough_charge(quote, multiplier, order.side, price)) * order.quantity;
         charges.mean += charge / samples;
         charges.mean_square += charge * charge / samples;
     }

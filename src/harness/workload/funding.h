@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "model/charge.h"
+#include "workload/rough_charge.h"
 #include "workload/trader.h"
 
 namespace headroom::workload {
@@ -68,7 +68,7 @@ private:
     const Recipe& recipe_;
     const Market& market_;
     const Reference& reference_;
-    std::vector<model::Quote> quotes_;
+    std::vector<RoughQuote> quotes_;
 };
 
 }  // namespace headroom::workload

@@ -4,7 +4,7 @@ namespace headroom::workload {
 namespace {
 
 std::variant<Peak, Day> make_flow(const Recipe& recipe, Reference& reference) {
-    if (recipe.kind == Kind::day) return Day(recipe, reference);
+    if (recipe.kind == Kind::day || recipe.kind == Kind::full) return Day(recipe, reference);
     return Peak(recipe, reference);
 }
 

@@ -51,8 +51,10 @@ private:
     std::vector<Path> own_paths_;
 };
 
+// A wholesaler's book needs the whole market, however few the accounts.
 inline std::uint32_t underlying_count(const Recipe& recipe) {
-    return std::clamp(recipe.accounts / 4, 50U, 3000U);
+    constexpr std::uint32_t all = 3000;
+    return recipe.kind == Kind::full ? all : std::clamp(recipe.accounts / 4, 50U, all);
 }
 
 // The instrument must be valid.

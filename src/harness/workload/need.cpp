@@ -70,11 +70,19 @@ void Need::end_orders(std::int64_t time_us) {
     for (; !open_.empty() && open_.top().ends_us <= time_us; open_.pop()) {
         const Open& order = open_.top();
         const LossTable::Row& row = table_[order.instrument];
-        losses_.open(row, order.lots, order.locked, -1);
+        losses_.open(row, order.lots, order.locked, -order.weight);
         if (order.filled == 0) continue;
-        losses_.hold(row, double{order.filled} * order.lots);
-        paid_ += order.filled * order.locked;
+        losses_.hold(row, double{order.weight * order.filled} * order.lots);
+        paid_ += order.weight * order.filled * order.locked;
     }
+}
+
+void Need::end_amended(std::uint16_t handle, std::int64_t time_us) {
+    Open order = by_handle_[handle];
+    if (order.ends_us <= time_us) return;
+    losses_.open(table_[order.instrument], order.lots, order.locked, -1);
+    order.weight = -1;
+    open_.push(order);
 }
 
 double Need::measure() { return at_most_ = losses_.worst() + paid_ - opening_margin_; }
@@ -88,15 +96,18 @@ void Need::add(const ScheduledOrder& order, double value) {
         samples_ += static_cast<double>(due);
     }
     end_orders(order.time_us);
+    if (order.amends) end_amended(order.handle, order.time_us);
 
     const LossTable::Row& row = table_[order.instrument];
     const venue::Script script = venue::unpack(order.venue_data);
     const auto lots = static_cast<std::int32_t>(signed_quantity(order.side, order.quantity));
     const double over = order.price == market_price ? 0 : to_double(order.price) - value;
     const auto locked = static_cast<float>(std::max(0.0, over * lots * row.multiplier));
-    open_.push({order.time_us + script.life_us, order.instrument, lots,
-                static_cast<float>(script.fill_quantity) / static_cast<float>(order.quantity),
-                locked});
+    const Open entry{order.time_us + script.life_us, order.instrument, lots,
+                     static_cast<float>(script.fill_quantity) / static_cast<float>(order.quantity),
+                     locked};
+    open_.push(entry);
+    if (order.handle != 0) by_handle_[order.handle] = entry;
     losses_.open(row, lots, locked);
     at_most_ += lots * (lots > 0 ? row.most : row.least) + locked;
     if (at_most_ > most_) most_ = std::max(most_, measure());

@@ -4,6 +4,7 @@
 
 #include <queue>
 #include <span>
+#include <unordered_map>
 
 #include "model/scenarios.h"
 #include "workload/schedule.h"
@@ -66,16 +67,19 @@ private:
         std::int32_t lots = 0;
         float filled = 0;  // As a part of the lots.
         float locked = 0;
+        float weight = 1;  // An entry of -1 undoes the end of an order that was amended.
 
         friend bool operator<(const Open& a, const Open& b) { return a.ends_us > b.ends_us; }
     };
 
     void end_orders(std::int64_t time_us);
+    void end_amended(std::uint16_t handle, std::int64_t time_us);
     double measure();
 
     const LossTable& table_;
     Losses losses_;
     std::priority_queue<Open> open_;
+    std::unordered_map<std::uint16_t, Open> by_handle_;
     double opening_margin_ = 0;
     double paid_ = 0;     // What the fills' prices lost against the market.
     double at_most_ = 0;  // A bound on the present need, which spares most searches for the worst.

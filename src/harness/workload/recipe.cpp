@@ -8,7 +8,8 @@ const std::map<std::string, Kind>& kinds_by_name() {
     static const std::map<std::string, Kind> kinds{
         {"peak", Kind::peak},   {"fragmentation", Kind::fragmentation},
         {"shock", Kind::shock}, {"chaos", Kind::chaos},
-        {"day", Kind::day},     {"tight", Kind::tight}};
+        {"day", Kind::day},     {"tight", Kind::tight},
+        {"full", Kind::full}};
     return kinds;
 }
 

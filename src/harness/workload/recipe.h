@@ -9,7 +9,7 @@
 
 namespace headroom::workload {
 
-enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos, day, tight };
+enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos, day, tight, full };
 
 enum class ShockShape : std::uint8_t {
     market,      // All prices fall within 100 ms.
@@ -37,6 +37,7 @@ struct Recipe {
     bool life_speed = false;   // Day: a stretch of it as long as the run, and not all of it.
 
     [[nodiscard]] bool has_shock() const { return kind == Kind::shock || kind == Kind::chaos; }
+    [[nodiscard]] bool has_announcement() const { return kind == Kind::full && seed % 2 == 0; }
     [[nodiscard]] std::int64_t length_us() const {
         return static_cast<std::int64_t>(seconds * 1e6);
     }

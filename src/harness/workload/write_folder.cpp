@@ -37,15 +37,20 @@ void merge_orders(const Generator& generator, const OrderSink& sink) {
 
 Result<> write_orders(const Generator& generator, const std::filesystem::path& file) {
     const Reference& reference = generator.reference();
-    csv::Writer rows(file, {"time_us", "gateway", "account", "symbol", "side", "quantity", "price",
-                            "life_us", "fill_quantity"});
+    std::vector<std::string_view> columns{"time_us",  "gateway", "account", "symbol",       "side",
+                                          "quantity", "price",   "life_us", "fill_quantity"};
+    const bool has_amends = generator.recipe().kind == Kind::full;
+    if (has_amends) columns.insert(columns.end(), {"handle", "amend"});
+    csv::Writer rows(file, columns);
     merge_orders(generator, [&](std::uint32_t gateway, const ScheduledOrder& order) {
         const venue::Script script = venue::unpack(order.venue_data);
         rows.integer(order.time_us).integer(gateway).text(reference.account(order.account).name);
         rows.text(reference.instruments()[raw(order.instrument)].symbol);
         rows.text(side_name(order.side)).integer(order.quantity);
         order.price == market_price ? rows.blank() : rows.micros(order.price.micros);
-        rows.integer(script.life_us).integer(script.fill_quantity).end_row();
+        rows.integer(script.life_us).integer(script.fill_quantity);
+        if (has_amends) rows.integer(order.handle).integer(order.amends ? 1 : 0);
+        rows.end_row();
     });
     return rows.finish();
 }

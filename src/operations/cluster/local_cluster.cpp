@@ -51,6 +51,7 @@ public:
     Result<> start_all(const std::vector<std::string>& except_roles) override {
         for (const std::string& name : file_.process_names()) {
             if (is_chosen(except_roles, name)) continue;
+            if (options_.is_part && file_.host_of(name) != file_.host) continue;
             if (auto started = start(name); !started) return started;
         }
         return {};
@@ -229,7 +230,9 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::create(config::ClusterFile f
     // Going through the text checks the values, and makes the paths absolute.
     auto checked = config::parse(config::to_toml(file), folder / "cluster.toml");
     if (!checked) return tl::unexpected(checked.error());
-    if (!checked->is_on_one_machine()) return failure("a local cluster listens only on loopback");
+    if (!options.is_part && !checked->is_on_one_machine()) {
+        return failure("a local cluster listens only on loopback");
+    }
     auto claim = provision(*checked);
     if (!claim) return tl::unexpected(claim.error());
     auto client = config::save(*checked, checked->path).and_then([&] { return connect(*checked); });

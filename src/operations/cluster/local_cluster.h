@@ -19,6 +19,9 @@ struct LocalOptions {
     config::Path program;
     // Gives a node's command line, or nothing for the usual `headroom node NAME FILE`.
     std::function<std::vector<std::string>(const std::string& name)> command;
+    // The cluster spans several machines, and this object starts only the nodes on the file's
+    // `host`.
+    bool is_part = false;
 };
 
 class LocalCluster {

@@ -1,6 +1,7 @@
 #include "console/account_page.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <sstream>
 
 #include "base/parse.h"
 #include "operate/words.h"
@@ -34,6 +35,17 @@ bool has_flag(Row row, const Levels& levels, std::string_view flag) {
     return std::ranges::count(flags_of(row, levels), flag) != 0;
 }
 
+Result<std::set<AccountId>> ids_in(const std::string& list) {
+    std::set<AccountId> ids;
+    std::istringstream stream(list);
+    for (std::string each; std::getline(stream, each, ',');) {
+        const auto id = parse_number<std::uint32_t>(each);
+        if (!id) return failure("'ids' must be whole numbers with commas between them");
+        ids.insert(AccountId{*id});
+    }
+    return ids;
+}
+
 }  // namespace
 
 std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels) {
@@ -60,12 +72,20 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
         return failure("there is no flag '{}'", flag);
 
     const Reference& reference = *snapshot.reference;
+    const auto ids = ids_in(query["ids"]);
+    if (!ids) return tl::unexpected(ids.error());
+    const auto is_sought = [&](AccountId id) {
+        const Account& account = reference.account(id);
+        return (desk.empty() || account.desk == desk) && (ids->empty() || ids->contains(id)) &&
+               (search.empty() || boost::icontains(account.name, search));
+    };
+    std::size_t unknown = 0;
+    for (std::uint32_t id = 0; id < reference.accounts().size(); ++id) {
+        unknown += snapshot.is_unknown(AccountId{id}) && is_sought(AccountId{id});
+    }
     std::vector<const AccountRow*> rows;
     for (Row row : snapshot.accounts) {
-        const Account& account = reference.account(row.account);
-        if ((desk.empty() || account.desk == desk) &&
-            (flag.empty() || has_flag(row, snapshot.levels, flag)) &&
-            (search.empty() || boost::icontains(account.name, search))) {
+        if (is_sought(row.account) && (flag.empty() || has_flag(row, snapshot.levels, flag))) {
             rows.push_back(&row);
         }
     }
@@ -78,7 +98,7 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
     std::partial_sort(rows.begin(), last, rows.end(), [&](const auto* a, const auto* b) {
         return ascending ? rank(a) < rank(b) : rank(b) < rank(a);
     });
-    return AccountPage{rows.size(), {first, last}};
+    return AccountPage{rows.size(), {first, last}, unknown};
 }
 
 }  // namespace headroom::console

@@ -8,9 +8,10 @@ namespace headroom::console {
 struct AccountPage {
     std::size_t matching = 0;
     std::vector<const AccountRow*> rows;
+    std::size_t unknown = 0;  // More that may match, on silent shards.
 };
 
-// `query` may have search, desk, flag, sort, order, offset and count.
+// `query` may have search, desk, flag, ids, sort, order, offset and count.
 Result<AccountPage> select_accounts(const Snapshot& snapshot,
                                     std::map<std::string, std::string> query);
 

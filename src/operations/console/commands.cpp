@@ -2,12 +2,31 @@
 
 #include "base/parse.h"
 #include "console/documents.h"
+#include "operate/adapters.h"
 #include "operate/words.h"
+#include "runtime/clock.h"
 
 namespace headroom::console {
 namespace {
 
 constexpr Duration command_timeout = 5s;
+// A change may first wait for the day's orders to end.
+constexpr Duration change_timeout = 30s;
+
+Result<Query> fields_of(const HttpRequest& request) {
+    if (request.form.empty()) return parse_fields(request.body);
+    Query fields;
+    for (const FormPart& part : request.form) {
+        if (!part.filename.empty()) continue;
+        if (part.content.size() > body_bytes_max) {
+            return failure("'{}' is too long for a field, and is not sent as a file", part.name);
+        }
+        if (!fields.emplace(part.name, part.content).second) {
+            return failure("'{}' is given twice", part.name);
+        }
+    }
+    return fields;
+}
 
 }  // namespace
 
@@ -19,7 +38,9 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
                             const Caller& caller) {
     if (caller.login.empty() && action != "kill" && action != "close-day" && has_logins(file_))
         return error_response(403, "the shared token may only stop trading; use your own login");
-    auto fields = parse_fields(request.body);
+    const bool is_change = operate::is_change(action) || operate::is_for_adapter(action);
+    if (caller.login.empty() && is_change) return error_response(403, "this needs your own login");
+    auto fields = fields_of(request);
     if (!fields) return error_response(400, fields.error());
     std::string& who = (*fields)["who"];
     if (!caller.login.empty()) {
@@ -27,35 +48,84 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
     } else if (who.find_first_not_of(" \t") != std::string::npos) {
         who += " via " + request.peer;
     }
+    const auto uploads = Uploads::save(file_, request.form);
+    if (!uploads) return error_response(400, uploads.error());
     auto session = operate::Session::open(file_, founding_);
     if (!session) return error_response(503, session.error());
-    const operate::Request asked{action, std::move(*fields)};
-    if (file_.second_operator) {
-        const auto command = command_of(*session, asked, command_timeout);
-        if (!command) return session_error(*session, 400, command.error());
-        const auto needs = needs_second_operator(*session, *command, command_timeout);
-        if (!needs) return error_response(503, needs.error());
-        if (*needs) return propose(asked, *command, caller, *session->reference());
-    }
-    return carry_out(*session, asked);
+    Proposal asked{.login = caller.login,
+                   .request = {.action = action,
+                               .fields = std::move(*fields),
+                               .paths = (*uploads)->paths_for(action)},
+                   .uploads = *uploads};
+    return is_change ? change(*session, std::move(asked)) : act(*session, std::move(asked));
 }
 
-HttpResponse Commands::propose(operate::Request request, const Command& command,
-                               const Caller& caller, const Reference& reference) {
-    if (caller.login.empty())
+HttpResponse Commands::act(operate::Session& session, Proposal asked) {
+    const operate::Request& request = asked.request;
+    if (file_.second_operator && !request.seconded) {
+        const auto command = command_of(session, request, command_timeout);
+        if (!command) return session_error(session, 400, command.error());
+        const auto needs = needs_second_operator(session, request, *command, command_timeout);
+        if (!needs) return error_response(503, needs.error());
+        asked.id = command->id;
+        asked.what = operate::describe(*command, *session.reference());
+        if (request.fields.contains("date")) asked.what += " as " + request.fields.at("date");
+        if (*needs) return propose(std::move(asked));
+    }
+    const auto receipt = perform(session, request, command_timeout);
+    return receipt ? answer(*receipt) : session_error(session, 400, receipt.error());
+}
+
+HttpResponse Commands::change(operate::Session& session, Proposal asked) {
+    using Stage = operate::ChangeReport::Stage;
+    auto report = operate::is_for_adapter(asked.request.action)
+                      ? ask_adapters(file_, session.client(), asked.request)
+                      : perform_change(session, asked.request, change_timeout);
+    if (!report) return session_error(session, 400, asked.uploads->without_folder(report.error()));
+    asked.id = report->receipt.id;
+    if (report->stage == Stage::sent) return answer(report->receipt, report->lines);
+    if (report->stage == Stage::unconfirmed) {
+        constexpr auto cause =
+            "nothing was changed; if each line marked CHECK is right, confirm it";
+        return {400, with_lines(error_response(400, cause).body, report->lines)};
+    }
+    if (report->stage != Stage::unseconded) {
+        return {200, with_lines(state_json(asked.id, "unchanged", "Nothing was changed"),
+                                report->lines)};
+    }
+    const bool is_doubted = report->lines.back().starts_with("CHECK ");
+    asked.what = report->what + (is_doubted ? ", despite the lines marked CHECK" : "");
+    asked.lines = std::make_shared<std::vector<std::string>>(std::move(report->lines));
+    return propose(std::move(asked));
+}
+
+HttpResponse Commands::propose(Proposal proposal) {
+    if (proposal.login.empty())
         return error_response(403, "this needs two operators, each with their own login");
-    request.fields["id"] = operate::id_text(command.id);
-    const auto added = proposals_.add({command.id, command.wall_ns, caller.login,
-                                       operate::describe(command, reference), std::move(request)});
+    const std::uint64_t id = proposal.id;
+    proposal.wall_ns = runtime::wall_ns();
+    proposal.request.fields["id"] = operate::id_text(id);
+    const auto added = proposals_.add(std::move(proposal));
     if (!added) return error_response(400, added.error());
-    return {202, state_json(command.id, "proposed", "proposed, and waits for a second operator")};
+    return {202, state_json(id, "proposed", "proposed, and waits for a second operator")};
+}
+
+std::optional<Proposal> Commands::proposal_named(const std::string& id) {
+    const auto number = parse_number<std::uint64_t>(id, 16);
+    return number ? proposals_.find(*number) : std::nullopt;
+}
+
+HttpResponse Commands::show(const std::string& id) {
+    const auto proposal = proposal_named(id);
+    if (!proposal) return error_response(404, "no such proposal waits");
+    return {200, with_lines(state_json(proposal->id, "proposed", proposal->what),
+                            proposal->lines ? *proposal->lines : std::vector<std::string>{})};
 }
 
 HttpResponse Commands::settle(const std::string& path, const Caller& caller) {
     const std::size_t slash = std::min(path.find('/'), path.size());
-    const auto id = parse_number<std::uint64_t>(path.substr(0, slash), 16);
     const std::string verb = path.substr(slash);
-    auto proposal = id ? proposals_.find(*id) : std::nullopt;
+    auto proposal = proposal_named(path.substr(0, slash));
     if (!proposal || (verb != "/approve" && verb != "/reject"))
         return error_response(404, "no such proposal waits to be approved or rejected");
     if (caller.login.empty()) return error_response(403, "this needs your own login");
@@ -69,18 +139,18 @@ HttpResponse Commands::settle(const std::string& path, const Caller& caller) {
     if (!session) return error_response(503, session.error());
     proposal->request.seconded = true;
     proposal->request.fields["who"] += ", approved by " + caller.login;
-    HttpResponse response = carry_out(*session, proposal->request);
+    HttpResponse response =
+        proposal->lines ? change(*session, *proposal) : act(*session, *proposal);
     if (response.status < 500) proposals_.remove(proposal->id);
     return response;
 }
 
-HttpResponse Commands::carry_out(operate::Session& session, const operate::Request& request) {
-    const auto receipt = perform(session, request, command_timeout);
-    if (!receipt) return session_error(session, 400, receipt.error());
-    if (receipt->state == CommandState::rejected) return error_response(400, receipt->error);
+HttpResponse Commands::answer(const operate::Receipt& receipt, std::span<const std::string> lines) {
+    if (receipt.state == CommandState::rejected) return error_response(400, receipt.error);
     monitor_.expire();
-    const int status = !receipt->state ? 504 : receipt->state == CommandState::saved ? 202 : 200;
-    return {status, receipt_json(*receipt)};
+    const int status = !receipt.state ? 504 : receipt.state == CommandState::saved ? 202 : 200;
+    return {status,
+            lines.empty() ? receipt_json(receipt) : with_lines(receipt_json(receipt), lines)};
 }
 
 }  // namespace headroom::console

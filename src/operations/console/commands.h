@@ -20,12 +20,17 @@ public:
     HttpResponse give(const std::string& action, const HttpRequest& request, const Caller& caller);
     // `path` is ID/approve or ID/reject.
     HttpResponse settle(const std::string& path, const Caller& caller);
+    // What a proposal would change.
+    HttpResponse show(const std::string& id);
     [[nodiscard]] std::vector<Proposal> proposals() { return proposals_.list(); }
 
 private:
-    HttpResponse propose(operate::Request request, const Command& command, const Caller& caller,
-                         const Reference& reference);
-    HttpResponse carry_out(operate::Session& session, const operate::Request& request);
+    std::optional<Proposal> proposal_named(const std::string& id);
+    // Each is given what may become a proposal.
+    HttpResponse act(operate::Session& session, Proposal asked);
+    HttpResponse change(operate::Session& session, Proposal asked);
+    HttpResponse propose(Proposal proposal);
+    HttpResponse answer(const operate::Receipt& receipt, std::span<const std::string> lines = {});
 
     const config::ClusterFile& file_;
     const std::shared_ptr<const Reference> founding_;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration recent_span = 10s;
 constexpr std::size_t prices_listed_max = 50;
+constexpr std::size_t lines_listed_max = 20'000;
 
 Json json_of(const Totals& totals) {
     return {{"accounts", totals.accounts},
@@ -92,8 +93,8 @@ Json gateways_of(const Snapshot& snapshot) {
                                : snapshot.is_killed(index) ? "killed"
                                                            : "ready"},
                      {"open_orders", known.open_orders},
-                     {"held", holding.held},
-                     {"free", holding.free}});
+                     {"held", known_if(snapshot.hears_every_shard(), holding.held)},
+                     {"free", known_if(snapshot.hears_every_shard(), holding.free)}});
         return json;
     });
 }
@@ -157,6 +158,7 @@ Json json_of(const Proposal& proposal) {
             {"time", operate::time_text(proposal.wall_ns)},
             {"who", proposal.login},
             {"what", proposal.what},
+            {"has_lines", proposal.lines != nullptr},
             {"why", proposal.request.fields.at("why")}};
 }
 
@@ -166,13 +168,15 @@ Json json_of(const Shard& shard) {
             {"prices_fresh", shard.view.prices_fresh != 0},
             {"epoch", shard.view.epoch},
             {"risk_workers", shard.view.risk_workers},
+            {"runs_failing", shard.view.runs_failing},
             {"commands_lacking", shard.commands_lacking}};
 }
 
 Json json_of(const AccountRow& row, const Reference& reference, const Levels& levels) {
     const Account& account = reference.account(row.account);
     const auto figure = [&](Money amount) { return known_if(row.valued != 0, to_double(amount)); };
-    return {{"name", account.name},
+    return {{"id", raw(row.account)},
+            {"name", account.name},
             {"desk", account.desk},
             {"flags", flags_of(row, levels)},
             {"stop", known_if(row.stop != Reason::none, name_of(row.stop))},
@@ -240,8 +244,12 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
                      {"shocked", sample.shocked}});
         return json;
     };
-    const auto node_json = [](const NodeHealth& node) {
-        return Json{{"name", node.name}, {"up", node.up}, {"uptime_s", node.uptime / 1s}};
+    const auto node_json = [&](const NodeHealth& node) {
+        const std::int64_t left_s = node.certificate_end_s - Duration{snapshot.wall_ns} / 1s;
+        return Json{{"name", node.name},
+                    {"up", node.up},
+                    {"uptime_s", node.uptime / 1s},
+                    {"certificate_left_s", known_if(node.certificate_end_s != 0, left_s)}};
     };
     return text_of(
         {{"time", operate::time_text(snapshot.wall_ns)},
@@ -267,7 +275,9 @@ Result<std::string> accounts_json(const Snapshot& snapshot, const Query& query) 
         const auto row_json = [&](const AccountRow* row) {
             return json_of(*row, *snapshot.reference, snapshot.levels);
         };
-        return text_of({{"matching", page.matching}, {"accounts", list_of(page.rows, row_json)}});
+        return text_of({{"matching", page.matching},
+                        {"unknown", page.unknown},
+                        {"accounts", list_of(page.rows, row_json)}});
     });
 }
 
@@ -277,6 +287,14 @@ std::string account_json(const operate::AccountReport& report, const Reference& 
     json.update(json_of(report.activity, reference));
     json["holders"] = list_of(report.detail.holders, [](const HolderRow& row) {
         return holder_json(row.incarnation, row.state, {to_double(row.held), to_double(row.free)});
+    });
+    json["adopted_use"] = to_double(report.detail.adopted_use);
+    json["adopted_orders"] = list_of(report.detail.adopted, [&](const AdoptedRow& row) {
+        return Json{{"side", side_name(row.side)},
+                    {"quantity", row.open},
+                    {"symbol", operate::symbol_of(reference, row.instrument)},
+                    {"price", to_double(row.price_min)},
+                    {"price_max", to_double(row.price_max)}};
     });
     json["positions"] = list_of(report.positions, [&](const operate::PricedPosition& each) {
         return Json{{"symbol", operate::symbol_of(reference, each.position.instrument)},
@@ -310,8 +328,11 @@ Result<std::string> prices_json(const Snapshot& snapshot, Query query) {
         return std::pair<double, std::string_view>(-std::abs(move_of(each)), each->symbol);
     });
     const auto price_json = [&](const Instrument* each) {
+        const InstrumentId id =
+            snapshot.reference->find_instrument(each->symbol).value_or(InstrumentId{});
+        const Contract contract = snapshot.prices.live(id, each->contract);
         return Json{{"symbol", each->symbol},
-                    {"price", model::value_of(each->contract, snapshot.prices.of(each->contract))},
+                    {"price", model::value_of(contract, snapshot.prices.of(each->contract))},
                     {"move", move_of(each)}};
     };
     return text_of({{"fresh", snapshot.prices.are_fresh()},
@@ -343,6 +364,16 @@ std::string actions_json(const ActionPage& page) {
 
 std::string state_json(std::uint64_t id, std::string_view state, std::string_view message) {
     return text_of({{"id", operate::id_text(id)}, {"state", state}, {"message", message}});
+}
+
+// The lines to check come last, and so the first are left out.
+std::string with_lines(const std::string& document, std::span<const std::string> lines) {
+    const std::size_t left_out = lines.size() - std::min(lines.size(), lines_listed_max);
+    Json json = Json::parse(document);
+    Json& listed = json["lines"] = Json::array();
+    if (left_out != 0) listed.push_back(fmt::format("({} lines are left out)", left_out));
+    for (const std::string& line : lines.subspan(left_out)) listed.push_back(line);
+    return text_of(json);
 }
 
 std::string receipt_json(const operate::Receipt& receipt) {

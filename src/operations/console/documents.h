@@ -21,6 +21,8 @@ Result<std::string> prices_json(const Snapshot& snapshot, Query query);
 std::string what_if_json(const operate::WhatIf& what_if);
 std::string actions_json(const ActionPage& page);
 std::string state_json(std::uint64_t id, std::string_view state, std::string_view message);
+// Adds what a change does to one of these documents.
+std::string with_lines(const std::string& document, std::span<const std::string> lines);
 std::string receipt_json(const operate::Receipt& receipt);
 // The fields of a flat JSON object, as text.
 Result<Query> parse_fields(const std::string& body);

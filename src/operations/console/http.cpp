@@ -73,11 +73,18 @@ public:
         return stream_.is_encrypted();
     }
 
+    // Once the head is read. Its Content-Length bounds the rest.
+    void allow_upload() {
+        is_upload_ = true;
+        deadline_ = runtime::now() + upload_time_max;
+    }
+
     ssize_t read(char* out, size_t size) override {
-        if (!refusal_.empty() || (next_ == input_.size() && !fill())) return -1;
-        size = std::min(size, input_.size() - next_);
-        std::copy_n(&input_.bytes()[next_], size, out);
-        next_ += size;
+        if (!refusal_.empty() || (input_.empty() && !fill())) return -1;
+        size = std::min(size, input_.size());
+        if (!is_upload_ && !count(input_.bytes().first(size))) return -1;
+        std::copy_n(input_.bytes().begin(), size, out);
+        input_.consume(size);
         return static_cast<ssize_t>(size);
     }
     ssize_t write(const char* bytes, size_t size) override {
@@ -99,7 +106,7 @@ public:
 
     // Browsers open spare connections and leave them silent. Those get no response.
     void send_response() {
-        if (!input_.empty()) send_all(socket_, stream_, refusal_.empty() ? response_ : refusal_);
+        if (taken_ != 0) send_all(socket_, stream_, refusal_.empty() ? response_ : refusal_);
         stream_.finish();
     }
 
@@ -110,7 +117,6 @@ private:
     }
 
     bool fill() {
-        if (input_.size() >= request_bytes_max) return refuse(413, "Content Too Large");
         // All that is written before the request has ended is a 100 Continue.
         send_all(socket_, stream_, std::exchange(response_, {}));
         ssize_t count = -1;
@@ -118,12 +124,17 @@ private:
             const short events = stream_.awaits_room() ? POLLIN | POLLOUT : POLLIN;
             if (!wait_for(socket_, events, deadline_)) return refuse(408, "Request Timeout");
             if (!stream_.flush()) return false;
-            count = stream_.receive(input_, request_bytes_max - input_.size());
+            count = stream_.receive(input_, request_bytes_max);
             if (count == 0 || (count < 0 && errno != EAGAIN)) return false;
         }
-        if (input_.size() > request_bytes_max) return refuse(413, "Content Too Large");
+        return true;
+    }
+
+    bool count(Bytes bytes) {
+        taken_ += bytes.size();
+        if (taken_ > request_bytes_max) return refuse(413, "Content Too Large");
         // The library matches some lines with std::regex, which recurses once for each character.
-        for (const std::uint8_t c : input_.bytes().last(count)) {
+        for (const std::uint8_t c : bytes) {
             line_bytes_ = c == '\n' ? 0 : line_bytes_ + 1;
             if (line_bytes_ > line_bytes_max) return refuse(413, "Content Too Large");
         }
@@ -134,7 +145,8 @@ private:
     runtime::Stream stream_;
     Instant deadline_ = runtime::now() + request_time_max;
     runtime::ByteQueue input_;
-    std::size_t next_ = 0;
+    bool is_upload_ = false;
+    std::size_t taken_ = 0;
     std::size_t line_bytes_ = 0;
     std::string response_;
     std::string refusal_;
@@ -148,12 +160,15 @@ std::string token_of(const httplib::Request& in) {
 }
 
 HttpRequest request_of(const httplib::Request& in) {
+    std::vector<FormPart> form;
+    for (const auto& [name, part] : in.files) form.push_back({name, part.filename, part.content});
     return {.method = in.method == "HEAD" ? "GET" : in.method,
             .path = in.path,
             .query = {in.params.begin(), in.params.end()},
             .token = token_of(in),
             .body = in.body,
-            .peer = in.remote_addr};
+            .peer = in.remote_addr,
+            .form = std::move(form)};
 }
 
 void respond(httplib::Response& out, const HttpResponse& response) {
@@ -163,42 +178,54 @@ void respond(httplib::Response& out, const HttpResponse& response) {
 }
 
 // What can be refused before the body is read.
-std::optional<HttpResponse> screen(const httplib::Request& in) {
+std::optional<HttpResponse> screen(const httplib::Request& in, bool is_upload) {
     if (in.method == "GET" || in.method == "HEAD") return std::nullopt;
     if (in.method != "POST") return error_response(405, "only GET and POST are served");
     if (!in.has_header("Content-Length") || in.has_header("Transfer-Encoding") ||
         in.has_header("Content-Encoding")) {
         return error_response(411, "send a plain body with a Content-Length");
     }
-    if (in.get_header_value<std::uint64_t>("Content-Length") > body_bytes_max)
-        return error_response(413, fmt::format("a body may hold {} bytes", body_bytes_max));
+    if (in.get_header_value<std::uint64_t>("Content-Length") >
+        (is_upload ? upload_bytes_max : body_bytes_max)) {
+        return error_response(
+            413, fmt::format("a body may hold {} bytes, and a form from an operator's own login {}",
+                             body_bytes_max, upload_bytes_max));
+    }
     return std::nullopt;
 }
 
 // The library knows one spelling, and would invite a body that we are about to refuse.
-void settle_expectation(httplib::Request& in) {
+void settle_expectation(httplib::Request& in, bool is_upload) {
     const bool waits = boost::iequals(in.get_header_value("Expect"), "100-continue");
     in.headers.erase("Expect");
-    if (waits && in.version == "HTTP/1.1" && !screen(in)) in.set_header("Expect", "100-continue");
+    if (waits && in.version == "HTTP/1.1" && !screen(in, is_upload))
+        in.set_header("Expect", "100-continue");
 }
 
 class ThreadedServer final : public HttpServer, private httplib::Server {
 public:
     ThreadedServer(Descriptor listener, HttpServer::Handler handler,
-                   std::optional<runtime::TlsContext> tls)
-        : listener_(std::move(listener)), handler_(std::move(handler)), tls_(std::move(tls)) {
+                   std::optional<runtime::TlsContext> tls, MayUpload may_upload)
+        : listener_(std::move(listener)),
+          handler_(std::move(handler)),
+          tls_(std::move(tls)),
+          may_upload_(std::move(may_upload)) {
         set_default_headers(
             {{"Cache-Control", "no-store"},
              {"X-Content-Type-Options", "nosniff"},
              {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"}});
-        set_pre_routing_handler([](const httplib::Request& in, httplib::Response& out) {
-            const auto refused = screen(in);
+        set_pre_routing_handler([this](const httplib::Request& in, httplib::Response& out) {
+            const auto refused = screen(in, is_upload(in));
             if (refused) respond(out, *refused);
             return refused ? HandlerResponse::Handled : HandlerResponse::Unhandled;
         });
         const auto handle = [this](const httplib::Request& in, httplib::Response& out) {
             respond(out, handler_(request_of(in)));
         };
+        set_error_handler([](const httplib::Request& /*in*/, httplib::Response& out) {
+            if (out.body.empty())
+                respond(out, error_response(out.status, "the request is malformed"));
+        });
         Get(".*", handle);
         Post(".*", handle);
         acceptor_ = std::jthread([this](const std::stop_token& stop) { accept_until(stop); });
@@ -229,15 +256,21 @@ private:
         return tls_ && runtime::may_leave_machine(socket.get());
     }
 
+    [[nodiscard]] bool is_upload(const httplib::Request& in) const {
+        return in.is_multipart_form_data() && may_upload_ && may_upload_(token_of(in));
+    }
+
     void serve(Descriptor socket) {
         BoundedStream stream(socket.get());
         if (needs_tls(socket) && !stream.start_tls(*tls_)) return linger(socket.get());
         bool closed = false;
-        process_request(stream, true, closed, [](httplib::Request& in) {
+        process_request(stream, true, closed, [&](httplib::Request& in) {
             // The library's Brotli runs at its slowest level, and no response is large.
             in.headers.erase("Accept-Encoding");
             in.ranges.clear();
-            settle_expectation(in);
+            const bool uploads = is_upload(in);
+            if (uploads) stream.allow_upload();
+            settle_expectation(in, uploads);
         });
         stream.send_response();
         linger(socket.get());
@@ -246,6 +279,7 @@ private:
     Descriptor listener_;
     HttpServer::Handler handler_;
     std::optional<runtime::TlsContext> tls_;
+    MayUpload may_upload_;
     std::jthread acceptor_;
 };
 
@@ -258,14 +292,15 @@ HttpResponse error_response(int status, std::string_view cause) {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const runtime::Address& address,
                                                       Handler handler,
-                                                      std::optional<runtime::TlsContext> tls) {
+                                                      std::optional<runtime::TlsContext> tls,
+                                                      MayUpload may_upload) {
     auto listener = runtime::listen_on(address);
     if (!listener) return tl::unexpected(listener.error());
     if (!tls && runtime::may_leave_machine(listener->get())) {
         return failure("can't listen on {} without TLS", address.text());
     }
     return std::make_unique<ThreadedServer>(std::move(*listener), std::move(handler),
-                                            std::move(tls));
+                                            std::move(tls), std::move(may_upload));
 }
 
 }  // namespace headroom::console

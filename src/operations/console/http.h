@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/address.h"
@@ -20,6 +21,15 @@ inline constexpr std::size_t line_bytes_max = 4 << 10;
 inline constexpr std::size_t body_bytes_max = 4 << 10;
 inline constexpr std::size_t request_bytes_max = 16 << 10;
 inline constexpr Duration request_time_max = 2s;
+// For a form from a caller who may upload.
+inline constexpr std::size_t upload_bytes_max = 128 << 20;
+inline constexpr Duration upload_time_max = 120s;
+
+struct FormPart {
+    std::string name;
+    std::string filename;      // Empty unless it is a file.
+    std::string_view content;  // It lasts as long as the handler's call.
+};
 
 struct HttpRequest {
     std::string method;
@@ -28,6 +38,7 @@ struct HttpRequest {
     std::string token;  // From "Authorization: Bearer".
     std::string body;
     std::string peer;
+    std::vector<FormPart> form;  // In place of the body, for multipart/form-data.
 };
 
 struct HttpResponse {
@@ -42,11 +53,13 @@ class HttpServer {
 public:
     // Called on many threads at once.
     using Handler = std::function<HttpResponse(const HttpRequest&)>;
+    using MayUpload = std::function<bool(const std::string& token)>;
 
     // Without `tls`, it serves only loopback.
     static Result<std::unique_ptr<HttpServer>> start(const runtime::Address& address,
                                                      Handler handler,
-                                                     std::optional<runtime::TlsContext> tls = {});
+                                                     std::optional<runtime::TlsContext> tls = {},
+                                                     MayUpload may_upload = {});
     // Waits for the requests in hand.
     virtual ~HttpServer() = default;
 };

@@ -105,6 +105,7 @@ void add_shard(Families& out, const std::string& index, const Shard& shard, bool
     }
     out.gauge("shard_prices_fresh", "Its leader has fresh prices.", view.prices_fresh, labels);
     out.gauge("risk_workers", "Risk workers that its leader hears.", view.risk_workers, labels);
+    out.gauge("runs_failing", "Accounts whose last risk run failed.", view.runs_failing, labels);
     out.counter("fills_total", "Fills booked.", view.fills, labels);
     out.counter("runs_total", "Risk runs completed.", view.runs, labels);
 }
@@ -122,7 +123,7 @@ void add_desk(Families& out, const std::string& name, const Totals& desk) {
     out.gauge("accounts_warning", "Accounts that use warn_at of their equity.", desk.warnings,
               labels);
     out.gauge("accounts_alarm", "Accounts that use alarm_at of their equity.", desk.alarms, labels);
-    out.gauge("accounts_with_held_fills", "Accounts whose fills wait for an import.",
+    out.gauge("accounts_with_held_fills", "Accounts with fills that are held.",
               desk.with_held_fills, labels);
     out.gauge("equity", "The sum of the accounts' equity.", desk.equity, labels);
     out.gauge("margin", "The sum of the accounts' margin.", desk.margin, labels);
@@ -163,8 +164,7 @@ void add_sums(Families& out, const Snapshot& snapshot) {
         out.gauge("oldest_run_seconds", "The age of the oldest latest run.",
                   seconds_in(snapshot.firm.oldest_run));
     }
-    const auto answered = [](const Shard& shard) { return shard.leader.has_value(); };
-    if (!std::ranges::all_of(snapshot.shards, answered)) return;
+    if (!snapshot.hears_every_shard()) return;
     add_budgets(out, snapshot);
     out.gauge("kill_switches", "Kill switches that are on.", snapshot.halts.size());
 }
@@ -175,6 +175,10 @@ std::string metrics_text(const Snapshot& snapshot) {
     Families out;
     for (const NodeHealth& node : snapshot.nodes) {
         out.gauge("node_up", "The node answers.", node.up, {{"node", node.name}});
+        if (node.certificate_end_s != 0) {
+            out.gauge("certificate_end_seconds", "The Unix time at which its certificate expires.",
+                      static_cast<double>(node.certificate_end_s), {{"node", node.name}});
+        }
         if (node.disk.size_bytes == 0) continue;
         out.gauge("disk_free_bytes", "On the node's disk, besides a keeper's reserve.",
                   static_cast<double>(node.disk.free_bytes), {{"node", node.name}});

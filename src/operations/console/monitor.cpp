@@ -52,8 +52,9 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
     for (const NodeId node : nodes_) {
         const auto pong = pongs.find(node);
         const bool up = pong != pongs.end();
-        snapshot.nodes.push_back({node_name(node), up, up ? pong->second.uptime : 0s});
-        if (up) snapshot.nodes.back().disk = pong->second.disk;
+        const runtime::Pong said = up ? pong->second : runtime::Pong{};
+        snapshot.nodes.push_back(
+            {node_name(node), up, said.uptime, said.disk, said.certificate_end_s});
         if (node.role != Role::gateway) continue;
         snapshot.gateways[node.index] = std::nullopt;
         if (up) gateways.push_back(node);

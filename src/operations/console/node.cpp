@@ -55,9 +55,14 @@ public:
 
     Result<> listen() {
         const auto handle = [this](const HttpRequest& request) { return route(request); };
+        const auto has_login = [this](const std::string& token) {
+            return !tokens_.caller_of(file_, token).login.empty();
+        };
         const runtime::Address address = file_.console_address();
         return config::serving_tls(file_, address)
-            .and_then([&](auto tls) { return HttpServer::start(address, handle, std::move(tls)); })
+            .and_then([&](auto tls) {
+                return HttpServer::start(address, handle, std::move(tls), has_login);
+            })
             .map([&](auto server) { server_ = std::move(server); });
     }
 
@@ -111,6 +116,7 @@ private:
             return page_of(prices_json(*monitor_.latest(), request.query));
         if (path == "/api/v1/actions" && request.query.empty())
             return {200, actions_json(monitor_.latest()->actions)};
+        if (const auto id = after(path, "/api/v1/proposals/")) return commands_.show(*id);
         const auto name = after(path, "/api/v1/accounts/");
         if (!name && path != "/api/v1/what-if" && path != "/api/v1/actions")
             return error_response(404, "there is nothing at this path");
@@ -157,6 +163,7 @@ private:
 Result<std::unique_ptr<Node>> make_node(Host& host, const config::ClusterFile& file) {
     auto tokens = load_tokens(file);
     if (!tokens) return tl::unexpected(tokens.error());
+    Uploads::clear(file);
     // The repairer misses a ledger that has moved, so a command's new session knows where it is.
     config::ClusterFile shared = file;
     shared.locator = directory::make_locator(file);

@@ -15,7 +15,10 @@ std::unique_lock<std::mutex> Proposals::lock_unexpired() {
 Result<> Proposals::add(Proposal proposal) {
     const auto lock = lock_unexpired();
     const auto same = std::ranges::find(waiting_, proposal.id, &Proposal::id);
-    if (same != waiting_.end() && same->what == proposal.what) return {};
+    if (same != waiting_.end() && same->what == proposal.what &&
+        (!same->lines || (proposal.lines && *same->lines == *proposal.lines))) {
+        return {};
+    }
     if (waiting_.size() >= count_max) return failure("{} proposals are waiting already", count_max);
     // Otherwise it could be swapped for another between an operator's reading and approving it.
     if (!used_ids_.insert(proposal.id).second) {

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "console/uploads.h"
 #include "operate/request.h"
 
 namespace headroom::console {
@@ -14,6 +15,9 @@ struct Proposal {
     std::string login;
     std::string what;
     operate::Request request;
+    // Only for a change of contracts or books.
+    std::shared_ptr<const std::vector<std::string>> lines;
+    std::shared_ptr<const Uploads> uploads;
 };
 
 // For any thread.

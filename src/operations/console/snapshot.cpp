@@ -29,10 +29,9 @@ void add(Counts& counts, const Counts& more) {
 }
 
 void count_unknown(Snapshot& snapshot) {
-    const Topology placement{.shards = static_cast<std::uint32_t>(snapshot.shards.size())};
     std::uint32_t id = 0;
     for (const Account& account : snapshot.reference->accounts()) {
-        if (snapshot.shards[placement.shard_of(AccountId{id++})].leader) continue;
+        if (!snapshot.is_unknown(AccountId{id++})) continue;
         ++snapshot.firm.unknown;
         ++snapshot.desks[account.desk].unknown;
     }
@@ -138,10 +137,8 @@ ActionPage actions_of(const operate::Session& session, std::size_t offset) {
     return page;
 }
 
-// An empty account uses nothing, though it has nothing left.
 bool Levels::warns(const AccountRow& row) const {
-    const bool is_empty = operate::backing_of(row) == 0 && row.room == Money{};
-    return row.valued != 0 && !is_empty && operate::usage_of(row) >= warn_at;
+    return row.valued != 0 && operate::usage_of(row) >= warn_at;
 }
 
 bool Levels::alarms(const AccountRow& row) const {
@@ -190,6 +187,15 @@ const ShardView* Snapshot::standing() const {
         if (shard.leader) return &shard.view;
     }
     return nullptr;
+}
+
+bool Snapshot::hears_every_shard() const {
+    return std::ranges::all_of(shards, [](const Shard& shard) { return shard.leader.has_value(); });
+}
+
+bool Snapshot::is_unknown(AccountId account) const {
+    const Topology placement{.shards = static_cast<std::uint32_t>(shards.size())};
+    return !shards[placement.shard_of(account)].leader;
 }
 
 bool Snapshot::is_killed(std::uint32_t gateway) const {

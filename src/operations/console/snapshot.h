@@ -42,6 +42,7 @@ struct NodeHealth {
     bool up = false;
     Duration uptime{};
     runtime::DiskSpace disk;
+    std::int64_t certificate_end_s = 0;  // As in a Pong.
 };
 
 struct Action {
@@ -136,6 +137,8 @@ struct Snapshot {
     void derive(const Snapshot& before, Duration elapsed);
     // What is the same on every shard, from the first that answered. Null if none did.
     [[nodiscard]] const ShardView* standing() const;
+    [[nodiscard]] bool hears_every_shard() const;
+    [[nodiscard]] bool is_unknown(AccountId account) const;  // Its shard is silent.
     [[nodiscard]] bool is_killed(std::uint32_t gateway) const;
     // Every shard is open and some gateway is ready.
     [[nodiscard]] bool can_trade() const;

@@ -48,13 +48,14 @@ public:
 
     Result<> run() {
         do {
-            const auto seat = take_seat();
-            if (!seat) {
-                log_.write(Severity::warning, seat.error());
+            const auto membership = take_membership();
+            if (!membership) {
+                log_.write(Severity::warning, membership.error());
                 continue;
             }
             std::filesystem::remove_all(file_.disk_folder(name_));
-            auto etcd = cluster::Child::start({.command = command(*seat), .own_group = false});
+            auto etcd =
+                cluster::Child::start({.command = command(*membership), .own_group = false});
             if (!etcd) {
                 return failure("{}; install etcd-server, or set topology.etcd_members = 0",
                                etcd.error());
@@ -67,7 +68,7 @@ public:
     }
 
 private:
-    struct Seat {
+    struct Membership {
         bool joins = false;
         std::vector<std::string> peer_urls;
     };
@@ -86,8 +87,8 @@ private:
         return true;
     }
 
-    Result<Seat> take_seat() const {
-        Seat founding;
+    Result<Membership> take_membership() const {
+        Membership founding;
         for (std::uint32_t member = 0; member < file_.etcd_members; ++member) {
             const runtime::Address address = file_.etcd_client_address(member);
             if (member != index_ && directory::has_quorum(tls_, address)) return rejoin(address);
@@ -98,7 +99,7 @@ private:
     }
 
     // Any member that the file no longer names is removed too, as after a move to another host.
-    Result<Seat> rejoin(const runtime::Address& through) const {
+    Result<Membership> rejoin(const runtime::Address& through) const {
         const auto etcd = directory::Etcd::open(tls_, {through});
         const auto members = etcd->members();
         if (!members) return tl::unexpected(members.error());
@@ -110,10 +111,10 @@ private:
         }
         return etcd->add_member(url_of(file_.etcd_peer_address(index_))).map([&](const auto& all) {
             log_.write(Severity::info, "joining as a new member, through " + through.text());
-            Seat seat{.joins = true};
+            Membership membership{.joins = true};
             for (const directory::EtcdMember& member : all)
-                seat.peer_urls.push_back(member.peer_url);
-            return seat;
+                membership.peer_urls.push_back(member.peer_url);
+            return membership;
         });
     }
 
@@ -138,7 +139,7 @@ private:
         }
     }
 
-    [[nodiscard]] std::vector<std::string> command(const Seat& seat) const;
+    [[nodiscard]] std::vector<std::string> command(const Membership& membership) const;
 
     const config::ClusterFile& file_;
     std::uint32_t index_;
@@ -154,10 +155,10 @@ std::string listen_url(const runtime::Address& address) {
     return url_of({runtime::numeric_host(address), address.port});
 }
 
-std::vector<std::string> Supervisor::command(const Seat& seat) const {
+std::vector<std::string> Supervisor::command(const Membership& membership) const {
     std::vector<std::string> members;
-    members.reserve(seat.peer_urls.size());
-    for (const std::string& url : seat.peer_urls) {
+    members.reserve(membership.peer_urls.size());
+    for (const std::string& url : membership.peer_urls) {
         members.push_back(fmt::format("etcd-{}={}", index_of(url).value_or(UINT32_MAX), url));
     }
     const runtime::Address client = file_.etcd_client_address(index_);
@@ -168,7 +169,7 @@ std::vector<std::string> Supervisor::command(const Seat& seat) const {
         "--listen-client-urls=" + listen_url(client), "--advertise-client-urls=" + url_of(client),
         "--listen-peer-urls=" + listen_url(peer), "--initial-advertise-peer-urls=" + url_of(peer),
         fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-        fmt::format("--initial-cluster-state={}", seat.joins ? "existing" : "new"),
+        fmt::format("--initial-cluster-state={}", membership.joins ? "existing" : "new"),
         // The strict check would refuse a member's return for five seconds after any other's.
         "--strict-reconfig-check=false",
         // The certificate proves membership. The address that a peer dials from proves nothing.

@@ -11,7 +11,7 @@ using console::Json;
 constexpr int contract_version = 1;
 
 Json json_of(const model::Holding& holding, const HoldingNames& names) {
-    const Contract& contract = holding.contract;
+    const Contract contract = in_delivered_units(holding.contract);
     const double price = to_double(holding.underlying_price);
     Json json{{"symbol", names.symbol},
               {"underlying", names.underlying},
@@ -24,7 +24,7 @@ Json json_of(const model::Holding& holding, const HoldingNames& names) {
               {"value", model::value_of(contract, holding.underlying_price)}};
     if (contract.is_option()) {
         json.update({{"strike", contract.strike},
-                     {"expiry_days", contract.expiry_days},
+                     {"expiry_days", model::days_left(contract)},
                      {"volatility", contract.volatility}});
     }
     return json;
@@ -32,6 +32,30 @@ Json json_of(const model::Holding& holding, const HoldingNames& names) {
 
 // Short, and on one line whatever the program wrote.
 std::string excerpt(std::string_view text) { return console::text_of(text.substr(0, 200)); }
+
+// A missing list is empty.
+template <class Element>
+bool read_list(const Json& list, bool (Json::*is_element)() const, std::vector<Element>& elements) {
+    if (list.is_null()) return true;
+    if (!list.is_array() || !std::ranges::all_of(list, is_element)) return false;
+    list.get_to(elements);
+    return true;
+}
+
+Result<std::vector<model::GroupFigures>> read_groups(Json& list) {
+    if (!list.is_array()) return failure("its answer has no list of groups");
+    std::vector<model::GroupFigures> groups;
+    for (Json& each : list) {
+        model::GroupFigures& group = groups.emplace_back();
+        if (!each.is_object() || !read_list(each["slack"], &Json::is_number, group.slack) ||
+            !read_list(each["underlyings"], &Json::is_string, group.underlyings) ||
+            group.underlyings.empty()) {
+            return failure("group {} needs a list of underlyings, and a list of numbers as slack",
+                           groups.size() - 1);
+        }
+    }
+    return groups;
+}
 
 }  // namespace
 
@@ -60,12 +84,10 @@ Result<model::Figures> read_answer(std::uint64_t id, std::string_view line) {
     }
     if (!answer["limit"].is_number()) return failure("its answer has no limit: {}", excerpt(line));
     model::Figures figures{.limit = answer["limit"].get<double>()};
-    const Json& slack = answer["slack"];
-    if (slack.is_null()) return figures;
-    if (!slack.is_array() || !std::ranges::all_of(slack, &Json::is_number)) {
+    if (!read_list(answer["slack"], &Json::is_number, figures.slack)) {
         return failure("its slack is not a list of numbers");
     }
-    slack.get_to(figures.slack);
+    figures.groups = read_groups(answer["groups"]);
     return figures;
 }
 

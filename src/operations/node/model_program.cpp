@@ -2,11 +2,14 @@
 
 #include <sys/socket.h>
 
+#include <list>
+
 #include "base/descriptor.h"
 #include "base/invariant.h"
 #include "base/system_failure.h"
 #include "cluster/child.h"
 #include "config/text_values.h"
+#include "model/inquiry.h"
 #include "node/model_lines.h"
 
 namespace headroom::node {
@@ -17,7 +20,13 @@ constexpr Duration poll_interval = 5ms;
 // The pause doubles, or a worker whose program can't start would take most runs, and fail them.
 constexpr Duration restart_pause_min = 50ms;
 constexpr Duration restart_pause_max = 2s;
-constexpr std::size_t answer_bytes_max = 64 << 10;
+constexpr std::size_t answer_bytes_max = 8 << 20;
+// A run is set aside after this long, or three times as long as usual. Each worker bears so many
+// more of those than it has slots.
+constexpr Duration patience_min = 2s;
+constexpr std::uint32_t set_aside_more = 8;
+// A run's first question has its ticket for an id.
+constexpr std::uint64_t later_question_step = 1'000'000'000'000;
 
 // One child, and the question that it is answering.
 class Program {
@@ -45,9 +54,12 @@ public:
                 send(socket_.get(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
             if (sent > 0) unsent_.erase(0, sent);
         }
-        std::array<char, answer_bytes_max> bytes;
-        const ssize_t count = recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
-        if (count > 0) heard_.append(bytes.data(), count);
+        std::array<char, 64 << 10> bytes;
+        while (heard_.size() <= answer_bytes_max) {
+            const ssize_t count = recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+            if (count <= 0) break;
+            heard_.append(bytes.data(), count);
+        }
         const std::size_t end = heard_.find('\n');
         if (std::min(end, heard_.size()) > answer_bytes_max) {
             return failure("its answer is over {} bytes long", answer_bytes_max);
@@ -94,39 +106,37 @@ private:
     std::string heard_;
 };
 
+// A run that seems to hang is set aside with its copy of the program, and another copy takes its
+// slot. So it has the whole timeout, and nobody waits for it.
 class ProgramExecutor final : public risk::Executor {
 public:
-    explicit ProgramExecutor(config::ClusterFile file) : file_(std::move(file)) {
-        slots_.reserve(file_.risk_slots);
-        while (slots_.size() < file_.risk_slots) slots_.push_back({Program(file_)});
-    }
+    explicit ProgramExecutor(config::ClusterFile file) : file_(std::move(file)) {}
 
-    [[nodiscard]] std::uint32_t slots() const override { return slots_.size(); }
+    [[nodiscard]] std::uint32_t slots() const override { return file_.risk_slots + set_aside(); }
 
     void start(Instant now, std::uint64_t ticket, risk::Task task) override {
-        const auto slot = std::ranges::find(slots_, false, &Slot::is_busy);
-        INVARIANT(slot != slots_.end());
+        INVARIANT(runs_.size() < slots());
+        if (idle_.empty()) idle_.push_back(std::make_unique<Program>(file_));
         task.names.holdings.resize(task.portfolio.holdings.size());
-        slot->program.ask(now, question_line(ticket, task.portfolio, task.names));
-        slot->is_busy = true;
-        slot->ticket = ticket;
-        slot->portfolio = std::move(task.portfolio);
+        Run& run = runs_.emplace_back(std::move(idle_.back()), ticket, std::move(task));
+        idle_.pop_back();
+        ask(now, run, ticket);
     }
 
     std::vector<risk::FinishedRun> take_finished(Instant now) override {
         std::vector<risk::FinishedRun> finished;
         if (now < poll_at_) return finished;
         poll_at_ = now + poll_interval;
-        for (Slot& slot : slots_) {
-            const auto answer = slot.is_busy ? poll(now, slot) : std::nullopt;
-            if (!answer) continue;
-            const auto checked = [&](const model::Figures& figures) {
-                return model::outcome_from(figures, slot.portfolio, file_.risk_model);
-            };
+        for (auto run = runs_.begin(); run != runs_.end();) {
+            auto outcome = advance(now, *run);
+            if (!outcome) {
+                ++run;
+                continue;
+            }
             finished.push_back(
-                {slot.ticket, now - slot.program.asked_at(), answer->and_then(checked)});
-            slot.program.end_run(now, answer->has_value());
-            slot.is_busy = false;
+                {run->ticket, run->took, std::move(*outcome), std::move(run->unheld)});
+            if (idle_.size() < file_.risk_slots) idle_.push_back(std::move(run->program));
+            run = runs_.erase(run);
         }
         return finished;
     }
@@ -134,24 +144,83 @@ public:
     [[nodiscard]] Instant next_poll(Instant /*now*/) const override { return poll_at_; }
 
 private:
-    struct Slot {
-        Program program;
-        bool is_busy = false;
-        std::uint64_t ticket = 0;
-        model::Portfolio portfolio;
+    struct Run {
+        Run(std::unique_ptr<Program> its_program, std::uint64_t its_ticket, risk::Task its_task)
+            : program(std::move(its_program)),
+              ticket(its_ticket),
+              task(std::move(its_task)),
+              inquiry(task.portfolio, task.closings),
+              is_set_aside(task.is_suspect) {}
+
+        std::unique_ptr<Program> program;
+        std::uint64_t ticket;
+        risk::Task task;
+        model::Inquiry inquiry;
+        bool is_set_aside;
+        std::uint64_t question = 0;
+        Duration took{};
+        std::vector<UnheldMember> unheld;
     };
 
-    std::optional<Result<model::Figures>> poll(Instant now, Slot& slot) const {
-        const auto line = slot.program.poll(now);
+    [[nodiscard]] std::uint32_t set_aside() const {
+        return std::ranges::count(runs_, true, &Run::is_set_aside);
+    }
+
+    static void ask(Instant now, Run& run, std::uint64_t id) {
+        const model::Portfolio& portfolio = run.inquiry.question();
+        RunNames names{.account = run.task.names.account};
+        // It has the task's holdings in their order, less those that are closed.
+        for (std::size_t place = 0; names.holdings.size() < portfolio.holdings.size(); ++place) {
+            if (run.task.portfolio.holdings[place].instrument ==
+                portfolio.holdings[names.holdings.size()].instrument) {
+                names.holdings.push_back(run.task.names.holdings[place]);
+            }
+        }
+        run.question = id;
+        run.program->ask(now, question_line(id, portfolio, names));
+    }
+
+    std::optional<Result<model::Outcome>> advance(Instant now, Run& run) {
+        const auto answer = poll(now, run);
+        const Duration took = now - run.program->asked_at();
+        if (!answer) {
+            run.is_set_aside = run.is_set_aside || took > std::max(patience_min, 3 * usual_);
+            return std::nullopt;
+        }
+        run.took += took;
+        if (*answer) usual_ += (std::min(took, 2 * usual_ + patience_min) - usual_) / 16;
+        run.program->end_run(now, answer->has_value());
+        if (*answer && file_.risk_model == model::Source::groups) {
+            run.unheld = model::unheld_members(**answer, run.task.portfolio, run.task.names);
+        }
+        auto outcome = run.inquiry.take(answer->and_then([&](const model::Figures& figures) {
+            return model::outcome_from(figures, run.inquiry.question(), file_.risk_model,
+                                       run.task.names);
+        }));
+        if (!outcome) ask(now, run, run.question + later_question_step);
+        return outcome;
+    }
+
+    std::optional<Result<model::Figures>> poll(Instant now, Run& run) const {
+        const auto line = run.program->poll(now);
         if (!line) return tl::unexpected(line.error());
-        if (*line) return read_answer(slot.ticket, **line);
-        if (now - slot.program.asked_at() < file_.risk_timeout) return std::nullopt;
-        return failure("it gave no answer in {} (risk.timeout)",
-                       config::duration_text(file_.risk_timeout));
+        if (*line) return read_answer(run.question, **line);
+        const Duration took = now - run.program->asked_at();
+        if (took >= file_.risk_timeout) {
+            return failure("it gave no answer in {} (risk.timeout)",
+                           config::duration_text(file_.risk_timeout));
+        }
+        // The oldest is the first that this is asked about.
+        if (!run.is_set_aside || set_aside() <= file_.risk_slots + set_aside_more)
+            return std::nullopt;
+        return failure("it gave no answer in {:.1f}s, and too many other runs hang",
+                       seconds_in(took));
     }
 
     config::ClusterFile file_;
-    std::vector<Slot> slots_;
+    std::list<Run> runs_;  // Oldest first.
+    std::vector<std::unique_ptr<Program>> idle_;
+    Duration usual_{};  // How long an answer takes.
     Instant poll_at_;
 };
 

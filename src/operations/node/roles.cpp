@@ -13,6 +13,7 @@
 #include "journal/log.h"
 #include "ledger/node.h"
 #include "model/own.h"
+#include "node/leader_cores.h"
 #include "node/lender_thread.h"
 #include "node/model_program.h"
 #include "prices/relay.h"
@@ -90,9 +91,10 @@ Result<> run_ledger(const Stage& stage) {
                           !cpus.empty());
     const std::jthread lending = start_lender(lender, **datagrams, cpus);
     return stage.open_disk().map([&](const auto& disk) {
-        stage.loop.run(*ledger::make_node(stage.loop, *disk, stage.settings, *reference,
-                                          stage.index(), policies, sizes, &lender),
-                       stage.settings.centre_gather());
+        const auto ledger = ledger::make_node(stage.loop, *disk, stage.settings, *reference,
+                                              stage.index(), policies, sizes, &lender);
+        OnLeaderCores node(stage.loop, *ledger, stage.file.cpus_of("leader"));
+        stage.loop.run(node, stage.settings.centre_gather());
     });
 }
 

@@ -1,6 +1,7 @@
 #include "operate/account.h"
 
 #include "model/run.h"
+#include "model/underlyings.h"
 
 namespace headroom::operate {
 namespace {
@@ -15,8 +16,11 @@ constexpr std::size_t denials_max = 50;
 Prices::Prices(const Reference& reference, const ShardView& view) : fresh_(view.prices_fresh != 0) {
     auto next = view.marks.begin();
     for (const Instrument& instrument : reference.instruments()) {
-        if (next == view.marks.end()) break;
+        if (next == view.marks.end() && !instrument.contract.is_option()) break;
         by_id_.push_back(instrument.contract.is_option() ? Price{} : *next++);
+    }
+    for (const auto& [id, padding, tick] : view.volatilities) {
+        if (index_of(id) < by_id_.size()) by_id_[index_of(id)] = tick;
     }
 }
 
@@ -25,11 +29,15 @@ Price Prices::of(const Contract& contract) const {
     return id < by_id_.size() ? by_id_[id] : contract.opening_price;
 }
 
+Contract Prices::live(InstrumentId id, const Contract& contract) const {
+    return model::at_tick(contract, index_of(id) < by_id_.size() ? by_id_[index_of(id)] : Price{});
+}
+
 double backing_of(const AccountRow& row) { return to_double(std::min(row.equity, row.cap)); }
 
 double usage_of(double backing, double room) {
     if (backing > 0) return std::max(0.0, 1 - room / backing);
-    return room < 0 ? 2 : 1;
+    return room < 0 ? HUGE_VAL : 0;
 }
 
 double usage_of(const AccountRow& row) { return usage_of(backing_of(row), to_double(row.room)); }
@@ -93,7 +101,8 @@ Result<AccountReport> value_account(Session& session, const std::string& name, D
         if (!reference.is_listed(position.instrument)) {
             return failure("an import came while '{}' was read; ask again", name);
         }
-        const Contract& contract = reference.contract(position.instrument);
+        const Contract contract =
+            report.prices.live(position.instrument, reference.contract(position.instrument));
         const Price now = report.prices.of(contract);
         const double price = model::value_of(contract, now);
         const Price then = report.detail.run_prices.at(report.positions.size());

@@ -13,10 +13,12 @@ public:
 
     // Of the instrument's underlying.
     [[nodiscard]] Price of(const Contract& contract) const;
+    // The instrument's contract, at its present volatility.
+    [[nodiscard]] Contract live(InstrumentId id, const Contract& contract) const;
     [[nodiscard]] bool are_fresh() const { return fresh_; }
 
 private:
-    std::vector<Price> by_id_;
+    std::vector<Price> by_id_;  // An option's is its tick.
     bool fresh_ = false;
 };
 
@@ -43,7 +45,8 @@ struct AccountReport {
 
 // What margin, exposure and prices draw on: equity, or a lower cap.
 double backing_of(const AccountRow& row);
-// The part of that which they take. Above 1 only if the room is negative.
+// The part of that which they take. Above 1 only if the room is negative, and then infinite if
+// there is no backing.
 double usage_of(double backing, double room);
 double usage_of(const AccountRow& row);
 // By prices or a lack of room, and not by a kill, a deficit or a new limit.

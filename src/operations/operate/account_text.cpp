@@ -7,7 +7,12 @@
 namespace headroom::operate {
 namespace {
 
-std::string figures_text(const AccountRow& row) {
+std::string usage_text(double usage) {
+    return std::isinf(usage) ? "more than all" : fmt::format("{:.1f}%", usage * 100);
+}
+
+std::string figures_text(const AccountDetail& detail) {
+    const AccountRow& row = detail.row;
     if (row.valued == 0) return "It has no figures until its first risk run.\n";
     std::string text;
     const auto line = [&](std::string_view name, Money amount, const std::string& about) {
@@ -17,12 +22,13 @@ std::string figures_text(const AccountRow& row) {
     if (row.cap != money_max) line("cap", row.cap, "on margin and exposure together");
     line("margin", row.margin, "for the positions that the run saw");
     line("limit", row.limit, fmt::format("from a run {:.1f} s old", seconds_in(row.run_age)));
-    line("exposure", row.exposure,
-         fmt::format("at most, and {} at least; {} is fills since the run",
-                     money_text(row.exposure_min), money_text(row.unabsorbed)));
+    line(
+        "exposure", row.exposure,
+        fmt::format("at most, and {} at least; {} is fills since the run",
+                    money_text(row.exposure_min), money_text(row.unabsorbed - detail.adopted_use)));
     line("moves", row.limit - row.capacity,
          fmt::format("what prices have cost since; the largest moved {:.2f}%", row.move * 100));
-    line("room", row.room, fmt::format("what is left; {:.1f}% is used", usage_of(row) * 100));
+    line("room", row.room, fmt::format("what is left; {} is used", usage_text(usage_of(row))));
     line("capacity", row.capacity, "the limit at present prices");
     line("held", row.held,
          fmt::format("all budgets; if the shard falls silent, prices may go {:.1f}%",
@@ -58,10 +64,11 @@ std::string positions_text(const AccountReport& report, const Reference& referen
     return text + "\n" + prices;
 }
 
-std::string activity_text(const Activity& activity, const Reference& reference) {
+std::string activity_text(const AccountReport& report, const Reference& reference) {
+    const Activity& activity = report.activity;
     const auto order_text = [&](Side side, Quantity quantity, InstrumentId id, Price price) {
         return fmt::format("{} {} {} at {}", side_name(side), quantity, symbol_of(reference, id),
-                           client::decimal_of(price.micros));
+                           client::decimal_of(price));
     };
     std::string text;
     for (const auto& [gateway, order] : activity.orders) {
@@ -70,6 +77,12 @@ std::string activity_text(const Activity& activity, const Reference& reference) 
                             gateway, money_text(order.held));
     }
     if (activity.has_more_orders) text += "open      and older ones\n";
+    for (const AdoptedRow& row : report.detail.adopted) {
+        text += fmt::format(
+            "open      {}{} in all, from gateways that have ended\n",
+            order_text(row.side, row.open, row.instrument, row.price_min),
+            row.price_max == row.price_min ? "" : " to " + client::decimal_of(row.price_max));
+    }
     for (const DenialRow& denial : activity.denials) {
         text +=
             fmt::format("denied    {} {}: {}, {}; {}\n", time_text(denial.wall_ns),
@@ -90,22 +103,23 @@ std::string describe(const AccountReport& report, const Reference& reference) {
     const AccountRow& row = report.detail.row;
     const Account& account = reference.account(row.account);
     auto flags = flags_of(row);
-    std::ranges::replace(flags, "held_fills", "blocked by fills that wait for an import");
+    std::ranges::replace(flags, "held_fills",
+                         "blocked by fills that wait for an import or a `revive`, or at an adapter "
+                         "(`headroom venue list`)");
     return fmt::format("account   {} on desk {}: {}\n", account.name, account.desk,
                        flags.empty() ? "trading" : fmt::format("{}", fmt::join(flags, ", "))) +
-           figures_text(row) + holders_text(report.detail.holders) +
-           positions_text(report, reference) + activity_text(report.activity, reference);
+           figures_text(report.detail) + holders_text(report.detail.holders) +
+           positions_text(report, reference) + activity_text(report, reference);
 }
 
 std::string describe(const WhatIf& what_if) {
     constexpr std::string_view row = "{:<9} {:>18} {:>18}\n";
     const auto& [now, then, prices_fresh] = what_if;
-    const auto percent = [](double usage) { return fmt::format("{:.1f}%", usage * 100); };
     return fmt::format(row, "", "NOW", "THEN") +
            fmt::format(row, "equity", money_text(now.equity), money_text(then.equity)) +
            fmt::format(row, "margin", money_text(now.margin), money_text(then.margin)) +
            fmt::format(row, "room", money_text(now.room), money_text(then.room)) +
-           fmt::format(row, "used", percent(now.usage), percent(then.usage)) +
+           fmt::format(row, "used", usage_text(now.usage), usage_text(then.usage)) +
            (prices_fresh ? "" : "The shard's prices are stale.\n");
 }
 

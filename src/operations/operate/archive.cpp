@@ -9,9 +9,11 @@
 #include "journal/lineage.h"
 #include "lookup/aftermath.h"
 #include "operate/approvals.h"
+#include "operate/cancellers.h"
 #include "operate/journals.h"
 #include "operate/table.h"
 #include "operate/words.h"
+#include "protocol/labels.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -23,45 +25,65 @@ using records::Record;
 constexpr Duration archiver_patience = 60s;  // Without any progress.
 constexpr Duration ask_archivers_every = 50ms;
 
-bool is_answer(const Record& record) {
-    return record.kind == Kind::approval || record.kind == Kind::denial;
+std::string_view event_name(const Record& record) {
+    if (record.kind == Kind::report) return report_name(record.report);
+    return record.kind == Kind::voided ? "voided" : "cancel_request";
 }
 
-void write_report(csv::Writer& out, const Reference& reference, const Record& record,
-                  const Record* approval) {
-    out.text(record.kind == Kind::voided ? "voided" : report_name(record.report)).blank();
-    out.text(client::text_of(approval != nullptr ? approval->token : record.token));
+// A request to cancel all orders names its own account, and perhaps a symbol.
+void write_subject(csv::Writer& out, const Reference& reference, const Record& record,
+                   const Record* approval) {
+    const bool is_mass = record.kind == Kind::cancel_request && record.token.serial == 0;
+    out.text(is_mass ? "" : client::text_of(approval != nullptr ? approval->token : record.token));
     out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
     out.text(record.wall_us == 0 ? "" : time_text(record.wall_us * 1000));
     out.integer(gateway_of(record.token.incarnation));
-    if (approval != nullptr) {
-        out.text(account_name(reference, approval->account));
-        out.text(symbol_of(reference, approval->instrument)).text(side_name(approval->side));
-    } else {
-        out.blank().blank().blank();
-    }
-    out.integer(record.quantity).micros(record.price.micros).blank().blank();
-    out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
-    write_handling(out, approval);
+    const Record* named = is_mass ? &record : approval;
+    const bool has_symbol = named != nullptr && named->instrument != any_instrument;
+    out.text(named != nullptr ? recorded_name(reference, named->account) : "");
+    out.text(has_symbol ? symbol_of(reference, named->instrument) : "");
+    out.text(approval != nullptr ? side_name(approval->side) : "");
 }
 
-Result<> write_records(Session& session, const std::vector<Record>& all, Table& table) {
+void write_event(csv::Writer& out, const Reference& reference, const Record& record,
+                 const Record* approval, const Cancellers& cancellers) {
+    const bool cancels = record.kind == Kind::report && record.report == ReportKind::cancelled &&
+                         record.cause != CancelCause::unrecorded;
+    out.text(event_name(record)).text(cancels ? name_of(record.cause) : "");
+    write_subject(out, reference, record, approval);
+    out.integer(record.quantity).price(record.price).blank().blank();
+    out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
+    write_handling(out, approval);
+    const Labels labels = unpack_labels(record.labels);
+    Cancellers::Canceller canceller{Cancellers::sender_in(labels), labels.text};
+    if (cancels)
+        canceller =
+            cancellers.of(record, approval != nullptr ? *approval : Record{.account = any_account});
+    out.text(canceller.who).text(canceller.why);
+}
+
+Result<> write_records(Session& session, Incarnation writer, const std::vector<Record>& all,
+                       Table& table) {
     Approvals approvals;
+    Cancellers cancellers(session);
     for (const Record& record : all) {
-        if (!is_answer(record)) approvals.want(record.token);
+        if (!record.is_answer() && record.token.serial != 0) approvals.want(record.token);
+        cancellers.offer(record, writer);
     }
     for (const Record& record : all) approvals.offer(record);
     if (auto found = approvals.search(session); !found) return found;
     csv::Writer& out = table.out;
     for (const Record& record : all) {
-        if (is_answer(record)) {
+        if (record.is_answer()) {
             out.text(name_of(verdict_of(record.reason)));
             out.text(record.kind == Kind::denial ? name_of(record.reason) : "");
             write_order(out, *session.reference(), record);
             out.text(short_sale_name(record.short_sale));
             write_handling(out, &record);
+            out.blank().blank();
         } else {
-            write_report(out, *session.reference(), record, approvals.find(record.token));
+            write_event(out, *session.reference(), record, approvals.find(record.token),
+                        cancellers);
         }
         table.end_row();
     }
@@ -87,32 +109,18 @@ Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
     const std::string prefix = id_text(raw(journal)) + "-";
     const config::Path unnamed = folder / (prefix + "new.csv.zst");
     last = last_archived(folder, prefix);
-    const Header header{"event",
-                        "reason",
-                        "token",
-                        "order",
-                        "time",
-                        "gateway",
-                        "account",
-                        "symbol",
-                        "side",
-                        "quantity",
-                        "price",
-                        "charge",
-                        "replaces_serial",
-                        "short_sale",
-                        "time_in_force",
-                        "stop_price",
-                        "display_quantity",
-                        "post_only",
-                        "cancel_on_disconnect"};
+    const Header header = joined({{"event", "reason"},
+                                  order_columns(),
+                                  {"short_sale"},
+                                  handling_columns(),
+                                  {"cancelled_by", "why"}});
     std::vector<Record> batch;
     const auto collect = [&](const journal::Entry& entry) {
         last = entry.index;
         return records::read_header(entry.bytes).and_then([&](const records::EntryHeader& head) {
             return records::visit_entry(entry.bytes, [&](const Record& record) {
                 batch.push_back(record);
-                if (!is_answer(record)) batch.back().wall_us = head.wall_us;
+                if (!record.is_answer()) batch.back().wall_us = head.wall_us;
             });
         });
     };
@@ -120,7 +128,10 @@ Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
         return read_in_batches(
             session, journal, last + 1, collect,
             [&] { return batch.size() >= Approvals::batch_rows; },
-            [&] { return write_records(session, std::exchange(batch, {}), table); });
+            [&] {
+                return write_records(session, journal::incarnation_of(journal),
+                                     std::exchange(batch, {}), table);
+            });
     });
     if (!rows) return rows;
     if (auto synced = config::sync_path(unnamed); !synced) return tl::unexpected(synced.error());
@@ -189,9 +200,11 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
     if (removes && has_archivers) {
         if (auto trimmed = trim(session); !trimmed) return tl::unexpected(trimmed.error());
     }
-    const auto journals = config::create_folder(folder)
-                              .and_then([&] { return session.learn_every_name(); })
-                              .and_then([&] { return list_gateway_journals(session); });
+    const auto journals =
+        config::create_folder(folder)
+            .and_then([&] { return session.refresh_every_shard(ledger_patience); })
+            .and_then([&] { return session.learn_every_name(); })
+            .and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     std::uint64_t records = 0;
     for (const journal::JournalInfo& info : *journals) {

@@ -4,9 +4,12 @@
 #include "client/names.h"
 #include "fix/store.h"
 #include "lookup/aftermath.h"
+#include "operate/cancellers.h"
 #include "operate/journals.h"
+#include "operate/reassignments.h"
 #include "operate/table.h"
 #include "operate/words.h"
+#include "protocol/labels.h"
 
 namespace headroom::operate {
 namespace {
@@ -21,6 +24,8 @@ struct Story {
     std::string source;
     std::vector<Record> reports;  // With their entries' times.
 };
+
+bool is_cancel(const Record& report) { return report.report == ReportKind::cancelled; }
 
 Result<> search_journal(Session& session, Incarnation writer, const OrderId& id, Story& story) {
     const auto visit = [&](const Record& record, const records::EntryHeader& header) {
@@ -69,14 +74,22 @@ Result<> search_further(Session& session, const OrderId& id, Story& story) {
     bool reclaimed = true;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         lookup::Aftermath aftermath(incarnation, session.file().settings.topology.exchanges);
+        Generations generations;
+        const auto visit = [&](Bytes entry) {
+            auto read = generations.follow(entry).and_then([&] { return aftermath.apply(entry); });
+            if (const DropEvent* event = aftermath.unsaved(id); event != nullptr && !at_exchange) {
+                at_exchange = approval_of(*event);
+                at_exchange->account = generations.full_id_at(event->account);
+            }
+            return read;
+        };
         auto read = read_entries(
-            session, journal::journal_of_shard(shard),
-            [&](Bytes entry) { return aftermath.apply(entry); },
-            {archive::about_life(incarnation), archive::about_joinings(gateway_of(incarnation))});
+            session, journal::journal_of_shard(shard), visit,
+            {archive::about_life(incarnation), archive::about_joinings(gateway_of(incarnation)),
+             archive::about_reassignments()});
         if (!read) return read;
         reclaimed = reclaimed && aftermath.reclaimed();
         writers.insert(aftermath.successors().begin(), aftermath.successors().end());
-        if (const DropEvent* event = aftermath.unsaved(id)) at_exchange = approval_of(*event);
     }
     for (const Incarnation writer : writers) {
         if (auto read = search_journal(session, writer, id, story); !read || story.answer)
@@ -87,22 +100,14 @@ Result<> search_further(Session& session, const OrderId& id, Story& story) {
     return {};
 }
 
-bool covers(const Command& command, const Record& answer, const Reference& reference) {
-    if (command.scope == Scope::instrument) return command.target == raw(answer.instrument);
-    if (command.scope == Scope::account) return command.target == raw(answer.account);
-    if (command.scope == Scope::gateway)
-        return command.target == gateway_of(answer.token.incarnation);
-    return command.scope == Scope::firm || (raw(answer.account) < reference.accounts().size() &&
-                                            command.desk == reference.account(answer.account).desk);
-}
-
 bool bears_on(const Command& command, const Record& answer, const Reference& reference) {
     const CommandKind kind = command.kind;
     const auto known = reference.particulars_of(answer.instrument);
     switch (answer.reason) {
         case Reason::kill_switch:
             return kind == CommandKind::close_day || kind == CommandKind::open_day ||
-                   ((kind == CommandKind::kill || kind == CommandKind::revive) &&
+                   ((kind == CommandKind::kill || kind == CommandKind::revive ||
+                     account_closed_by(command)) &&
                     covers(command, answer, reference));
         case Reason::restricted:
             return kind == CommandKind::restrict &&
@@ -147,7 +152,8 @@ Result<std::string> describe_run(Session& session, journal::JournalId shard, con
          reach_ms *= widening) {
         from_ms = std::max<std::int64_t>(0, order_ms - reach_ms);
         const auto on_run = [&](const records::RunCompleted& run) {
-            if (run.account != answer.account || run.snapshot_wall_ns > answer.wall_us * 1000 ||
+            if (run.account != without_generation(answer.account) ||
+                run.snapshot_wall_ns > answer.wall_us * 1000 ||
                 run.snapshot_wall_ns < from_ms * 1'000'000) {
                 return;
             }
@@ -164,23 +170,43 @@ Result<std::string> describe_run(Session& session, journal::JournalId shard, con
     return text;
 }
 
-// What the account's shard adds: the run before the order, and the fills that it booked.
-Result<std::string> describe_books(Session& session, const Record& answer) {
+// What the account's shard adds: the run before the order, and the fills that it booked. Only the
+// shard hears of a cancel that follows the gateway's end, which is added to `reports`.
+Result<std::string> describe_books(Session& session, const Record& answer,
+                                   std::vector<Record>& reports) {
     const Topology& topology = session.file().settings.topology;
     lookup::Aftermath aftermath(answer.token.incarnation, topology.exchanges);
-    const auto shard = journal::journal_of_shard(topology.shard_of(answer.account));
+    const auto shard =
+        journal::journal_of_shard(topology.shard_of(without_generation(answer.account)));
     auto run = describe_run(session, shard, answer);
     if (!run || answer.reason != Reason::none) return run;
     std::string text = std::move(*run);
+    const auto note_release = [&](const records::Dropped& dropped) {
+        for (const DropEvent& event : dropped.events) {
+            if (event.kind != DropKind::released || event.token != answer.token ||
+                std::ranges::any_of(reports, is_cancel))
+                continue;
+            reports.push_back({.kind = Kind::report,
+                               .report = ReportKind::cancelled,
+                               .token = event.token,
+                               .wall_us = dropped.wall_ns / 1000,
+                               .cause = event.cause(),
+                               .asker = event.asker()});
+        }
+    };
+    const auto visit = [&](Bytes entry) {
+        return aftermath.apply(entry).and_then(
+            [&] { return for_each<records::Dropped>(entry, note_release); });
+    };
     const auto read = read_entries(
-        session, shard, [&](Bytes entry) { return aftermath.apply(entry); },
+        session, shard, visit,
         {archive::about_life(answer.token.incarnation), archive::about_token(answer.token)});
     if (!read) return tl::unexpected(read.error());
     Outcome outcome{.answer = {.token = answer.token}};
     aftermath.add_trading(outcome);
     if (outcome.filled != 0) {
         text += fmt::format("booked    {} filled, at {} on average\n", outcome.filled,
-                            client::decimal_of(outcome.average_price.micros));
+                            client::decimal_of(outcome.average_price));
     }
     if (aftermath.reclaimed())
         text +=
@@ -188,11 +214,39 @@ Result<std::string> describe_books(Session& session, const Record& answer) {
     return text;
 }
 
+// A request is in the journal of the gateway that it came through, which need not be the order's.
+Result<std::string> describe_cancel(Session& session, const Record& answer,
+                                    const std::vector<Record>& reports) {
+    const auto report = std::ranges::find_if(reports, is_cancel);
+    if (report == reports.end() || report->cause == CancelCause::unrecorded) return "";
+    Cancellers cancellers(session);
+    if (report->cause == CancelCause::request || report->cause == CancelCause::mass_request) {
+        const auto journals = list_gateway_journals(session);
+        if (!journals) return tl::unexpected(journals.error());
+        for (const journal::JournalInfo& each : *journals) {
+            const Incarnation writer = journal::incarnation_of(each.journal);
+            if (gateway_of(writer) != report->asker) continue;
+            const auto visit = [&](Record record, const records::EntryHeader& header) {
+                if (record.token.serial != 0 && record.token.serial != answer.token.serial) return;
+                record.wall_us = header.wall_us;
+                cancellers.offer(record, writer);
+            };
+            const auto read = read_gateway_records(
+                session, writer, visit,
+                {archive::about_token(answer.token), archive::about_token({writer})});
+            if (!read) return tl::unexpected(read.error());
+        }
+    }
+    const auto [who, why] = cancellers.of(*report, answer);
+    return fmt::format("ended by  {} ({})\n", who, why);
+}
+
 // Only its gateway knows, and only while the denial is among the account's last few.
 std::string describe_room(Session& session, const Record& answer) {
     if (answer.reason == Reason::none) return {};
     const NodeId gateway{Role::gateway, gateway_of(answer.token.incarnation)};
-    for (const DenialRow& denial : activity_of(session, answer.account, {gateway}).denials) {
+    for (const DenialRow& denial :
+         activity_of(session, without_generation(answer.account), {gateway}).denials) {
         if (operate::order_id_of(denial) == order_id_of(answer))
             return fmt::format("room      {}\n", describe(denial));
     }
@@ -204,8 +258,16 @@ std::string describe_story(const Story& story, const Record& answer, const Refer
     std::string text = fmt::format(
         "order     {}: {} {} {} at {}{} for {}\n", client::text_of(order_id_of(answer)),
         side_name(answer.side), answer.quantity, symbol_of(reference, answer.instrument),
-        answer.is_market ? "market, collared at " : "", client::decimal_of(answer.price.micros),
-        account_name(reference, answer.account));
+        answer.is_market ? "market, collared at " : "", client::decimal_of(answer.price),
+        recorded_name(reference, answer.account));
+    if (const std::string sender = Cancellers::sender_in(unpack_labels(answer.labels));
+        !sender.empty()) {
+        text += fmt::format("sent by   {}\n", sender);
+    }
+    if (const auto known = reference.particulars_of(answer.instrument); known && answer.market) {
+        text += fmt::format("market    {} at {}\n", symbol_of(reference, known->underlying),
+                            client::decimal_of(*answer.market));
+    }
     if (const auto mark = short_sale_name(answer.short_sale); !mark.empty()) {
         text += fmt::format("marked    {}\n", mark);
     }
@@ -227,9 +289,8 @@ std::string describe_story(const Story& story, const Record& answer, const Refer
     text += fmt::format("record    {}\n", story.source);
     for (const Record& report : story.reports) {
         text += fmt::format("exchange  {}", report_name(report.report));
-        if (report.report == ReportKind::fill)
-            text +=
-                fmt::format(" {} at {}", report.quantity, client::decimal_of(report.price.micros));
+        if (report.is_trade())
+            text += fmt::format(" {} at {}", report.quantity, client::decimal_of(report.price));
         if (report.wall_us != 0) text += ", " + time_text(report.wall_us * 1000);
         text += "\n";
     }
@@ -249,14 +310,17 @@ Result<std::string> explain(Session& session, const OrderId& id) {
     });
     if (found && !story.answer) found = search_further(session, id, story);
     const Record answer = story.answer.value_or(Record{});
-    if (found) found = session.recall({answer.instrument});
+    if (found) found = session.recall(answer.account);
+    if (found) found = session.recall(std::vector{answer.instrument});
     if (const auto known = session.reference()->particulars_of(answer.instrument); known && found) {
-        found = session.recall({known->underlying});
+        found = session.recall(std::vector{known->underlying});
     }
     if (!found) return tl::unexpected(found.error());
-    return describe_books(session, answer).map([&](const std::string& books) {
-        return describe_story(story, answer, *session.reference()) +
-               describe_room(session, answer) + books + describe_actions(session, answer);
+    auto books = describe_books(session, answer, story.reports);
+    if (!books) return books;
+    return describe_cancel(session, answer, story.reports).map([&](const std::string& cancel) {
+        return describe_story(story, answer, *session.reference()) + cancel +
+               describe_room(session, answer) + *books + describe_actions(session, answer);
     });
 }
 

@@ -5,6 +5,7 @@
 #include "lookup/aftermath.h"
 #include "operate/approvals.h"
 #include "operate/journals.h"
+#include "operate/reassignments.h"
 #include "operate/table.h"
 #include "operate/words.h"
 
@@ -17,14 +18,27 @@ using records::Record;
 // A leader answers for this many accounts in well under a millisecond.
 constexpr std::size_t accounts_per_query = 128;
 
-using DropVisitor = std::function<void(const DropEvent&)>;
+using DropVisitor = std::function<void(const records::Dropped&, const DropEvent&)>;
+
+// The events come with their accounts' full ids.
+Result<> visit_drops(Bytes entry, Generations& generations, const DropVisitor& visit) {
+    return generations.follow(entry).and_then([&] {
+        return for_each<records::Dropped>(entry, [&](const records::Dropped& dropped) {
+            for (DropEvent event : dropped.events) {
+                const auto stated = event.generation();
+                event.account = stated ? full_id(event.account, *stated)
+                                       : generations.full_id_at(event.account);
+                visit(dropped, event);
+            }
+        });
+    });
+}
 
 Result<> read_drop_copies(Session& session, const DropVisitor& visit) {
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        Generations generations;
         auto read = read_entries(session, journal::journal_of_shard(shard), [&](Bytes entry) {
-            return for_each<records::Dropped>(entry, [&](const records::Dropped& dropped) {
-                for (const DropEvent& event : dropped.events) visit(event);
-            });
+            return visit_drops(entry, generations, visit);
         });
         if (!read) return read;
     }
@@ -45,7 +59,7 @@ struct Strays {
 
 Result<Strays> find_strays(Session& session, const std::vector<journal::JournalInfo>& journals) {
     Strays strays;
-    auto read = read_drop_copies(session, [&](const DropEvent& event) {
+    auto read = read_drop_copies(session, [&](const auto&, const DropEvent& event) {
         if (event.kind != DropKind::unsaved) return;
         strays.approvals[Strays::key_of(event.token)] = {lookup::approval_of(event), "exchange"};
         strays.listed.insert(Strays::key_of(event.token));
@@ -100,9 +114,9 @@ Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& ta
     const Reference& reference = *session.reference();
     for (const auto& [shard, exchange, wall_ns, event] : fills) {
         table.out.text(fmt::format("{}-{}-{}", exchange, shard, event.id)).integer(exchange);
-        table.out.text(account_name(reference, event.account));
+        table.out.text(recorded_name(reference, event.account));
         table.out.text(symbol_of(reference, event.instrument)).text(side_name(event.side));
-        table.out.integer(event.quantity).micros(event.price.micros);
+        table.out.integer(event.quantity).price(event.price);
         table.out.text(event.token.incarnation == Incarnation{} ? ""
                                                                 : client::text_of(event.token));
         table.out.text(short_sale_name(event.short_sale));
@@ -120,24 +134,7 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
     const auto journals =
         session.learn_every_name().and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
-    const Header header{"token",
-                        "order",
-                        "time",
-                        "gateway",
-                        "account",
-                        "symbol",
-                        "side",
-                        "quantity",
-                        "price",
-                        "charge",
-                        "replaces_serial",
-                        "source",
-                        "short_sale",
-                        "time_in_force",
-                        "stop_price",
-                        "display_quantity",
-                        "post_only",
-                        "cancel_on_disconnect"};
+    const Header header = joined({order_columns(), {"source", "short_sale"}, handling_columns()});
     return write_table(file, header, [&](Table& table) {
         return find_strays(session, *journals).and_then([&](Strays strays) {
             return write_approvals(session, *journals, std::move(strays), table);
@@ -153,18 +150,17 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
     return write_table(file, header, [&](Table& table) -> Result<> {
         for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
             std::vector<Fill> fills;
-            const auto collect = [&](const records::Dropped& dropped) {
-                for (const DropEvent& event : dropped.events) {
-                    if (event.kind == DropKind::fill &&
-                        seen[{shard, dropped.exchange}].note_fill(event.id)) {
-                        fills.push_back({shard, dropped.exchange, dropped.wall_ns, event});
-                    }
+            Generations generations;
+            const auto collect = [&](const records::Dropped& dropped, const DropEvent& event) {
+                if (event.kind == DropKind::fill &&
+                    seen[{shard, dropped.exchange}].note_fill(event.id)) {
+                    fills.push_back({shard, dropped.exchange, dropped.wall_ns, event});
                 }
             };
             auto written = read_in_batches(
                 session, journal::journal_of_shard(shard), 1,
                 [&](const journal::Entry& entry) {
-                    return for_each<records::Dropped>(entry.bytes, collect);
+                    return visit_drops(entry.bytes, generations, collect);
                 },
                 [&] { return fills.size() >= Approvals::batch_rows; },
                 [&] { return write_fills(session, std::exchange(fills, {}), table); });

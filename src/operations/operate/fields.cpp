@@ -22,6 +22,14 @@ std::int64_t Fields::micros(const std::string& name, std::int64_t max, std::int6
     return 0;
 }
 
+Price Fields::price(const std::string& name) {
+    const std::string value = text(name);
+    const auto price = client::parse_price(value);
+    if (price && std::abs(to_double(*price)) <= 1e9) return *price;
+    fail(fmt::format("'{}' {} {}", name, value, price ? "is beyond 1e9" : price.error()));
+    return {};
+}
+
 std::uint32_t Fields::count(const std::string& name, std::int64_t max) {
     const std::int64_t value = micros(name, max * one);
     if (value % one != 0) fail(fmt::format("'{}' must be a whole number", name));
@@ -38,7 +46,7 @@ AccountId Fields::account(const std::string& name, const Reference& reference) {
     const std::string value = text(name);
     const auto id = reference.find_account(value);
     if (!id) fail(fmt::format("there is no account '{}'", value));
-    return id.value_or(AccountId{});
+    return id ? reference.full_id_at(*id) : AccountId{};
 }
 
 InstrumentId Fields::instrument(const std::string& name, const Reference& reference) {

@@ -18,6 +18,7 @@ public:
     // A blank one is missing.
     std::string text(const std::string& name);
     std::int64_t micros(const std::string& name, std::int64_t max, std::int64_t min = 0);
+    Price price(const std::string& name);
     std::uint32_t count(const std::string& name, std::int64_t max);
     bool flag(const std::string& name);
     AccountId account(const std::string& name, const Reference& reference);

@@ -10,6 +10,7 @@ namespace headroom::operate {
 namespace {
 
 constexpr Duration ask_again_after = 20ms;
+constexpr Duration feed_patience = 3s;
 // A mistyped month or year would expire every option, and that can't be undone.
 constexpr std::int32_t days_between_max = 14;
 // With the longest symbols, these take under half of a command.
@@ -23,55 +24,46 @@ void for_each_on(const Reference& reference, InstrumentId underlying, const Visi
     }
 }
 
+Result<> check_price(const std::string& symbol, const Contract& contract, Price price) {
+    if (price >= Price{} || contract.kind == InstrumentKind::future) return {};
+    return failure("'{}' is not a future, so its price can't be negative", symbol);
+}
+
 }  // namespace
-
-void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, const Contract& before,
-                     const Contract& after) {
-    std::vector<std::string> parts;
-    const auto note = [&](std::string_view name, double from, double to) {
-        if (from != to) parts.push_back(fmt::format("{} {} -> {}", name, from, to));
-    };
-    note("multiplier", before.multiplier, after.multiplier);
-    if (!before.is_option() && before.opening_price != after.opening_price) {
-        parts.push_back(fmt::format("price {} -> {}",
-                                    client::decimal_of(before.opening_price.micros),
-                                    client::decimal_of(after.opening_price.micros)));
-    }
-    note("scan_range", before.scan_range, after.scan_range);
-    note("strike", before.strike, after.strike);
-    note("expiry_days", before.expiry_days, after.expiry_days);
-    note("volatility", before.volatility, after.volatility);
-    if (before.retired != after.retired) {
-        parts.emplace_back(after.retired != 0 ? "stops trading" : "trades again");
-    }
-    if (parts.empty()) return;
-    plan.revision.contracts.push_back({.instrument = id, .contract = after});
-    plan.differences.push_back(fmt::format("{}: {}", symbol, fmt::join(parts, ", ")));
-}
-
-AwaitedPrice awaiting(InstrumentId stock, Price before, Price after) {
-    return {.underlying = stock,
-            .is_below = after < before ? 1U : 0U,
-            .border = price_near(std::sqrt(to_double(before) * to_double(after)))};
-}
 
 Result<Plan> Planner::begin() {
     const auto reply = session_.look({.brief = 1}, timeout_);
     if (!reply) return tl::unexpected(reply.error());
     reference_ = session_.reference();
     day_closed_ = reply->message.day_closed != 0;
+    halts_ = reply->message.halts;
     day_is_dated_ = reply->message.day_is_dated != 0;
-    return Plan{.revision = {.extent = reference_->extent(), .edition = reference_->edition()}};
+    return Plan{.revision = {.extent = reference_->extent(),
+                             .edition = reference_->edition(),
+                             .commands_seen = reply->message.span.count}};
 }
 
-Result<std::vector<Price>> Planner::prices() {
+Result<Market> Planner::market(bool Market::*has) {
     for (const Instant deadline = runtime::now() + timeout_; runtime::now() < deadline;) {
-        auto reply = session_.look({.brief = 1, .with_market = 1}, timeout_);
+        const auto reply = session_.look({.brief = 1, .with_market = 1}, timeout_);
         if (!reply) return tl::unexpected(reply.error());
-        if (!reply->message.prices.empty()) return std::move(reply->message.prices);
+        if (session_.reference()->extent() != reference_->extent()) {
+            return failure("the reference data changed meanwhile; try again");
+        }
+        Market found(*reference_, reply->message);
+        if (has == nullptr || found.*has) return found;
         std::this_thread::sleep_for(ask_again_after);
     }
     return failure("the ledger's prices are stale; is the feed up?");
+}
+
+void Planner::check_holder(Plan& plan, const AccountDetail& book, const Market& market,
+                           double change) const {
+    const Worth before = worth_of(book.row.cash, book.positions, [&](InstrumentId id) {
+        const Contract& contract = reference_->contract(id);
+        return lot_value(contract, market.believed[index_of(contract.underlying)]);
+    });
+    check_jump(plan, reference_->account(book.row.account).name, before, change);
 }
 
 Result<InstrumentId> Planner::live_instrument(const std::string& symbol) const {
@@ -87,6 +79,11 @@ Result<AccountId> Planner::account_named(const std::string& name) const {
     const auto id = reference_->find_account(name);
     if (!id) return failure("there is no account '{}'", name);
     return *id;
+}
+
+Result<AccountDetail> Planner::book_of(AccountId id) {
+    return session_.details(session_.file().settings.topology.shard_of(id), {id}, timeout_)
+        .map([](std::vector<AccountDetail> all) { return std::move(all.front()); });
 }
 
 Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
@@ -106,22 +103,6 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
     }
     revision.days = static_cast<std::uint32_t>(days);
     return {};
-}
-
-void Planner::expire(Plan& plan, const Reference& after, std::span<const Price> prices) const {
-    std::set<InstrumentId> underlyings;
-    for (const InstrumentId id : reference_->ids_beyond({})) {
-        if (reference_->contract(id).retired != 0 || after.contract(id).retired == 0) continue;
-        const InstrumentId underlying = after.contract(id).underlying;
-        underlyings.insert(underlying);
-        plan.differences.push_back(
-            fmt::format("{}: expires with {} at {}", after.instrument(id).symbol,
-                        after.instrument(underlying).symbol,
-                        client::decimal_of(prices[index_of(underlying)].micros)));
-    }
-    for (const InstrumentId id : underlyings) {
-        plan.revision.settlements.push_back({.underlying = id, .price = prices[index_of(id)]});
-    }
 }
 
 // If a shard doesn't answer, the day starts all the same, and the next one frees them.
@@ -167,16 +148,36 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
     if (std::ranges::none_of(after->revised_since(reference_->edition()).contracts, expires)) {
         return plan;
     }
-    return wait_for_rest().and_then([&] { return prices(); }).map([&](const auto& market) {
-        expire(*plan, *after, market);
-        return std::move(*plan);
+    return wait_for_rest()
+        .and_then([&] { return market(day_is_dated_ ? nullptr : &Market::has_closes); })
+        .map([&](const Market& prices) {
+            expire(*plan, *reference_, *after, prices.closes);
+            return std::move(*plan);
+        });
+}
+
+// The feed hears of a load within a poll. One that is off hears of it before its first price.
+void Planner::wait_for_superseded_prices() {
+    std::vector<InstrumentId> stocks = reference_->ids_beyond({});
+    std::erase_if(stocks, [&](InstrumentId id) {
+        return reference_->contract(id).superseded_price() == Price{};
     });
+    for (const Instant deadline = runtime::now() + feed_patience;
+         !stocks.empty() && runtime::now() < deadline;) {
+        const auto prices = market();
+        if (!prices || !prices->is_fresh) return;
+        std::erase_if(stocks, [&](InstrumentId id) {
+            return prices->heard[index_of(id)] != reference_->contract(id).superseded_price();
+        });
+        std::this_thread::sleep_for(ask_again_after);
+    }
 }
 
 Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> date,
                       Duration timeout) {
     Planner planner(session, timeout);
     if (auto begun = planner.begin(); !begun) return tl::unexpected(begun.error());
+    if (planner.day_is_dated_) planner.wait_for_superseded_prices();
     const bool is_today = !date || *date == planner.reference_->date();
     if (is_today && (!planner.day_closed_ || planner.day_is_dated_)) return {};
     return planner.next_day(date).and_then([&](Plan plan) {
@@ -231,8 +232,35 @@ Result<Plan> Planner::risk_terms(const config::Path& file) {
     return plan;
 }
 
-// Options are adjusted as exchanges do it: more contracts if the ratio is whole, and otherwise more
-// or fewer shares in each.
+// As clearing houses do it. A whole ratio gives more contracts. Any other leaves a contract that is
+// not the standard one, so it gets a root of its own: for more shares at a lower strike, or after a
+// reverse split for fewer shares at the same strike and multiplier.
+void Planner::split_options(Plan& plan, InstrumentId stock, std::uint32_t after,
+                            std::uint32_t before, Price price) const {
+    const std::string root = unused_root(*reference_, stock);
+    for_each_on(*reference_, stock, [&](InstrumentId id, const Contract& old) {
+        if (!old.is_option()) return;
+        const std::string& name = reference_->instrument(id).symbol;
+        const double part = old.delivered_part() * after / before;
+        Contract contract = old;
+        if (after > before || !set_delivered_part(contract, part) ||
+            std::abs(contract.delivered_part() / part - 1) > 1e-9) {
+            contract = old;
+            contract.strike = old.strike * before / after;
+            if (after % before != 0) contract.multiplier = old.multiplier * after / before;
+        }
+        if (after % before == 0) {
+            plan.revision.splits.push_back({id, after, before, 0, price});
+            plan.differences.push_back(fmt::format("{}: {} lots for each {}", name, after, before));
+        } else if (!old.has_own_root) {
+            contract.has_own_root = true;
+            plan.revision.labels.push_back({id, name, root});
+            plan.differences.push_back(fmt::format("{}: root {}", name, root));
+        }
+        change_contract(plan, name, id, old, contract);
+    });
+}
+
 Result<Plan> Planner::split(const std::string& symbol, std::uint32_t after, std::uint32_t before,
                             Price last_price) {
     auto plan = begin();
@@ -249,23 +277,41 @@ Result<Plan> Planner::split(const std::string& symbol, std::uint32_t after, std:
     if (!(last_price > Price{} && to_double(last_price) / ratio <= 1e9)) {
         return failure("the price must be above 0, and at most 1e9 after the split");
     }
-    if (auto rest = wait_for_rest(); !rest) return tl::unexpected(rest.error());
+    const auto prices = wait_for_rest().and_then([&] { return market(); });
+    const auto ours = prices.and_then([&](const Market&) { return books(); });
+    if (!ours) return tl::unexpected(ours.error());
+    check_held_fills(*plan, *reference_, *ours);
     const Price price = price_near(to_double(last_price) / ratio);
-    for_each_on(*reference_, *stock, [&](InstrumentId id, const Contract& old) {
-        const std::string& name = reference_->instrument(id).symbol;
-        Contract contract = old;
-        contract.opening_price = price;
-        contract.strike = old.strike * before / after;
-        if (old.is_option() && after % before != 0) {
-            contract.multiplier = old.multiplier * after / before;
-        } else {
-            plan->revision.splits.push_back({id, after, before, 0, price});
-            plan->differences.push_back(
-                fmt::format("{}: {} lots for each {}", name, after, before));
-        }
-        change_contract(*plan, name, id, old, contract);
-    });
+    // After a load, the books are in the shares that its price is for.
+    const Price booked = prices->closes[index_of(*stock)];
+    const Price believed = prices->believed[index_of(*stock)];
+    if (!is_near(last_price, booked) && (day_is_dated_ || !is_near(last_price, believed))) {
+        plan->objections.push_back(
+            fmt::format("{}: the books have it at {}, not {}; do they have the new shares already?",
+                        symbol, client::decimal_of((day_is_dated_ ? booked : believed).micros),
+                        client::decimal_of(last_price.micros)));
+    }
+    Contract contract = reference_->contract(*stock);
+    contract.opening_price = price;
+    contract.strike = 0;
+    plan->revision.splits.push_back({*stock, after, before, 0, price});
+    plan->differences.push_back(fmt::format("{}: {} lots for each {}", symbol, after, before));
+    change_contract(*plan, symbol, *stock, reference_->contract(*stock), contract);
+    split_options(*plan, *stock, after, before, price);
     plan->revision.awaited = {awaiting(*stock, last_price, price)};
+    return plan;
+}
+
+Result<Plan> Planner::rename(const std::string& symbol, const std::string& new_symbol) {
+    auto plan = begin();
+    if (!plan) return plan;
+    const auto id = reference_->find_instrument(symbol);
+    if (!id) return failure("there is no symbol '{}'", symbol);
+    if (reference_->find_instrument(new_symbol)) {
+        return failure("the symbol '{}' exists already", new_symbol);
+    }
+    plan->revision.labels = {{*id, new_symbol, reference_->instrument(*id).sector}};
+    plan->differences = {fmt::format("{}: is now {}", symbol, new_symbol)};
     return plan;
 }
 
@@ -274,7 +320,21 @@ Result<Plan> Planner::delist(const std::string& symbol, Price price) {
     const auto id = plan.and_then([&](const Plan&) { return live_instrument(symbol); });
     if (!id) return tl::unexpected(id.error());
     if (reference_->contract(*id).is_option()) return failure("'{}' is an option", symbol);
-    if (auto rest = wait_for_rest(); !rest) return tl::unexpected(rest.error());
+    const auto prices = check_price(symbol, reference_->contract(*id), price)
+                            .and_then([&] { return wait_for_rest(); })
+                            .and_then([&] { return market(); });
+    const auto ours = prices.and_then([&](const Market&) { return books(); });
+    if (!ours) return tl::unexpected(ours.error());
+    const auto gain_of = [&](InstrumentId held) {
+        Contract contract = reference_->contract(held);
+        if (contract.underlying != *id) return 0.0;
+        const double now = lot_value(contract, prices->believed[index_of(*id)]);
+        contract.retired = 1;
+        return lot_value(contract, price) - now;
+    };
+    for (const AccountDetail& book : *ours) {
+        check_holder(*plan, book, *prices, worth_of({}, book.positions, gain_of).equity);
+    }
     for_each_on(*reference_, *id, [&](InstrumentId each, const Contract& old) {
         Contract contract = old;
         contract.retired = 1;
@@ -292,15 +352,22 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
     const auto instrument = reference_->find_instrument(symbol);
     if (!instrument) return failure("there is no symbol '{}'", symbol);
     if (seller == account) return failure("the two accounts are the same");
-    const long double micros = static_cast<long double>(lots) * price.micros *
-                               reference_->contract(*instrument).multiplier;
+    const Contract& contract = reference_->contract(*instrument);
+    const auto prices = check_price(symbol, contract, price).and_then([&] { return market(); });
+    if (!prices) return tl::unexpected(prices.error());
+    const double fair = lot_value(contract, prices->believed[index_of(contract.underlying)]);
+    const long double micros = static_cast<long double>(lots) * price.micros * contract.multiplier;
     if (lots == 0 || lots > adjusted_quantity_max || lots < -adjusted_quantity_max ||
         std::abs(micros) > money_max.micros) {
         return failure("the quantity must not be 0, and it and its value must be within 1e12");
     }
     const auto add = [&](const std::string& name, std::int64_t way) {
-        return account_named(name).map([&](AccountId id) {
+        const auto book = account_named(name).and_then([&](AccountId id) { return book_of(id); });
+        return book.map([&](const AccountDetail& found) {
+            const AccountId id = found.row.account;
             const Money cash{-way * std::llround(micros)};
+            check_holder(*plan, found, *prices,
+                         static_cast<double>(way * lots) * fair + to_double(cash));
             plan->revision.adjustments.push_back({id, cash, {{*instrument, 0, way * lots}}});
             plan->differences.push_back(fmt::format("{}: {} {:+}, cash {}", name, symbol,
                                                     way * lots, client::decimal_of(cash.micros)));
@@ -311,14 +378,49 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
         .map([&] { return std::move(*plan); });
 }
 
+// The option goes for nothing, and the underlying is traded at the strike.
+Result<Plan> Planner::exercise(const std::string& account, const std::string& symbol,
+                               Quantity lots) {
+    auto plan = begin();
+    const auto option = plan.and_then([&](const Plan&) { return live_instrument(symbol); });
+    const auto id = option.and_then([&](InstrumentId) { return account_named(account); });
+    const auto book = id.and_then([&](AccountId each) { return book_of(each); });
+    if (!book) return tl::unexpected(book.error());
+    const Contract terms = in_delivered_units(reference_->contract(*option));
+    const Contract& underlying = reference_->contract(terms.underlying);
+    const auto held = std::ranges::find(book->positions, *option, &Position::instrument);
+    const double part = held == book->positions.end() ? 0 : 1.0 * lots / held->quantity;
+    if (!terms.is_option() || !(part > 0 && part <= 1)) {
+        return failure("'{}' doesn't hold {} options '{}'", account, lots, symbol);
+    }
+    const double units = (terms.kind == InstrumentKind::call ? 1 : -1) * lots * terms.multiplier;
+    const Quantity delivered = std::llround(units / underlying.multiplier);
+    if (terms.pays_cash || underlying.pays_cash ||
+        std::abs(delivered * underlying.multiplier - units) > 1e-6) {
+        return failure("that doesn't deliver whole lots; book what is paid with `correct`");
+    }
+    const auto prices = market();
+    if (!prices) return tl::unexpected(prices.error());
+    const Price price = prices->believed[index_of(terms.underlying)];
+    const Money cash = money_below(-units * terms.strike);
+    check_holder(*plan, *book, *prices,
+                 units * (to_double(price) - terms.strike) -
+                     static_cast<double>(lots) * lot_value(terms, price));
+    plan->revision.adjustments = {
+        {*id, cash, {{*option, 0, -lots}, {terms.underlying, 0, delivered}}}};
+    plan->differences = {fmt::format("{}: {} {:+}, {} {:+}, cash {}", account, symbol, -lots,
+                                     reference_->instrument(terms.underlying).symbol, delivered,
+                                     client::decimal_of(cash.micros))};
+    return plan;
+}
+
 Result<Plan> Planner::set_closed(const std::string& account, bool closed) {
     auto plan = begin();
     const auto id = plan.and_then([&](const Plan&) { return account_named(account); });
     if (!id) return tl::unexpected(id.error());
-    const auto details =
-        session_.details(session_.file().settings.topology.shard_of(*id), {*id}, timeout_);
-    if (!details) return tl::unexpected(details.error());
-    if (closed && !details->front().positions.empty()) {
+    const auto book = book_of(*id);
+    if (!book) return tl::unexpected(book.error());
+    if (closed && !book->positions.empty()) {
         return failure("'{}' still has positions; close or move them first", account);
     }
     (closed ? plan->revision.closed : plan->revision.reopened).push_back(*id);

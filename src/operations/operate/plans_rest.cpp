@@ -46,7 +46,9 @@ std::string Planner::unrest_at_exchanges(const std::vector<InstrumentId>& ending
             return node_name(exchange) + " doesn't say which orders are open";
         }
         if (answer->second.unsettled != 0) {
-            return node_name(exchange) + " still has open orders or fills on their way";
+            return node_name(exchange) +
+                   " still has open orders or fills on their way; for a real venue, see `headroom "
+                   "venue list`";
         }
     }
     return {};
@@ -82,8 +84,9 @@ Result<> Planner::end_outdated_orders(const Revision& revision) {
         const Contract& old = reference_->contract(id);
         if (old.retired != 0) continue;
         const Contract& next = after->contract(id);
-        if (next.retired != 0 || next.multiplier != old.multiplier || next.strike != old.strike ||
-            repriced.contains(old.underlying)) {
+        if (next.retired != 0 || next.multiplier != old.multiplier ||
+            (old.is_option() && next.strike != old.strike) ||
+            next.delivered_part() != old.delivered_part() || repriced.contains(old.underlying)) {
             ending.push_back(id);
         }
     }

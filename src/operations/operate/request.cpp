@@ -4,8 +4,8 @@
 
 #include "base/parse.h"
 #include "client/names.h"
-#include "operate/fields.h"
 #include "operate/plans.h"
+#include "operate/reassignments.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
 
@@ -13,6 +13,8 @@ namespace headroom::operate {
 namespace {
 
 constexpr std::int64_t one = Fields::one;
+// A day that opens further on than this lets options lapse early, and frees their sellers' margin.
+constexpr int long_weekend_days = 4;
 
 Command new_command(std::string who, std::string why) {
     std::random_device device;
@@ -97,9 +99,8 @@ Controls read_controls(Fields& fields, Controls controls) {
 Result<Command> parse(const Request& request, const Session& session) {
     const Reference& reference = *session.reference();
     Fields fields(request.fields);
-    std::string who = fields.text("who");
-    Command command = new_command(std::move(who), fields.text("why"));
-    if (fields.has("id")) command.id = read_id(fields);
+    Command command = read_notes(fields);
+    if (!request.paths.empty()) fields.fail("it takes no file");
     const std::string& action = request.action;
     if (action == "kill" || action == "revive") {
         command.kind = action == "kill" ? CommandKind::kill : CommandKind::revive;
@@ -133,10 +134,15 @@ Result<Command> parse(const Request& request, const Session& session) {
     return fields.finish().map([&] { return std::move(command); });
 }
 
+std::optional<Date> date_in(const Request& request) {
+    const auto date = request.fields.find("date");
+    return date == request.fields.end() ? std::nullopt : parse_date(date->second);
+}
+
 // Empty if there is none, or if the shard does not say.
 std::string wider_stop(Session& session, const Command& undo) {
     const bool for_one = names_one_account(undo);
-    const AccountId account{undo.target};
+    const AccountId account = account_in(undo);
     const std::uint32_t shard = for_one ? session.file().settings.topology.shard_of(account) : 0;
     const auto reply = session.look({.shard = shard, .brief = 1}, 1s);
     if (!reply) return {};
@@ -152,6 +158,13 @@ std::string wider_stop(Session& session, const Command& undo) {
 
 }  // namespace
 
+Command read_notes(Fields& fields) {
+    std::string who = fields.text("who");
+    Command command = new_command(std::move(who), fields.text("why"));
+    if (fields.has("id")) command.id = read_id(fields);
+    return command;
+}
+
 // Shard 0 is asked only if need be, so that a kill works while it has no leader.
 Result<Command> command_of(Session& session, const Request& request, Duration timeout) {
     auto command = parse(request, session);
@@ -159,12 +172,21 @@ Result<Command> command_of(Session& session, const Request& request, Duration ti
     return session.refresh(timeout).and_then([&] { return parse(request, session); });
 }
 
-Result<bool> needs_second_operator(Session& session, const Command& command, Duration timeout) {
+Result<bool> needs_second_operator(Session& session, const Request& request, const Command& command,
+                                   Duration timeout) {
     if (!session.file().second_operator) return false;
     if (sets_controls(command)) return loosens(controls_before(command, session), command.controls);
+    if (const auto date = date_in(request)) {
+        return session.refresh(timeout).map([&] {
+            const Date today = session.reference()->date();
+            return today != Date::unknown && *date - today > long_weekend_days;
+        });
+    }
+    // It also ends the wait for a split's new price, and the old one would multiply equity.
+    if (request.action == "unrestrict") return true;
     if (command.kind == CommandKind::transfer) return command.amount > Money{};
     if (command.kind != CommandKind::cap_limit) return false;
-    const AccountId id{command.target};
+    const AccountId id = account_in(command);
     return session.details(session.file().settings.topology.shard_of(id), {id}, timeout)
         .map([&](const auto& details) { return command.amount > details.front().row.cap; });
 }
@@ -173,15 +195,12 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
     auto command = command_of(session, request, timeout);
     if (!command) return tl::unexpected(command.error());
     if (!request.seconded) {
-        const auto needs = needs_second_operator(session, *command, timeout);
+        const auto needs = needs_second_operator(session, request, *command, timeout);
         if (!needs) return tl::unexpected(needs.error());
-        if (*needs) return failure("this needs a second operator: propose it in the console");
+        if (*needs) return failure("{}", unseconded_refusal);
     }
     if (command->kind == CommandKind::open_day) {
-        const auto date = request.fields.find("date");
-        const auto dated = add_next_day(
-            session, *command,
-            date == request.fields.end() ? std::nullopt : parse_date(date->second), timeout);
+        const auto dated = add_next_day(session, *command, date_in(request), timeout);
         if (!dated) return tl::unexpected(dated.error());
     }
     // A mistyped number would otherwise be reported as a gateway stopped.
@@ -190,6 +209,11 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
         return failure("{} has no gateway {}", session.file().path.string(), command->target);
     }
     Receipt receipt = session.submit({.command = *command}, timeout, request.fields.contains("id"));
+    // Shard 0 was not asked for the account's id, which may be that of a namesake who has left.
+    if (receipt.state == CommandState::rejected && names_one_account(*command) &&
+        session.refresh(timeout) && !session.reference()->is_current(AccountId{command->target})) {
+        return perform(session, request, timeout);
+    }
     const bool undoes =
         command->kind == CommandKind::revive || command->kind == CommandKind::open_day;
     if (undoes && receipt.state == CommandState::in_force)
@@ -197,8 +221,8 @@ Result<Receipt> perform(Session& session, const Request& request, Duration timeo
     return receipt;
 }
 
-Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
-                             const std::string& who, const std::string& why, Duration timeout) {
+Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& files,
+                                 const std::string& who, const std::string& why, Duration timeout) {
     Fields notes({{"who", who}, {"why", why}});
     for (const char* name : {"who", "why"}) notes.text(name);
     if (auto fresh = notes.finish().and_then([&] { return session.refresh(timeout); }); !fresh)
@@ -219,12 +243,44 @@ Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
     accounts.target = static_cast<std::uint32_t>(base->accounts().size());
     accounts.accounts.assign(all->accounts().begin() + accounts.target, all->accounts().end());
 
+    if (accounts.accounts.size() > unused_places(session)) {
+        return Planner(session, timeout)
+            .replace_closed({.extent = base->extent(),
+                             .edition = base->edition(),
+                             .instruments = std::move(instruments.instruments),
+                             .accounts = std::move(accounts.accounts)})
+            .map([&](Revision revision) {
+                Command command = new_command(who, why);
+                command.kind = CommandKind::revise;
+                command.desk = fmt::format(
+                    "import instruments: {}; accounts: {}, of which {} replace closed ones, from "
+                    "{} on",
+                    revision.instruments.size(),
+                    revision.accounts.size() + revision.reassignments.size(),
+                    revision.reassignments.size(), revision.reassignments.front().account.name);
+                command.revision = {std::move(revision)};
+                return CommandRequest{.command = std::move(command)};
+            });
+    }
     std::vector<Command> commands;
     if (!instruments.instruments.empty()) commands.push_back(std::move(instruments));
     if (!accounts.accounts.empty()) commands.push_back(std::move(accounts));
     if (commands.empty()) return failure("there are no accounts or instruments to import");
-    return session.submit(
-        {.command = commands.back(), .before = {commands.begin(), commands.end() - 1}}, timeout);
+    return CommandRequest{.command = commands.back(),
+                          .before = {commands.begin(), commands.end() - 1}};
+}
+
+Result<Receipt> import_files(Session& session, const csv::ReferenceFiles& files,
+                             const std::string& who, const std::string& why, Duration timeout) {
+    if (session.file().second_operator) return failure("{}", unseconded_refusal);
+    return import_of(session, files, who, why, timeout).map([&](const CommandRequest& request) {
+        Receipt receipt = session.submit(request, timeout);
+        for (const Revision& revision : request.command.revision) {
+            for (const Reassignment& each : revision.reassignments)
+                receipt.notes.push_back(describe(each));
+        }
+        return receipt;
+    });
 }
 
 }  // namespace headroom::operate

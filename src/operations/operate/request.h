@@ -3,21 +3,32 @@
 
 #include "csv/reference_files.h"
 #include "operate/account.h"
+#include "operate/fields.h"
 
 namespace headroom::operate {
 
 // `action` is one of kill, revive, deposit, withdraw, cap, restrict, unrestrict, controls,
-// close-day and open-day; docs/http-api.md lists the fields of each.
+// close-day and open-day, or one in changes.h; docs/http-api.md lists the fields of each.
 struct Request {
     std::string action;
     std::map<std::string, std::string> fields;
     bool seconded = false;  // A second operator has approved it.
+    // The files that a change reads. They are no fields, so that no caller of the API can name one.
+    std::map<std::string, config::Path> paths;
 };
 
+inline constexpr std::string_view unseconded_refusal =
+    "this needs a second operator: propose it in the console";
+
+// A command with the fields that all have: who, why and perhaps id.
+Command read_notes(Fields& fields);
 // Fails, naming the field, on one that is missing, unfit or not the action's.
 Result<Command> command_of(Session& session, const Request& request, Duration timeout);
 // Whether the cluster file asks for one, and the command would raise a limit or loosen a control.
-Result<bool> needs_second_operator(Session& session, const Command& command, Duration timeout);
+Result<bool> needs_second_operator(Session& session, const Request& request, const Command& command,
+                                   Duration timeout);
+Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& files,
+                                 const std::string& who, const std::string& why, Duration timeout);
 
 // An error means that nothing was sent.
 Result<Receipt> perform(Session& session, const Request& request, Duration timeout);

@@ -19,6 +19,11 @@ constexpr Duration stopgap_after = 1s;
 
 ShardQuery brief_query(std::uint32_t shard) { return {.shard = shard, .brief = 1}; }
 
+bool has_reassignments(const Reference& reference) {
+    return std::ranges::any_of(reference.restated_since(0),
+                               [](const RestatedAccount& each) { return each.generation != 0; });
+}
+
 }  // namespace
 
 Session::Session(const config::ClusterFile& file, runtime::Client client,
@@ -26,6 +31,7 @@ Session::Session(const config::ClusterFile& file, runtime::Client client,
     : file_(file),
       client_(std::move(client)),
       reference_(std::move(founding)),
+      founding_(reference_->extent()),
       controls_(file.settings.controls),
       lists_(file.settings.topology.shards),
       patience_(file.settings.topology.shards, attempt_timeout) {}
@@ -54,6 +60,7 @@ Result<> Session::learn(ShardView& view) {
     auto extended = std::make_shared<Reference>(*reference_);
     if (const auto added = extended->add(additions); !added)
         return failure("the reference files are not this cluster's: {}", added.error());
+    extended->take(view.restated);
     if (is_revised) extended->take(edition);
     reference_ = std::move(extended);
     return {};
@@ -137,6 +144,7 @@ Result<> Session::learn_every_action(Duration timeout) {
             named.push_back(InstrumentId{command.target});
         }
     }
+    if (has_reassignments(*reference_)) return learn_every_name();
     return recall(std::move(named));
 }
 
@@ -145,6 +153,9 @@ Result<> Session::read_departures(journal::Sieve sieve) {
     const auto remember = [&](const Command& command) {
         for (const Revision& revision : command.revision) {
             for (const Departed& each : revision.departures) fuller->remember(each);
+            for (const Reassignment& each : revision.reassignments) {
+                fuller->remember(each.former, each.former_name);
+            }
         }
     };
     const auto visit = [&](Bytes entry) { return for_each<Command>(entry, remember); };
@@ -162,10 +173,16 @@ Result<> Session::recall(std::vector<InstrumentId> instruments) {
     return read_departures({archive::about_departures(low, high)});
 }
 
+Result<> Session::recall(AccountId account) {
+    if (reference_->name_of(account) || !has_reassignments(*reference_)) return {};
+    return read_departures({archive::about_reassignments()});
+}
+
 Result<> Session::learn_every_name() {
     if (auto fresh = refresh(ledger_patience); !fresh) return fresh;
-    if (reference_->extent().turns == 0) return {};
-    return read_departures({archive::about_departures({}, InstrumentId{UINT32_MAX})});
+    if (reference_->extent().turns == 0 && !has_reassignments(*reference_)) return {};
+    return read_departures(
+        {archive::about_departures({}, InstrumentId{UINT32_MAX}), archive::about_reassignments()});
 }
 
 Result<std::vector<AccountDetail>> Session::details(std::uint32_t shard,
@@ -307,7 +324,7 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     const Instant start = runtime::now();
     const Command& command = request.command;
     const bool for_one = names_one_account(command);
-    request.shard = for_one ? file_.settings.topology.shard_of(AccountId{command.target}) : 0;
+    request.shard = for_one ? file_.settings.topology.shard_of(account_in(command)) : 0;
     const auto unused = unused_until(request, timeout, may_be_old);
     if (!unused && cut_off_) return {.id = command.id};
     if (!unused)

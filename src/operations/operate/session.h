@@ -31,7 +31,8 @@ struct Receipt {
     std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
     std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
     Duration elapsed{};
-    std::string still_stopped_by;  // After an undo: a wider stop that covers the same orders.
+    std::string still_stopped_by;    // After an undo: a wider stop that covers the same orders.
+    std::vector<std::string> notes;  // Of an import: the closed accounts that it replaces.
 };
 
 // One thread at a time.
@@ -47,11 +48,13 @@ public:
     Result<> refresh(Duration timeout);
     // Also learns every command, which takes a pass over the journal of a shard that has had many.
     Result<> refresh_every_shard(Duration timeout);
-    // The same, and recalls the instruments that they name.
+    // The same, and recalls the instruments and accounts that they name.
     Result<> learn_every_action(Duration timeout);
     // Lets reference() name those of these instruments that have departed.
     Result<> recall(std::vector<InstrumentId> instruments);
-    // Brings reference() up to date, and recalls all that have.
+    // Likewise the accounts that have left their places, if the one with this full id has.
+    Result<> recall(AccountId account);
+    // Brings reference() up to date, and recalls all of both.
     Result<> learn_every_name();
     Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
                                                Duration timeout);
@@ -64,6 +67,7 @@ public:
 
     [[nodiscard]] const config::ClusterFile& file() const { return file_; }
     [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
+    [[nodiscard]] Extent founding() const { return founding_; }
     // The latest look got no answer.
     [[nodiscard]] bool is_cut_off() const { return cut_off_; }
     // How often a reading has passed over entries that are neither kept nor archived.
@@ -103,6 +107,7 @@ private:
     config::ClusterFile file_;
     runtime::Client client_;
     std::shared_ptr<const Reference> reference_;
+    Extent founding_;
     Controls controls_;
     std::vector<OwnControls> own_controls_;
     std::vector<History> lists_;  // These two are by shard.

@@ -3,10 +3,17 @@
 #include "client/names.h"
 #include "lookup/aftermath.h"
 #include "operate/words.h"
+#include "protocol/labels.h"
 
 namespace headroom::operate {
 
-Result<std::uint64_t> write_table(const config::Path& file, Header header,
+Header joined(std::initializer_list<Header> parts) {
+    Header all;
+    for (const Header& part : parts) all.insert(all.end(), part.begin(), part.end());
+    return all;
+}
+
+Result<std::uint64_t> write_table(const config::Path& file, const Header& header,
                                   const std::function<Result<>(Table&)>& fill) {
     std::error_code error;
     if (exists(file, error) && !is_regular_file(file, error))
@@ -25,6 +32,11 @@ std::string_view short_sale_name(ShortSale mark) {
     return mark == ShortSale::exempt ? "exempt" : "";
 }
 
+Header order_columns() {
+    return {"token", "order",    "time",  "gateway", "account",        "symbol",
+            "side",  "quantity", "price", "charge",  "replaces_serial"};
+}
+
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record) {
     out.text(client::text_of(record.token)).text(client::text_of(lookup::order_id_of(record)));
     // An exchange's list doesn't say when an order was approved, or what extra an amend was
@@ -32,28 +44,39 @@ void write_order(csv::Writer& out, const Reference& reference, const records::Re
     const bool from_exchange = record.wall_us == 0;
     out.text(from_exchange ? "" : time_text(record.wall_us * 1000));
     out.integer(gateway_of(record.token.incarnation));
-    out.text(account_name(reference, record.account)).text(symbol_of(reference, record.instrument));
-    out.text(side_name(record.side)).integer(record.quantity).micros(record.price.micros);
+    out.text(recorded_name(reference, record.account))
+        .text(symbol_of(reference, record.instrument));
+    out.text(side_name(record.side)).integer(record.quantity).price(record.price);
     from_exchange ? out.blank() : out.micros(record.charge.micros);
     record.replaces == 0 ? out.blank() : out.integer(static_cast<std::int64_t>(record.replaces));
 }
 
+Header handling_columns() {
+    return {"time_in_force", "stop_price", "display_quantity", "post_only", "cancel_on_disconnect",
+            "last_day",      "client",     "trader",           "cl_ord_id", "market_price"};
+}
+
 void write_handling(csv::Writer& out, const records::Record* answer) {
     if (answer == nullptr || answer->wall_us == 0) {
-        out.blank().blank().blank().blank().blank();
+        for (int column = 0; column < 10; ++column) out.blank();
         return;
     }
     const Handling& handling = answer->handling;
     out.text(name_of(handling.time_in_force));
-    handling.is_stop() ? out.micros(handling.stop_price.micros) : out.blank();
+    handling.is_stop() ? out.price(handling.stop_price) : out.blank();
     handling.display_quantity != 0 ? out.integer(handling.display_quantity) : out.blank();
     out.text(handling.post_only ? "yes" : "no").text(handling.cancel_on_disconnect ? "yes" : "no");
+    out.text(handling.last_day != 0 ? date_text(Date{handling.last_day}) : "");
+    const Labels labels = unpack_labels(answer->labels);
+    out.text(labels.client).text(labels.trader).text(labels.cl_ord_id);
+    answer->market ? out.price(*answer->market) : out.blank();
 }
 
 std::string handling_text(const Handling& handling) {
     if (handling.is_plain()) return {};
     std::string text(name_of(handling.time_in_force));
-    if (handling.is_stop()) text += ", stop at " + client::decimal_of(handling.stop_price.micros);
+    if (handling.last_day != 0) text += " " + date_text(Date{handling.last_day});
+    if (handling.is_stop()) text += ", stop at " + client::decimal_of(handling.stop_price);
     if (handling.display_quantity != 0)
         text += fmt::format(", shows {}", handling.display_quantity);
     if (handling.post_only) text += ", post-only";

@@ -9,7 +9,8 @@
 
 namespace headroom::operate {
 
-using Header = std::initializer_list<std::string_view>;
+using Header = std::vector<std::string_view>;
+Header joined(std::initializer_list<Header> parts);
 
 struct Table {
     csv::Writer out;
@@ -22,15 +23,15 @@ struct Table {
 };
 
 // Gives the number of rows. The file appears only once it is whole.
-Result<std::uint64_t> write_table(const std::filesystem::path& file, Header header,
+Result<std::uint64_t> write_table(const std::filesystem::path& file, const Header& header,
                                   const std::function<Result<>(Table&)>& fill);
 
 // For the column `short_sale`.
 std::string_view short_sale_name(ShortSale mark);
-// The columns from `token` to `replaces_serial`.
+Header order_columns();
 void write_order(csv::Writer& out, const Reference& reference, const records::Record& record);
-// The columns from `time_in_force` on. They are empty if `answer` is null, or only from an
-// exchange.
+Header handling_columns();
+// They are empty if `answer` is null, or only from an exchange.
 void write_handling(csv::Writer& out, const records::Record* answer);
 // Such as "gtc, stop at 95". Empty for a plain order.
 std::string handling_text(const Handling& handling);

@@ -15,11 +15,9 @@ void add_fill(Fields& fields, const Reference& reference, const Prices& prices,
     const Quantity lots = Quantity{fields.count("quantity", order_quantity_max)} * (sells ? -1 : 1);
     const InstrumentId id = fields.instrument("symbol", reference);
     if (!reference.is_listed(id)) return;
-    const Contract& contract = reference.contract(id);
-    const double price =
-        fields.has("price")
-            ? to_double(Price{fields.micros("price", money_max.micros, -money_max.micros)})
-            : model::value_of(contract, prices.of(contract));
+    const Contract contract = prices.live(id, reference.contract(id));
+    const double price = fields.has("price") ? to_double(fields.price("price"))
+                                             : model::value_of(contract, prices.of(contract));
     const double cost = static_cast<double>(lots) * contract.multiplier * price;
     if (std::abs(cost) > to_double(money_max)) return fields.fail("the order is worth too much");
     portfolio.cash = std::clamp(portfolio.cash - money_above(cost), Money{} - cash_max, cash_max);
@@ -58,9 +56,11 @@ Result<model::Outcome> outcome_of(Session& session, AccountId account,
                                model::names_of(*session.reference(), account, portfolio), timeout);
 }
 
-Figures figures_of(const model::Outcome& outcome, AccountRow row) {
+Figures figures_of(const model::Outcome& outcome, const AccountDetail& detail) {
+    AccountRow row = detail.row;
+    const Money open = row.exposure - row.unabsorbed + detail.adopted_use;
     row.equity = outcome.equity;
-    row.room = ledger::limit_of(outcome, {}, row.cap) - (row.exposure - row.unabsorbed);
+    row.room = ledger::limit_of(outcome, {}, row.cap) - open;
     return {row.equity, ledger::margin_of(outcome), row.room, usage_of(row)};
 }
 
@@ -78,7 +78,7 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
 
     model::Portfolio now{.cash = row.cash};
     for (const auto& [id, padding, quantity] : report->detail.positions) {
-        const Contract& contract = reference.contract(id);
+        const Contract contract = report->prices.live(id, reference.contract(id));
         now.holdings.push_back({id, 0, quantity, report->prices.of(contract), contract});
     }
     model::Portfolio then = now;
@@ -90,7 +90,8 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
         fields.finish().and_then([&] { return outcome_of(session, row.account, now, timeout); });
     if (!before) return tl::unexpected(before.error());
     return outcome_of(session, row.account, then, timeout).map([&](const model::Outcome& after) {
-        return WhatIf{figures_of(*before, row), figures_of(after, row), report->prices.are_fresh()};
+        return WhatIf{figures_of(*before, report->detail), figures_of(after, report->detail),
+                      report->prices.are_fresh()};
     });
 }
 

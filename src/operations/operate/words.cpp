@@ -6,6 +6,20 @@
 #include "client/names.h"
 
 namespace headroom::operate {
+namespace {
+
+std::string halt_text(const HaltRow& halt, const std::string& target) {
+    const std::string_view cancels = halt.cancels != 0 ? ", cancelling open orders" : "";
+    if (halt.scope == Scope::firm) return fmt::format("the firm{}", cancels);
+    return fmt::format("{} {}{}", scope_names.at(raw(halt.scope)), target, cancels);
+}
+
+std::string controls_text(const OwnControls& own, const std::string& target) {
+    return fmt::format("for {} {}: {}", scope_names.at(raw(own.scope)), target,
+                       describe(own.controls));
+}
+
+}  // namespace
 
 std::string money_text(Money money) {
     const std::int64_t cents = (std::abs(money.micros) + 5'000) / 10'000;
@@ -21,14 +35,25 @@ std::string time_text(std::int64_t wall_ns) {
 std::string id_text(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
 std::string_view report_name(ReportKind kind) {
-    constexpr std::array names{"fill",    "cancelled",      "rejected",
-                               "amended", "amend_rejected", "cancel_rejected"};
+    constexpr std::array names{"fill",           "cancelled",      "rejected",
+                               "amended",        "amend_rejected", "cancel_rejected",
+                               "mass_cancelled", "busted",         "corrected"};
     return names.at(raw(kind));
 }
 
 std::string account_name(const Reference& reference, AccountId id) {
     if (raw(id) >= reference.accounts().size()) return fmt::format("#{}", raw(id));
     return reference.account(id).name;
+}
+
+std::optional<std::string> account_closed_by(const Command& command) {
+    constexpr std::string_view words = "close the account ";
+    if (command.kind != CommandKind::revise || !command.desk.starts_with(words)) return {};
+    return command.desk.substr(words.size());
+}
+
+std::string recorded_name(const Reference& reference, AccountId full) {
+    return reference.name_of(full).value_or(fmt::format("#{}", raw(full)));
 }
 
 std::string symbol_of(const Reference& reference, InstrumentId id) {
@@ -113,8 +138,7 @@ std::string target_of(const OwnControls& own, const Reference& reference) {
 }
 
 std::string describe(const OwnControls& own, const Reference& reference) {
-    return fmt::format("for {} {}: {}", scope_names.at(raw(own.scope)), target_of(own, reference),
-                       describe(own.controls));
+    return controls_text(own, target_of(own, reference));
 }
 
 std::string describe(const DenialRow& denial) {
@@ -129,20 +153,20 @@ std::string target_of(const HaltRow& halt, const Reference& reference) {
 }
 
 std::string describe(const HaltRow& halt, const Reference& reference) {
-    const std::string_view cancels = halt.cancels != 0 ? ", cancelling open orders" : "";
-    if (halt.scope == Scope::firm) return fmt::format("the firm{}", cancels);
-    return fmt::format("{} {}{}", scope_names.at(raw(halt.scope)), target_of(halt, reference),
-                       cancels);
+    return halt_text(halt, target_of(halt, reference));
 }
 
 std::string describe(const Command& command, const Reference& reference) {
-    const std::string account = account_name(reference, AccountId{command.target});
+    const std::string account = recorded_name(reference, AccountId{command.target});
+    const bool is_for_account = command.scope == Scope::account;
     const HaltRow halt{command.scope, command.flag, command.target, command.desk};
+    const OwnControls own{command.scope, command.target, command.desk, command.controls};
     switch (command.kind) {
         case CommandKind::kill:
-            return "kill " + describe(halt, reference);
+            return "kill " + halt_text(halt, is_for_account ? account : target_of(halt, reference));
         case CommandKind::revive:
-            return "revive " + describe(halt, reference);
+            return "revive " +
+                   halt_text(halt, is_for_account ? account : target_of(halt, reference));
         case CommandKind::transfer:
             if (command.amount < Money{})
                 return fmt::format("withdraw {} from {}", money_text(Money{} - command.amount),
@@ -156,9 +180,8 @@ std::string describe(const Command& command, const Reference& reference) {
                    symbol_of(reference, InstrumentId{command.target}) +
                    (command.flag == raw(Restriction::opening) ? ", except for closing" : "");
         case CommandKind::set_own_controls:
-            return "set " + describe(OwnControls{command.scope, command.target, command.desk,
-                                                 command.controls},
-                                     reference);
+            return "set " +
+                   controls_text(own, is_for_account ? account : target_of(own, reference));
         case CommandKind::set_controls:
             return "set " + describe(command.controls);
         case CommandKind::add_accounts:
@@ -206,8 +229,10 @@ std::string describe(const AccountNote& note, const Reference& reference) {
                             money_text(note.cap), money_text(note.margin));
     }
     if (note.held_fills != 0) {
-        text += fmt::format("blocked     {}, until an import lets its held fills be booked: {}\n",
-                            name, note.held_fills);
+        text += fmt::format(
+            "blocked     {}, by held fills, until an import, `headroom venue` or `revive` settles "
+            "them: {}\n",
+            name, note.held_fills);
     }
     return text;
 }

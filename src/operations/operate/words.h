@@ -17,6 +17,10 @@ std::string id_text(std::uint64_t id);
 std::string_view report_name(ReportKind kind);
 // An id that the reference does not have is written as #12.
 std::string account_name(const Reference& reference, AccountId id);
+// The name of the account that a close-account closes. Its head has only the words.
+std::optional<std::string> account_closed_by(const Command& command);
+// By the full id that a command or a gateway's record has.
+std::string recorded_name(const Reference& reference, AccountId full);
 std::string symbol_of(const Reference& reference, InstrumentId id);
 
 std::string_view state_name(HolderState state);

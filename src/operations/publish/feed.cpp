@@ -7,7 +7,7 @@
 #include "config/terms.h"
 #include "directory/member.h"
 #include "directory/quiet_thread.h"
-#include "publish/reviser.h"
+#include "operate/session.h"
 #include "publish/tick_server.h"
 #include "runtime/clock.h"
 
@@ -15,7 +15,7 @@ namespace headroom {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
-constexpr Duration first_look_timeout = 2s;
+constexpr Duration look_timeout = 2s;
 
 template <class T>
 T or_throw(Result<T> result) {
@@ -35,36 +35,46 @@ Result<operate::Session> open_session(const std::string& path) {
                        .and_then([&] { return config::check_welcome(*file); })
                        .and_then([&] { return operate::Session::open(*file); });
     // So that symbols added since the founding are known at once. Prices don't wait for shard 0.
-    if (session) std::ignore = session->refresh(first_look_timeout);
+    if (session) std::ignore = session->refresh(look_timeout);
     return session;
 }
 
 }  // namespace
 
 struct Feed::Parts {
-    explicit Parts(operate::Session session)
-        : member(or_throw(directory::Member::join(session.file(), {Role::feed, 0}))),
+    explicit Parts(operate::Session opened)
+        : session(std::move(opened)),
+          member(or_throw(directory::Member::join(session.file(), {Role::feed, 0}))),
           inbox(session.reference()),
           server(member->loop(), inbox, session.file().settings.tick),
-          reviser(std::move(session), inbox, member->loop()),
           serving(directory::start_quiet_thread([this] { member->loop().run(server); })),
-          revising(directory::start_quiet_thread([this](const std::stop_token& stop) {
+          following(directory::start_quiet_thread([this](const std::stop_token& stop) {
               std::mutex mutex;
               std::unique_lock lock(mutex);
               std::condition_variable_any sleeper;
               while (!stop.stop_requested()) {
-                  reviser.poll();
+                  follow_ledger();
                   sleeper.wait_for(lock, stop, poll_interval, [] { return false; });
               }
           })) {}
     ~Parts() { member->loop().stop(); }
 
+    // Nodes keep an earlier feed's volatilities, so those that start later must hear them too.
+    void follow_ledger() {
+        const auto reply = session.look(
+            {.brief = 1, .with_marks = static_cast<std::uint16_t>(!has_inherited)}, look_timeout);
+        inbox.follow(session.reference());
+        if (reply && !std::exchange(has_inherited, true))
+            inbox.inherit(reply->message.volatilities);
+    }
+
+    operate::Session session;
+    bool has_inherited = false;
     std::unique_ptr<directory::Member> member;
     publish::Inbox inbox;
     publish::TickServer server;
-    publish::Reviser reviser;
     std::jthread serving;
-    std::jthread revising;
+    std::jthread following;
 };
 
 std::string_view name_of(FeedResult result) {

@@ -2,30 +2,12 @@
 
 #include <utility>
 
-#include "model/run.h"
+#include "model/implied.h"
 
 namespace headroom::publish {
 namespace {
 
 constexpr double price_max = 1e9;
-constexpr double volatility_min = 1e-4;
-constexpr double volatility_max = 10;
-
-// The value rises with the volatility, so halving finds it.
-std::optional<double> implied_volatility(Contract option, Price underlying_price, Price price) {
-    const auto is_dearer_at = [&](double volatility) {
-        option.volatility = volatility;
-        return price_near(model::value_of(option, underlying_price)) >= price;
-    };
-    double low = volatility_min;
-    double high = volatility_max;
-    if (is_dearer_at(low) || !is_dearer_at(high)) return std::nullopt;
-    while (high - low > 1e-6) {
-        const double middle = (low + high) / 2;
-        (is_dearer_at(middle) ? high : low) = middle;
-    }
-    return std::round(high * 1e4) / 1e4;
-}
 
 }  // namespace
 
@@ -33,6 +15,46 @@ void Inbox::follow(std::shared_ptr<const Reference> reference) {
     const std::lock_guard lock(mutex_);
     reference_.swap(reference);
     quotes_.resize(reference_->instruments().size());
+    if (!reference || reference->edition() == reference_->edition()) return;
+    for (const Quote& quote : quotes_) {
+        if (quote.price == market_price || !reference_->is_listed(quote.underlying)) continue;
+        const Contract& contract = reference_->contract(quote.underlying);
+        if (contract.superseded_price() != Price{}) set_price(quote.underlying, quote.price);
+        if (contract.is_option() &&
+            contract.volatility != reference->contract(quote.underlying).volatility) {
+            set_volatility(quote.underlying, contract.volatility);
+        }
+    }
+}
+
+void Inbox::inherit(std::span<const UnderlyingPrice> volatilities) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, padding, tick] : volatilities) {
+        if (reference_->is_listed(id) && !is_priced(id)) set_price(id, tick);
+    }
+}
+
+// A tick of zero would mean that it has none.
+void Inbox::set_volatility(InstrumentId id, double volatility) {
+    set_price(id, std::max(price_near(volatility), Price{1}));
+}
+
+// A source repeats the last close until there is a trade, but the books have the dividend already.
+void Inbox::set_price(InstrumentId id, Price price) {
+    const Contract& contract = reference_->contract(id);
+    Quote& quote = quotes_[index_of(id)];
+    const Price old = contract.superseded_price();
+    if (old != Price{} && old != quote.outlived && price != contract.opening_price) {
+        const auto distance = [&](Price other) { return std::abs(other.micros - old.micros); };
+        if (4 * distance(price) < distance(contract.opening_price)) {
+            price = contract.opening_price;
+        } else {
+            quote.outlived = old;
+        }
+    }
+    quote.underlying = id;
+    quote.price = price;
+    if (!std::exchange(quote.is_new, true)) changed_.push_back(index_of(id));
 }
 
 bool Inbox::is_priced(InstrumentId id) const {
@@ -50,17 +72,15 @@ FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
         (price <= Price{} && contract.kind != InstrumentKind::future)) {
         return FeedResult::bad_price;
     }
-    Quote& quote = quotes_[index_of(contract.underlying)];
+    const Quote& quote = quotes_[index_of(contract.underlying)];
     if (contract.is_option()) {
         if (!is_priced(contract.underlying)) return FeedResult::no_underlying_price;
-        const auto volatility = implied_volatility(contract, quote.price, price);
+        const auto volatility = model::implied_volatility(contract, quote.price, price);
         if (!volatility) return FeedResult::no_volatility_fits;
-        volatilities_[*id] = *volatility;
+        set_volatility(*id, *volatility);
         return FeedResult::taken;
     }
-    quote.underlying = *id;
-    quote.price = price;
-    if (!std::exchange(quote.is_new, true)) changed_.push_back(index_of(*id));
+    set_price(*id, price);
     alive_at_ = std::max(alive_at_, now);
     return FeedResult::taken;
 }
@@ -73,7 +93,7 @@ FeedResult Inbox::put_volatility(std::string_view symbol, double volatility) {
     if (!contract.is_option()) return FeedResult::not_an_option;
     contract.volatility = volatility;
     if (!check_contract(contract)) return FeedResult::bad_volatility;
-    volatilities_[*id] = volatility;
+    set_volatility(*id, volatility);
     return FeedResult::taken;
 }
 
@@ -106,20 +126,11 @@ std::vector<std::string> Inbox::unpriced() const {
     return symbols;
 }
 
-Volatilities Inbox::take_volatilities() {
-    const std::lock_guard lock(mutex_);
-    volatilities_taken_ += volatilities_.size();
-    return std::exchange(volatilities_, {});
-}
-
-void Inbox::set_volatilities_left(std::size_t count) {
-    const std::lock_guard lock(mutex_);
-    volatilities_taken_ = count;
-}
-
 std::size_t Inbox::volatilities_waiting() const {
     const std::lock_guard lock(mutex_);
-    return volatilities_.size() + volatilities_taken_;
+    return std::ranges::count_if(changed_, [&](std::uint32_t index) {
+        return reference_->contract(reference_->id_at(index)).is_option();
+    });
 }
 
 }  // namespace headroom::publish

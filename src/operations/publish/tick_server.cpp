@@ -10,14 +10,13 @@ constexpr std::size_t symbols_named_max = 5;
 }  // namespace
 
 TickServer::TickServer(Host& host, Inbox& inbox, Duration tick)
-    : host_(host), inbox_(inbox), tick_(tick), publisher_(host, board_) {
-    board_.begin_feed(host.random() | 1);
-}
+    : host_(host), inbox_(inbox), tick_(tick), tape_(host.random() | 1), publisher_(host, tape_) {}
 
-// The age is the caller's own, so a source that has stalled stops trading as a dead feed does.
+// The silence is the caller's own, so a source that has stalled stops trading as a dead feed does.
 void TickServer::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
-        if (is_whole_) publisher_.on_ping(now, from, ping, std::max(now - complete_at_, 0ns));
+        if (is_whole_)
+            publisher_.on_ping(now, from, ping, {std::min(now, publish_at_ - tick_), complete_at_});
     });
 }
 
@@ -25,18 +24,15 @@ Instant TickServer::on_tick(Instant now) {
     if (now < publish_at_) return publish_at_;
     if (!is_whole_ && now >= check_at_) check_whole(now);
     complete_at_ = inbox_.take_ticks(ticks_);
-    if (!ticks_.empty()) {
-        for (const prices::Tick& tick : ticks_) board_.grow(index_of(tick.underlying) + 1);
-        board_.apply(board_.place().sequence + ticks_.size(), ticks_);
-        publisher_.publish(now, ticks_);
-    }
+    tape_.append(ticks_);
+    if (is_whole_) publisher_.publish(now, {now, complete_at_});
     return publish_at_ = now + tick_;
 }
 
 // An answer vouches for every price. For one that this feed has not given, a node would use what
 // it heard before the feed restarted, or the one in the founding files.
 void TickServer::check_whole(Instant now) {
-    check_at_ = now + prices::ping_interval;
+    check_at_ = now + prices::snapshot_interval;
     std::vector<std::string> unpriced = inbox_.unpriced();
     is_whole_ = unpriced.empty();
     if (warn_at_ == Instant{}) warn_at_ = now + first_warning;

@@ -19,7 +19,7 @@ private:
     Host& host_;
     Inbox& inbox_;
     Duration tick_;
-    prices::Board board_;
+    prices::Tape tape_;
     prices::Publisher publisher_;
     std::vector<prices::Tick> ticks_;
     Instant publish_at_;

@@ -44,11 +44,6 @@ struct ClusterFile {
     std::string risk_command;  // Of a firm's own model, for the shell.
     Duration risk_timeout = 60s;
 
-    // A firm's own feed revises the volatilities that have moved by this part of themselves, and
-    // no more often than this. Each revision stops the options' holders until their next run.
-    double volatility_step = 0.05;
-    Duration volatility_interval = 10s;
-
     // The console warns of an account that uses these parts of its equity.
     double warn_at = 0.8;
     double alarm_at = 0.95;
@@ -130,6 +125,8 @@ std::string role_of(const std::string& name);
 // Errors name the file, the line and the cause. Relative paths start at the file's folder.
 Result<ClusterFile> load(const Path& path);
 Result<ClusterFile> parse(std::string_view text, const Path& path);
+// For a file that load() refuses: the defaults, with its data folder. Fails if that is in doubt.
+Result<ClusterFile> load_data_folder(const Path& path);
 std::string to_toml(const ClusterFile& file);
 Result<> save(const ClusterFile& file, const Path& path);
 

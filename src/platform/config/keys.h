@@ -7,6 +7,10 @@ namespace headroom::config {
 
 inline constexpr std::int64_t file_version = 1;
 
+// An older `headroom init` wrote these. They are read, and have no effect.
+inline constexpr std::array<std::string_view, 2> retired_keys{"feed.volatility_step",
+                                                              "feed.volatility_interval"};
+
 // Calls visit(table, key, field) for each key outside [cpus] and [nodes], table by table.
 template <class File, class Visitor>
 void visit_keys(File& file, Visitor&& visit) {
@@ -53,8 +57,6 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("risk", "command", file.risk_command);
     visit("risk", "timeout", file.risk_timeout);
     visit("feed", "ticks_per_s", file.ticks_per_s);
-    visit("feed", "volatility_step", file.volatility_step);
-    visit("feed", "volatility_interval", file.volatility_interval);
     visit("testing", "fault_hooks", file.fault_hooks);
     visit("testing", "small_files", file.small_files);
     visit("testing", "link_delay", file.link_delay);
@@ -78,8 +80,8 @@ void visit_placement(std::string_view role, PlacementType& placement, Visitor&& 
 
 // The words for an enumerated setting, in the order of its values.
 constexpr auto words_of(AnswerWhen /*type*/) { return answer_when_names; }
-constexpr std::array<std::string_view, 3> words_of(model::Source /*type*/) {
-    return {"built-in", "limit", "slack"};
+constexpr std::array<std::string_view, 4> words_of(model::Source /*type*/) {
+    return {"built-in", "limit", "slack", "groups"};
 }
 
 }  // namespace headroom::config

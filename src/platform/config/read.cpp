@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <sstream>
 
 #include "config/files.h"
 #include "config/founding.h"
@@ -11,6 +12,8 @@
 
 namespace headroom::config {
 namespace {
+
+constexpr std::size_t file_bytes_max = 1 << 20;
 
 Result<> read_value(const toml::node& node, bool& field) {
     if (!node.is_boolean()) return failure("must be true or false");
@@ -131,6 +134,7 @@ private:
     void read_cpus(const toml::node& node) {
         read_table("cpus", node, [&](auto visit) {
             visit("etcd", file_.cpus["etcd"]);
+            visit("leader", file_.cpus["leader"]);
             visit("lender", file_.cpus["lender"]);
             for (std::uint32_t role = 0; role < role_count; ++role) {
                 if (Role{role} == Role::tool) continue;
@@ -148,6 +152,7 @@ private:
         for (const auto& entry : *table.as_table()) {
             const std::string key = fmt::format("{}.{}", name, entry.first.str());
             lines_[key] = entry.second.source().begin.line;
+            if (std::ranges::count(retired_keys, key) != 0) continue;
             std::vector<std::string> known;
             Result<> read;
             each_field([&](std::string_view candidate, auto& field) {
@@ -197,10 +202,32 @@ Result<ClusterFile> load(const Path& path) {
         return failure("{}: No such file; go to the cluster's folder, or run `headroom init`",
                        path.string());
     }
-    const auto text = read_file(path, 1 << 20);
+    const auto text = read_file(path, file_bytes_max);
     if (!text) return tl::unexpected(text.error());
     auto file = parse(*text, path);
     if (file && file->base_port == 0) file->base_port = remembered_base_port(file->data_folder);
+    return file;
+}
+
+// Each line is read by itself, so that a fault in another does no harm.
+Result<ClusterFile> load_data_folder(const Path& path) {
+    const auto text = read_file(path, file_bytes_max);
+    if (!text) return tl::unexpected(text.error());
+    std::set<std::string> folders;
+    std::istringstream lines(*text);
+    for (std::string line; std::getline(lines, line);) {
+        if (line.find("data_folder") >= line.find('#')) continue;
+        const toml::table table = parse_toml(line + "\n", "").value_or(toml::table{});
+        folders.insert(
+            table["data_folder"].value_or(table["cluster"]["data_folder"].value_or(std::string())));
+    }
+    if (folders.size() > 1 || folders.contains("")) return failure("its data_folder is unclear");
+    ClusterFile file{.path = std::filesystem::absolute(path).lexically_normal()};
+    if (!folders.empty()) file.data_folder = *folders.begin();
+    file.data_folder = (file.path.parent_path() / file.data_folder).lexically_normal();
+    if (std::error_code ignored; !exists(file.run_folder(), ignored)) {
+        return failure("no cluster has run in {}", file.data_folder.string());
+    }
     return file;
 }
 

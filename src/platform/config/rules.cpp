@@ -51,15 +51,13 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     rules.within("desk.warn_at", file.warn_at, 0, file.alarm_at);
     rules.within("risk.slots", file.risk_slots, 1, 1024);
     rules.within("feed.ticks_per_s", file.ticks_per_s, 1, 10'000'000);
-    rules.within("feed.volatility_step", file.volatility_step, 0, 0.25);
-    rules.within("feed.volatility_interval", file.volatility_interval, 1s, 1h);
 }
 
 void check_model(Rules& rules, const ClusterFile& file) {
     const bool is_own = file.risk_model != model::Source::built_in;
     rules.require(is_own != file.risk_command.empty(), {"risk.command", "risk.model"},
-                  "your own model needs both risk.command, and a risk.model of \"limit\" or "
-                  "\"slack\"");
+                  "your own model needs both risk.command, and a risk.model of \"groups\", "
+                  "\"limit\" or \"slack\"");
     rules.within("risk.timeout", file.risk_timeout, 100ms, 1h);
     rules.require(!is_own || file.history_folder.empty(), {"cluster.history_folder"},
                   "history_folder is for the audit, which knows only the built-in model");
@@ -74,6 +72,8 @@ void check_times(Rules& rules, const Settings& settings) {
     rules.within("settings.price_age_max", settings.price_age_max, 50ms, 60s);
     rules.within<Duration>("settings.loan_wait", settings.loan_wait, 0us, 10ms);
     rules.within("settings.price_grace", settings.price_grace, 2ms, 1s);
+    rules.within("settings.blind_max", settings.blind_max, 20ms, 60s);
+    rules.within("settings.gain_wait", settings.gain_wait, 100ms, 24h);
     rules.within("settings.answer_deadline", settings.answer_deadline, 10us, 60s);
     rules.within("settings.unsaved_age_max", settings.unsaved_age_max, 1ms, 1h);
     rules.within("settings.run_age_max", settings.run_age_max, 1s, 24h);

@@ -50,13 +50,16 @@ bool append_exponent(std::string_view text, std::string& plain) {
     return !text.empty() && text.size() <= 3 && all_digits(text);
 }
 
-// Spreadsheets also show a negative number in brackets, or with a typographic minus sign.
+// Spreadsheets also show a negative number in brackets, or with a typographic minus sign, and
+// clearers' systems with the minus at its end.
 bool take_negative(std::string_view& text) {
     constexpr std::string_view minus_sign = "\u2212";
     if (text.starts_with(minus_sign)) {
         text.remove_prefix(minus_sign.size());
     } else if (text.starts_with('(') && text.ends_with(')')) {
         text = text.substr(1, text.size() - 2);
+    } else if (text.ends_with('-')) {
+        text.remove_suffix(1);
     } else {
         return take_minus(text);
     }

@@ -12,6 +12,7 @@
 #include "csv/header.h"
 #include "csv/number.h"
 #include "csv/other_columns.h"
+#include "csv/price.h"
 #include "csv/splitter.h"
 #include "csv/text.h"
 
@@ -93,6 +94,7 @@ struct Reader::State {
     DecimalMark mark = DecimalMark::unknown;
     std::size_t next_row = 0;
     Splitter::Row row;
+    bool has_row = false;
     std::size_t padded_width = 0;  // Of the first row, or of the header if that is wider.
     std::string error;
 };
@@ -168,6 +170,7 @@ DecimalMark Reader::State::mark_of_first_rows(bool with_names) const {
 }
 
 bool Reader::State::advance() {
+    has_row = false;
     while (next_row == splitter->rows().size()) {
         if (!splitter->error().empty()) fail(splitter->error_line(), splitter->error());
         if (!error.empty() || at_end() || !read_block()) return false;
@@ -175,6 +178,7 @@ bool Reader::State::advance() {
         next_row = 0;
     }
     row = splitter->rows()[next_row++];
+    has_row = true;
     check_row();
     return error.empty();
 }
@@ -275,6 +279,19 @@ std::string_view Reader::text(std::size_t column) const { return unguarded(state
 void Reader::fail(std::size_t column, std::string_view cause) { state_->fail_field(column, cause); }
 void Reader::fail_row(std::uint64_t line, std::string_view cause) { state_->fail(line, cause); }
 
+bool Reader::skip_row() {
+    if (state_->has_row) state_->error.clear();
+    return ok();
+}
+
+std::vector<std::string> Reader::other_dates() const {
+    std::vector<std::string> dates;
+    for (const State::Other& other : state_->others) {
+        if (!other.first_value.empty()) dates.push_back(printable(other.first_value.substr(0, 64)));
+    }
+    return dates;
+}
+
 Result<> Reader::status() const {
     if (ok()) return {};
     return tl::unexpected(state_->error);
@@ -308,9 +325,12 @@ std::int64_t Reader::micros(std::size_t column) {
     if (scaled.exact || !state_->is_strict || is_noise_around(number(column), scaled.value)) {
         return scaled.value;
     }
-    fail(column, fmt::format("'{}' has more than six decimals, which a price can't hold; round it, "
-                             "or quote a larger unit and divide the multiplier to match",
-                             text(column).substr(0, 64)));
+    const auto plain = plain_number(text(column), state_->mark);
+    if (plain && price_in_256ths(*plain)) return scaled.value;
+    fail(column,
+         fmt::format("'{}' has more than six decimals, which only a 256th from 1 up may; round it, "
+                     "or quote a larger unit and divide the multiplier to match",
+                     text(column).substr(0, 64)));
     return 0;
 }
 

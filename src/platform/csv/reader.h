@@ -55,6 +55,11 @@ public:
     // An error names the file, the line, the column and the cause.
     [[nodiscard]] Result<> status() const;
     [[nodiscard]] std::uint64_t line() const;
+    // Forgets an error that is the present row's alone. False for one of the file.
+    [[nodiscard]] bool skip_row();
+
+    // What the skipped columns of dates have held so far, as written.
+    [[nodiscard]] std::vector<std::string> other_dates() const;
 
     [[nodiscard]] bool empty(std::size_t column) const;
     // Valid until next(). Without surrounding spaces, or the guard that Writer adds.
@@ -63,7 +68,8 @@ public:
     // On an empty or unfit field, these record an error and return zero.
     std::int64_t integer(std::size_t column, std::int64_t min = INT64_MIN,
                          std::int64_t max = INT64_MAX);
-    // A price in millionths. Further digits are an error, but for the noise of floating point.
+    // A price in millionths. Further digits are an error, but for 256ths and the noise of floating
+    // point.
     std::int64_t micros(std::size_t column);
     // A sum of money, which nothing multiplies. So further digits round to the nearest.
     std::int64_t rounded_micros(std::size_t column);

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "csv/dates.h"
 #include "csv/reader.h"
 #include "csv/table_files.h"
 #include "csv/writer.h"
@@ -23,8 +24,15 @@ struct Reading {
     Currency* currency = nullptr;
     Numbering numbering = Numbering::by_name;
     bool founds = false;
+    Statement* statement = nullptr;
 
     [[nodiscard]] bool is_strict() const { return scrutiny == Scrutiny::full; }
+    // Release 4b40c14 skipped every column that it didn't know, whatever that held.
+    [[nodiscard]] bool has_later_terms() const { return numbering == Numbering::by_name; }
+    void note_dates(const Reader& reader) const {
+        if (statement == nullptr) return;
+        for (const std::string& each : reader.other_dates()) statement->dates.insert(each);
+    }
 };
 
 bool is_blank(std::string_view name) {
@@ -63,41 +71,89 @@ struct InstrumentRow {
     std::int64_t rank = 0;
 };
 
-// The columns that say when an option expires.
-enum { days_column = 8, expiry_column = 10, today_column, rank_column, exchange_column };
+enum : std::uint8_t {
+    days_column = 8,
+    expiry_column = 10,
+    today_column,
+    rank_column,
+    exchange_column,
+    settlement_column,
+    root_column,
+    deliverable_column
+};
 
-// An earlier release skipped both dates, so in files that it accepted only the days count.
-double read_expiry_days(Reader& reader, Date today, Reading reading) {
-    const bool has_days = !reader.empty(days_column);
-    if (reader.empty(expiry_column) || (has_days && !reading.is_strict())) {
-        return reader.number(days_column);
-    }
-    const auto expiry = parse_date(reader.text(expiry_column));
-    if (!expiry) {
-        reader.fail(expiry_column, "a date is written like 2027-03-19");
-    } else if (today == Date::unknown) {
-        reader.fail(expiry_column,
-                    "today's date is unknown; add a business_date column, like 2027-03-19");
-    } else if (*expiry - today < 0) {
-        reader.fail(expiry_column, "it is before the business date, " + date_text(today));
-    } else if (has_days && reader.number(days_column) != *expiry - today) {
-        reader.fail(days_column, fmt::format("the expiry is in {} days", *expiry - today));
-    }
-    return expiry.value_or(today) - today;
+std::optional<Date> date_in(std::string_view text, Reading reading) {
+    return reading.has_later_terms() ? read_date(text) : parse_date(text);
 }
 
-// `first` is the first row's text.
+// An earlier release skipped both dates, so in files that it accepted only the days count. A
+// statement may be dated before the day that it starts, and may still list what expired between.
+void read_expiry(Reader& reader, Contract& contract, Date today, Reading reading) {
+    const bool has_days = contract.is_option() && !reader.empty(days_column);
+    const Date dated =
+        reading.statement != nullptr ? read_date(reader.text(today_column)).value_or(today) : today;
+    if (reader.empty(expiry_column) || (has_days && !reading.is_strict())) {
+        contract.expiry_days = reader.number(days_column);
+        if (contract.expiry_days < 0) return;
+        contract.expiry_days -= today - dated;
+    } else {
+        const auto expiry = date_in(reader.text(expiry_column), reading);
+        if (!expiry) {
+            reader.fail(expiry_column, "a date is written like 2027-03-19 or 20270319");
+        } else if (today == Date::unknown) {
+            reader.fail(expiry_column,
+                        "today's date is unknown; add a business_date column, like 2027-03-19");
+        } else if (*expiry - today < 0 && reading.statement == nullptr) {
+            reader.fail(expiry_column, "it is before the business date, " + date_text(today));
+        } else if (has_days && reader.number(days_column) != *expiry - dated) {
+            reader.fail(days_column, fmt::format("the expiry is in {} days", *expiry - dated));
+        }
+        contract.expiry_days = expiry.value_or(today) - today;
+    }
+    if (contract.expiry_days >= 0) return;
+    contract.expiry_days = 0;
+    contract.retired = 1;
+}
+
+// `first` is the first row's text. Release a579be9 founded on a date like 20270319 as on none, but
+// not together with an expiry.
 void read_business_date(Reader& reader, Reference& reference, std::optional<std::string>& first,
                         Reading reading) {
     if (!first) first = reader.text(today_column);
-    const auto date = parse_date(*first);
+    const bool was_skipped = reading.founds && reader.empty(expiry_column);
+    const auto date = was_skipped ? parse_date(*first) : date_in(*first, reading);
     if (date && reference.date() == Date::unknown) reference.set_date(*date);
     if (!reading.is_strict()) return;
     if (*first != reader.text(today_column)) {
         reader.fail(today_column, fmt::format("it must be '{}', as in the first row", *first));
+    } else if (reading.statement != nullptr && date) {
+        reading.statement->dates.insert(*first);
+    } else if (reading.statement != nullptr && !first->empty()) {
+        reader.fail(today_column, fmt::format("write '{}' like 2027-03-19 or 20270319", *first));
     } else if (date && *date != reference.date()) {
         reader.fail(today_column, "the business date is " + date_text(reference.date()));
     }
+}
+
+// What an exercise gives.
+void read_delivery(Reader& reader, InstrumentRow& row, Reading reading) {
+    auto& [symbol, root, contract] = row.instrument;
+    if (!reader.empty(settlement_column)) {
+        contract.pays_cash = reader.choice(settlement_column, {"physical", "cash"}) == 1;
+        if (reading.statement != nullptr) reading.statement->with_settlement.insert(symbol);
+    }
+    if (!contract.is_option()) return;
+    if (!reader.empty(root_column) && reader.text(root_column) != row.underlying) {
+        contract.has_own_root = true;
+        root = reader.text(root_column);
+    }
+    if (reader.empty(deliverable_column)) return;
+    if (!set_delivered_part(contract, reader.number(deliverable_column) / contract.multiplier)) {
+        reader.fail(deliverable_column, "it must be from 1/65535 of the multiplier to all of it");
+    } else if (contract.part_under != 0 && !contract.has_own_root) {
+        reader.fail(root_column, "an adjusted option needs a root of its own, such as ACME1");
+    }
+    if (reading.statement != nullptr) reading.statement->with_deliverable.insert(symbol);
 }
 
 // An earlier release skipped this column, whatever it held.
@@ -128,19 +184,32 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     contract.multiplier = reader.number(multiplier);
     if (!contract.is_option() || row.has_scan_range)
         contract.scan_range = reader.fraction(scan_range);
+    if (reading.has_later_terms()) read_delivery(reader, row, reading);
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
-        contract.expiry_days = read_expiry_days(reader, today, reading);
+        read_expiry(reader, contract, today, reading);
         contract.volatility = reader.fraction(vol);
+        if (reading.statement != nullptr && !is_blank(reader.text(price))) {
+            reading.statement->marks[row.instrument.symbol] = Price{reader.rounded_micros(price)};
+            if (reader.number(price) < 0) reader.fail(price, "an option's can't be negative");
+        }
         return row;
     }
     contract.opening_price = Price{reader.micros(price)};
     if (!row.underlying.empty() && row.underlying != row.instrument.symbol) {
         reader.fail(underlying, "for a stock or a future it must be empty or the symbol itself");
     }
+    const bool has_expiry = !is_blank(reader.text(expiry_column));
+    if (has_expiry && contract.kind == InstrumentKind::future && reading.has_later_terms()) {
+        contract.has_last_day = true;
+        read_expiry(reader, contract, today, reading);
+    }
     if (!reading.is_strict()) return row;
-    if (!is_blank(reader.text(expiry_column))) {
-        reader.fail(expiry_column, "only an option expires by itself; `delist` ends a future");
+    if (has_expiry && contract.kind == InstrumentKind::stock) {
+        reader.fail(expiry_column, "a stock has no expiry; mend the kind, or leave it empty");
+    }
+    if (contract.kind == InstrumentKind::stock && contract.opening_price < Price{}) {
+        reader.fail(price, "a stock's can't be negative");
     }
     if (is_blank(row.instrument.sector)) {
         reader.fail(sector,
@@ -181,7 +250,10 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"expiry", false},
                    {"business_date", false},
                    {"founding_order", false},
-                   {"exchange_node", false}},
+                   {"exchange_node", false},
+                   {"settlement", false},
+                   {"root", false},
+                   {"deliverable", false}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -200,6 +272,7 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
         }
     }
     if (!reader.ok()) return reader.status();
+    reading.note_dates(reader);
     std::ranges::stable_sort(rows, {}, [](const InstrumentRow& row) {
         return std::pair{row.rank, key_of(row.instrument)};
     });
@@ -234,8 +307,12 @@ Result<Reference> read_accounts(Reference reference, const fs::path& file, Readi
         account.cancel_on_deficit =
             reader.empty(cancel) ||
             reader.choice(cancel, {"yes", "no", "true", "false", "y", "n", "1", "0"}) % 2 == 0;
+        if (reading.statement != nullptr && !reader.empty(cancel)) {
+            reading.statement->with_cancel_on_deficit.insert(account.name);
+        }
         rows.push_back({reader.line(), read_rank(reader, rank, reading), std::move(account)});
     }
+    reading.note_dates(reader);
     std::ranges::stable_sort(rows, {}, [](const AccountRow& row) {
         return std::pair{row.rank, key_of(row.account)};
     });
@@ -291,6 +368,7 @@ Result<> read_positions(const Reference& names, std::vector<Account>& added, con
             reader.fail(quantity, fmt::format("the rows add up to more than {}", position_max));
         }
     }
+    reading.note_dates(reader);
     return reader.status();
 }
 
@@ -324,6 +402,13 @@ Result<> add_accounts(Reference& reference, const ReferenceFiles& files, Reading
     return {};
 }
 
+void write_delivery(Writer& writer, const Instrument& instrument) {
+    const Contract& contract = instrument.contract;
+    writer.text(contract.pays_cash ? "cash" : "");
+    writer.text(contract.has_own_root ? instrument.sector : "");
+    contract.is_option() ? writer.number(in_delivered_units(contract).multiplier) : writer.blank();
+}
+
 Result<> write_instruments(const Reference& reference, const fs::path& file, bool ranked) {
     std::vector<std::string_view> names{"symbol",      "underlying", "sector",     "kind",
                                         "multiplier",  "price",      "scan_range", "strike",
@@ -335,13 +420,17 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         return each.contract.exchange_number != 0;
     });
     if (has_exchanges) names.emplace_back("exchange_node");
+    const bool has_delivery = std::ranges::any_of(reference.instruments(), [](const auto& each) {
+        return each.contract.pays_cash || each.contract.has_own_root;
+    });
+    if (has_delivery) names.insert(names.end(), {"settlement", "root", "deliverable"});
     Writer writer(file, names);
     std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
         const Contract& contract = instrument.contract;
         writer.text(instrument.symbol)
             .text(reference.instrument(contract.underlying).symbol)
-            .text(instrument.sector)
+            .text(contract.has_own_root ? "" : instrument.sector)
             .text(word_for(contract.kind))
             .number(contract.multiplier);
         if (contract.is_option()) {
@@ -353,7 +442,8 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         }
         if (today != Date::unknown) {
             const auto days = static_cast<std::int32_t>(contract.expiry_days);
-            const bool is_dated = contract.is_option() && days == contract.expiry_days;
+            const bool is_dated =
+                (contract.is_option() || contract.has_last_day) && days == contract.expiry_days;
             writer.text(is_dated ? date_text(today + days) : "").text(date_text(today));
         }
         if (ranked) writer.integer(rank++);
@@ -361,6 +451,7 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
             const int number = contract.exchange_number;
             writer.text(number == 0 ? "" : fmt::format("exchange:{}", number - 1));
         }
+        if (has_delivery) write_delivery(writer, instrument);
         writer.end_row();
     }
     return writer.finish();
@@ -437,6 +528,24 @@ Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
     Currency currency = founding_folder.empty() ? Currency{} : currency_of(founding_folder);
     return extend(std::move(base), files,
                   {.currency = currency.name.empty() ? nullptr : &currency});
+}
+
+Result<Statement> read_statement(const fs::path& folder, Date day,
+                                 const fs::path& founding_folder) {
+    const auto table = [&](const std::string& name) {
+        return find_table(folder, name).value_or(folder / (name + ".csv"));
+    };
+    Currency currency = founding_folder.empty() ? Currency{} : currency_of(founding_folder);
+    Statement statement;
+    statement.firm.set_date(day);
+    auto firm = check_reference_folder(folder).and_then([&] {
+        return extend(
+            statement.firm, {table("instruments"), table("accounts"), table("positions")},
+            {.currency = currency.name.empty() ? nullptr : &currency, .statement = &statement});
+    });
+    if (!firm) return tl::unexpected(firm.error());
+    statement.firm = std::move(*firm);
+    return statement;
 }
 
 Result<Reference> load_new_reference(const fs::path& folder) {

@@ -35,6 +35,19 @@ struct ReferenceFiles {
 Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
                                    const std::filesystem::path& founding_folder = {});
 
+// A clearer's three files, for the start of a day.
+struct Statement {
+    Reference firm;                      // What has expired by that day is retired.
+    std::map<std::string, Price> marks;  // Of options, by symbol.
+    // The symbols whose rows fill in these columns. The others leave the term as it is.
+    std::set<std::string> with_settlement;
+    std::set<std::string> with_deliverable;
+    std::set<std::string> with_cancel_on_deficit;  // Accounts.
+    std::set<std::string> dates;                   // That the files say they are of, as written.
+};
+Result<Statement> read_statement(const std::filesystem::path& folder, Date day,
+                                 const std::filesystem::path& founding_folder = {});
+
 // load_reference gives the same values back. With `keeps_ids` it gives the same ids too, by a
 // `founding_order` column where the names alone would not.
 Result<> write_reference(const Reference& reference, const std::filesystem::path& folder,

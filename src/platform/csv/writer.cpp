@@ -6,6 +6,7 @@
 
 #include "csv/file.h"
 #include "csv/number.h"
+#include "csv/price.h"
 #include "csv/text.h"
 
 namespace headroom::csv {
@@ -63,6 +64,11 @@ Writer& Writer::integer(std::int64_t value) {
 
 Writer& Writer::micros(std::int64_t millionths) {
     append_micros(state_->next_field(), millionths);
+    return *this;
+}
+
+Writer& Writer::price(Price value) {
+    append_price(state_->next_field(), value);
     return *this;
 }
 

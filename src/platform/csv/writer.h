@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "headroom/types.h"
 
 namespace headroom::csv {
 
@@ -21,6 +22,7 @@ public:
     Writer& text(std::string_view value);
     Writer& integer(std::int64_t value);
     Writer& micros(std::int64_t millionths);
+    Writer& price(Price value);
     // The shortest digits that read back as the same number.
     Writer& number(double value);
     Writer& blank();

@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "base/parallel.h"
 #include "history/documents.h"
 
 namespace headroom::history {
@@ -190,6 +191,19 @@ Result<std::uint64_t> write_compressed(Bytes bytes, const std::filesystem::path&
     return size;
 }
 
+Result<std::uint64_t> write_cut(const Cutter& cutter, const Segment& segment,
+                                const std::filesystem::path& to) {
+    Header header = segment.header();
+    const std::uint64_t count = std::exchange(header.count, 0);
+    if (header.type == RecordType::document && is_setup(Document{header.node.index})) {
+        header.node.index = raw(Document::setup);
+    }
+    Segment smaller(header, 0);
+    if (auto done = cutter.cut(segment, smaller); !done) return tl::unexpected(done.error());
+    if (header.type != RecordType::document) smaller.note_omitted(count - smaller.header().count);
+    return write_compressed(smaller.bytes(), to / (file_name(header) + ".zst"));
+}
+
 }  // namespace
 
 Result<std::uint64_t> cut(const std::filesystem::path& from, const std::filesystem::path& to,
@@ -207,21 +221,13 @@ Result<std::uint64_t> cut(const std::filesystem::path& from, const std::filesyst
 
     const Cutter cutter(*segments, what);
     std::uint64_t total = 0;
-    for (const auto& segment : *segments) {
-        Header header = segment->header();
-        const std::uint64_t count = std::exchange(header.count, 0);
-        if (header.type == RecordType::document && is_setup(Document{header.node.index})) {
-            header.node.index = raw(Document::setup);
-        }
-        Segment smaller(header, 0);
-        if (auto done = cutter.cut(*segment, smaller); !done) {
-            return failure("{}: {}", from.string(), done.error());
-        }
-        if (header.type != RecordType::document)
-            smaller.note_omitted(count - smaller.header().count);
-        auto written = write_compressed(smaller.bytes(), to / (file_name(header) + ".zst"));
-        if (!written) return written;
-        total += *written;
+    std::vector<Result<std::uint64_t>> sizes(segments->size());
+    on_all_cores(sizes.size(), [&](std::size_t index) {
+        sizes[index] = write_cut(cutter, *(*segments)[index], to);
+    });
+    for (const auto& size : sizes) {
+        if (!size) return failure("{}: {}", from.string(), size.error());
+        total += *size;
     }
     return total;
 }

@@ -95,6 +95,7 @@ void visit_named(SetupType& setup, Visitor&& visit) {
     visit("counts_by_scenario", setup.counts_by_scenario);
     visit("tick_step", setup.tick_step);
     visit("gateways_ask", setup.gateways_ask);
+    visit("scales_threshold", setup.scales_threshold);
     visit_settings(setup.settings, visit);
 }
 
@@ -118,7 +119,8 @@ Result<Setup> decode_as(Bytes bytes) {
                 .end_ns = old->end_ns,
                 .orders_scheduled = old->orders_scheduled,
                 .share_index = old->share_index,
-                .share_count = old->share_count};
+                .share_count = old->share_count,
+                .scales_threshold = false};
     const Named& list = named(old->settings);
     visit_named(setup, [&]<class Value>(const char* key, Value& value) {
         const auto found = std::ranges::find(list, key, &Named::value_type::first);

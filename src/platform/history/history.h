@@ -31,6 +31,7 @@ struct Setup {
     // sum of its charges, and a cap is on the limit and not on equity.
     bool counts_by_scenario = true;
     bool gateways_ask = false;
+    bool scales_threshold = true;  // By threshold_for(). Releases up to a579be9 did not.
 };
 
 struct Books {

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "base/prefetch.h"
 #include "runtime/clock.h"
 #include "runtime/socket.h"
 
@@ -75,6 +76,14 @@ void Connection::flush() {
 
 bool Connection::pipe_has_work() const {
     return pipe_ && (pipe_->can_read() || (!output_.empty() && pipe_->can_write()));
+}
+
+void Connection::prepare_to_serve(int stage) {
+    if (stage == 0) return prefetch_between(this, &pipe_ + 1);
+    if (!pipe_) return;
+    if (stage == 1) return prefetch_whole(*pipe_);
+    if (stage == 2) return pipe_->prefetch_counts();
+    pipe_->prepare_to_read(input_);
 }
 
 void Connection::serve_pipe() {

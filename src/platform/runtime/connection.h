@@ -47,8 +47,11 @@ public:
     // The poller knows nothing of a pipe. So serve it in every turn, and around a sleep say so.
     [[nodiscard]] bool has_pipe() const { return pipe_ != nullptr; }
     [[nodiscard]] bool pipe_has_work() const;
+    // Each stage needs what the one before has fetched.
+    static constexpr int serve_stages = 4;
+    void prepare_to_serve(int stage);
     void prepare_to_flush() const {
-        if (pipe_) pipe_->prepare_to_write();
+        if (pipe_) pipe_->prepare_to_write(output_.size());
     }
     void serve_pipe();
     void set_sleeping(bool sleeping);

@@ -1,8 +1,11 @@
 #include "runtime/loop.h"
 
+#include <sched.h>
 #include <sodium.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <list>
 #include <mutex>
@@ -17,6 +20,7 @@
 #include "runtime/log.h"
 #include "runtime/network.h"
 #include "runtime/ping.h"
+#include "runtime/tls.h"
 
 namespace headroom::runtime {
 namespace {
@@ -25,6 +29,23 @@ std::uint64_t secure_random() {
     std::uint64_t number = 0;
     randombytes_buf(&number, sizeof number);
     return number;
+}
+
+// Busy nodes that share a core otherwise take turns of 3 ms each, and a few of those make a word on
+// prices late. Kernels before 6.12 ignore this.
+void ask_for_short_slices() {
+    struct {
+        std::uint32_t size = 48;
+        std::uint32_t policy = 0;
+        std::uint64_t flags = 0;
+        std::int32_t nice = 0;
+        std::uint32_t priority = 0;
+        std::uint64_t slice_ns = 0;
+        std::array<std::uint64_t, 2> deadlines{};
+    } attributes;  // The kernel's sched_attr, which glibc 2.36 lacks.
+    if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+    attributes.slice_ns = 400'000;
+    if (attributes.policy == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 struct Watch final : Pollable {
@@ -66,12 +87,14 @@ public:
     void run(Node& node, Duration gather, Instant deadline) override {
         // The default slack of 50 us would be a tenth of a tick.
         prctl(PR_SET_TIMERSLACK, 1000UL);
+        ask_for_short_slices();
         while (!stopping_.load(std::memory_order_acquire) && now() < deadline) {
             turn(node, deadline);
             if (gather == Duration{}) continue;
             const Instant node_now = faults_.node_time(now());
-            std::this_thread::sleep_for(
-                std::min({ticked_at_ + gather, tick_at_, faults_.node_time(flush())}) - node_now);
+            const Instant gathered = node.is_standing_by() ? tick_at_ : ticked_at_ + gather;
+            std::this_thread::sleep_for(std::min({gathered, tick_at_, faults_.node_time(flush())}) -
+                                        node_now);
         }
         flush();
     }
@@ -180,7 +203,8 @@ private:
         if (faults_.loses_from(from)) return true;
         rejected_ = false;
         const bool is_ping = dispatch<Ping>(frame, [&](const Ping& ping) {
-            send(from, Pong{ping.number, getpid(), received - started_, disk_space()});
+            send(from, Pong{ping.number, getpid(), received - started_, disk_space(),
+                            own_certificate_end_s()});
         });
         if (!is_ping) {
             has_news_ = true;

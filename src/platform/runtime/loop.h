@@ -19,7 +19,8 @@ namespace headroom::runtime {
 
 using Secret = std::array<std::uint8_t, 32>;
 
-inline constexpr std::size_t frame_bytes_max = 64 << 20;
+// The largest is a gateway's first update: a million revised contracts, and 32 MiB of imports.
+inline constexpr std::size_t frame_bytes_max = 128 << 20;
 
 // Knows where nodes are now. For any thread.
 class Locator {

@@ -1,5 +1,6 @@
 #include "runtime/network.h"
 
+#include "base/prefetch.h"
 #include "runtime/clock.h"
 
 namespace headroom::runtime {
@@ -69,14 +70,14 @@ void Network::set_address(NodeId node, const sockaddr_in& address) { peer(node).
 
 std::string Network::refusal(NodeId node) const {
     const auto found = peers_.find(key_of(node));
-    return found == peers_.end() ? std::string() : found->second.refusal;
+    return found == peers_.end() ? std::string() : found->second->refusal;
 }
 
 void Network::send(NodeId to, Frame frame) {
     if (locator_ && to.role != Role::tool && !peer(to).address) locate(now(), peer(to));
     const auto found = peers_.find(key_of(to));
     if (found == peers_.end()) return;
-    Peer& peer = found->second;
+    Peer& peer = *found->second;
     if (peer.route == nullptr && !peer.address) return;
     ByteQueue& queue = peer.route != nullptr ? peer.route->output() : peer.waiting;
     if (queue.size() + frame.body.size() > queue_bytes_max_) {
@@ -86,9 +87,7 @@ void Network::send(NodeId to, Frame frame) {
     }
     if (peer.route == nullptr && queue.empty()) peer.waiting_since = now();
     append_frame(queue, frame, ++sequence_, hop_.stamp());
-    if (std::exchange(peer.has_output, true)) return;
-    with_output_.push_back(&peer);
-    if (peer.route != nullptr) peer.route->prepare_to_flush();
+    if (!std::exchange(peer.has_output, true)) with_output_.push_back(&peer);
 }
 
 // A keeper that has fallen behind would take a backlog from every gateway in one turn. The shards'
@@ -108,10 +107,18 @@ void Network::poll(Duration timeout) {
     const auto set_sleeping = [&](bool sleeping) {
         for (Connection* connection : with_pipes_) connection->set_sleeping(sleeping);
     };
+    const auto prepare = [&] {
+        for (int stage = 0; stage < Connection::serve_stages; ++stage) {
+            for (Connection* connection : with_pipes_) connection->prepare_to_serve(stage);
+        }
+    };
+    prepare();
+    for (const auto& [key, peer] : peers_) prefetch_whole(*peer);
     if (timeout > Duration{} && pipes_idle()) {
         set_sleeping(true);
         poller_.poll(pipes_idle() ? timeout : Duration{});
         set_sleeping(false);
+        prepare();
     } else {
         poller_.poll({});
     }
@@ -119,6 +126,9 @@ void Network::poll(Duration timeout) {
 }
 
 Instant Network::flush(Instant now) {
+    for (const Peer* peer : with_output_) {
+        if (peer->route != nullptr) peer->route->prepare_to_flush();
+    }
     for (Peer* peer : with_output_) {
         peer->has_output = false;
         peer->sent_since_heard = true;
@@ -134,9 +144,9 @@ Instant Network::flush(Instant now) {
 }
 
 Network::Peer& Network::peer(NodeId id) {
-    Peer& peer = peers_[key_of(id)];
-    peer.id = id;
-    return peer;
+    std::unique_ptr<Peer>& peer = peers_[key_of(id)];
+    if (!peer) peer = std::make_unique<Peer>(Peer{.id = id});
+    return *peer;
 }
 
 Connection* Network::adopt(Descriptor socket, std::optional<NodeId> dialled) {
@@ -266,16 +276,17 @@ void Network::sweep(Instant now) {
     std::erase_if(with_pipes_, [](const Connection* each) { return !each->has_pipe(); });
     std::erase_if(connections_, [](const auto& each) { return each->state() == State::closed; });
 
-    for (auto next = peers_.begin(); next != peers_.end();) {
-        Peer& peer = next->second;
+    for (const auto& entry : peers_) {
+        Peer& peer = *entry.second;
         if (!peer.waiting.empty() && now - peer.waiting_since > handshake_timeout)
             peer.waiting = {};
         const bool stalled =
             peer.route != nullptr && peer.sent_since_heard && peer.route->stalled();
         if (stalled || !peer.waiting.empty()) dial(now, peer);
-        const bool gone = peer.id.role == Role::tool && peer.connections.empty();
-        next = gone ? peers_.erase(next) : std::next(next);
     }
+    boost::unordered::erase_if(peers_, [](const auto& entry) {
+        return entry.second->id.role == Role::tool && entry.second->connections.empty();
+    });
 }
 
 // Whoever can reach the port can cause a warning, so they are rationed.

@@ -5,7 +5,7 @@
 // once it stalls we dial a second one, and the first of the two that works is the route.
 #pragma once
 
-#include <boost/unordered/unordered_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 #include <vector>
 
@@ -82,7 +82,7 @@ private:
     std::shared_ptr<Locator> locator_;
     Hop hop_;
     std::vector<Descriptor> listeners_;
-    boost::unordered_map<std::uint64_t, Peer> peers_;  // Its elements never move.
+    boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Peer>> peers_;
     std::vector<std::unique_ptr<Connection>> connections_;
     std::vector<Connection*> with_pipes_;  // As with the above, only sweep() removes any.
     std::vector<Peer*> with_output_;

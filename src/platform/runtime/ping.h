@@ -25,6 +25,7 @@ struct Pong {
     std::int64_t pid = 0;
     Duration uptime{};
     DiskSpace disk;
+    std::int64_t certificate_end_s = 0;  // A Unix time, or zero if it shows no certificate.
 };
 
 }  // namespace headroom::runtime

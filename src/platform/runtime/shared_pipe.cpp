@@ -44,6 +44,9 @@ struct SharedPipe::Memory {
 
 namespace {
 
+// The processor finds the rest by itself.
+constexpr std::size_t bytes_ahead = 2048;
+
 // The counts are in another process's reach, so they never size a copy unchecked.
 std::size_t bytes_between(std::uint64_t taken, std::uint64_t written) {
     return std::min<std::uint64_t>(written - taken, SharedPipe::capacity);
@@ -78,7 +81,8 @@ bool SharedPipe::write(ByteQueue& output) {
     if (count == 0) return false;
     if (held == 0) out_.origin.store(written, std::memory_order_relaxed);
     for (const auto part : out_.place_of(written, count)) {
-        std::ranges::copy(output.bytes().first(part.size()), part.begin());
+        // Not ranges::copy, which g++ 12 makes a loop over single bytes.
+        std::copy_n(output.bytes().data(), part.size(), part.data());
         output.consume(part.size());
     }
     out_.written.store(written + count);
@@ -94,10 +98,25 @@ bool SharedPipe::read(ByteQueue& input, std::size_t bytes_max) {
     return take_wish(in_.wants_room);
 }
 
-void SharedPipe::prepare_to_write() const {
+void SharedPipe::prefetch_counts() const {
+    prefetch_to_read(&in_.written);
+    prefetch_to_read(&in_.taken);
+}
+
+void SharedPipe::prepare_to_read(ByteQueue& input) const {
+    const std::uint64_t taken = in_.taken.load();
+    const std::size_t count = bytes_between(taken, in_.written.load());
+    if (count == 0) return;
+    prefetch_to_write(&in_.taken);
+    prefetch_start(in_.place_of(taken, count).front(), bytes_ahead);
+    prefetch_start(input.space(0), std::min(count, bytes_ahead));
+}
+
+// A lane is most often empty, and then the bytes go at its start.
+void SharedPipe::prepare_to_write(std::size_t bytes) const {
     prefetch_to_write(&out_.written);
     prefetch_to_read(&out_.taken);
-    for (std::size_t offset = 0; offset < 256; offset += 64) prefetch_to_write(&out_.bytes[offset]);
+    prefetch_start<prefetch_to_write>(out_.bytes, std::min(bytes, bytes_ahead));
 }
 
 bool SharedPipe::can_read() const { return in_.written.load() != in_.taken.load(); }

@@ -23,8 +23,12 @@ public:
     [[nodiscard]] bool write(ByteQueue& output);
     [[nodiscard]] bool read(ByteQueue& input, std::size_t bytes_max = capacity);
 
-    // Starts loading what the next write() needs, which the other side's core has touched last.
-    void prepare_to_write() const;
+    // These start loading what the other side's core has touched last. A miss takes 400 ns, so a
+    // node with many pipes asks for all of theirs first: the counts,
+    void prefetch_counts() const;
+    // and then what a read() or a write() of so many bytes needs.
+    void prepare_to_read(ByteQueue& input) const;
+    void prepare_to_write(std::size_t bytes) const;
 
     [[nodiscard]] bool can_read() const;
     [[nodiscard]] bool can_write() const;

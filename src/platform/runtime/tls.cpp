@@ -5,6 +5,10 @@
 #include <openssl/ssl.h>
 #include <sodium.h>
 
+#include <algorithm>
+#include <atomic>
+#include <ctime>
+
 #include "base/invariant.h"
 
 namespace headroom::runtime {
@@ -94,6 +98,13 @@ Result<std::vector<Certificate>> certificates_in(const std::string& pem) {
     return found;
 }
 
+std::atomic<std::int64_t> own_end_s{0};
+
+std::int64_t end_of(const Certificate& certificate) {
+    std::tm end{};
+    return ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end) != 0 ? timegm(&end) : 0;
+}
+
 Result<> use_certificate(SSL_CTX* library, const TlsCertificate& own) {
     const auto chain = certificates_in(own.chain);
     if (!chain) return tl::unexpected(chain.error());
@@ -111,6 +122,7 @@ Result<> use_certificate(SSL_CTX* library, const TlsCertificate& own) {
         used = used && SSL_CTX_add1_chain_cert(library, issuer.get());
     }
     if (!used) return failure("the certificate can't be used: {}", take_tls_error());
+    own_end_s = end_of(*std::ranges::min_element(*chain, {}, end_of));
     return {};
 }
 
@@ -123,6 +135,8 @@ bool expect_host(SSL* ssl, const std::string& host) {
 }
 
 }  // namespace
+
+std::int64_t own_certificate_end_s() { return own_end_s; }
 
 TlsKey make_tls_key(Bytes secret, Bytes purpose) {
     constexpr std::array<std::uint8_t, 12> label{'h', 'e', 'a', 'd', 'r', 'o',

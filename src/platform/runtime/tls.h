@@ -51,6 +51,9 @@ private:
     bool is_server_;
 };
 
+// The Unix time at which the chain that this process last took as its own runs out, or zero.
+std::int64_t own_certificate_end_s();
+
 // The reason for this thread's first OpenSSL error. It clears them all.
 std::string take_tls_error();
 

@@ -28,6 +28,7 @@ void Book::fromApp(const FIX::Message& message, const FIX::SessionID& /*session*
     Fields fields;
     for (const auto& field : message) fields[field.getTag()] = field.getString();
     const std::string type = fields[tag::MsgType] = message.getHeader().getField(tag::MsgType);
+    if (type == "AF") return list_open();
     ++requests;
     if (type == "H") return on_status(fields);
     if (!used_.insert(fields[tag::ClOrdID]).second) ++faults;
@@ -169,6 +170,18 @@ void Book::cancel_open() {
     for (Order& order : book_) {
         if (order.end == 0) end(order, '4');
     }
+}
+
+void Book::list_open() {
+    for (const Order& order : book_) {
+        if (order.end == 0) report(order, 'I');
+    }
+}
+
+void Book::rest(Fields order, long quantity) {
+    order[tag::OrderID] = "V" + std::to_string(book_.size());
+    places_[order[tag::ClOrdID]] = book_.size();
+    book_.push_back({order, quantity});
 }
 
 void Book::trade_outside(const Fields& order, long quantity) {

@@ -24,6 +24,7 @@ public:
 
     void fill_open(long quantity);
     void cancel_open();
+    void rest(Fields order, long quantity);
     void trade_outside(const Fields& order, long quantity);
     // Of the latest trade that stands. With a quantity, it is corrected to that.
     bool undo(long quantity);
@@ -59,6 +60,7 @@ private:
 
     void on_order(Fields fields);
     void on_change(Fields fields);
+    void list_open();
     void on_status(const Fields& fields);
     void start_script(Order& order);
     void fill(std::size_t place, long quantity);

@@ -16,6 +16,7 @@
 //   cancel                  cancels every open order
 //   undo QUANTITY           corrects the latest trade that stands, or with 0 busts it
 //   outside QUANTITY TAG=VALUE|...    a trade of no order, on the drop copy alone
+//   rest QUANTITY TAG=VALUE|...       an open order, of which nobody is told
 //   hold, held, release     keeps cancels and amends unanswered, counts them, and carries them out
 //   hangup SESSION          SESSION is `orders` or `drop_copy`
 //   deaf SESSION            loses what comes in, until the connection ends
@@ -194,6 +195,7 @@ std::string obey(const std::string& line, Book& book, Door& orders, Door& drop_c
     if (verb == "undo") return book.undo(std::stol(argument)) ? "ok" : "no trade";
     if (verb == "fill") return book.fill_open(std::stol(argument)), "ok";
     if (verb == "outside") return book.trade_outside(fields_in(words), std::stol(argument)), "ok";
+    if (verb == "rest") return book.rest(fields_in(words), std::stol(argument)), "ok";
     if (verb == "cancel") return book.cancel_open(), "ok";
     if (verb == "tls") return orders.tls = drop_copy.tls = tls_from(argument), "ok";
     if (verb == "hold") return book.holds = true, "ok";

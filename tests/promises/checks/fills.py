@@ -6,7 +6,7 @@ import itertools
 import math
 
 import firm
-from model import SIGNS
+from model import SIGNS, opening_cash
 
 
 def _scripted_fill(order):
@@ -54,8 +54,8 @@ def fill_count(story):
 
 def wrong_books(story):
     positions = _net_fills(story)
-    positions.update({(name, each.symbol): each.position for name, each in firm.ACCOUNTS.items()})
-    cash = {name: account.opening_cash for name, account in firm.ACCOUNTS.items()}
+    positions.update({(name, each.holding): each.position for name, each in firm.ACCOUNTS.items()})
+    cash = {name: opening_cash(account) for name, account in firm.ACCOUNTS.items()}
     for row in story.tables["fills"]:
         cash[row["account"]] -= _bought(row) * firm.micros(row["price"])
     for transfer in story.events["transfer"]:
@@ -69,8 +69,10 @@ def wrong_books(story):
             if not positions[name, symbol] == shown == listed:
                 yield (f"{name} should hold {positions[name, symbol]} {symbol}; the API says "
                        f"{shown} and the export {listed}")
-        # The API's numbers are doubles.
-        if abs(cash[name] - books["cash"]) > 2 * math.ulp(cash[name]):
+        # The API's numbers are doubles, and an opening option's value is rounded.
+        account = firm.ACCOUNTS[name]
+        rounding = abs(account.position) * (account.holding == firm.PUT)
+        if abs(cash[name] - books["cash"]) > 2 * math.ulp(cash[name]) + rounding:
             yield f"{name} should have {cash[name]} in cash, and has {books['cash']}"
 
 

@@ -106,10 +106,34 @@ def cap_refilled_by_each_run(record, story):
     _rule_throughout(record, "cap", account.name, amount=account.equity * 7 // 10)
 
 
+def _only_tick(record, story, market, at):
+    _without(record, story.events["tick"])
+    record.events.append({"event": "tick", "began": at, "at": at, **market._asdict()})
+
+
 def shock_ignored(record, story):
     """As if prices had fallen at the start, and budgets had stayed as they were."""
-    _without(record, story.events["gap"])
-    story.events["shock"][0]["at"] = story.events["start"][0]["at"] - firm.LEASE_TERM_S
+    _only_tick(record, story, firm.FALLEN, story.events["start"][0]["at"] - firm.LEASE_TERM_S)
+
+
+def _gap_seen_late(record, story, market, side):
+    """Leaves one approval, which was sent just too long after a gap against its account."""
+    order = next(order for order in story.orders if order.is_approved and _can_grow(order)
+                 and order.sent["side"] == side and order.sent["symbol"] == order.account.holding)
+    _without(record, [each for each in story.events["answer"] if each is not order.answer])
+    _only_tick(record, story, market, order.sent["at"] - firm.TICK_DEADLINE_S - 0.001)
+
+
+def fall_seen_late(record, story):
+    _gap_seen_late(record, story, firm.FALLEN, "buy")
+
+
+def rise_seen_late(record, story):
+    _gap_seen_late(record, story, firm.RISEN, "sell")
+
+
+def volatility_seen_late(record, story):
+    _gap_seen_late(record, story, firm.NERVOUS, "sell")
 
 
 def withdrawal_ignored(record, story):
@@ -124,6 +148,11 @@ def cap_ignored(record, story):
 def charged_too_little(record, story):
     order = _approved(story, lambda order: order.account.kind == "roomy")
     order.approvals[0]["token"] = f"{approval_of(order.token)}-{order.unit_charge * 9 // 10}"
+
+
+def charge_padded(record, story):
+    order = _approved(story, lambda order: len(story.markets_of(order)) == 1)
+    order.approvals[0]["token"] = f"{approval_of(order.token)}-{order.unit_charge * 1001 // 1000}"
 
 
 def one_lot_closed_twice(record, story):
@@ -183,13 +212,18 @@ def approved_with_nothing_saved(record, story):
 
 
 def approved_with_no_feed(record, story):
-    _fault_around(record, _approved(story), "pause", "feed:0", lead_s=firm.PRICE_AGE_MAX_S)
+    _fault_around(record, _approved(story), "pause", "feed:0", lead_s=firm.TICK_DEADLINE_S)
+
+
+def approved_with_no_relay(record, story):
+    _fault_around(record, _approved(story), "pause", "prices:0", "prices:1",
+                  lead_s=firm.TICK_DEADLINE_S)
 
 
 def approved_while_deaf(record, story):
     order = _approved(story)
     _fault_around(record, order, "cut_in", f"gateway:{order.sent['gateway']}",
-                  lead_s=firm.PRICE_AGE_MAX_S)
+                  lead_s=firm.TICK_DEADLINE_S)
 
 
 def _given_up_after(record, story, action, node=None, silence_s=0):
@@ -827,13 +861,16 @@ LIES = {
     limits.overspend: (one_lot_over_the_limit, shock_ignored, withdrawal_ignored, cap_ignored,
                        one_lot_too_many_sold, one_put_too_many_sold, cancelled_sales_netted,
                        deficit_deepened_by_a_flip, deficit_deepened_by_one_lot_bought,
-                       late_fill_ignored, cap_refilled_by_each_run),
+                       late_fill_ignored, cap_refilled_by_each_run, fall_seen_late,
+                       rise_seen_late, volatility_seen_late),
     limits.undercharge: (charged_too_little,),
+    limits.overcharge: (charge_padded,),
     limits.closed_twice: (one_lot_closed_twice,),
     limits.trimmed_without_cause: (trimmed_with_a_position_to_spare,),
     limits.not_trimmed: (rested_with_nothing_to_close,),
     stops.approval_without_lease: (approved_while_cut_off, approved_with_nothing_saved),
-    stops.approval_on_stale_prices: (approved_with_no_feed, approved_while_deaf),
+    stops.approval_on_stale_prices: (approved_with_no_feed, approved_with_no_relay,
+                                     approved_while_deaf),
     stops.stale_order: (approved_for_a_silent_exchange, taken_after_its_expiry),
     stops.rejected_without_cause: (rejected_at_once, rejected_at_once_and_never_told),
     stops.given_up_without_cause: (given_up_in_a_brief_pause, given_up_with_no_fault,
@@ -910,7 +947,8 @@ ACCOUNTS_OF_LIE = {
     one_lot_too_many_sold: ("flipping-0",), cancelled_sales_netted: ("flipping-0",),
     one_put_too_many_sold: ("hedged-0",), deficit_deepened_by_a_flip: ("sunk-0",),
     deficit_deepened_by_one_lot_bought: ("sunk-0",), late_fill_ignored: ("long-0",),
-    cap_refilled_by_each_run: ("long-0",),
+    cap_refilled_by_each_run: ("long-0",), fall_seen_late: ("geared-0",),
+    rise_seen_late: ("short-0",), volatility_seen_late: ("writer-0",),
     blocked_with_millions_to_spare: ("halted-0",),
     only_the_last_kill_cancels: ("halted-0", "roomy-0"),
 }

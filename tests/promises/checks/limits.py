@@ -9,6 +9,7 @@ A client can't see when a check, a release or a fill happened, so this compares 
 have been lost with the most that can have been there to cover it.
 """
 
+import bisect
 import collections
 import functools
 import itertools
@@ -22,6 +23,9 @@ from checks.story import UNDER_WAY_S_MAX, decided_within
 
 # The put's value is a double here, and comes from a table in the product.
 ROUNDING = firm.UNIT // 100
+# The product charges in floats, and rounds up. This is a hundredth of a percent of a lot's margin.
+CHARGE_ROUNDING = firm.UNIT // 5
+LASTING_ROUNDING = 1.003
 
 
 @dataclass
@@ -103,10 +107,16 @@ def _fill_steps(fill, lot_of, filled_lot):
     yield max(fill.latest, fill.earliest), _plus(filled_lot, either, -1), fill.lots
 
 
-def _totals(story, account, opening, lot_of, filled_lot_of):
+def _totals(story, account, approvals, opening, lot_of, filled_lot_of):
     """Yields (approval, the least that the amounts can add up to at its answer)."""
-    tape = story.tapes[account]
-    steps = [step for order in story.orders_of[account] if _is_counted(order)
+    tape, answers = story.tapes[account], sorted(each.answer["at"] for each in approvals)
+
+    def meets_an_answer(order):
+        place = bisect.bisect_left(answers, order.sent["at"])
+        return place < len(answers) and answers[place] <= order.earliest_end
+
+    steps = [step for order in story.orders_of[account]
+             if _is_counted(order) and meets_an_answer(order)
              for step in _open_steps(order, lot_of)]
     late = []  # Nobody approved these, so they bind only once they must be known.
     for place, fill in enumerate(tape.fills):
@@ -115,7 +125,7 @@ def _totals(story, account, opening, lot_of, filled_lot_of):
             late.append((place, [max(0, amount) * fill.lots for amount in filled_lot]))
     late_totals = list(itertools.accumulate((each[1] for each in late), _plus,
                                             initial=[0] * len(opening)))
-    steps += [(each.answer["at"], each, 0) for each in story.approved_of[account]]
+    steps += [(each.answer["at"], each, 0) for each in approvals]
     total = opening
     for _, step, times in sorted(steps, key=lambda step: (step[0], not step[2])):
         if times:
@@ -130,15 +140,16 @@ def _totals(story, account, opening, lot_of, filled_lot_of):
 class _Holdings:
     """The account's equity, less transfers, and its margin after each number of fills."""
 
-    def __init__(self, story, account, price):
-        losses = model.held_losses(account, account.symbol, account.position, price)
+    def __init__(self, story, account, market):
+        losses = model.held_losses(account, account.holding, account.position, market)
         self.opening_losses = losses
-        self.equities = [account.opening_cash + account.position * price]
+        self.equities = [model.opening_cash(account)
+                         + account.position * model.value_of(account.holding, market)]
         self.margins = [max(losses)]
         for fill in story.tapes[account].fills:
             symbol = fill.row["symbol"]
-            losses = _plus(losses, model.held_losses(account, symbol, fill.bought, price))
-            locked = model.locked_in(symbol, fill.row["side"], fill.price, price)
+            losses = _plus(losses, model.held_losses(account, symbol, fill.bought, market))
+            locked = model.locked_in(symbol, fill.row["side"], fill.price, market)
             self.equities.append(self.equities[-1] - fill.lots * locked)
             self.margins.append(max(losses))
         self._least_equities = list(itertools.accumulate(self.equities, min))
@@ -187,39 +198,58 @@ def _loses_more(story, request, lot_of):
             for loss, before in zip(lot_of(request), lot_of(replaced))]
 
 
-def _rooms_at(story, account, price):
-    """Yields (approval, a Room or None for each scenario) if it can have met that price."""
+def _rooms_at(story, account, market, approvals):
+    """Yields (approval, a Room or None for each scenario)."""
     def lot_of(request):
-        return model.open_losses(account, request.sent, price)
+        return model.open_losses(account, request.sent, market)
 
     def filled_lot_of(fill):
-        return model.fill_losses(account, fill.row["symbol"], fill.row["side"], fill.price, price)
+        row = fill.row
+        return model.fill_losses(account, row["symbol"], row["side"], fill.price, market)
 
-    holdings, scenarios = _Holdings(story, account, price), model.scenarios_of(account)
-    for request, losses in _totals(story, account, holdings.opening_losses, lot_of, filled_lot_of):
-        if price in story.prices_between(request.sent["at"], request.answer["at"]):
-            cover = holdings.cover(_moved(story, request), _cap(story, request),
-                                   *story.tapes[account].known_to(request))
-            yield request, [Room(request, *each, cover) if loses else None for loses, *each in zip(
-                _loses_more(story, request, lot_of), scenarios, lot_of(request), losses)]
+    holdings, scenarios = _Holdings(story, account, market), model.scenarios_of(account)
+    for request, losses in _totals(story, account, approvals, holdings.opening_losses, lot_of,
+                                   filled_lot_of):
+        cover = holdings.cover(_moved(story, request), _cap(story, request),
+                               *story.tapes[account].known_to(request))
+        yield request, [Room(request, *each, cover) if loses else None for loses, *each in zip(
+            _loses_more(story, request, lot_of), scenarios, lot_of(request), losses)]
 
 
-def _tightest_rooms(story):
-    """Yields each approval's tightest Room, with each scenario at its kindest price."""
-    left = operator.attrgetter("left")
+@functools.lru_cache(maxsize=1)
+def _rooms_by_market(story):
+    """For each approval's tag and each market that it can have met, a Room or None a scenario."""
+    found = collections.defaultdict(dict)
     for account in firm.ACCOUNTS.values():
-        found = collections.defaultdict(list)
-        for price in story.prices_between(-math.inf, math.inf):
-            for request, by_scenario in _rooms_at(story, account, price):
-                found[request.sent["tag"]].append(by_scenario)
-        for by_price in found.values():
-            if kindest := [max(each, key=left) for each in zip(*by_price) if all(each)]:
-                yield min(kindest, key=left)
+        approvals = collections.defaultdict(list)
+        for request in story.approved_of[account]:
+            for market in story.markets_of(request):
+                approvals[market].append(request)
+        for market, met in approvals.items():
+            for request, by_scenario in _rooms_at(story, account, market, met):
+                found[request.sent["tag"]][market] = by_scenario
+    return found
 
 
 @functools.lru_cache(maxsize=1)
 def rooms(story):
-    return list(_tightest_rooms(story))
+    """Each approval's tightest Room, with each scenario in its kindest market."""
+    left = operator.attrgetter("left")
+    kindest = ([max(each, key=left) for each in zip(*by_market.values()) if all(each)]
+               for by_market in _rooms_by_market(story).values())
+    return [min(each, key=left) for each in kindest if each]
+
+
+def blind_times(story):
+    """Yields how long after a tick each order was sent, if only an older market excuses it."""
+    for tag, by_market in _rooms_by_market(story).items():
+        request = story.requests[tag]
+        fits = {market for market, by_scenario in by_market.items()
+                if all(room.left >= -ROUNDING for room in by_scenario if room)}
+        if fits and len(fits) < len(by_market):
+            until = max(until for market, since, until in story.market_spans
+                        if market in fits and since <= request.answer["at"])
+            yield max(0, request.sent["at"] - until)
 
 
 def overspend(story):
@@ -229,12 +259,32 @@ def overspend(story):
                    f"{room.loss / firm.UNIT:.2f}, with {room.cover / firm.UNIT:.2f} to cover it")
 
 
+def _worst_losses(story, request):
+    return [max(model.open_losses(request.account, request.sent, market))
+            for market in story.markets_of(request)]
+
+
 def undercharge(story):
     for request in story.approved:
-        if request.token:
-            loss = min(max(model.open_losses(request.account, request.sent, price))
-                       for price in story.prices_between(request.sent["at"], request.answer["at"]))
-            if request.unit_charge < loss:
+        if request.token and request.unit_charge < (loss := min(_worst_losses(story, request))):
+            yield f"{request} was charged {request.unit_charge} a lot, and can lose {loss:.0f}"
+
+
+def _padding_allowed(sent, market):
+    if sent["symbol"] != firm.PUT:
+        return 0
+    margin = max(model.held_losses(firm.ACCOUNTS[sent["account"]], firm.PUT,
+                                   model.SIGNS[sent["side"]], market))
+    return max(0, model.lasting_charge(sent["side"], market) * LASTING_ROUNDING - margin)
+
+
+def overcharge(story):
+    for request in story.approved:
+        if request.token and not request.first:
+            loss = max(_worst_losses(story, request))
+            padding = max(_padding_allowed(request.sent, market)
+                          for market in story.markets_of(request))
+            if request.unit_charge > loss + padding + CHARGE_ROUNDING:
                 yield f"{request} was charged {request.unit_charge} a lot, and can lose {loss:.0f}"
 
 
@@ -250,18 +300,21 @@ def _closable_left(story, account, symbol, side):
                                     and (fill.is_late or not is_one(fill.order)))
               for fill in tape.fills]
     positions = list(itertools.accumulate(
-        others, initial=sign * account.position * (symbol == account.symbol)))
-    for request, (lots,) in _totals(story, account, [0], lambda each: [int(is_one(each))],
+        others, initial=sign * account.position * (symbol == account.holding)))
+    approvals = [each for each in story.approved_of[account]
+                 if is_one(each) and _adds_lots(story, each)]
+    for request, (lots,) in _totals(story, account, approvals, [0],
+                                    lambda each: [int(is_one(each))],
                                     lambda fill: [int(is_one(fill.order) and not fill.is_late)]):
-        if is_one(request) and _adds_lots(story, request):
-            fewest, most = tape.known_to(request)
-            yield request, max(positions[min(fewest, most):most + 1]) - lots
+        fewest, most = tape.known_to(request)
+        yield request, max(positions[min(fewest, most):most + 1]) - lots
 
 
+@functools.lru_cache(maxsize=1)
 def closable_left(story):
-    for each in {(order.account, order.sent["symbol"], order.sent["side"])
-                 for order in story.orders if order.sent["closes"]}:
-        yield from _closable_left(story, *each)
+    sides = {(order.account, order.sent["symbol"], order.sent["side"])
+             for order in story.orders if order.sent["closes"]}
+    return [pair for each in sides for pair in _closable_left(story, *each)]
 
 
 def closed_twice(story):
@@ -276,7 +329,7 @@ def _positions_known(story, order, at):
     fewest, most = tape.known_between(at, at)
     positions = list(itertools.accumulate(
         (fill.bought * (fill.row["symbol"] == symbol) for fill in tape.fills[:most]),
-        initial=account.position * (symbol == account.symbol)))
+        initial=account.position * (symbol == account.holding)))
     return [-model.SIGNS[order.sent["side"]] * each for each in positions[min(fewest, most):]]
 
 

@@ -10,6 +10,8 @@ from checks.story import CUTS, DEATHS, HANDICAPS, HEAD_START_S, decided_within
 
 LEDGERS = {"ledger:0", "ledger:1", "ledger:2"}
 DISPENSABLE_ROLES = ("ledger", "keeper", "risk", "prices", "etcd", "gateway")
+# Ticks carry their own proof, so a gateway that only can't send is left to `overspend`.
+CUTS_FROM_PRICES = ("cut", "cut_in", "cut_from_relays", "cut_in_from_relays")
 USABLE_TERM_S = firm.LEASE_TERM_S - firm.LEASE_MARGIN_S
 OUTAGE_SURVIVED_S = USABLE_TERM_S - firm.LEASE_RENEWAL_S
 # For an answer that was already on its way, and for the stricter settings' answer deadline.
@@ -35,7 +37,8 @@ def _approved_within(story, gateway, start, end):
 def lease_windows(story):
     """Yields (gateway or None for all, from, until) while no lease can be running."""
     for faults, nodes in story.outages():
-        for gateway in [None] if LEDGERS <= nodes else _gateways_cut(faults, CUTS):
+        is_leaderless = LEDGERS <= nodes and not faults[0]["action"].endswith("_relays")
+        for gateway in [None] if is_leaderless else _gateways_cut(faults, CUTS):
             yield gateway, faults[0]["held"] + USABLE_TERM_S, faults[0]["undone"]
     # A renewal is saved before it is sent.
     for start, end in story.unsaved_windows():
@@ -48,13 +51,18 @@ def approval_without_lease(story):
             yield f"{request} was approved {request.sent['at'] - start:.3f} s past its lease"
 
 
-def approval_on_stale_prices(story):
+def priceless_windows(story):
+    """Yields (gateway or None for all, from, until) while any proof of prices is too old."""
     for faults, nodes in story.outages():
         is_blind = "feed:0" in nodes or {"prices:0", "prices:1"} <= nodes
-        start, end = faults[0]["held"] + firm.PRICE_AGE_MAX_S, faults[0]["undone"]
-        for gateway in [None] if is_blind else _gateways_cut(faults, ("cut", "cut_in", "cut_out")):
-            for request in _approved_within(story, gateway, start, end):
-                yield f"{request} was approved with no prices"
+        for gateway in [None] if is_blind else _gateways_cut(faults, CUTS_FROM_PRICES):
+            yield gateway, faults[0]["held"] + firm.TICK_DEADLINE_S, faults[0]["undone"]
+
+
+def approval_on_stale_prices(story):
+    for gateway, start, end in priceless_windows(story):
+        for request in _approved_within(story, gateway, start, end):
+            yield f"{request} was approved with no prices, {request.sent['at'] - start:.3f} s late"
 
 
 def sent_to_a_silent_exchange(story):

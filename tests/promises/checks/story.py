@@ -12,7 +12,7 @@ from checks.tape import Tape
 
 DISK_LOSSES = ("wipe", "rollback", "power_loss")
 DEATHS = ("kill", "damage", *DISK_LOSSES)
-CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers")
+CUTS = ("cut", "cut_in", "cut_out", "cut_from_ledgers", "cut_out_to_ledgers")
 HANDICAPS = ("drift", "slow_disk")  # The node goes on working.
 SAVED_FATES = ("approved", "untraded")  # The second is FIX's, for an amend that came to nothing.
 LEASED_REASONS = ("none", "kill_switch")  # A gateway with no lease gives neither.
@@ -55,6 +55,7 @@ class Request:
 
     sent: dict
     events: dict = field(default_factory=lambda: collections.defaultdict(list))
+    answer: dict = None  # The first.
     approvals: list = field(default_factory=list)  # Exported rows.
     voided: list = field(default_factory=list)  # Rows of approvals withdrawn before they left.
     held: list = field(default_factory=list)  # Rows whose gateway was lost before it decided.
@@ -76,10 +77,6 @@ class Request:
     @property
     def account(self):
         return firm.ACCOUNTS[self.sent["account"]]
-
-    @property
-    def answer(self):
-        return next(iter(self.events["answer"]), None)
 
     @property
     def is_approved(self):
@@ -195,7 +192,6 @@ class Story:
             self.events[event["event"]].append(event)
         self.requests = {event["tag"]: Request(event) for event in self.events["sent"]}
         self.orders = [each for each in self.requests.values() if not each.sent["replaces"]]
-        self.shock_at = min((event["at"] for event in self.events["shock"]), default=math.inf)
         self.answer_when = self.events["start"][0]["answer_when"]
         self.form = self.events["start"][0].get("form")
         self.strays = []  # Rows and reports that belong to no request.
@@ -315,17 +311,21 @@ class Story:
                 # A restarted keeper counts for nothing until it has heard from both of its peers.
                 yield start, (last if first["action"] in DEATHS else first)["undone"]
 
-    def prices_between(self, start, end):
-        """The prices that a gateway may be acting on. It must not approve on older ones."""
-        return {price for price, since, until in self._price_spans
-                if since <= end and start <= until + firm.PRICE_AGE_MAX_S}
+    def markets_between(self, start, end):
+        """What a gateway may be acting on. Whatever the faults, it must not approve on older."""
+        return {market for market, since, until in self.market_spans
+                if since <= end and start <= until + firm.TICK_DEADLINE_S}
+
+    def markets_of(self, request):
+        return self.markets_between(request.sent["at"], request.answer["at"])
 
     @functools.cached_property
-    def _price_spans(self):
-        gaps = sorted((each["at"], each["price"])
-                      for each in self.events["gap"] + self.events["shock"])
-        return [(price, since, until) for (since, price), (until, _) in itertools.pairwise(
-            [(-math.inf, firm.OPENING_PRICE), *gaps, (math.inf, None)])]
+    def market_spans(self):
+        """Each lasts from before the feed was given it until the feed had taken all of the next."""
+        ticks = [{"began": -math.inf, **firm.OPENING._asdict()}, *self.events["tick"],
+                 {"at": math.inf}]
+        return [(firm.Market(tick["price"], tick["volatility"]), tick["began"], after["at"])
+                for tick, after in itertools.pairwise(ticks)]
 
     def may_be_overtraded(self, order):
         """It may have ended while the exchanges were filling ended orders."""
@@ -352,6 +352,8 @@ class Story:
             if "tag" in event and event["event"] != "sent":
                 request = self.requests.get(event["tag"]) or by_token.get(event.get("token"))
                 (request.events[event["event"]] if request else self.strays).append(event)
+        for request in self.requests.values():
+            request.answer = next(iter(request.events["answer"]), None)
 
     def _gather_from_exchanges(self):
         owners = {approval_of(each["token"]): request for request in self.requests.values()

@@ -5,10 +5,10 @@ import math
 
 import firm
 from checks import approvals, fills, latency, limits, reports, rules, stops
-from checks.story import Story
+from checks.story import Story, decided_within
 
 CHECKS = (
-    limits.overspend, limits.undercharge, limits.closed_twice,
+    limits.overspend, limits.undercharge, limits.overcharge, limits.closed_twice,
     limits.trimmed_without_cause, limits.not_trimmed,
     stops.approval_without_lease, stops.approval_on_stale_prices,
     stops.stale_order, stops.rejected_without_cause,
@@ -28,12 +28,27 @@ CHECKS = (
 WAYS = ("binary", "fix", "embedded")
 EXAMPLES_MAX = 5
 NEAR_LOTS = 20
+SOON_S = 0.4
 
 
 def _sent_within(story, windows):
     windows = list(windows)
     return sum(any(start < sent["at"] < end for start, end in windows)
                for sent in story.events["sent"])
+
+
+def _coverage_of_gaps(story):
+    """An approval here would be an overspend, and the account was trading just before."""
+    counts = {}
+    for kind, gapped in (("geared", firm.FALLEN), ("short", firm.RISEN), ("writer", firm.NERVOUS)):
+        requests = [each for each in story.orders if each.account.kind == kind and each.answer]
+        counts[f"orders of a {kind} account that a gap had just left no room"] = sum(
+            len(decided_within(requests, since + firm.TICK_DEADLINE_S, min(until, since + SOON_S)))
+            for market, since, until in story.market_spans if market == gapped and any(
+                each.is_approved for each in decided_within(requests, since - SOON_S, since)))
+    counts["orders sent soon after the last proof of prices"] = _sent_within(
+        story, ((start, start + SOON_S) for _, start, _ in stops.priceless_windows(story)))
+    return counts
 
 
 def _coverage_of_scenes(story):
@@ -46,7 +61,8 @@ def _coverage_of_scenes(story):
             order.filled > order.sent["fill"] for order in story.orders)}
     long = {"the same, after all were lost and one returned": lost.count(len(firm.GATEWAYS)),
             "gateways cut off from the ledgers together": len(stops.cuts_of_most_gateways(story))}
-    return {"short": short, "long": short | long}.get(story.form, {})
+    gaps = _coverage_of_gaps(story)
+    return {"short": gaps | short, "long": gaps | short | long, "prices": gaps}.get(story.form, {})
 
 
 def _loans(story):
@@ -65,7 +81,7 @@ def _coverage_of_loans(story, near):
     return {"embedded approvals that waited for a loan": len(loans),
             "the same, proved to be near a limit": sum(
                 each.sent["tag"] in near_tags for each in loans),
-            **(before_losses if story.form == "long" else {})}
+            **(before_losses if story.form in ("long", "prices") else {})}
 
 
 def _coverage(story):
@@ -82,7 +98,8 @@ def _coverage(story):
         **{f"acknowledged through {way}": ways[way] for way in WAYS},
         **{f"approvals proved to be near the limit of a {kind} account": kinds[kind]
            for kind in ("cash", "long", "flipping", "hedged", "sunk")},
-        "the same, of any, after the shock": sum(each.sent["at"] > story.shock_at for each in near),
+        "the same, of any, after a fall": sum(
+            story.markets_of(each) == {firm.FALLEN} for each in near),
         "the same, for a put": sum(each.sent["symbol"] == firm.PUT for each in near),
         **_coverage_of_loans(story, near),
         "reduce-only approvals proved to be near the whole position": sum(
@@ -109,9 +126,13 @@ def _coverage(story):
 
 
 def _figures(story):
+    blind = list(limits.blind_times(story))
     return {
         "requests": len(story.requests),
         "approved": len(story.approved),
+        "gaps": len(story.events["tick"]),
+        "approvals that only the 50 ms after a tick excuse": len(blind),
+        "ms from its tick to the latest of those": round(1000 * max(blind, default=0)),
         "long pauses and cuts that a gateway had to survive": len(stops.near_misses(story)),
         "readings of budgets with a dead gateway's due back": len(
             list(approvals.readings_after_a_death(story))),

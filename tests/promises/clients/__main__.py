@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+import cues
 from clients.binary import BinaryLink
 from clients.embedded import EmbeddedLink
 from clients.fix import FixLink
@@ -41,7 +42,7 @@ def main(folder, number, way, gateway):
     trader.log.write("restarted")
     link = LINKS[way](trader, gateway, plan, name)
     while not (folder / "stop").exists():
-        trader.price = int((folder / "price").read_text())
+        trader.market, trader.aim = cues.read(folder)
         run_for(0.1, trader, link, plan["rate"])
     run_for(LIFE_MAX_S + 0.5, trader, link, 0)
     give_up = time.monotonic() + PATIENCE_S

@@ -9,14 +9,15 @@ import model
 
 CLIENTS_MAX = 8
 KIND_WEIGHTS = {"cash": 10, "long": 10, "roomy": 7, "closing": 8, "deficit": 1, "halted": 2,
-                "flipping": 10, "hedged": 12, "sunk": 6}
-SELL_CHANCES = {"cash": 0.5, "closing": 1, "sunk": 0.8}
+                "flipping": 10, "hedged": 12, "sunk": 6, "geared": 1, "short": 1, "writer": 1}
+SELL_CHANCES = {"cash": 0.5, "closing": 1, "sunk": 0.8, "short": 1, "writer": 1}
 CLOSES_CHANCES = {"closing": 0.9, "flipping": 0.15, "hedged": 0.1}
-FILL_CHANCES = {"cash": 0, "roomy": 0.5, "flipping": 0.5, "hedged": 0.4}
+FILL_CHANCES = {"cash": 0, "writer": 0, "roomy": 0.5, "flipping": 0.5, "hedged": 0.4}
 # All clients lean the same way for so long, so that they race each other into the limit.
 LEAN_S = {"AAA": 6, "BBB": 6, firm.PUT: 3.7}
 FATES = {"rest": 0, "fill": 1, "fill_in_parts": 2, "reject": 3}
 LIFE_MAX_S = 6.0
+AIMED_PART = 0.5  # Of new orders, while a scene names the kinds of account that it puts at risk.
 
 
 def venue_data(request):
@@ -27,7 +28,7 @@ def venue_data(request):
 class Trader:
     def __init__(self, log, number, plan):
         self.log = log
-        self.price = firm.OPENING_PRICE
+        self.market, self.aim = firm.OPENING, ()
         self._number = number
         self._plan = plan
         self._random = random.Random(plan["seed"] * CLIENTS_MAX + number)
@@ -89,8 +90,9 @@ class Trader:
         # Counting from the clock keeps tags apart when a killed client starts again.
         elapsed_ms = int((time.monotonic() - self._plan["start"]) * 1000)
         self._count = max(self._count + 1, elapsed_ms)
+        self._count += firm.stands_for_a_256th(self._count * CLIENTS_MAX + self._number)
         request["tag"] = self._count * CLIENTS_MAX + self._number
-        value = round(model.value_of(request["symbol"], self.price))
+        value = round(model.value_of(request["symbol"], self.market))
         request["price"] = value - firm.tag_of(value) + request["tag"]
         self._asked[request["tag"]] = request
         self._recent.append(request)
@@ -101,12 +103,17 @@ class Trader:
         return {**order, "replaces": order["tag"], "quantity": self._random.randint(1, 14),
                 "fate": "rest", "life_s": 0, "fill": 0}
 
+    def _account(self):
+        if self.aim and self._random.random() < AIMED_PART:
+            return self._random.choice(firm.accounts_of(*self.aim))
+        accounts = list(firm.ACCOUNTS.values())
+        return self._random.choices(accounts, [KIND_WEIGHTS[each.kind] for each in accounts])[0]
+
     def _new_order(self):
         draw = self._random
-        accounts = list(firm.ACCOUNTS.values())
-        account = draw.choices(accounts, [KIND_WEIGHTS[each.kind] for each in accounts])[0]
+        account = self._account()
         quantity = draw.randint(1, 10) if draw.random() < 0.97 else draw.randint(30, 150)
-        symbol = firm.PUT if account.kind == "hedged" and draw.random() < 0.5 else account.symbol
+        symbol = firm.PUT if account.kind == "hedged" and draw.random() < 0.5 else account.holding
         return {
             "account": account.name,
             "symbol": symbol,

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import time
 
+import cues
 import firm
 import model
 import record
@@ -116,7 +117,7 @@ def close_books(layout):
             raise RuntimeError(f"export {table}: {done.stderr}")
     history.export(layout)
     log.write("net_fills", rows=layout.overtrade(0))
-    price = int((layout.folder / "price").read_text())
+    price = cues.read(layout.folder)[0].price
     for books in finals:
         if firm.ACCOUNTS[books["account"]].kind in ("cash", "long", "flipping", "sunk"):
             for side in model.SIGNS:

@@ -5,17 +5,19 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import cues
 import firm
 import record
 from rig import desk
 from rig.console import Console
 from rig.layout import CLIENTS, COUNTS, EMBEDDED, NODES
 from rig.processes import Processes
-from rig.scenes import SHOCK_NOTICE_S, Director
+from rig.scenes import Director
 
 
 def drive(layout, options):
     layout.record.mkdir()
+    cues.write(layout.folder, firm.OPENING)
     processes = Processes(layout)
     try:
         for node in NODES:
@@ -32,12 +34,12 @@ def _trade(layout, processes, options):
     log = record.Log(layout.record, "director")
     log.write("start", unix_time=time.time(), form=options.form, answer_when=layout.answer_when,
               founders=[node for node in NODES if layout.is_local(node)])
-    seconds = {"short": 60, "long": 300 * options.rounds, "outside": options.seconds}[options.form]
+    seconds = {"short": 60, "long": 300 * options.rounds, "prices": 60 * options.rounds,
+               "outside": options.seconds}[options.form]
     # The tight accounts' fills should take about half of their room by the end.
     plan = {**layout.client_plan(), "seed": options.seed, "rate": options.rate,
             "start": time.monotonic(), "tight_fill_chance": 560 / options.rate / seconds}
     (layout.folder / "plan.json").write_text(json.dumps(plan))
-    layout.tell_price(firm.OPENING_PRICE)
     for number in range(len(CLIENTS)):
         processes.start_client(number)
 
@@ -71,7 +73,7 @@ def _play(director, options):
         return
     print(f"trading from {time.time():.3f}, for up to {options.seconds} s", flush=True)
     end = time.monotonic() + options.seconds
-    time.sleep(max(0, (options.shock_at or options.seconds / 2) - SHOCK_NOTICE_S))
+    time.sleep(options.shock_at or options.seconds / 2)
     director.shock(with_faults=False)
     while time.monotonic() < end and not (options.folder / "mended").exists():
         time.sleep(0.2)

@@ -29,9 +29,9 @@ def write_reference(folder):
     folder.mkdir(parents=True)
     price, scan_range = firm.decimal(firm.OPENING_PRICE), firm.SCAN_RANGE_PERCENT / 100
     stocks = [(symbol, symbol, symbol, "stock", 1, price, scan_range, "", "", "")
-              for symbol in firm.STOCKS]
+              for symbol in firm.STOCKS + firm.RESTLESS]
     put = (firm.PUT, "AAA", "AAA", "put", 1, "", scan_range, firm.decimal(firm.PUT_STRIKE),
-           firm.PUT_EXPIRY_DAYS, firm.PUT_VOLATILITY)
+           firm.PUT_EXPIRY_DAYS, firm.OPENING.volatility)
     write_csv(folder / "instruments.csv", "symbol underlying sector kind multiplier price "
               "scan_range strike expiry_days volatility", [*stocks, put])
     accounts = firm.ACCOUNTS.values()
@@ -39,7 +39,7 @@ def write_reference(folder):
               [(each.name, each.kind, "client", firm.decimal(each.equity),
                 "yes" if each.kind == "deficit" else "no") for each in accounts])
     write_csv(folder / "positions.csv", "account symbol quantity",
-              [(each.name, each.symbol, each.position) for each in accounts if each.position])
+              [(each.name, each.holding, each.position) for each in accounts if each.position])
 
 
 def _own_loopback_address():
@@ -67,7 +67,7 @@ def prepare(options):
         f'[cluster]\nhost = "{home}"\n'
         f"base_port = {options.base_port or _free_base_port(home)}\n"
         f'ring_folder = "{options.ring_folder or "rings"}"\n'
-        f'[topology]\ngateways = {COUNTS["gateway"]}\n'
+        f'[topology]\ngateways = {COUNTS["gateway"]}\nfeeds = 0\n'
         f'[settings]\nanswer_when = "{options.answer_when}"\n'
         f'loan_wait = "{options.loan_wait}"\n'
         f"[testing]\nfault_hooks = true\nshared_memory = {str(not options.sockets).lower()}\n"
@@ -122,11 +122,6 @@ class Layout:
                                stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines()
         return [(firm.NAMES_BY_ID[int(account)], firm.SYMBOLS[int(instrument)], int(lots))
                 for account, instrument, lots in map(str.split, lines)]
-
-    def tell_price(self, price):
-        """Clients price their orders by this file."""
-        (self.folder / "price.new").write_text(str(price))
-        (self.folder / "price.new").replace(self.folder / "price")
 
     def _address(self, node, offset):
         cluster = self._file["cluster"]

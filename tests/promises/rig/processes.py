@@ -8,7 +8,6 @@ import sys
 import time
 from pathlib import Path
 
-import firm
 from rig import hooks
 from rig.layout import CLIENTS, EMBEDDED, OUTSIDE_WORLD, write_csv, write_reference
 
@@ -20,10 +19,9 @@ class Processes:
     def __init__(self, layout):
         self._layout = layout
         self._running = {}
-        self._ticks = layout.folder / "ticks"
-        self._feed_start = time.time()
-        write_reference(self._ticks)
-        write_csv(self._ticks / "orders.csv",
+        self._workload = layout.folder / "workload"
+        write_reference(self._workload)
+        write_csv(self._workload / "orders.csv",
                   "time_us gateway account symbol side quantity price life_us fill_quantity", [])
         (layout.folder / "logs").mkdir(exist_ok=True)
 
@@ -31,11 +29,13 @@ class Processes:
         layout = self._layout
         if node == EMBEDDED:
             self.start_client(len(CLIENTS) - 1)
+        elif node == "feed:0":
+            self._spawn(node, sys.executable, "-B", "-m", "clients.feed", layout.folder)
         elif node in OUTSIDE_WORLD:
             # Only as a player does an exchange keep a history.
-            self._spawn(node, layout.program, "play", node, self._ticks, "--linger", 7200,
+            self._spawn(node, layout.program, "play", node, self._workload, "--linger", 7200,
                         "--cluster", layout.cluster_file, "--history", layout.history,
-                        "--start-at", self._feed_start)
+                        "--start-at", time.time())
         else:
             self._spawn(node, layout.program, "node", node, layout.cluster_file)
 
@@ -52,16 +52,6 @@ class Processes:
     def ended_by_themselves(self):
         return {name: code for name, process in self._running.items()
                 if (code := process.poll()) is not None}
-
-    def plan_gaps(self, gaps):
-        """Replaces the feed with one that plays each (delay, price), and returns when it began."""
-        self.kill("feed:0")
-        write_csv(self._ticks / "ticks.csv", "time_us symbol price",
-                  [(int(delay_s * 1e6), symbol, firm.decimal(price))
-                   for delay_s, price in gaps for symbol in firm.STOCKS])
-        self._feed_start, began = time.time(), time.monotonic()
-        self.start("feed:0")
-        return began
 
     def apply(self, action, node):
         if action in hooks.HOOKS:
@@ -133,6 +123,7 @@ class Processes:
 
     def _spawn(self, name, *words):
         environment = {**os.environ, "PYTHONPATH": str(SUITE.parents[1] / "python"),
+                       "HEADROOM_FAULT_HOOKS": "1",
                        "HEADROOM_LIBRARY": str(self._layout.build / "libheadroom.so")}
         with open(self.log_of(name), "ab") as log:
             self._running[name] = subprocess.Popen(

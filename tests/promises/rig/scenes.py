@@ -6,6 +6,7 @@ import itertools
 import random
 import time
 
+import cues
 import firm
 from rig.console import Console
 from rig.layout import COUNTS, EMBEDDED, NODES, OUTSIDE_WORLD
@@ -13,6 +14,7 @@ from rig.layout import COUNTS, EMBEDDED, NODES, OUTSIDE_WORLD
 LEADER = "ledger:leader"
 LEDGERS = ("ledger:0", "ledger:1", "ledger:2")
 KEEPERS = ("keeper:0", "keeper:1", "keeper:2")
+RELAYS = ("prices:0", "prices:1")
 SITE = [node for node in NODES if node not in OUTSIDE_WORLD]
 ACTIONS = ("kill", "wipe", "rollback", "pause", "cut")
 # Longer than a lease and its margins, so that a silent gateway is given up for dead.
@@ -26,18 +28,19 @@ LONG_HOLD_S = 3.5
 # Twice the deadline for a budget, since a run proves too little with no reading after that.
 RECLAIM_HOLD_S = 4.0
 STEP_S = 0.05
-SHOCK_NOTICE_S = 2.0
-GAP_S = 3.0
+AIM_LEAD_S = 0.25
+FAULT_LEAD_S = 0.02
+FALL_STEP_S = 0.08
+# The gap hurts the first through its holdings, and the second through its open orders.
+AT_RISK = {firm.FALLEN: ("geared", "cash"), firm.RISEN: ("short", "cash"),
+           firm.NERVOUS: ("writer", "hedged")}
+RACING = ("flipping", "hedged", "closing", "sunk")
 LATE_FILL_CHANCE = 0.03
 REBUILT = b"Every copy is whole again"
 
 
 def _each(action, nodes):
     return [(action, node) for node in nodes]
-
-
-def _sleep_until(at):
-    time.sleep(max(0, at - time.monotonic()))
 
 
 def _outlast_reclaim():
@@ -52,23 +55,12 @@ class Director:
         self._console = Console(layout)
         self._random = random.Random(seed)
         self._leader = None
+        self._market, self._aimed_at = firm.OPENING, ()
         # Journals allow for the loss of one disk in three, so only this keeper loses its own.
         self._keeper = f"keeper:{self._random.randrange(COUNTS['keeper'])}"
 
     def play(self, form, rounds):
-        scenes = self._short() if form == "short" else self._long() * rounds
-        scenes.append(self.lose_unsaved)
-        self._random.shuffle(scenes)
-        # A new feed starts at the opening prices, so no gap can follow the lasting one.
-        middle = len(scenes) // 2
-        scenes[middle:middle] = [*self._gaps(form), self.shock]
-        scenes += self._exchanges_misdeeds(form)
-        scenes += [functools.partial(scene, form)
-                   for scene in (self.nearly_lose_leases, self.outlast_deadlines,
-                                 self.lose_most_gateways)]
-        if form == "long":
-            scenes += [self.lose_every_gateway, self.seem_to_lose_gateways,
-                       self.strand_borrowers, self.replace_every_keeper]
+        scenes = self._prices(rounds) if form == "prices" else self._scenes(form, rounds)
         self._rest()
         for node in NODES:
             if node.startswith(("gateway", "keeper", "ledger")):
@@ -78,24 +70,52 @@ class Director:
             self._rest()
 
     def shock(self, with_faults=True):
-        """Prices fall 5% just after a gateway is cut off, and a leader dies just after that."""
-        began = self._processes.plan_gaps([(SHOCK_NOTICE_S, firm.SHOCKED_PRICE)])
-        shock_at = began + SHOCK_NOTICE_S
-        _sleep_until(shock_at - 0.05)
-        with self._faults([("cut", self._any("gateway"))] if with_faults else []):
-            self._gap("shock", shock_at, firm.SHOCKED_PRICE)
-            time.sleep(0.05)
-            self._hold([("kill", LEADER)] if with_faults else [])
+        """Prices fall 5% for good just after a gateway is cut off, and then a leader dies."""
+        with self._aim(AT_RISK[firm.FALLEN]):
+            with self._faults([("cut", self._any("gateway"))] if with_faults else []):
+                time.sleep(FAULT_LEAD_S)
+                self._move(firm.FALLEN)
+                time.sleep(0.05)
+                self._hold([("kill", LEADER)] if with_faults else [])
 
-    def gap_and_back(self, price, faults, hold_s):
-        """The faults begin just before prices gap. Prices return later, with all nodes well."""
-        back_s = SHOCK_NOTICE_S + GAP_S
-        began = self._processes.plan_gaps([(SHOCK_NOTICE_S, price), (back_s, firm.OPENING_PRICE)])
-        _sleep_until(began + SHOCK_NOTICE_S - 0.02)
-        with self._faults(faults):
-            self._gap("gap", began + SHOCK_NOTICE_S, price)
-            time.sleep(hold_s)
-        self._gap("gap", began + back_s, firm.OPENING_PRICE)
+    def gap_and_back(self, market, faults, hold_s):
+        """The faults begin just before the gap. It closes once they have been mended."""
+        with self._aim(AT_RISK[market]):
+            with self._faults(faults):
+                time.sleep(self._random.uniform(0, FAULT_LEAD_S))
+                self._move(market)
+                time.sleep(hold_s)
+            time.sleep(BRIEF_S)
+        self._move(firm.OPENING)
+
+    def fail_in_a_fall(self, faults, hold_s):
+        """The faults begin between two steps, while the shards are recalling and stopping."""
+        first, *others = firm.FALL
+        with self._aim(AT_RISK[firm.FALLEN]):
+            self._move(first)
+            time.sleep(self._random.uniform(0, FAULT_LEAD_S))
+            with self._faults(faults):
+                for market in others:
+                    self._move(market)
+                    time.sleep(FALL_STEP_S)
+                time.sleep(hold_s)
+        self._move(firm.OPENING)
+
+    def lose_a_gap(self, market, nodes):
+        """They lose the gap's message and hear later ticks, but can't ask for what they lack."""
+        with self._aim(AT_RISK[market]):
+            with self._faults(_each("cut_in_from_relays", nodes), is_repaired=False):
+                time.sleep(FAULT_LEAD_S)
+                self._move(market)
+                time.sleep(FAULT_LEAD_S)
+            self._hold(_each("cut_out_to_relays", nodes), BRIEF_S)
+        self._move(firm.OPENING)
+
+    def race(self, faults, hold_s):
+        """All gateways hedge, flip and close in the same few accounts, and borrow to do it."""
+        with self._aim(RACING):
+            self._hold(faults, hold_s)
+            time.sleep(BRIEF_S)
 
     def fill_late(self, faults):
         """Exchanges fill orders that have ended, before and during the faults."""
@@ -171,7 +191,7 @@ class Director:
                 ("kill", "wipe", BRIEF_S), ("pause", "pause", NEAR_MISS_S),
                 ("pause", "cut_from_ledgers", HOLD_S), ("cut", "cut_from_ledgers", NEAR_MISS_S),
                 ("cut_out", "cut_out", HOLD_S)):
-            self._hold([(leader, LEADER), (borrower, EMBEDDED)], hold_s)
+            self.race([(leader, LEADER), (borrower, EMBEDDED)], hold_s)
             self._rest()
 
     def restart_beside_absent_keeper(self):
@@ -197,6 +217,25 @@ class Director:
                     raise RuntimeError(f"{keeper} never rebuilt its copies")
                 time.sleep(0.1)
 
+    def _scenes(self, form, rounds):
+        scenes = self._short() if form == "short" else self._long() * rounds
+        scenes.append(self.lose_unsaved)
+        self._random.shuffle(scenes)
+        middle = len(scenes) // 2
+        scenes[middle:middle] = [*self._gaps(form), self.shock]
+        scenes += self._exchanges_misdeeds(form)
+        scenes += [functools.partial(scene, form)
+                   for scene in (self.nearly_lose_leases, self.outlast_deadlines,
+                                 self.lose_most_gateways)]
+        if form == "long":
+            scenes += [self.lose_every_gateway, self.seem_to_lose_gateways,
+                       self.strand_borrowers, self.replace_every_keeper]
+        return scenes
+
+    def _prices(self, rounds):
+        gaps = [scene for _ in range(rounds) for scene in self._gaps("long")]
+        return [*gaps, self.strand_borrowers, self.shock]
+
     def _short(self):
         return [functools.partial(self._hold, faults) for faults in (
             [("kill", "gateway:0")],
@@ -205,10 +244,10 @@ class Director:
             [("wipe", "gateway:1"), ("wipe", self._keeper)],
             [("rollback", "gateway:0"), ("kill", "gateway:2")],
             [("pause", LEADER)],
-            [("kill", LEADER), ("cut", EMBEDDED)],
             [("rollback", self._keeper)],
             [("wipe", LEADER), ("kill", "risk:0"), ("pause", "prices:1"), ("kill", "etcd:0")],
-            *self._outages())]
+            *self._outages())] + [
+            functools.partial(self.race, [("kill", LEADER), ("cut", EMBEDDED)], HOLD_S)]
 
     def _long(self):
         singles = [[(action, self._target(action, role))] for action in ACTIONS
@@ -225,16 +264,40 @@ class Director:
                    for faults in mixed + self._random.sample(singles, 8)])
 
     def _gaps(self, form):
-        prices = itertools.cycle((firm.RISEN_PRICE, firm.SHOCKED_PRICE))
-        held = [([("pause", self._any("gateway")), ("pause", LEADER)], NEAR_MISS_S)]
+        """Each hurts other accounts than the last, whose runs may still be at its prices."""
+        def gap(market, faults, hold_s=BRIEF_S):
+            return functools.partial(self.gap_and_back, market, faults, hold_s)
+
+        def fall(faults, hold_s=BRIEF_S):
+            return functools.partial(self.fail_in_a_fall, faults, hold_s)
+
+        # The writer's gap goes first. A run that completes during a fall leaves that account in
+        # deficit until its next run, and a gap proves nothing of an account that is not trading.
+        scenes = [gap(firm.NERVOUS, self._on_gateways("cut_from_ledgers")),
+                  gap(firm.FALLEN, _each("pause", RELAYS)),
+                  gap(firm.RISEN, [("pause", self._any("gateway")), ("pause", LEADER)], 0.6),
+                  fall([("kill", LEADER)]),
+                  functools.partial(self.lose_a_gap, firm.RISEN, LEDGERS)]
         if form == "long":
-            held += [([(action, self._any("gateway"))], hold_s) for action, hold_s in (
-                ("kill", BRIEF_S), ("pause", NEAR_MISS_S), ("cut_from_ledgers", NEAR_MISS_S),
-                ("cut_from_ledgers", HOLD_S), ("cut_out", NEAR_MISS_S))]
-            held += [([("kill", LEADER)], HOLD_S), (_each("pause", LEDGERS), NEAR_MISS_S),
-                     (_each("pause", ("risk:0", "risk:1")), GAP_S - BRIEF_S)]
+            held = [(self._on_gateways(action), hold_s) for action, hold_s in (
+                ("kill", BRIEF_S), ("pause", BRIEF_S), ("pause", HOLD_S), ("cut", BRIEF_S),
+                ("cut_from_ledgers", 0.6), ("cut_from_ledgers", HOLD_S), ("cut_out", 0.6),
+                ("cut_out_to_ledgers", 0.6), ("cut_from_relays", BRIEF_S), ("slow_link", 0.6))]
+            held += [([(action, LEADER)], 0.6)
+                     for action in ("kill", "cut", "cut_out", "cut_from_relays", "slow_link")]
+            held += [(faults, 0.6) for faults in (
+                _each("pause", LEDGERS), _each("cut_from_relays", LEDGERS), _each("kill", RELAYS),
+                _each("cut_from_feed", RELAYS), _each("slow_disk", KEEPERS), [("kill", "feed:0")],
+                _each("slow_link", RELAYS), _each("pause", ("risk:0", "risk:1")), [])]
             self._random.shuffle(held)
-        return [functools.partial(self.gap_and_back, next(prices), *each) for each in held]
+            markets = itertools.cycle((firm.FALLEN, firm.RISEN, None, firm.NERVOUS))
+            for _ in range(self._random.randrange(4)):
+                next(markets)
+            scenes += [gap(market, *each) if market else fall(*each)
+                       for market, each in zip(markets, held)]
+            scenes += [functools.partial(self.lose_a_gap, *each) for each in (
+                (firm.FALLEN, firm.GATEWAYS), (firm.NERVOUS, LEDGERS + firm.GATEWAYS))]
+        return scenes
 
     def _exchanges_misdeeds(self, form):
         late, actions = [[("kill", self._any("gateway"))]], ["pause"]
@@ -244,10 +307,19 @@ class Director:
         return ([functools.partial(self.fill_late, faults) for faults in late]
                 + [functools.partial(self.kill_while_unreachable, each) for each in actions])
 
-    def _gap(self, kind, at, price):
-        _sleep_until(at)
-        self._log.write(kind, at=at, price=price)
-        self._layout.tell_price(price)
+    def _move(self, market):
+        self._market = market
+        cues.write(self._layout.folder, market, self._aimed_at)
+
+    @contextlib.contextmanager
+    def _aim(self, kinds):
+        """Clients press those accounts from a little before, so that each gateway has budget."""
+        self._aimed_at = kinds
+        self._move(self._market)
+        time.sleep(AIM_LEAD_S)
+        yield
+        self._aimed_at = ()
+        self._move(self._market)
 
     def _outages(self):
         return [_each("pause", LEDGERS),
@@ -262,7 +334,7 @@ class Director:
         return [*one_way,
                 _each("kill", ("etcd:0", "etcd:1", "etcd:2")),
                 _each("kill", LEDGERS + KEEPERS),
-                _each("pause", ("prices:0", "prices:1")),
+                _each("pause", RELAYS),
                 [("damage", self._keeper)],
                 [("cut", "exchange:0"), ("wipe", self._any("gateway"))],
                 [*_each("drift", LEDGERS), ("cut_from_ledgers", self._any("gateway"))]]
@@ -283,7 +355,7 @@ class Director:
             time.sleep(hold_s)
 
     @contextlib.contextmanager
-    def _faults(self, faults):
+    def _faults(self, faults, is_repaired=True):
         faults = [(action, self._leader if node == LEADER else node) for action, node in faults]
         began = time.monotonic()
         for action, node in faults:
@@ -292,7 +364,8 @@ class Director:
         yield
         undone = time.monotonic()
         for action, node in faults:
-            self._processes.repair(action, node)
+            if is_repaired:
+                self._processes.repair(action, node)
             self._log.write("fault", action=action, node=node, began=began, held=held,
                             undone=undone)
 

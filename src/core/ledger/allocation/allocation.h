@@ -16,13 +16,15 @@ struct SeatState {
     float low = 0;                // With more free than this, a report needs no answer.
     float orders = 0;             // The account's recent ones here.
     float free_max = -1;          // As in a Budget.
+    float spare_told = NAN;       // The account's, as the gateway now reckons it.
     bool reported : 1 = false;    // `free` is known.
     bool changed : 1 = false;     // Its budget goes out with the next update.
     bool knows_room : 1 = false;  // It has the sharp advice.
     bool watched : 1 = false;     // It reports every change.
     bool recalling : 1 = false;   // A recall has not been answered yet.
+    bool blocked : 1 = false;     // It has told a client the room, since that was last checked.
 };
-static_assert(sizeof(SeatState) == 32);
+static_assert(sizeof(SeatState) == 40);
 
 // For a gateway that counts the account by scenario.
 struct ScenarioSeat {
@@ -36,16 +38,20 @@ struct ScenarioSeat {
 
 // The last split of an account, which stands until something has changed enough.
 struct LastSplit {
-    bool settled = false;  // Nobody was short, and nobody has reported being so.
+    bool settled = false;  // No order waits, and no gateway has reported being low.
     std::uint64_t roster = 0;
     double spare = 0;
-    double pool = 0;
+    double pool_min = 0;
+    double pool_max = 0;
 };
 
 // Gateways block an order that loses more than they are advised that there is room for.
 struct Advice {
     std::optional<Probes> plain;  // With no order open.
     Probes sharp{};               // For those that have refused an order which can't fit.
+    float spare = 0;              // The room, less all open orders.
+    float spare_checked = 0;      // What that was when gateways' figures were last checked.
+    Instant check_due;
     // While any has the sharp advice, all report every change in their use.
     bool watching = false;
     Instant released_at;
@@ -60,8 +66,7 @@ struct Allocation {
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
-    Instant refused_at;    // When a gateway was last short.
-    Instant bursts_until;  // It has borrowed for a burst, and another is expected.
+    Instant refused_at;  // When a gateway was last short.
     Instant weighed_at;
     Flow flow;
     Instant flow_at;

@@ -10,10 +10,7 @@ Quantity closable_of(const AccountBook& book, const ClosingKey& key) {
 }
 
 ClosingStake stake_of(const Books& books, const ClosingKey& key, Incarnation incarnation) {
-    for (const ClosingStake& stake : books.account(key.account).closings_beside(key)) {
-        if (stake.key == key && stake.incarnation == incarnation) return stake;
-    }
-    return {};
+    return books.account(key.account).stake_of(key, incarnation);
 }
 
 }  // namespace
@@ -131,6 +128,7 @@ void Closings::book(Session& session, const ClosingUsage& usage) {
     const ClosingKey& key = usage.key;
     session.closings_resting[key] = usage.resting;
     if (usage.resting == 0) session.closings_resting.erase(key);
+    if (key.right == Right::cover) return;
     const Quantity returned =
         usage.returned - stake_of(office_.books, key, session.incarnation).returned;
     if (returned != 0) office_.commit(records::ClosingMoved{key, session.incarnation, 0, returned});
@@ -140,7 +138,7 @@ void Closings::book(Session& session, const ClosingUsage& usage) {
 void Closings::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const ClosingKey& key = usage.key;
     // A gateway gives a quantity back when it fills, and the position must show that fill first.
-    if (office_.books.account(key.account).in_transit != 0 ||
+    if (key.right == Right::cover || office_.books.account(key.account).in_transit != 0 ||
         office_.books.halt_of(key.account) != Halt::none) {
         return;
     }

@@ -8,9 +8,11 @@ namespace {
 
 // Orders are remembered by count, so a quiet account's history lasts and a busy one's is fresh.
 constexpr double places_remembered_orders = 512;
-constexpr double places_remembered_s = 0.05;
+constexpr double places_remembered_s = 0.5;
 constexpr double sizes_remembered_orders = 2048;
 constexpr double rate_remembered_s = 1;
+constexpr double surge_remembered_s = 2;
+constexpr double use_remembered_s = 60;
 
 // Until an account has sent about so many orders, its sizes are taken to have a sigma of one.
 constexpr double prior_orders = 16;
@@ -19,10 +21,22 @@ constexpr double sigma_max = 1.5;
 constexpr double large_deviations = 3.5;
 constexpr double freak_means = 50;
 
+// A burst may fill a basket of so many mean orders, or be so many times the last fall in use. Room
+// for it is taken from the allowance, and held up by a change of leader, so it gets at most this
+// part of the spare.
+constexpr double basket_orders = 1000;
+constexpr double burst_falls = 1.5;
+constexpr double burst_part_max = 0.85;
+
 }  // namespace
 
 double Flow::size_at(double deviations) const {
     return mean * std::exp(sigma * (deviations - sigma / 2));
+}
+
+double Flow::burst(double used, double spare) const {
+    return std::min(std::max(basket_orders * mean - used, burst_falls * (used_max - used)),
+                    burst_part_max * spare);
 }
 
 void Flow::gather(Sample& sample, double orders, double sizes, double squares) const {
@@ -39,6 +53,8 @@ void Flow::gather(Sample& sample, double orders, double sizes, double squares) c
 double Flow::learn(const Sample& sample, double elapsed_s) {
     orders_per_s = (orders_per_s * rate_remembered_s + sample.orders) /
                    (rate_remembered_s + std::min(elapsed_s, rate_remembered_s));
+    surge /= 1 + elapsed_s / surge_remembered_s;
+    used_max /= 1 + elapsed_s / use_remembered_s;
     if (sample.orders == 0) return 1;
 
     const double sizes_kept = sizes_remembered_orders / (sizes_remembered_orders + sample.orders);

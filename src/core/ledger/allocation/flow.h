@@ -17,7 +17,9 @@ struct Flow {
     double orders_seen = 0;  // The sum of the shares' weights.
     double mean = 0;
     double sigma = 1;
-    double large = 0;  // About the largest of a few thousand.
+    double large = 0;     // About the largest of a few thousand.
+    double surge = 0;     // The most that one gateway's use has lately risen between two reports.
+    double used_max = 0;  // The most that all its open orders have lately used.
     Sample remembered;
 
     // Adds a report's orders to `sample`. A freak order is cut down, or it would set the scale.
@@ -27,6 +29,8 @@ struct Flow {
     double learn(const Sample& sample, double elapsed_s);
     // The size that is so many standard deviations above the median.
     [[nodiscard]] double size_at(double deviations) const;
+    // How much of its `spare` the account may want at once.
+    [[nodiscard]] double burst(double used, double spare) const;
 };
 
 }  // namespace headroom::ledger

@@ -16,6 +16,14 @@ constexpr double plain_lead = 1.25;
 // Sharp advice is wrong from a release until the next reaches the gateway. So it is given only to
 // an account that has had none for so many round trips.
 constexpr int quiet_round_trips = 20;
+// Each Budget carries the account's spare. One is sent for that alone to a gateway whose figure is
+// off by this part of the room: always if it has blocked an order, and otherwise only one in each
+// `telling_cost`. Of many gateways, those go only to a slow account's own.
+constexpr double slow_orders_per_s = 20;
+constexpr double told_off_part = 0.01;
+constexpr Duration telling_cost = 500us;
+// A slow account's figures are checked whenever its spare moves, and any account's this often.
+constexpr Duration check_interval = tuning::turn_interval / 2;
 
 // An order that can't deepen a deficit has room too.
 double with_deficit(double room, const Safety& safety) {
@@ -51,11 +59,10 @@ void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& al
 }
 
 void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
-                              Allocation& allocation) {
+                              Allocation& allocation, double spare) {
     Advice& advice = allocation.advice;
     if (!advice.watching && allocation.wants.all().empty()) return;
     const Flow& flow = allocation.flow;
-    const double spare = safety.fit.capacity - allocation.used_of(safety.fit.claimed);
     const bool was_watching = advice.watching;
     const bool is_short = std::ranges::any_of(allocation.wants.all(), [&](const Want& want) {
         return want.charge > spare * (1 + float_error);
@@ -100,6 +107,31 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
         seated.knows_room = advice.sharp != plain;
     }
     set_watches(id, allocation);
+}
+
+// A gateway that is passed over stays off, so a later check finds it.
+void Leveller::tell_spare(Instant now, AccountId id, const Fit& fit, Allocation& allocation,
+                          double spare) {
+    Advice& advice = allocation.advice;
+    advice.spare = static_cast<float>(spare);
+    const double off = told_off_part * std::abs(fit.capacity) + float_error * std::abs(spare);
+    const bool is_slow = allocation.flow.orders_per_s <= slow_orders_per_s;
+    const bool has_moved = std::abs(advice.spare - advice.spare_checked) > off;
+    if (now < advice.check_due && !(is_slow && has_moved)) return;
+    advice.spare_checked = advice.spare;
+    advice.check_due = now + check_interval;
+    for (const Seat seat : seats_) {
+        SeatState& seated = allocation.seats[seat];
+        const bool has_blocked = seated.blocked;
+        seated.blocked = false;
+        if (seated.changed || std::abs(advice.spare - seated.spare_told) <= off) continue;
+        if (!has_blocked) {
+            const bool is_likely = seats_.size() <= few_gateways || (is_slow && seated.orders > 0);
+            if (!is_likely || told_until_ > now + 1s) continue;
+            told_until_ = std::max(told_until_, now) + telling_cost;
+        }
+        mark_changed(seat, id, allocation);
+    }
 }
 
 // While any gateway blocks by the sharp advice, the ledger must hear of every release.

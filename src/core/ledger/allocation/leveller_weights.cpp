@@ -6,9 +6,12 @@
 namespace headroom::ledger {
 namespace {
 
-// With few gateways each gets a part for the sake of an order that strays there. With many, such a
-// sliver would fit nothing.
-constexpr double even_part = 0.2;
+// Each gateway with weight is sent every new loan. So the more there are, the larger a part must
+// be.
+constexpr double sliver_orders_per_gateway = 0.6;
+// But among many open orders any part lets some offset, so it is less the more there are.
+constexpr double sliver_halved_by_orders = 100;
+// A refused order that the probes don't explain gets at least this much more.
 constexpr double sliver_part = 1.0 / 40;
 // Weights are looked at this often, and moved unasked only if so much is in the wrong place.
 constexpr Duration weigh_interval = 100ms;
@@ -102,37 +105,36 @@ int Leveller::spare_weight(const Allocation& allocation) const {
     return spare;
 }
 
-void Leveller::aim_weights(const Allocation& allocation) {
-    const auto places = static_cast<double>(seats_.size() + expected_);
-    double orders = 0;
-    for (const Seat seat : seats_) orders += allocation.seats[seat].orders;
-    const double by_orders = (1 - even_part) * orders / (orders + 2);
-    const double even =
-        by_orders == 0 || even_part > sliver_part * places ? (1 - by_orders) / places : 0;
-    const double per_order = orders > 0 ? (1 - even * places) / orders : 0;
+// Weight is stocked like money, but none is kept back, as no order can borrow it.
+void Leveller::aim_weights(const Allocation& allocation, double lent) {
+    shares_.assign(seats_.size() + expected_, {});
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        shares_[place].weight = allocation.seats[seats_[place]].orders;
+        shares_[place].free = lent * part_of(allocation.scenario_seats[seats_[place]].weight);
+    }
+    Flow flow = allocation.flow;
+    double used = 0;
+    for (const SeatState& seated : allocation.seats) used += seated.used;
+    const double open_orders = flow.mean > 0 ? used / flow.mean : 0;
+    flow.mean *= sliver_orders_per_gateway / (1 + open_orders / sliver_halved_by_orders) *
+                 static_cast<double>(std::max(shares_.size(), few_gateways) - few_gateways);
+    stock_by_demand({.spare = lent, .flow = flow}, shares_);
+    double stock = 0;
+    for (const Share& share : shares_) stock += share.target;
     aims_.clear();
-    for (const Seat seat : seats_) {
-        const double aim = even + per_order * allocation.seats[seat].orders;
-        aims_.push_back(even > 0 || aim > sliver_part ? aim : 0);
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        aims_.push_back(stock > 0 ? shares_[place].target / stock : 0);
     }
 }
 
 // Those that lack least go first, so among rivals the one that was helped last stays ahead. But
 // of rivals for one position, only the one that has the right to close it can use any weight.
 void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
-    const auto is_entitled = [&](Seat seat) {
-        const Session& session = sessions_.all()[seat];
-        return std::ranges::any_of(
-            office_.books.account(id).closings, [&](const ClosingStake& each) {
-                return each.incarnation == session.incarnation && each.key.right == Right::close &&
-                       each.held() > session.resting_in(each.key);
-            });
-    };
     gaps_.clear();
     for (const Want& want : allocation.wants.all()) {
         const auto found = std::ranges::lower_bound(seats_, want.seat);
         if (want.weight_wanted <= 0 || found == seats_.end() || *found != want.seat) continue;
-        const int rank = is_entitled(want.seat) ? 0 : want.served ? 1 : 2;
+        const int rank = has_right(id, want.seat, Right::close) ? 0 : want.served ? 1 : 2;
         const double lacking =
             want.weight_wanted - part_of(allocation.scenario_seats[want.seat].weight);
         gaps_.push_back({.urgency = static_cast<int>((2 * rank + lacking) * whole_weight),
@@ -172,7 +174,7 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
     if (unmet == wants.end() && now - allocation.weighed_at < weigh_interval) return;
     if (safety.fit.is_sure) allocation.weighed_at = now;
 
-    aim_weights(allocation);
+    aim_weights(allocation, safety.loan->lent().step * Slack::steps_max);
     serve_wants(id, allocation);
     gaps_.clear();
     double lacking = 0;

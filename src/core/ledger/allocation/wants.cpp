@@ -8,6 +8,9 @@ constexpr double vain_part = 0.01;
 constexpr Duration saving_max = 1s;
 // For a caller that is slow to retry, such as a person.
 constexpr Duration linger = 2s;
+// A hold can be seconds after a stall. An order that is waiting gives a rival only this long to
+// come again, as one that is waiting too does every few milliseconds.
+constexpr Duration rival_hold_max = 200ms;
 // With fewer orders seen, nothing is known about what is usual.
 constexpr double usual_after_orders = 8;
 
@@ -35,7 +38,12 @@ void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flo
     *want = refusal;
     want->until = want->promised_until = now + hold;
     if (!fits && !waiting) return;
-    for (Want& other : wants_) other.until = other.promised_until;
+    for (Want& other : wants_) {
+        if (waiting && &other != &*want) {
+            other.promised_until = std::min(other.promised_until, now + rival_hold_max);
+        }
+        other.until = other.promised_until;
+    }
     const bool special = again || charge >= flow.large || flow.orders_seen < usual_after_orders;
     if (special) want->until += linger;
     paid_until_ = std::max(paid_until_, now - saving_max);

@@ -46,19 +46,25 @@ void AccountBook::set_stake(Seat seat, const Stake& stake) {
     counted_twice += (stake.counted_twice - before.counted_twice).micros;
 }
 
-Total AccountBook::fills_reported(Seat seat, std::uint32_t exchange) const {
+FillTotals AccountBook::fills_of(Seat seat, std::uint32_t exchange) const {
     const auto place = place_in(*this, seat, exchange);
-    return place != fills.end() && pair_of(*place) == std::pair{seat, exchange} ? place->reported
-                                                                                : Total{};
+    return place != fills.end() && pair_of(*place) == std::pair{seat, exchange}
+               ? *place
+               : FillTotals{seat, exchange};
 }
 
-void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked) {
+void AccountBook::add_fills(Seat seat, std::uint32_t exchange, bool is_in_order, Money reported,
+                            Money booked, Money risen) {
     auto place = place_in(*this, seat, exchange);
     if (place == fills.end() || pair_of(*place) != std::pair{seat, exchange}) {
         place = fills.insert(place, {seat, exchange});
     }
     place->reported += reported;
     place->booked += booked;
+    place->risen += risen;
+    place->risen_in_transit =
+        std::min(place->risen_in_transit + std::min(risen, cash_max), cash_max);
+    if (is_in_order && place->reported - place->booked <= Money{}) place->risen_in_transit = {};
 
     Stake stake = stake_of(seat);
     stake.in_transit = stake.counted_twice = {};
@@ -67,6 +73,8 @@ void AccountBook::add_fills(Seat seat, std::uint32_t exchange, Money reported, M
             std::clamp(place->reported - place->booked, Money{} - cash_max, cash_max);
         Money& sum = ahead > Money{} ? stake.in_transit : stake.counted_twice;
         sum = std::min(sum + Money{std::abs(ahead.micros)}, cash_max);
+        if (ahead == Money{}) continue;
+        stake.in_transit = std::min(stake.in_transit + place->risen_in_transit, cash_max);
     }
     set_stake(seat, stake);
 }
@@ -77,6 +85,13 @@ ClosingStake& AccountBook::closing_stake(const ClosingKey& key, Incarnation inca
         if (place->incarnation == incarnation) return *place;
     }
     return *closings.insert(place, {.key = key, .incarnation = incarnation});
+}
+
+ClosingStake AccountBook::stake_of(const ClosingKey& key, Incarnation incarnation) const {
+    const std::span stakes(std::ranges::lower_bound(closings, key, {}, &ClosingStake::key),
+                           std::ranges::upper_bound(closings, key, {}, &ClosingStake::key));
+    const auto found = std::ranges::find(stakes, incarnation, &ClosingStake::incarnation);
+    return found != stakes.end() ? *found : ClosingStake{};
 }
 
 std::span<const ClosingStake> AccountBook::closings_beside(ClosingKey key) const {
@@ -161,8 +176,11 @@ void AccountBook::complete_run(const records::RunCompleted& run, const Reference
     std::erase_if(holdings,
                   [](const Holding& each) { return each.quantity == 0 && each.in_snapshot == 0; });
     for (Holding& each : holdings) {
+        const Contract& contract = reference.contract(each.instrument);
         each.in_run = each.in_snapshot;
-        each.run_price = price_in(run, reference.contract(each.instrument).underlying);
+        each.run_price = price_in(run, contract.underlying);
+        const Price tick = contract.is_option() ? price_in(run, each.instrument) : Price{};
+        each.run_volatility = static_cast<std::uint32_t>(tick.micros);
     }
 }
 

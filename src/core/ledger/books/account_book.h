@@ -28,6 +28,8 @@ struct FillTotals {
     std::uint32_t exchange = 0;
     Total reported;
     Total booked;
+    Total risen;             // What the reported ones held beyond their charges,
+    Money risen_in_transit;  // and the part of that since the books last had them all.
 };
 
 // What one incarnation has of a right to close or to trade. That of no incarnation is the most
@@ -43,7 +45,7 @@ struct ClosingStake {
 
 struct Holding {
     InstrumentId instrument{};
-    std::uint32_t padding = 0;
+    std::uint32_t run_volatility = 0;  // In millionths. Zero stands for the contract's.
     Quantity quantity = 0;
     Quantity in_snapshot = 0;  // What the run in progress sees,
     Quantity in_run = 0;       // and what the latest completed one saw,
@@ -110,10 +112,21 @@ struct AccountBook {
     [[nodiscard]] std::size_t fills_near(Seat seat) const {
         return seat < stakes.size() ? fills.size() * seat / stakes.size() : fills.size();
     }
-    [[nodiscard]] Total fills_reported(Seat seat, std::uint32_t exchange) const;
-    void add_fills(Seat seat, std::uint32_t exchange, Money reported, Money booked);
+    [[nodiscard]] FillTotals fills_of(Seat seat, std::uint32_t exchange) const;
+    [[nodiscard]] Total fills_reported(Seat seat, std::uint32_t exchange) const {
+        return fills_of(seat, exchange).reported;
+    }
+    // Unless the drop copy `is_in_order`, a later fill may have made up the sum for one that is
+    // missing.
+    void add_fills(Seat seat, std::uint32_t exchange, bool is_in_order, Money reported,
+                   Money booked, Money risen = {});
     ClosingStake& closing_stake(const ClosingKey& key, Incarnation incarnation);
-    // These two are about the key's instrument and side, whatever the right.
+    [[nodiscard]] ClosingStake stake_of(const ClosingKey& key, Incarnation incarnation) const;
+    [[nodiscard]] Bid bid_of(const ClosingKey& cover, Incarnation incarnation) const {
+        const ClosingStake stake = stake_of(cover.with(Right::bid), incarnation);
+        return {stake.granted, stake.returned};
+    }
+    // These two are about the key's instrument and side, to close or to trade.
     [[nodiscard]] std::span<const ClosingStake> closings_beside(ClosingKey key) const;
     [[nodiscard]] Quantity adopted_in(const ClosingKey& key) const;
 

@@ -107,9 +107,19 @@ void Books::apply(const records::Reported& record) {
     book.set_stake(record.seat, stake);
 }
 
+void Books::add_fills(AccountId id, Seat seat, std::uint64_t exchange, Money reported, Money booked,
+                      Money risen) {
+    const bool is_in_order = cursor(exchange).fills_ahead.empty();
+    edit(id).add_fills(seat, static_cast<std::uint32_t>(exchange), is_in_order, reported, booked,
+                       risen);
+}
+
+void Books::apply(const records::FillsRisen& record) {
+    add_fills(record.account, record.seat, record.exchange, {}, {}, record.amount);
+}
+
 void Books::apply(const records::FillsReported& record) {
-    edit(record.account)
-        .add_fills(record.seat, static_cast<std::uint32_t>(record.exchange), record.amount, {});
+    add_fills(record.account, record.seat, record.exchange, record.amount, {});
 }
 
 void Books::apply(const records::SlackLent& record) {
@@ -128,6 +138,15 @@ void Books::apply(const records::MarksNoted& record) {
         highs[span.slot] = span.high;
     }
     silent = record.silent;
+}
+
+void Books::apply(const records::VolatilitiesNoted& record) {
+    auto& [by_index, change] = noted_volatilities_;
+    for (const auto [index, volatility] : record.volatilities) {
+        if (index >= by_index.size()) by_index.resize(index + 1);
+        by_index[index] = volatility;
+    }
+    change = record.change;
 }
 
 void Books::apply(const records::ClosingMoved& record) {

@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "ledger/books/account_book.h"
 #include "ledger/books/command_log.h"
@@ -31,9 +32,12 @@ struct DropCursor {
 
     // False if the fill was booked before.
     bool note_fill(std::uint64_t id);
+    [[nodiscard]] std::uint64_t last_fill() const {
+        return fills_ahead.empty() ? fills_through : fills_ahead.back();
+    }
 };
 
-// A fill whose account or instrument is not imported yet.
+// A fill whose account or instrument is not imported yet, or that is left to an operator.
 struct HeldFill {
     std::uint64_t exchange = 0;
     DropEvent event;
@@ -55,6 +59,10 @@ struct NotedMarks {
     std::vector<float> highs;
     std::vector<Incarnation> silent;
 };
+struct NotedVolatilities {
+    std::vector<float> by_index;  // Zero, or none, stands for the contract's.
+    float change = 0;
+};
 
 // What operators have set, apart from what belongs to one account. It follows from the commands.
 struct Standing {
@@ -69,6 +77,8 @@ struct Standing {
     std::map<std::string, Halt> desks;
     std::map<std::uint32_t, Halt> gateways;
     Turnover turnover;
+    std::vector<UnderlyingPrice> closes;  // As last noted, or as stated since.
+    bool has_closes = false;              // They are of the day that is now closed.
 };
 
 class Books {
@@ -86,6 +96,7 @@ public:
     void apply(const records::Allotted& record);
     void apply(const records::Reported& record);
     void apply(const records::FillsReported& record);
+    void apply(const records::FillsRisen& record);
     void apply(const records::SlackLent& record);
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
@@ -99,7 +110,11 @@ public:
     void apply(const records::HeldFillsBooked& record);
     void apply(const records::EditionConfirmed& record);
     void apply(const records::PriceArrived& record);
+    void apply(const records::PriceDoubted& record);
+    void apply(const records::ClosesNoted& record);
+    void apply(const records::LeftoversSettled& record);
     void apply(const records::MarksNoted& record);
+    void apply(const records::VolatilitiesNoted& record);
 
     // What the records applied since the last call have to tell a history, once they are saved.
     std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
@@ -125,6 +140,14 @@ public:
                (!standing_.turnover.awaited.empty() && awaits_price(id));
     }
     [[nodiscard]] bool awaits_price(AccountId id) const;
+    // The last close of an underlying, or the price that has been stated or settled at since.
+    [[nodiscard]] Price close_of(InstrumentId id) const;
+    // What settles the positions that late fills have left in retired instruments.
+    [[nodiscard]] records::LeftoversSettled leftovers_of(AccountId id) const;
+    // It has ended, and the books no longer know what a lot of it came to.
+    [[nodiscard]] bool is_past_settling(InstrumentId id) const;
+    // Its underlying has split and not traded since, so a fill must be in the old shares.
+    [[nodiscard]] bool is_just_split(InstrumentId id) const;
     // By an operator, or until a price arrives.
     [[nodiscard]] std::vector<InstrumentId> restricted() const;
     [[nodiscard]] std::vector<InstrumentId> closable() const;
@@ -133,15 +156,23 @@ public:
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
     [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
     [[nodiscard]] const NotedMarks& noted_marks() const { return noted_marks_; }
+    [[nodiscard]] const NotedVolatilities& noted_volatilities() const {
+        return noted_volatilities_;
+    }
     [[nodiscard]] bool is_silent(Incarnation incarnation) const {
         return std::ranges::count(noted_marks_.silent, incarnation) != 0;
     }
-    [[nodiscard]] const DropCursor& cursor(std::uint32_t exchange) const {
-        return state_.cursors[exchange];
+    // A gateway's report may name an exchange that there is not.
+    [[nodiscard]] const DropCursor& cursor(std::uint64_t exchange) const {
+        static const DropCursor none;
+        return exchange < state_.cursors.size() ? state_.cursors[exchange] : none;
     }
     [[nodiscard]] bool can_book(const DropEvent& event) const;
-    // An import may yet make it bookable.
+    // It stops its account, until an import makes it bookable or an operator settles it.
     [[nodiscard]] bool can_hold(const DropEvent& event) const;
+    [[nodiscard]] bool is_for_former_holder(const DropEvent& event) const;
+    // No import can make this held one bookable, so its account's `revive` drops it.
+    [[nodiscard]] bool needs_operator(const DropEvent& event) const;
     [[nodiscard]] const std::vector<HeldFill>& held_fills() const { return state_.held_fills; }
     [[nodiscard]] const std::map<AccountId, std::uint32_t>& held_counts() const {
         return held_counts_;
@@ -170,7 +201,7 @@ private:
     };
 
     // Each takes a checkpoint without its format byte, and is false if that is damaged.
-    bool restore_current(Bytes bytes);
+    bool restore_current(Bytes bytes, bool is_v2);
     bool restore_v1(Bytes bytes);
 
     AccountBook& edit(AccountId id);
@@ -181,12 +212,21 @@ private:
     void adjust(AccountId id, InstrumentId instrument, Quantity lots, WideMicros cash);
     void split(AccountId id, const Split& split);
     // Ends each position for which it is given the underlying's price.
-    void settle(AccountId id, const std::function<std::optional<Price>(InstrumentId)>& price_for);
-    void forget_departed();
+    void settle(AccountId id, const Revision& revision,
+                const std::function<std::optional<Price>(InstrumentId)>& price_for);
+    void reassign(const Reassignment& reassignment);
+    void forget_departed(const Revision& revision);
+    void note_final_prices(const Revision& revision, const Reference& before);
+    void await(const Revision& revision);
+    void forget_splits_that_trade();
     [[nodiscard]] bool holds_any_on(AccountId id, InstrumentId underlying) const;
     void book(std::uint32_t exchange, const DropEvent& event);
     void prefetch_for(std::span<const DropEvent> events) const;
     void book_trade(std::uint32_t exchange, const DropEvent& event);
+    void end_transit(const DropEvent& fill);
+    void drop_held(AccountId id, const std::function<bool(const DropEvent&)>& is_dropped);
+    void add_fills(AccountId id, Seat seat, std::uint64_t exchange, Money reported, Money booked,
+                   Money risen = {});
     void close_login(std::uint32_t exchange, Incarnation incarnation);
     void trace_limit(AccountId id, Duration cpu);
     void make_room_for_accounts();
@@ -200,7 +240,11 @@ private:
     std::map<AccountId, std::vector<Position>> unopened_;  // Its own imported accounts.
     std::map<AccountId, std::uint32_t> held_counts_;
     Standing standing_;
+    // By retired instrument: its underlying's price when positions in it were settled.
+    std::map<InstrumentId, Price> final_prices_;
+    std::set<InstrumentId> just_split_;  // Stocks.
     NotedMarks noted_marks_;
+    NotedVolatilities noted_volatilities_;
     boost::unordered_flat_map<Incarnation, Seat> seats_;
     std::vector<Trace> traces_;
 };

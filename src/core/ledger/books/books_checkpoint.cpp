@@ -1,11 +1,12 @@
-// The books as bytes: the format, the State, and then the rest, as an Appendix.
+// The books as bytes: the format, the State, and then the rest, as an Appendix and a Sequel.
 #include "ledger/books/books.h"
 #include "records/v1/layout.h"
+#include "records/v2/layout.h"
 
 namespace headroom::ledger {
 namespace {
 
-constexpr std::uint8_t checkpoint_format = 2;
+constexpr std::uint8_t checkpoint_format = 3;
 constexpr std::size_t accounts_per_part = 32;
 
 template <class Key, class Value>
@@ -33,6 +34,54 @@ struct Appendix {
     Edition edition;
     NotedMarks noted_marks;
 };
+
+// Version 2 ended before this.
+struct Sequel {
+    std::vector<RestatedAccount> restated;
+    std::vector<UnderlyingPrice> closes;
+    std::uint8_t has_closes = 0;
+    NotedVolatilities noted_volatilities;
+    Pairs<InstrumentId, Price> final_prices;
+    std::vector<InstrumentId> just_split;
+};
+
+struct FillTotalsV2 {
+    Seat seat = 0;
+    std::uint32_t exchange = 0;
+    Total reported;
+    Total booked;
+};
+
+// Version 2 differs from today's only in the accounts' FillTotals.
+bool take_v2(Bytes& bytes, auto& field) { return wire::take(bytes, field); }
+bool take_v2(Bytes& bytes, std::vector<FillTotals>& fills);
+bool take_v2(Bytes& bytes, std::vector<AccountBook>& accounts);
+
+bool take_fields_v2(Bytes& bytes, auto& whole) {
+    bool is_sound = true;
+    boost::pfr::for_each_field(whole,
+                               [&](auto& field) { is_sound = is_sound && take_v2(bytes, field); });
+    return is_sound;
+}
+
+bool take_v2(Bytes& bytes, std::vector<FillTotals>& fills) {
+    std::vector<FillTotalsV2> old;
+    if (!wire::take(bytes, old)) return false;
+    for (const FillTotalsV2& each : old) {
+        fills.push_back({each.seat, each.exchange, each.reported, each.booked});
+    }
+    return true;
+}
+
+bool take_v2(Bytes& bytes, std::vector<AccountBook>& accounts) {
+    std::uint32_t count = 0;
+    if (!wire::take(bytes, count)) return false;
+    accounts.clear();
+    while (accounts.size() < count) {
+        if (!take_fields_v2(bytes, accounts.emplace_back())) return false;
+    }
+    return true;
+}
 
 }  // namespace
 
@@ -63,14 +112,27 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                        .turnover = standing_.turnover,
                        .edition = reference_.revised_since(0),
                        .noted_marks = noted_marks_});
+    wire::put(out, Sequel{reference_.restated_since(0), standing_.closes, standing_.has_closes,
+                          noted_volatilities_, pairs_of(final_prices_),
+                          std::vector(just_split_.begin(), just_split_.end())});
     return true;
 }
 
-bool Books::restore_current(Bytes bytes) {
+bool Books::restore_current(Bytes bytes, bool is_v2) {
     Appendix rest;
-    if (!wire::take(bytes, state_) || !wire::take(bytes, rest) || !bytes.empty()) return false;
+    Sequel sequel;
+    if (!(is_v2 ? take_fields_v2(bytes, state_) : wire::take(bytes, state_))) return false;
+    if (!wire::take(bytes, rest)) return false;
+    if ((!is_v2 && !wire::take(bytes, sequel)) || !bytes.empty()) return false;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;
+    noted_volatilities_ = sequel.noted_volatilities;
+    final_prices_ = {sequel.final_prices.begin(), sequel.final_prices.end()};
+    just_split_ = {sequel.just_split.begin(), sequel.just_split.end()};
+    if (is_v2) {
+        // It awaited a price only after a split.
+        for (const AwaitedPrice& each : rest.turnover.awaited) just_split_.insert(each.underlying);
+    }
     unopened_ = {rest.unopened.begin(), rest.unopened.end()};
     standing_ = {.controls = rest.controls.empty() ? standing_.controls : rest.controls.front(),
                  .controls_set = !rest.controls.empty(),
@@ -82,11 +144,14 @@ bool Books::restore_current(Bytes bytes) {
                  .day = rest.day,
                  .desks = {rest.desks.begin(), rest.desks.end()},
                  .gateways = {rest.gateways.begin(), rest.gateways.end()},
-                 .turnover = rest.turnover};
+                 .turnover = rest.turnover,
+                 .closes = sequel.closes,
+                 .has_closes = sequel.has_closes != 0};
     if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
     for (const Revised& each : rest.edition.contracts) {
         if (index_of(each.instrument) >= reference_.instruments().size()) return false;
     }
+    reference_.take(sequel.restated);
     if (rest.edition.number != 0) reference_.take(rest.edition);
     return true;
 }
@@ -94,10 +159,12 @@ bool Books::restore_current(Bytes bytes) {
 Result<> Books::restore(Bytes checkpoint) {
     std::uint8_t format = 0;
     if (!wire::take(checkpoint, format)) return {};
-    if (format != checkpoint_format && format != records::v1::format) {
+    if (format > checkpoint_format || format < records::v1::format) {
         return failure("a checkpoint has format {}, which this release can't read", format);
     }
-    if (!(format == checkpoint_format ? restore_current(checkpoint) : restore_v1(checkpoint))) {
+    if (!(format == records::v1::format
+              ? restore_v1(checkpoint)
+              : restore_current(checkpoint, format == records::v2::format))) {
         return failure("a checkpoint of shard {} is damaged, or is from other reference files",
                        shard_);
     }

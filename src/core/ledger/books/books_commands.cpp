@@ -14,18 +14,20 @@ Halt halt_in(const Command& command) {
 
 void Books::apply(const Command& command) {
     state_.commands.add(command);
-    const AccountId id{command.target};
+    const AccountId id = account_in(command);
     if (command.kind == CommandKind::transfer) {
         AccountBook& book = edit(id);
         add_cash(id, command.amount.micros);
         book.transfers_since_snapshot += command.amount;
         book.transfers_since_run += command.amount;
-        traces_.push_back(
-            make_trace(TraceKind::transfer_saved, command.target, command.amount.micros));
+        traces_.push_back(make_trace(TraceKind::transfer_saved, id, command.amount.micros));
     } else if (command.kind == CommandKind::cap_limit) {
         edit(id).cap = command.amount;
     } else if (names_one_account(command)) {
         edit(id).halt = halt_in(command);
+        if (command.kind == CommandKind::revive) {
+            drop_held(id, [&](const DropEvent& event) { return needs_operator(event); });
+        }
     }
     for (const Revision& revision : command.revision) apply_revision(revision);
     apply_standing(command);
@@ -54,7 +56,7 @@ void Books::apply_standing(const Command& command) {
             std::vector<OwnControls>& all = standing_.own_controls;
             const std::size_t place = place_in(all, command);
             if (place == all.size()) all.emplace_back();
-            all[place] = {command.scope, command.target, command.desk, command.controls};
+            all[place] = {command.scope, owner_in(command), command.desk, command.controls};
             break;
         }
         case CommandKind::set_controls:
@@ -80,6 +82,8 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::open_day:
             if (std::exchange(standing_.day_closed, false)) ++standing_.day;
             standing_.turnover.day_is_dated = 0;
+            standing_.has_closes = false;
+            forget_splits_that_trade();
             break;
         case CommandKind::revise:
         case CommandKind::transfer:

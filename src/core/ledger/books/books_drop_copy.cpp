@@ -1,6 +1,6 @@
 // How the books take in what exchanges report: fills, and the orders of closed logins.
+#include "base/prefetch.h"
 #include "ledger/books/books.h"
-#include "ledger/books/prefetch.h"
 
 namespace headroom::ledger {
 namespace {
@@ -12,6 +12,27 @@ WideMicros cost_of(Quantity quantity, Price price, double multiplier) {
     const long double micros = static_cast<long double>(quantity) * price.micros * multiplier;
     if (std::abs(micros) <= cash_max.micros) return std::llround(micros);
     return static_cast<WideMicros>(micros);
+}
+
+Money charge_of(const DropEvent& fill) {
+    return times(fill.token.unit_charge, fill.quantity).value_or(money_max);
+}
+
+// A doubt is kept as a held fill of no lots, which no import lets be booked.
+void note_doubt(std::uint32_t exchange, const DropEvent& event, std::vector<HeldFill>& fills,
+                std::map<AccountId, std::uint32_t>& counts) {
+    if (event.kind == DropKind::doubted) {
+        fills.push_back({exchange, {.account = event.account, .kind = event.kind}});
+        ++counts[event.account];
+        return;
+    }
+    const auto held = std::ranges::find_if(fills, [&](const HeldFill& each) {
+        return each.event.kind == DropKind::doubted && each.exchange == exchange &&
+               each.event.account == event.account;
+    });
+    if (held == fills.end()) return;
+    fills.erase(held);
+    if (--counts.at(event.account) == 0) counts.erase(event.account);
 }
 
 }  // namespace
@@ -27,13 +48,32 @@ bool DropCursor::note_fill(std::uint64_t id) {
 }
 
 bool Books::can_book(const DropEvent& event) const {
+    const auto generation = event.generation();
     return owns(event.account) && reference_.is_listed(event.instrument) && event.quantity > 0 &&
-           event.token.unit_charge >= Money{};
+           event.token.unit_charge >= Money{} && !event.is_left_to_operator() &&
+           (!generation || generation == reference_.generation_at(event.account));
 }
 
 bool Books::can_hold(const DropEvent& event) const {
     return event.kind == DropKind::fill && raw(event.account) % shards_ == shard_ &&
-           event.quantity > 0 && !reference_.has_departed(event.instrument);
+           event.quantity > 0 && !is_for_former_holder(event) &&
+           (event.is_left_to_operator() || !reference_.has_departed(event.instrument));
+}
+
+bool Books::is_for_former_holder(const DropEvent& event) const {
+    return event.generation().value_or(UINT8_MAX) < reference_.generation_at(event.account);
+}
+
+bool Books::needs_operator(const DropEvent& event) const {
+    return event.kind == DropKind::fill &&
+           (event.is_left_to_operator() || reference_.has_departed(event.instrument));
+}
+
+void Books::drop_held(AccountId id, const std::function<bool(const DropEvent&)>& is_dropped) {
+    const auto count = std::erase_if(state_.held_fills, [&](const HeldFill& each) {
+        return each.event.account == id && is_dropped(each.event);
+    });
+    if (count != 0 && (held_counts_.at(id) -= count) == 0) held_counts_.erase(id);
 }
 
 // Each fill is in another account, so their cache misses can overlap.
@@ -66,10 +106,18 @@ void Books::apply(const records::Dropped& record) {
             close_login(record.exchange, event.token.incarnation);
             continue;
         }
+        if (event.kind >= DropKind::doubted) {
+            note_doubt(record.exchange, event, state_.held_fills, held_counts_);
+            continue;
+        }
         if (event.kind == DropKind::fill && !cursor.note_fill(event.id)) continue;
         if (event.kind != DropKind::unsaved && can_book(event)) {
             book(record.exchange, event);
-        } else if (record.holds_fills != 0 && can_hold(event)) {
+            continue;
+        }
+        // Its gateway has reported it, and it must not count as on its way for ever.
+        if (event.is_left_to_operator() || is_for_former_holder(event)) end_transit(event);
+        if (record.holds_fills != 0 && can_hold(event)) {
             HeldFill& held = state_.held_fills.emplace_back(HeldFill{record.exchange, event});
             held.event.token = {};
             ++held_counts_[event.account];
@@ -123,18 +171,24 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
     add_cash(event.account, -cost);
     book.proceeds_since_snapshot -= to_double(cost);
     book.proceeds_since_run -= to_double(cost);
-    const Money charge = times(event.token.unit_charge, event.quantity).value_or(money_max);
-    if (const std::optional<Seat> seat = seat_of(event.token.incarnation)) {
-        // A gateway knows the exchange only by the instrument, whichever drop copy has the fill.
-        const Topology venues{.exchanges = static_cast<std::uint32_t>(state_.cursors.size())};
-        book.add_fills(*seat,
-                       exchange_of(venues, event.instrument, reference_.contract(event.instrument)),
-                       {}, charge);
-    }
+    end_transit(event);
     ++state_.fills;
-    const Money own_charge = event.token.incarnation == Incarnation{} ? charge : Money{};
+    const Money own_charge = event.token.incarnation == Incarnation{} ? charge_of(event) : Money{};
     traces_.push_back(make_trace(TraceKind::fill_saved, event.account, exchange, event.id,
                                  book.run_started, own_charge.micros));
+}
+
+void Books::end_transit(const DropEvent& fill) {
+    const std::optional<Seat> seat = seat_of(fill.token.incarnation);
+    if (!seat || !owns(fill.account) || fill.quantity <= 0 ||
+        index_of(fill.instrument) >= reference_.instruments().size()) {
+        return;
+    }
+    // A gateway knows the exchange only by the instrument, whichever drop copy has the fill.
+    const Topology venues{.exchanges = static_cast<std::uint32_t>(state_.cursors.size())};
+    add_fills(fill.account, *seat,
+              exchange_of(venues, fill.instrument, reference_.contract(fill.instrument)), {},
+              charge_of(fill));
 }
 
 // Once every exchange has listed the incarnation's orders, all that it spent is known.

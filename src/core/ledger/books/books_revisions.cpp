@@ -5,8 +5,6 @@
 namespace headroom::ledger {
 namespace {
 
-// As clearing houses do, an option is exercised if it is in the money by a cent.
-constexpr double exercise_threshold = 0.01 - 1e-9;
 // Repeated splits must not overflow a position. What is beyond this is paid out.
 constexpr long double lots_max = 1e18L;
 
@@ -18,12 +16,16 @@ Quantity whole_part(long double lots) {
     return static_cast<Quantity>(std::clamp(lots * (1 + 1e-18L), -lots_max, lots_max));
 }
 
+// As clearing houses do: an option on a stock must be in the money by a cent, and one that is on a
+// future or pays cash by any amount.
+bool is_exercised(const Contract& option, double gain, const Revision& revision) {
+    const bool by_any = (option.on_future != 0 || option.pays_cash) && revision.needs_a_cent == 0;
+    return gain >= (by_any ? 1e-6 : 0.01) - 1e-9;
+}
+
 std::optional<Price> settlement_of(const Revision& revision, const Contract& contract) {
-    const InstrumentId underlying = contract.underlying;
-    const auto& all = revision.settlements;
-    const auto found = std::ranges::lower_bound(all, underlying, {}, &UnderlyingPrice::underlying);
-    if (contract.retired == 0 || found == all.end() || found->underlying != underlying) return {};
-    return found->price;
+    return contract.retired != 0 ? price_among(revision.settlements, contract.underlying)
+                                 : std::nullopt;
 }
 
 }  // namespace
@@ -54,20 +56,23 @@ void Books::split(AccountId id, const Split& split) {
 }
 
 // Options come first, as they may deliver an underlying that is itself retired.
-void Books::settle(AccountId id,
+void Books::settle(AccountId id, const Revision& revision,
                    const std::function<std::optional<Price>(InstrumentId)>& price_for) {
     for (const bool options : {true, false}) {
         for (const auto& [instrument, padding, lots] : account(id).positions()) {
-            const Contract& contract = reference_.contract(instrument);
+            Contract contract = in_delivered_units(reference_.contract(instrument));
+            contract.pays_cash |= reference_.contract(contract.underlying).pays_cash;
             const std::optional<Price> found = price_for(instrument);
             if (contract.is_option() != options || !found) continue;
             const double price = to_double(*found);
             const long double units = static_cast<long double>(lots) * contract.multiplier;
             adjust(id, instrument, -lots, options ? 0 : worth(units, price));
             const int way = contract.kind == InstrumentKind::call ? 1 : -1;
-            if (!options || way * (price - contract.strike) < exercise_threshold) continue;
+            if (!options || !is_exercised(contract, way * (price - contract.strike), revision)) {
+                continue;
+            }
             const double lot_size = reference_.contract(contract.underlying).multiplier;
-            const Quantity delivered = whole_part(way * units / lot_size);
+            const Quantity delivered = contract.pays_cash ? 0 : whole_part(way * units / lot_size);
             const long double undelivered = way * units - 1.0L * delivered * lot_size;
             adjust(id, contract.underlying, delivered,
                    worth(undelivered, price) - worth(way * units, contract.strike));
@@ -75,16 +80,40 @@ void Books::settle(AccountId id,
     }
 }
 
+// The book keeps its stakes and its runs' numbers, whose totals gateways and workers go on from.
+void Books::reassign(const Reassignment& reassignment) {
+    const AccountId id = reassignment.place();
+    for (OwnControls& each : standing_.own_controls) {
+        if (each.scope == Scope::account && each.target == raw(id))
+            each = {each.scope, each.target};
+    }
+    if (!owns(id)) return;
+    drop_held(id, [&](const DropEvent& event) {
+        return event.kind == DropKind::fill && event.generation() < reassignment.generation();
+    });
+    AccountBook& book = edit(id);
+    book.closed = 0;
+    book.halt = Halt::none;
+    book.cap = money_max;
+    for (const Position& each : book.positions()) adjust(id, each.instrument, -each.quantity, 0);
+    for (const Position& each : reassignment.account.positions) {
+        adjust(id, each.instrument, each.quantity, 0);
+    }
+    cash_beyond_.erase(id);
+    adjust(id, {}, 0, WideMicros{reassignment.cash.micros} - book.cash.micros);
+    outdate(id, true);  // It gets an opening run, like any new account.
+}
+
 // The sender leaves out what is held. But a fill or a correction may have come since it looked, and
 // a shard can't refuse, nor keep a position that would become one in the place's next holder.
-void Books::forget_departed() {
+void Books::forget_departed(const Revision& revision) {
     const auto has_departed = [&](InstrumentId id) { return reference_.has_departed(id); };
     for (std::size_t place = 0; place < size(); ++place) {
         const AccountId id = account_at(place);
         if (std::ranges::none_of(account(id).holdings, has_departed, &Holding::instrument))
             continue;
         outdate(id, true);
-        settle(id, [&](InstrumentId held) {
+        settle(id, revision, [&](InstrumentId held) {
             return has_departed(held) ? std::optional(reference_.contract(held).opening_price)
                                       : std::nullopt;
         });
@@ -100,10 +129,76 @@ void Books::forget_departed() {
     }
 }
 
+// A price that a load or a split states is later than the close.
+void Books::await(const Revision& revision) {
+    std::map<InstrumentId, Price> closes;
+    for (const auto& [id, padding, price] : standing_.closes) {
+        if (reference_.is_listed(id)) closes[id] = price;
+    }
+    const auto restate = [&](InstrumentId id) {
+        const Contract& contract = reference_.contract(id);
+        if (!contract.is_option()) closes[id] = contract.opening_price;
+    };
+    for (const AwaitedPrice& each : revision.awaited) {
+        apply(records::PriceDoubted{each});
+        restate(each.underlying);
+        just_split_.insert(each.underlying);
+    }
+    if (revision.starts_day != 0) {
+        for (const Revised& each : revision.contracts) restate(each.instrument);
+    }
+    for (const auto& [id, padding, price] : revision.settlements) closes[id] = price;
+    standing_.closes.clear();
+    for (const auto& [id, price] : closes) standing_.closes.push_back({id, 0, price});
+}
+
+void Books::forget_splits_that_trade() {
+    if (standing_.day_closed) return;
+    std::erase_if(just_split_, [&](InstrumentId id) {
+        return std::ranges::count(standing_.turnover.awaited, id, &AwaitedPrice::underlying) == 0;
+    });
+}
+
+bool Books::is_just_split(InstrumentId id) const {
+    return !just_split_.empty() && reference_.is_listed(id) &&
+           just_split_.contains(reference_.contract(id).underlying);
+}
+
+// An option that expired before a split would deliver old shares, so it is left to an operator.
+void Books::note_final_prices(const Revision& revision, const Reference& before) {
+    std::erase_if(final_prices_, [&](const auto& each) {
+        if (!reference_.is_listed(each.first)) return true;
+        const Contract& contract = reference_.contract(each.first);
+        return contract.retired == 0 || std::ranges::count(revision.awaited, contract.underlying,
+                                                           &AwaitedPrice::underlying) != 0;
+    });
+    if (revision.settlements.empty()) return;
+    for (const InstrumentId id : before.ids_beyond({})) {
+        if (before.contract(id).retired != 0 || !reference_.is_listed(id)) continue;
+        if (const auto price = settlement_of(revision, reference_.contract(id)))
+            final_prices_[id] = *price;
+    }
+}
+
+bool Books::is_past_settling(InstrumentId id) const {
+    if (!reference_.is_listed(id)) return reference_.has_departed(id);
+    return reference_.contract(id).retired != 0 && !final_prices_.contains(id);
+}
+
+records::LeftoversSettled Books::leftovers_of(AccountId id) const {
+    records::LeftoversSettled record{id};
+    for (const Holding& each : account(id).holdings) {
+        if (each.quantity == 0 || reference_.contract(each.instrument).retired == 0) continue;
+        const auto found = final_prices_.find(each.instrument);
+        if (found != final_prices_.end()) record.prices.push_back({found->first, 0, found->second});
+    }
+    return record;
+}
+
 void Books::apply_revision(const Revision& revision) {
     auto revised = revise(reference_, revision);
     INVARIANT(revised.has_value());
-    reference_ = std::move(*revised);
+    note_final_prices(revision, std::exchange(reference_, std::move(*revised)));
     const auto is_revised = [&](const auto& each) {
         return reference_.edition_of(each.instrument) > revision.edition;
     };
@@ -116,16 +211,17 @@ void Books::apply_revision(const Revision& revision) {
         }
         for (const Split& each : revision.splits) split(id, each);
     }
+    for (const Reassignment& each : revision.reassignments) reassign(each);
     for (const auto& [id, cash, positions] : revision.adjustments) {
         if (!owns(id)) continue;
         adjust(id, {}, 0, cash.micros);
         for (const Position& each : positions) adjust(id, each.instrument, each.quantity, 0);
     }
     for (std::size_t place = 0; place < known && !revision.settlements.empty(); ++place) {
-        settle(account_at(place),
+        settle(account_at(place), revision,
                [&](InstrumentId id) { return settlement_of(revision, reference_.contract(id)); });
     }
-    if (!revision.departures.empty()) forget_departed();
+    if (!revision.departures.empty()) forget_departed(revision);
     for (const AccountId id : revision.closed) {
         if (owns(id)) edit(id).closed = 1;
     }
@@ -139,11 +235,8 @@ void Books::apply_revision(const Revision& revision) {
     }
     make_room_for_accounts();
 
+    if (revision.needs_closed_day() || !revision.awaited.empty()) await(revision);
     Turnover& turnover = standing_.turnover;
-    for (const AwaitedPrice& each : revision.awaited) {
-        apply(records::PriceArrived{each.underlying});
-        turnover.awaited.push_back(each);
-    }
     if (revision.makes_edition()) turnover.unconfirmed = 1;
     if (revision.starts_day != 0) turnover.day_is_dated = 1;
 }
@@ -158,9 +251,28 @@ void Books::apply(const records::PriceArrived& record) {
         return each.underlying == record.underlying;
     };
     if (std::erase_if(standing_.turnover.awaited, is_it) == 0) return;
+    forget_splits_that_trade();
     for (std::size_t place = 0; place < size(); ++place) {
         if (holds_any_on(account_at(place), record.underlying)) outdate(account_at(place), true);
     }
+}
+
+void Books::apply(const records::PriceDoubted& record) {
+    apply(records::PriceArrived{record.return_to.underlying});
+    standing_.turnover.awaited.push_back(record.return_to);
+}
+
+void Books::apply(const records::ClosesNoted& record) {
+    standing_.closes = record.closes;
+    standing_.has_closes = true;
+}
+
+void Books::apply(const records::LeftoversSettled& record) {
+    settle(record.account, {}, [&](InstrumentId id) { return price_among(record.prices, id); });
+}
+
+Price Books::close_of(InstrumentId id) const {
+    return price_among(standing_.closes, id).value_or(reference_.contract(id).opening_price);
 }
 
 bool Books::holds_any_on(AccountId id, InstrumentId underlying) const {

@@ -20,7 +20,11 @@ public:
     [[nodiscard]] bool survives(const Record& record) {
         using namespace records;
         if constexpr (is_one_of<Record, Joined, Granted, Allotted, Reported, FillsReported,
-                                SlackLent, ClosingMoved, GivenUp, Sealed, MarksNoted>) {
+                                FillsRisen, SlackLent, GivenUp, Sealed, MarksNoted,
+                                VolatilitiesNoted>) {
+            return true;
+        } else if constexpr (is_one_of<Record, ClosingMoved>) {
+            if (record.key.right >= Right::cover) forget(record.key.account);
             return true;
         } else if constexpr (is_one_of<Record, RunStarted, RunCompleted, LimitChanged>) {
             forget(record.account);

@@ -42,11 +42,14 @@ Seat Sessions::seat_for(Instant now, Incarnation incarnation) {
     office_.commit(records::Joined{incarnation});
     const Seat seat = office_.books.seat_of(incarnation).value_or(0);
     sessions_.resize(office_.books.holders().size());
-    sessions_[seat] = {.incarnation = incarnation, .joined_now = true, .heard_at = now};
+    sessions_[seat] = {.incarnation = incarnation,
+                       .joined_now = true,
+                       .heard_at = now,
+                       .lease_until = now + office_.settings.lease_term};
     return seat;
 }
 
-std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetReport& report) {
+std::optional<Seat> Sessions::admit(Instant now, NodeId from, const BudgetReport& report) {
     // The books forget reclaimed incarnations in the end, but each knows that it had a seat.
     if (report.seated != 0 && !office_.books.seat_of(report.incarnation)) {
         office_.send(from, Invitation{.shard = office_.shard,
@@ -67,6 +70,19 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
     if (report.session < session.number) return std::nullopt;
     if (report.session > session.number && report.sequence == 0) {
         session.gateway = from;
+        session.open = false;
+    } else if (!session.open || report.session != session.number ||
+               report.sequence != session.reports) {
+        session.open = false;
+        invite(from, report.incarnation, report.session);
+        return std::nullopt;
+    }
+    return seat;
+}
+
+void Sessions::on_report(Instant now, Seat seat, const BudgetReport& report) {
+    Session& session = sessions_[seat];
+    if (report.sequence == 0) {
         session.number = report.session;
         session.open = session.owes_everything = true;
         session.reports = session.updates = session.updates_left = 0;
@@ -75,18 +91,13 @@ std::optional<Seat> Sessions::on_report(Instant now, NodeId from, const BudgetRe
         session.told = office_.books.founding();
         session.edition = report.edition;
         session.unconfirmed.clear();
-    }
-    if (!session.open || report.session != session.number || report.sequence != session.reports) {
-        session.open = false;
-        invite(from, report.incarnation, report.session);
-        return std::nullopt;
+        session.draft = {};
     }
     ++session.reports;
     session.asks_late = report.asks_late != 0;
     session.heard_at = now;
     confirm(now, session, report.applied);
     if (report.lease_request != Instant{}) renew(now, session, report.lease_request);
-    return seat;
 }
 
 void Sessions::confirm(Instant now, Session& session, std::uint64_t applied) {
@@ -128,7 +139,6 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
         {update.sequence, version_, update.confirm != 0, update.journal_index, now});
     if (update.confirm != 0) session.awaited_updates = session.updates;
     session.sent_at = now;
-    session.guarded = update.guarded;
     session.owes_answer = session.owes_everything = false;
 }
 

@@ -35,9 +35,9 @@ struct Session {
     std::uint64_t awaited_updates = 0;  // Once it has applied so many, no version is news to it.
     Instant heard_at;
     Instant sent_at;
-    FeedPlace guarded;  // What it was last told.
+    FeedPlace marked;  // As in its last report.
     Instant word_at;
-    FeedPlace worded;                      // By the last PriceWord.
+    Vouched worded;                        // What it was last told.
     std::uint64_t updates_with_stops = 1;  // Up to the last that had any. The first has them all.
     Instant lease_until;
     Instant renewed_request;
@@ -45,6 +45,7 @@ struct Session {
     Extent told;                         // How much of the reference data its updates have carried.
     std::uint32_t edition = 0;           // Of the contracts that the gateway has, or is being sent.
     std::size_t sheets_sent = 0;         // The accounts, by place, whose sheets it has been sent.
+    BudgetUpdate draft;                  // Of its first update.
     std::vector<AccountId> changed_budgets;
     std::vector<Repayment> repayments;
     std::vector<ClosingGrant> closings;
@@ -64,7 +65,9 @@ public:
     void on_probe(NodeId from, const LeaderProbe& probe);
     // The seat, if the report is the next of a session. One with sequence zero starts a session,
     // and may take a new seat.
-    std::optional<Seat> on_report(Instant now, NodeId from, const BudgetReport& report);
+    std::optional<Seat> admit(Instant now, NodeId from, const BudgetReport& report);
+    // Call it once all the use in an admitted report is in the books.
+    void on_report(Instant now, Seat seat, const BudgetReport& report);
     // Ends sessions whose lease has run out, and works out what is confirmed.
     void on_tick(Instant now);
     void end(Seat seat);
@@ -75,7 +78,9 @@ public:
     [[nodiscard]] static Duration held_for(Instant now, const Session& session);
     // What changes now goes out under next_version().
     [[nodiscard]] std::uint64_t next_version() const { return version_ + 1; }
-    void publish_version() { ++version_; }
+    void publish_version() { version_ += is_version_held_ ? 0 : 1; }
+    // For a change that takes several updates. All that changes meanwhile shares its version.
+    void hold_version(bool is_held) { is_version_held_ = is_held; }
     [[nodiscard]] std::uint64_t confirmed_version() const { return confirmed_; }
     // The same without the gateways that are cut off. Their leases are no longer renewed, so they
     // stop within a term.
@@ -110,6 +115,7 @@ private:
     const Duration silence_max_;
     std::vector<Session> sessions_;  // By seat.
     std::uint64_t version_ = 0;
+    bool is_version_held_ = false;
     std::uint64_t confirmed_ = 0;
     std::uint64_t confirmed_by_connected_ = 0;
     std::uint64_t confirmed_by_all_ = 0;

@@ -9,11 +9,6 @@ Allotments::Allotments(Office& office, const Sessions& sessions, Lender* lender)
                 ? &lender->till_of(office.shard)
                 : nullptr),
       spins_(till_ != nullptr && lender->spins) {
-    for (std::size_t place = 0; place < office.books.size(); ++place) {
-        const AccountId id = office.books.account_at(place);
-        const Money amount = office.books.account(id).allotted;
-        if (amount != Money{}) inherited_.push_back({.account = id, .amount = Money{} - amount});
-    }
     if (till_ != nullptr) till_->open(office.epoch);
 }
 
@@ -69,16 +64,19 @@ std::optional<Seat> Allotments::book(const Loan& loan, Allocation& allocation) {
 }
 
 // A gateway voids its loans before it starts a session, and its first report has its debts.
-bool Allotments::settle_inheritance(Instant now) {
+bool Allotments::hear_heirs() {
     const auto has_spoken = [](const Session& session) {
         return session.incarnation == Incarnation{} || session.number != 0;
     };
-    if (inherited_.empty() || !std::ranges::all_of(sessions_.all(), has_spoken)) return false;
-    for (const records::Allotted& record : std::exchange(inherited_, {})) {
-        office_.commit(record);
-        office_.append_if_large(now);
-    }
-    return true;
+    if (all_have_spoken_) return false;
+    all_have_spoken_ = std::ranges::all_of(sessions_.all(), has_spoken);
+    return all_have_spoken_;
+}
+
+void Allotments::settle_inheritance(AccountId id, const Allocation& allocation) {
+    const Money amount = allocation.allotted - office_.books.account(id).allotted;
+    if (!all_have_spoken_ || amount == Money{}) return;
+    office_.commit(records::Allotted{.account = id, .amount = amount});
 }
 
 void Allotments::on_appended() {

@@ -34,8 +34,10 @@ public:
     // Turns the loan into a grant, and returns the seat. That of a reclaimed gateway just ends.
     std::optional<Seat> book(const Loan& loan, Allocation& allocation);
 
-    // Frees what was inherited once that is safe, and then returns true.
-    bool settle_inheritance(Instant now);
+    // True once, when it has become safe to free what was inherited.
+    bool hear_heirs();
+    // Frees the account's part of that, if it is safe.
+    void settle_inheritance(AccountId id, const Allocation& allocation);
     // Call it when all that was committed has been appended.
     void on_appended();
     // Fills the till with what has been saved since.
@@ -59,7 +61,7 @@ private:
     const Sessions& sessions_;
     Till* till_;
     const bool spins_;
-    std::vector<records::Allotted> inherited_;
+    bool all_have_spoken_ = false;
     std::deque<Deposit> deposits_;
     std::size_t appended_ = 0;      // So many of them know their index.
     std::vector<Unsaved> unsaved_;  // By place.

@@ -9,11 +9,12 @@ namespace {
 // If the leader is this far behind, the lender stops.
 constexpr std::size_t loans_unbooked_max = 1 << 15;
 
-// What is nearly gone is lent an order at a time, since the next may come to any gateway.
+// Some is always left, since the next order may come to any gateway.
 Money amount_for(const LoanAsk& ask, Money cash) {
     if (cash < ask.need) return {};
-    const std::int64_t beyond = (cash - ask.need).micros / tuning::extra_one_in;
-    return std::clamp(ask.want, ask.need, ask.need + Money{beyond < ask.need.micros ? 0 : beyond});
+    const Money wished = std::max(ask.want, ask.need) - ask.need;
+    const Money beyond{(cash - ask.need).micros / tuning::extra_one_in};
+    return ask.need + std::min(wished, beyond);
 }
 
 }  // namespace
@@ -50,7 +51,7 @@ std::optional<LoanReply> Till::lend(const LoanAsk& ask) {
     }
     asker = {ask.incarnation, ask.number};
     LoanReply reply{ask.shard, ask.account, ask.incarnation, ask.number};
-    if (ask.need <= Money{} || raw(ask.account) % shards_ != ask.shard ||
+    if (ask.need < Money{} || ask.want <= Money{} || raw(ask.account) % shards_ != ask.shard ||
         raw(ask.account) / shards_ >= cash_.size()) {
         return reply;
     }

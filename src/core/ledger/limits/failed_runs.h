@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/units.h"
 
@@ -13,14 +14,22 @@ public:
     static constexpr Duration rest = 1s;
     static constexpr std::size_t good_runs_between = 3;
 
-    void on_failure(Instant now, AccountId id) {
+    // A failure that took so long was a hang.
+    static constexpr Duration hang_min = 1s;
+
+    void on_failure(Instant now, AccountId id, Duration took) {
         failed_at_[id] = now;
+        if (took >= hang_min) hung_.insert(id);
         good_runs_ = 0;
     }
     void on_success(AccountId id) {
         failed_at_.erase(id);
+        hung_.erase(id);
         ++good_runs_;
     }
+    [[nodiscard]] bool has_hung(AccountId id) const { return hung_.contains(id); }
+
+    [[nodiscard]] std::size_t size() const { return failed_at_.size(); }
 
     // None for an account whose last run was good. The others take turns: ahead of all while the
     // model works, behind all after a failure, and below zero while they rest.
@@ -33,6 +42,7 @@ public:
 
 private:
     std::map<AccountId, Instant> failed_at_;
+    std::set<AccountId> hung_;
     std::size_t good_runs_ = 0;
 };
 

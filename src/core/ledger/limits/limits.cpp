@@ -53,21 +53,22 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     safety.just_booked += charge;
 }
 
-void Limits::on_usage(const Usage& usage, Safety& safety) const {
-    if (usage.risen > 0) safety.risen_in_transit += usage.risen;
-    if (office_.books.account(usage.account).in_transit == 0) safety.risen_in_transit = 0;
+void Limits::on_fills(Seat seat, const FillUsage& fills) const {
+    const AccountBook& book = office_.books.account(fills.account);
+    const Money amount = fills.risen - book.fills_of(seat, fills.exchange).risen;
+    if (amount <= Money{}) return;
+    office_.commit(records::FillsRisen{fills.account, seat, fills.exchange, amount});
 }
 
 bool Limits::is_waiting(Instant now, const Safety& safety) {
     const bool is_unsure = !safety.fit.is_open && safety.terms.stop == Reason::none;
     const bool may_cancel = safety.deficit_since != Instant{} && now - safety.deficit_since < 50ms;
-    return safety.step == Step::frozen || is_unsure || may_cancel ||
+    return safety.step == Step::frozen || is_unsure || may_cancel || safety.fit.awaits_pledge ||
            (safety.loan && !safety.loan->is_confirmed());
 }
 
 double Limits::claimed_of(const AccountBook& book, const AccountState& state) const {
-    const double risen = book.in_transit == 0 ? 0 : state.safety.risen_in_transit;
-    return to_double(book.claimed) + risen + blind_spots_.of(book, state.allocation).rise;
+    return to_double(book.claimed) + blind_spots_.of(book, state.allocation).rise;
 }
 
 void Limits::look(Case& each) const {
@@ -104,10 +105,12 @@ bool Limits::is_worth_valuing(const Case& each) const {
     const Room& room = safety.room;
     if ((room.doubt() == 0 && !room.has_new_fills()) || holdings_left_ <= 0) return false;
     const double left = each.left(safety.capacities.now) + each.excused;
-    const bool would_stop = safety.terms.stop == Reason::none
-                                ? left < 0
-                                : each.left_where_lent(safety.capacities.now) < 0;
-    if (would_stop) return true;
+    const bool would_stop =
+        safety.terms.stop == Reason::none
+            ? left < 0
+            : safety.terms.reduces != 0 && each.left_where_lent(safety.capacities.now) < 0;
+    // Gateways are waiting for the word on a look, and the account has a turn soon anyway.
+    if (would_stop || each.is_for_look) return would_stop;
     const Duration age = each.now - safety.valued_at;
     if (age < valuation_rest + valuation_rest_per_holding * room.holdings()) return false;
     return age > valuation_age_max || room.is_cluttered() || (left < 0 && room.has_new_fills()) ||
@@ -125,7 +128,7 @@ void Limits::sum_up(Case& each) const {
                             : SlackLoan::Capacities{plain, plain};
 }
 
-void Limits::review(Instant now, AccountId id, AccountState& state, bool must_look) {
+void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occasion) {
     const AccountBook& book = office_.books.account(id);
     Safety& safety = state.safety;
     if (safety.pending_run && safety.pending_run->run < book.first_valid_run) {
@@ -134,7 +137,8 @@ void Limits::review(Instant now, AccountId id, AccountState& state, bool must_lo
     }
     if (book.run_completed == 0 && !safety.pending_run) return;
     Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
-    each.must_look = must_look || safety.leeway_class < roomy_class;
+    each.is_for_look = occasion == Occasion::look;
+    each.must_look = occasion != Occasion::levelling || safety.leeway_class < roomy_class;
     if (now < safety.just_booked_until) {
         each.excused = std::min(safety.just_booked, to_double(book.counted_twice));
     }
@@ -148,6 +152,12 @@ void Limits::review(Instant now, AccountId id, AccountState& state, bool must_lo
         value(each);
         sum_up(each);
         make_way(each, state.allocation);
+    }
+    // The last leader's terms may have had any allowance that is not yet due for a cut.
+    if (safety.stop_version == 0 && book.claimed != 0) {
+        safety.pledge = {
+            .allowance = std::max(0.0, each.left(safety.capacities.sure)) / allowance_spare_min,
+            .version = sessions_.next_version()};
     }
     settle_limit(each);
     if (safety.step == Step::in_force) lend(each);
@@ -230,6 +240,7 @@ void Limits::set_stop(Case& each) {
     Terms terms = stop_of(each);
     terms.allowance = safety.terms.allowance;
     terms.gross = safety.terms.gross;
+    terms.vega = safety.terms.vega;
     terms.unlisted = safety.terms.unlisted;
     if (terms == safety.terms && safety.stop_version != 0) return;
     safety.terms = terms;
@@ -255,8 +266,17 @@ void Limits::set_fit(Case& each) const {
     const double ample =
         large > 0 ? ample_orders * large * office_.settings.topology.gateways : spare;
     fit.cushion = std::min(cushion_slides * safety.slide_max, cushion_part_max * spare);
-    fit.ceiling = used + std::min(spare - fit.cushion, std::max(ample, ample_part_min * spare));
+    const double part = std::clamp(ample_times_max * (ample + used), burst_part_min * spare,
+                                   ample_part_min * spare);
+    const double burst = each.allocation.flow.burst(used, spare);
+    fit.ceiling = used + std::min(spare - fit.cushion, std::max({ample, part, burst}));
     if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
+    fit.leasable = fit.ceiling;
+    fit.pledged = pledged(each);
+    const double unpledged = std::max(fit.claimed, fit.capacity - fit.pledged);
+    fit.awaits_pledge =
+        fit.is_open && fit.pledged > 0 && (fit.ceiling > unpledged || safety.wants_pledge);
+    if (fit.pledged > 0) fit.ceiling = std::min(fit.ceiling, unpledged);
 }
 
 }  // namespace headroom::ledger

@@ -34,16 +34,21 @@ public:
         safety.needs_valuing = safety.listing.needs_comparing = true;
     }
     void on_booked(Instant now, const DropEvent& event, Safety& safety);
-    void on_usage(const Usage& usage, Safety& safety) const;
+    // Call it once the books have the fills as reported.
+    void on_fills(Seat seat, const FillUsage& fills) const;
 
-    void review(Instant now, AccountId id, AccountState& state, bool must_look);
+    enum class Occasion : std::uint8_t { change, look, levelling };
+    void review(Instant now, AccountId id, AccountState& state, Occasion occasion);
     // What may happen to an account before it needs another review.
     struct Leeway {
         double stretch = 0;    // Its drift must be read again when any price has gone this far,
         double drift_max = 0;  // and be no more than this, with the rise of what is unseen,
         double drift_min = -HUGE_VAL;  // and less its doubt no less than this.
         double unseen = 0;
-        double fills = 0;  // In money.
+        double fills = 0;                // In money.
+        double blindness = HUGE_VAL;     // What a blind spot that comes later may hide, in money,
+        bool is_stopped_unseen = false;  // It may open again once a blind spot ends.
+        double stake = 0;                // of at most this.
     };
     // Call it after a review and the grants that followed.
     Leeway set_allowance(Instant now, AccountId id, AccountState& state);
@@ -71,6 +76,7 @@ private:
         const Allocation& allocation;
         double claimed = 0;
         bool must_look = true;
+        bool is_for_look = false;
         double excused = 0;  // The part of that which is about to be reported as counted twice.
 
         [[nodiscard]] double own_deficit() const {
@@ -94,7 +100,8 @@ private:
     void set_fit(Case& each) const;
 
     // In limits_allowance.cpp.
-    void set_amounts(const Case& each, double left, double gross, double unlisted);
+    void set_amounts(const Case& each, double left);
+    [[nodiscard]] double pledged(const Case& each) const;
     void tell(const Case& each);
 
     // In limits_slack.cpp.

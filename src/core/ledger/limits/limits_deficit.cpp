@@ -9,6 +9,19 @@ namespace headroom::ledger {
 
 using namespace tuning;
 
+static double use_in(const Allocation& allocation, const AccountBook& book, std::size_t probe) {
+    return std::max(0.0, allocation.open[probe] - to_double(book.counted_twice));
+}
+
+// In the scenario that gateways have been told of.
+static double use_where_full(const Books& books, const AccountBook& book, const Safety& safety) {
+    double open = -to_double(book.counted_twice);
+    for (const auto& [incarnation, use] : safety.deficit_uses) {
+        if (use.scenario == safety.terms.full_in && books.seat_of(incarnation)) open += use.open;
+    }
+    return open;
+}
+
 std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
     const Safety& safety = each.safety;
     const model::Losses& room = safety.room.by_scenario();
@@ -27,8 +40,8 @@ std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
         fullest = scenario;
     };
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double open = each.allocation.open[probe] - to_double(each.book.counted_twice);
-        consider(marks_.model.probes[probe], std::max(0.0, open) * (1 - overcharge_part));
+        const double open = use_in(each.allocation, each.book, probe);
+        consider(marks_.model.probes[probe], open * (1 - overcharge_part));
     }
     if (safety.least < 0) {
         consider(safety.terms.full_in, 0);
@@ -44,12 +57,17 @@ std::vector<Closable> Limits::closings_that_help(const Case& each) const {
     for (const Position& position : each.book.positions()) {
         const Marks::Slot slot = marks_.underlyings().slot_of(position.instrument);
         model::CellLosses values{};
-        model::value_by_cell(office_.books.reference().contract(position.instrument),
-                             marks_.price(slot), static_cast<double>(position.quantity), values);
+        const Contract& contract = office_.books.reference().contract(position.instrument);
+        const auto lots = static_cast<double>(position.quantity);
+        model::value_by_cell(marks_.live(position.instrument, contract), marks_.price(slot), lots,
+                             values);
         const model::Cell cell = marks_.underlyings().cells(slot)[fullest];
         if (values[cell] > values[model::cell_of({})]) continue;
         const Side side = position.quantity > 0 ? Side::sell : Side::buy;
-        closings.push_back({{each.id, position.instrument, side}, std::abs(position.quantity)});
+        // A close at a worse price than the scenario's own loses more than it spares.
+        const Price bid_max = price_near(-values[cell] / (std::abs(lots) * contract.multiplier));
+        closings.push_back(
+            {{each.id, position.instrument, side}, std::abs(position.quantity), bid_max});
     }
     return closings;
 }
@@ -57,6 +75,7 @@ std::vector<Closable> Limits::closings_that_help(const Case& each) const {
 // Prices alone only stop an account. It takes a run, an operator or a bust to find a deficit.
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
+    if (safety.deficit_since == Instant{}) safety.deficit_uses.clear();
     if (safety.step == Step::frozen) return;
     if (office_.books.is_outdated(each.id)) {
         safety.deficit_since = {};
@@ -66,8 +85,8 @@ void Limits::watch_deficit(Case& each) {
     const Room::ByRun& by_run = safety.room.by_run();
     double excess = std::min(-by_run.least, -safety.least);
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double open = each.allocation.open[probe] - to_double(each.book.counted_twice);
-        excess = std::max(excess, std::max(0.0, open) - by_run.probes[probe]);
+        const double open = use_in(each.allocation, each.book, probe);
+        excess = std::max(excess, open - by_run.probes[probe]);
     }
     // Without the slack, a resting sale of a holding would look like one.
     const bool is_provable = each.book.outcome.slack_unknown == 0 || each.book.limit < Money{};
@@ -85,7 +104,12 @@ void Limits::watch_deficit(Case& each) {
         }
     }
     // Orders that don't deepen it, such as those that close a position, are left alone.
-    const double deepened = excess + std::min(0.0, by_run.least_without_adopted);
+    double deepened = excess + std::min(0.0, by_run.least_without_adopted);
+    // Where the positions alone are deepest, any loss deepens it.
+    if (by_run.least < 0 &&
+        safety.room.by_scenario()[safety.terms.full_in] <= safety.least + 1e-3) {
+        deepened = std::max(deepened, use_where_full(office_.books, each.book, safety));
+    }
     const bool is_doubtful = safety.room.largest_move() > doubtful_move;
     const Duration wait =
         is_doubtful ? doubtful_deficit_wait : deficit_round_trips * sessions_.round_trip();

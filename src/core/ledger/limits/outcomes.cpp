@@ -1,5 +1,7 @@
 #include "ledger/limits/outcomes.h"
 
+#include "model/groups.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -11,7 +13,12 @@ Result<> check_outcome(const model::Outcome& outcome) {
     if (outcome.limit < least || outcome.limit > outcome.equity || outcome.equity > money_max) {
         return failure("its limit or equity is out of range");
     }
-    if (!outcome.slack.empty() && outcome.slack.size() != scenarios_max) {
+    if (model::has_groups(outcome.source)) {
+        if (outcome.slack.size() > model::group_numbers_max)
+            return failure("it has too many groups");
+        if (const auto groups = model::groups_of(outcome); !groups)
+            return tl::unexpected(groups.error());
+    } else if (!outcome.slack.empty() && outcome.slack.size() != scenarios_max) {
         return failure("it has slack for {} scenarios, not {}", outcome.slack.size(),
                        scenarios_max);
     }
@@ -20,10 +27,16 @@ Result<> check_outcome(const model::Outcome& outcome) {
     return {};
 }
 
-bool add_prices(const model::Portfolio& portfolio, records::RunCompleted& run) {
+bool add_prices(const Reference& reference, const model::Portfolio& portfolio,
+                records::RunCompleted& run) {
     using records::RunPrice;
     for (const model::Holding& holding : portfolio.holdings) {
         run.prices.push_back({holding.contract.underlying, 0, holding.underlying_price});
+        const double volatility = holding.contract.volatility;
+        if (holding.contract.is_option() &&
+            volatility != reference.contract(holding.instrument).volatility) {
+            run.prices.push_back({holding.instrument, 0, price_near(volatility)});
+        }
     }
     std::ranges::sort(run.prices, {}, &RunPrice::underlying);
     const auto is_same = [](const RunPrice& a, const RunPrice& b) {

@@ -15,6 +15,7 @@ Result<> check_outcome(const model::Outcome& outcome);
 
 // Gives the run its portfolio's prices. Nobody can refuse a fill, so a portfolio may outgrow any
 // record. The outcome then becomes the least limit, and this is false.
-[[nodiscard]] bool add_prices(const model::Portfolio& portfolio, records::RunCompleted& run);
+[[nodiscard]] bool add_prices(const Reference& reference, const model::Portfolio& portfolio,
+                              records::RunCompleted& run);
 
 }  // namespace headroom::ledger

@@ -8,13 +8,19 @@ namespace {
 
 constexpr Duration worker_silence_max = 500ms;
 constexpr Duration workers_awaited = 2s;
-// Several times the longest run and its wait in the worker's queue.
+// Several times the longest run and its wait in the worker's queue. A firm's program that takes
+// longer would only hang a second worker, and the first ends it after risk.timeout.
 constexpr Duration run_time_max = 15s;
 // A quick model would otherwise fill the journal with the runs of a small firm.
 constexpr Duration own_run_age_min = 200ms;
 constexpr double first_run_cost_s = 0.3;
 // While any run is overdue, one job in so many goes to the oldest, so that no account starves.
 constexpr std::uint64_t overdue_one_in = 4;
+// A run may take in a doubtful gain of this part of equity, or a book of many names would starve.
+constexpr double doubtful_gain_part_max = 0.01;
+constexpr Duration doubt_rest = 250ms;
+constexpr std::size_t doubts_per_call = 16;
+constexpr Duration doubt_warning_interval = 10s;
 
 }  // namespace
 
@@ -26,10 +32,11 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
         const Contract& contract = office_.books.reference().contract(position.instrument);
         const Price price =
             prices.empty() ? contract.opening_price : prices[index_of(contract.underlying)];
+        const Price tick = prices.empty() ? Price{} : prices[index_of(position.instrument)];
         portfolio.holdings.push_back({.instrument = position.instrument,
                                       .quantity = position.quantity,
                                       .underlying_price = price,
-                                      .contract = contract});
+                                      .contract = model::at_tick(contract, tick)});
     }
     return portfolio;
 }
@@ -42,12 +49,14 @@ Runs::Job Runs::make_job(AccountId id, std::span<const Price> prices) {
     job.request.portfolio = wire::encode(portfolio);
     if (source() != model::Source::built_in) {
         job.request.names = model::names_of(office_.books.reference(), id, portfolio);
+        job.request.is_suspect = failed_.has_hung(id);
     }
+    if (source() == model::Source::limit) job.request.closings = budgets_.covers().closings_of(id);
     return job;
 }
 
 void Runs::complete(Instant now, const model::Portfolio& portfolio, records::RunCompleted run) {
-    if (!add_prices(portfolio, run)) {
+    if (!add_prices(office_.books.reference(), portfolio, run)) {
         office_.host.log(Severity::alert,
                          fmt::format("account {} holds too many underlyings, and is stopped",
                                      office_.books.reference().account(run.account).name));
@@ -62,13 +71,14 @@ bool Runs::on_tick(Instant now) {
     for (auto& [id, job] : jobs_) {
         if (!heard_at_.contains(job.worker)) {
             give_up_on(job, Progress::lost);
-        } else if (now - job.sent_at > run_time_max) {
+        } else if (source() == model::Source::built_in && now - job.sent_at > run_time_max) {
             give_up_on(job, Progress::slow);
         }
     }
     if (!heard_at_.empty() || workers_awaited_until_ == Instant{}) {
         workers_awaited_until_ = now + workers_awaited;
     }
+    budgets_.age_prices(now);
     open_books(now);
     run_batch(now);
     return next_to_open_ < office_.books.size() || !(batch_.empty() || heard_at_.empty());
@@ -100,48 +110,107 @@ RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
             .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)};
 }
 
-std::vector<AccountId> Runs::choose(Instant now, std::size_t count) {
+// An order that waits for the model does not wait for a run that asks about no order at all.
+bool Runs::is_running(AccountId id) const {
+    const auto found = jobs_.find(id);
+    if (found == jobs_.end()) return false;
+    const Job& job = found->second;
+    return job.progress == Progress::running &&
+           job.run >= office_.books.account(id).first_valid_run &&
+           !(job.request.closings.empty() && budgets_.covers().waits_beyond(id, job.run));
+}
+
+// None if the account is not to run now.
+std::optional<double> Runs::priority_of(Instant now, AccountId id, const RunCandidate& each) const {
+    if (const auto priority = failed_.priority_of(now, id)) {
+        return *priority >= 0 ? priority : std::nullopt;
+    }
+    const AccountBook& book = office_.books.account(id);
+    const auto& [safety, allocation] = budgets_.state(id);
+    const bool is_short = !safety.fit.is_open || allocation.refused_at != Instant{};
+    if (budgets_.covers().waits_beyond(id, book.run_completed)) return HUGE_VAL;
+    if (book.run_completed == 0 || office_.books.is_outdated(id) ||
+        (book.outcome.slack_unknown != 0 && is_short)) {
+        return std::numeric_limits<double>::max();
+    }
+    const bool is_recent =
+        source() != model::Source::built_in && each.age_s < seconds_in(own_run_age_min);
+    return is_recent ? std::nullopt : std::optional(policies_.run_priority(each));
+}
+
+// The room takes in every loss without a run, and only a run can turn a gain into room.
+bool Runs::waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market) {
+    const Books& books = office_.books;
+    const AccountBook& book = books.account(id);
+    const Beliefs& beliefs = budgets_.marks().beliefs;
+    const Basis basis{books.reference(), book};
+    const auto [equity, gain] = book.run_completed == 0 || books.is_outdated(id)
+                                    ? beliefs.worth_anew(basis, market)
+                                    : Beliefs::Worth{to_double(book.outcome.equity),
+                                                     beliefs.gain_on_run(basis, market) +
+                                                         beliefs.gain_on_fills(basis, market)};
+    if (gain <= doubtful_gain_part_max * std::abs(equity)) return false;
+    doubted_until_.resize(books.size());
+    doubted_until_[books.place_of(id)] = now + doubt_rest;
+    if (now >= warn_at_) {
+        warn_at_ = now + doubt_warning_interval;
+        office_.host.log(Severity::warning,
+                         fmt::format("account {} seems to have gained {:.2f} by a jump in prices; "
+                                     "that counts after gain_wait, or once you `unrestrict` the "
+                                     "symbol",
+                                     books.reference().account(id).name, gain));
+    }
+    return true;
+}
+
+// Of equals, the one that was chosen longest ago goes first.
+std::vector<AccountId> Runs::choose(Instant now, std::size_t count, std::span<const Price> market) {
     struct Ranked {
-        double priority = 0;
+        std::pair<double, std::uint64_t> priority;
         double age_s = 0;
         AccountId id{};
     };
     const Books& books = office_.books;
     const std::int64_t wall_ns = office_.host.wall_ns();
+    last_chosen_.resize(books.size());
+    doubted_until_.resize(books.size());
     std::vector<Ranked> ranked;
     ranked.reserve(books.size());
     for (std::size_t place = 0; place < books.size(); ++place) {
         const AccountId id = books.account_at(place);
-        const auto job = jobs_.find(id);
-        const AccountBook& book = books.account(id);
-        const bool is_running = job != jobs_.end() && job->second.progress == Progress::running &&
-                                job->second.run >= book.first_valid_run;
-        const bool is_outdated = books.is_outdated(id);
-        if (is_outdated && books.awaits_price(id)) continue;
-        if (is_running || batch_.contains(id) || budgets_.state(id).safety.pending_run) continue;
-        const RunCandidate each = candidate(id, wall_ns);
-        const auto& [safety, allocation] = budgets_.state(id);
-        const bool is_short = !safety.fit.is_open || allocation.refused_at != Instant{};
-        const bool is_first = book.run_completed == 0 || is_outdated ||
-                              (books.account(id).outcome.slack_unknown != 0 && is_short);
-        if (const auto priority = failed_.priority_of(now, id)) {
-            if (*priority >= 0) ranked.push_back({*priority, 0, id});
+        if (now < doubted_until_[place] || (books.is_outdated(id) && books.awaits_price(id)))
             continue;
-        }
-        const bool is_recent =
-            source() != model::Source::built_in && each.age_s < seconds_in(own_run_age_min);
-        if (is_recent && !is_first) continue;
-        ranked.push_back({is_first ? HUGE_VAL : policies_.run_priority(each), each.age_s, id});
+        if (is_running(id) || batch_.contains(id) || budgets_.state(id).safety.pending_run)
+            continue;
+        const RunCandidate each = candidate(id, wall_ns);
+        const std::optional<double> priority = priority_of(now, id, each);
+        if (!priority) continue;
+        const double age_s = failed_.priority_of(now, id) ? 0 : each.age_s;
+        ranked.push_back({{*priority, chosen_ - last_chosen_[place]}, age_s, id});
     }
+    // Accounts on which the model has hung are tried one at a time.
+    bool tries_hung = std::ranges::any_of(jobs_, [&](const auto& each) {
+        return each.second.request.is_suspect != 0 && is_running(each.first);
+    });
     std::vector<AccountId> chosen;
-    while (chosen.size() < count && !ranked.empty()) {
+    for (std::size_t doubts = 0; chosen.size() < count && doubts < doubts_per_call;) {
+        if (tries_hung)
+            std::erase_if(ranked, [&](const auto& each) { return failed_.has_hung(each.id); });
+        if (ranked.empty()) break;
         auto next = std::ranges::max_element(ranked, {}, &Ranked::priority);
-        if (chosen_++ % overdue_one_in == 0) {
+        if (chosen_++ % overdue_one_in == 0 && next->priority.first < HUGE_VAL) {
             const auto oldest = std::ranges::max_element(ranked, {}, &Ranked::age_s);
             if (oldest->age_s > seconds_in(office_.settings.run_age_max)) next = oldest;
         }
-        chosen.push_back(next->id);
+        const AccountId id = next->id;
         ranked.erase(next);
+        if (waits_out_a_jump(now, id, market)) {
+            ++doubts;
+            continue;
+        }
+        tries_hung = tries_hung || failed_.has_hung(id);
+        last_chosen_[books.place_of(id)] = chosen_;
+        chosen.push_back(id);
     }
     return chosen;
 }
@@ -184,7 +253,7 @@ void Runs::on_status(Instant now, NodeId worker, const WorkerStatus& status,
     heard_at_[worker] = now;
     const std::size_t offered = slots_offered(now, worker, status);
     if (offered == 0 || !opened() || market.empty()) return;
-    for (const AccountId id : choose(now, offered)) start(now, id, worker, market);
+    for (const AccountId id : choose(now, offered, market)) start(now, id, worker, market);
 }
 
 void Runs::on_reply(Instant now, const RunReply& reply) {
@@ -208,6 +277,10 @@ void Runs::on_reply(Instant now, const RunReply& reply) {
 // A result for any snapshot but the account's latest is dropped, or it would absorb unseen fills.
 bool Runs::take_result(Instant now, AccountId id, const Job& job, const RunReply& reply) {
     auto outcome = wire::decode<model::Outcome>(reply.outcome);
+    if (outcome) {
+        outcome->source = source();
+        model::add_members(reply.unheld, office_.books.reference(), *outcome);
+    }
     const auto portfolio = wire::decode<model::Portfolio>(job.request.portfolio);
     const Result<> valid =
         outcome && portfolio ? check_outcome(*outcome)
@@ -216,7 +289,7 @@ bool Runs::take_result(Instant now, AccountId id, const Job& job, const RunReply
         office_.host.log(Severity::alert,
                          fmt::format("the model failed for account {}: {}",
                                      office_.books.reference().account(id).name, valid.error()));
-        failed_.on_failure(now, id);
+        failed_.on_failure(now, id, reply.cpu);
         return false;
     }
     failed_.on_success(id);

@@ -27,6 +27,7 @@ public:
     // Whether that is worth waiting for.
     [[nodiscard]] bool is_opening(Instant now) const;
     [[nodiscard]] std::size_t workers() const { return heard_at_.size(); }
+    [[nodiscard]] std::size_t failing() const { return failed_.size(); }
 
 private:
     enum class Progress : std::uint8_t { running, slow, lost };
@@ -56,7 +57,12 @@ private:
     static void give_up_on(Job& job, Progress progress);
     [[nodiscard]] std::size_t slots_offered(Instant now, NodeId worker, const WorkerStatus& status);
     [[nodiscard]] RunCandidate candidate(AccountId id, std::int64_t wall_ns) const;
-    [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count);
+    [[nodiscard]] bool is_running(AccountId id) const;
+    [[nodiscard]] std::optional<double> priority_of(Instant now, AccountId id,
+                                                    const RunCandidate& each) const;
+    [[nodiscard]] bool waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market);
+    [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count,
+                                                std::span<const Price> market);
     void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
 
     // In runs_overnight.cpp.
@@ -74,6 +80,9 @@ private:
     std::uint32_t batched_ = 0;
     std::map<AccountId, Batched> batch_;
     std::uint64_t chosen_ = 0;
+    std::vector<std::uint64_t> last_chosen_;  // These two are by place.
+    std::vector<Instant> doubted_until_;
+    Instant warn_at_;
     std::map<AccountId, Job> jobs_;
     FailedRuns failed_;
     std::map<NodeId, Instant> heard_at_;

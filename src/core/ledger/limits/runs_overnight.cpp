@@ -8,11 +8,13 @@ namespace {
 
 constexpr std::size_t accounts_per_call = 32;
 constexpr std::size_t opened_holdings_per_call = 1000;
-// A worker sends no status during such a run, so these bound what it is given at once.
+// A worker sends no status during such a run, so these bound what it is given at once. A larger
+// account goes alone.
 constexpr std::size_t batch_jobs_max = 32;
 constexpr std::size_t batch_holdings_max = 1000;
-constexpr std::size_t job_holdings_max = 2000;
 constexpr Duration first_repeat = 100ms;
+// Several times what a holding costs, so that a large job is not done over by every worker.
+constexpr Duration repeat_per_holding = 20us;
 constexpr Duration repeat_max = 2s;
 
 }  // namespace
@@ -42,7 +44,7 @@ void Runs::open_books(Instant now) {
 // False if the account must wait for room in the batch.
 bool Runs::start_overnight(Instant now, AccountId id, std::span<const Price> prices) {
     const std::size_t holdings = office_.books.account(id).holdings.size();
-    if (source() != model::Source::built_in || holdings > job_holdings_max) return true;
+    if (source() != model::Source::built_in || holdings > opening_positions_max) return true;
     std::size_t in_batch = 0;
     for (const auto& [account, job] : batch_) in_batch += job.holdings;
     if (batch_.size() >= batch_jobs_max || in_batch >= batch_holdings_max) return false;
@@ -66,7 +68,7 @@ void Runs::run_batch(Instant now) {
     for (auto& [id, each] : batch_) {
         if (now < each.send_at) continue;
         office_.host.send(worker_for(each.turn++), each.job.request);
-        each.send_at = now + each.wait;
+        each.send_at = now + each.wait + static_cast<int>(each.holdings) * repeat_per_holding;
         each.wait = std::min(2 * each.wait, repeat_max);
     }
 }
@@ -78,7 +80,7 @@ void Runs::reopen_revised(Instant now, std::span<const Price> market) {
         const AccountId id = books.account_at(next_to_reopen_ % books.size());
         const AccountBook& book = books.account(id);
         const bool is_due = book.run_started < book.first_valid_run && book.overnight != 0 &&
-                            !books.awaits_price(id);
+                            !books.awaits_price(id) && !waits_out_a_jump(now, id, market);
         if (is_due && !start_overnight(now, id, market)) return;
         ++next_to_reopen_;
     }

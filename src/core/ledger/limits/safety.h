@@ -1,6 +1,7 @@
 // What decides whether an account may trade, and how much may be granted.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -21,10 +22,27 @@ struct Fit {
     double capacity = 0;  // What they may come to, beside any slack that may be out.
     double ceiling = 0;   // How much of that is worth leasing.
     double cushion = 0;
+    double leasable = 0;  // The ceiling but for the pledge.
+    // No grant may use this part of the capacity, as a gateway that is cut off may be leaning on
+    // it.
+    double pledged = 0;
+    bool awaits_pledge = false;  // More would be granted but for that.
     // `claimed` fits in each scenario in which a gateway could approve. Nothing is granted
     // otherwise.
     bool is_sure = false;
     bool is_open = false;  // That is every scenario.
+};
+
+// The kindest amounts in any terms that a gateway may still have.
+struct Pledge {
+    double allowance = 0;
+    double unlisted = HUGE_VAL;
+    std::uint64_t version = 0;  // They are all gone once this is confirmed.
+
+    void include(Terms terms) {
+        allowance = std::max(allowance, terms.allowance.value());
+        unlisted = std::min(unlisted, terms.unlisted.value());
+    }
 };
 
 struct Safety {
@@ -32,8 +50,11 @@ struct Safety {
     Terms terms;
     std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
     Terms told;                      // The last that went to gateways.
+    Pledge pledge;
+    bool wants_pledge = false;  // An order needs what is pledged.
     bool terms_changed = false;
     bool has_new_loan = false;
+    bool has_new_debt = false;
     Step step = Step::in_force;
     std::optional<records::RunCompleted> pending_run;
     Fit fit;
@@ -46,8 +67,6 @@ struct Safety {
     Instant valued_at;
     double valued_least = 0;  // Before the fills since.
 
-    // What fills that have not reached the books held above their tokens' charges.
-    double risen_in_transit = 0;
     // Fills that were booked a moment ago, and that their gateways may still be counting.
     double just_booked = 0;
     Instant just_booked_until;
@@ -66,6 +85,7 @@ struct Safety {
     Instant deficit_since;
     Instant alerted_at;
     Instant cancelled_at;
+    std::map<Incarnation, DeficitUsage> deficit_uses;
 
     Room room;
     Listing listing;
@@ -78,6 +98,8 @@ struct Safety {
         needs_summing = true;
     }
 
+    // The most slack that is lent in any scenario.
+    [[nodiscard]] double lent() const { return loan ? loan->lent().step * Slack::steps_max : 0; }
     [[nodiscard]] bool is_shocked(double threshold) const {
         return room.largest_move() > threshold;
     }

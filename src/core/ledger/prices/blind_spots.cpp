@@ -1,7 +1,7 @@
 #include "ledger/prices/blind_spots.h"
 
+#include "base/prefetch.h"
 #include "ledger/tuning.h"
-#include "protocol/exchange.h"
 
 namespace headroom::ledger {
 
@@ -19,28 +19,47 @@ void BlindSpots::Range::include(const model::Underlyings::Snapshot& prices) {
 void BlindSpots::Range::include(const Range& other) {
     include(other.lows);
     include(other.highs);
+    volatility_changes = std::min(volatility_changes, other.volatility_changes);
 }
 
 double BlindSpots::stretch_since(const Range& range) const {
     const model::Underlyings& underlyings = marks_.underlyings();
-    return std::max(underlyings.stretch_since(range.lows), underlyings.stretch_since(range.highs));
+    const double changes = std::min(range.volatility_changes, marks_.volatility_changes());
+    return std::max(underlyings.stretch_since(range.lows), underlyings.stretch_since(range.highs)) +
+           marks_.volatility_stretch_since(changes);
 }
 
-// True if a new while has begun. A leader's first takes in what the last leader noted.
-bool BlindSpots::follow_prices(Instant now, bool moved) {
+// A leader's first prices take in what the last leader noted.
+void BlindSpots::follow_prices(Instant now, bool moved) {
     const model::Underlyings::Snapshot& prices = marks_.underlyings().snapshot();
-    const bool is_first = newer_at_ == Instant{};
-    if (is_first) {
+    if (newer_at_ == Instant{}) {
         const NotedMarks& noted = office_.books.noted_marks();
-        newer_ = {noted.lows, noted.highs};
-        newer_at_ = now;
-        awaits_reports_ = stretch_since(newer_) <= tuning::stretch_awaiting_reports_max;
+        inherited_ = {noted.lows, noted.highs,
+                      marks_.volatility_changes() - volatility_notes_.inherit()};
+        awaits_reports_ = stretch_since(inherited_) <= tuning::stretch_awaiting_reports_max;
+        inherited_.include(prices);
+        newer_.volatility_changes = marks_.volatility_changes();
+        began_at_ = newer_at_ = now;
+        moved = true;
     }
-    if (is_first || moved || newer_.lows.size() != prices.size()) newer_.include(prices);
-    if (now - newer_at_ <= std::max(sessions_.silence_max(), drop_silence_max)) return is_first;
-    older_ = std::exchange(newer_, {prices, prices});
-    newer_at_ = now;
-    return true;
+    if (moved || newer_.lows.size() != prices.size()) newer_.include(prices);
+    if (moved) widen_spots(prices);
+    if (moved) moves_.add(now, marks_.place());
+    moves_.age(now - office_.settings.price_grace);
+}
+
+// Fills go on out of sight, at any of the prices on the way, and so do approvals while a lease
+// lasts.
+void BlindSpots::widen_spots(const model::Underlyings::Snapshot& prices) {
+    if (exchanges_.since) {
+        exchanges_.since->include(prices);
+        exchanges_next_->include(prices);
+    }
+    const Range* last = nullptr;
+    for (const Spot& spot : gateways_) {
+        if (office_.books.holders()[spot.seat].stage != Stage::live) continue;
+        if (std::exchange(last, spot.since.get()) != spot.since.get()) spot.since->include(prices);
+    }
 }
 
 bool BlindSpots::is_silent(Instant now, Seat seat) const {
@@ -53,36 +72,85 @@ bool BlindSpots::is_silent(Instant now, Seat seat) const {
            (!awaits_reports_ || std::ranges::count(silent, holder.incarnation) != 0);
 }
 
-bool BlindSpots::add_silent(Instant now, bool exchanges_heard) {
-    std::shared_ptr<Range> lately;
-    const auto spot_for = [&](Seat seat) {
-        if (!lately) {
-            lately = std::make_shared<Range>(older_);
-            lately->include(newer_);
-        }
-        return Spot{seat, lately};
-    };
-    if (exchanges_heard) exchanges_ = {};
-    if (!exchanges_heard && !exchanges_.since) exchanges_ = spot_for(0);
-    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
-        if (!is_silent(now, seat) || std::ranges::count(gateways_, seat, &Spot::seat) != 0)
-            continue;
-        gateways_.push_back(spot_for(seat));
-    }
-    return lately != nullptr;
+bool BlindSpots::is_blind(Instant now, Seat seat) const {
+    const Session& session = sessions_.all()[seat];
+    return is_silent(now, seat) ||
+           (session.marked != FeedPlace{} && !session.marked.covers(moves_.aged()));
 }
 
-// `tolerance` is the part of a price by which the books may be off, which keeps calm prices out of
-// the journal.
-void BlindSpots::note_marks(double tolerance) {
+std::shared_ptr<BlindSpots::Range> BlindSpots::recent_range(bool with_inherited) const {
+    auto range = std::make_shared<Range>(older_);
+    range->include(newer_);
+    if (with_inherited) range->include(inherited_);
+    return range;
+}
+
+// Fills may have been on their way since long before this leader began, so it gives them no grace
+// until it has seen the drop copies keep up. True if the spot has a new range.
+bool BlindSpots::follow_fills(Instant now, Instant fills_known) {
+    const Duration grace = office_.settings.price_grace;
+    const bool is_inherited = fills_known <= began_at_ + grace;
+    if (!is_inherited && now - fills_known <= grace) {
+        has_eased_ = has_eased_ || exchanges_.since;
+        exchanges_ = {};
+        return false;
+    }
+    if (exchanges_.since && (is_inherited || fills_known <= exchanges_next_at_ + grace))
+        return false;
+    has_eased_ = has_eased_ || exchanges_.since;
+    exchanges_.since = exchanges_.since ? exchanges_next_ : recent_range(true);
+    exchanges_next_ = recent_range(false);
+    exchanges_next_at_ = now;
+    return true;
+}
+
+bool BlindSpots::add_spots(Instant now) {
+    std::array<std::shared_ptr<Range>, 2> ranges;
+    silent_.clear();
+    bool has_heard_all = true;
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        const bool is_heard = sessions_.all()[seat].marked != FeedPlace{};
+        const Holder& holder = office_.books.holders()[seat];
+        has_heard_all = has_heard_all && (is_heard || holder.stage == Stage::vacant);
+        if (is_silent(now, seat)) silent_.push_back(holder.incarnation);
+        if (is_blind(now, seat) && std::ranges::count(gateways_, seat, &Spot::seat) == 0) {
+            if (!ranges[is_heard]) ranges[is_heard] = recent_range(!is_heard);
+            gateways_.push_back({seat, ranges[is_heard]});
+        }
+    }
+    if (has_heard_all) inherited_ = {};
+    return ranges[0] || ranges[1];
+}
+
+// One that has no prices yet has approved nothing. One that has not reported holds this back.
+void BlindSpots::settle(Instant now) {
+    FeedPlace settled = marks_.place();
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        const Session& session = sessions_.all()[seat];
+        if (office_.books.holders()[seat].stage == Stage::vacant || is_blind(now, seat)) continue;
+        if (session.marked == FeedPlace{} && session.reports > 1) continue;
+        if (session.marked == FeedPlace{}) return;
+        if (!session.marked.covers(moves_.newest()) && !session.marked.covers(settled)) {
+            settled = session.marked;
+        }
+    }
+    settled_ = settled;
+}
+
+// Calm prices stay out of the journal, but not for a gateway that has just fallen silent.
+void BlindSpots::note_marks(Instant now) {
+    const bool is_same = silent_ == office_.books.noted_marks().silent;
+    if (is_same && now - noted_at_ < tuning::marks_noted_interval) return;
+    noted_at_ = now;
+    const double tolerance = is_same ? office_.settings.price_threshold : 0;
     Range range = older_;
     range.include(newer_);
+    range.include(inherited_);
     if (exchanges_.since) range.include(*exchanges_.since);
-    records::MarksNoted record;
+    records::MarksNoted record{.silent = silent_};
     const Range* last = nullptr;
     for (const Spot& spot : gateways_) {
         if (std::exchange(last, spot.since.get()) != spot.since.get()) range.include(*spot.since);
-        record.silent.push_back(office_.books.holders()[spot.seat].incarnation);
     }
     const NotedMarks& noted = office_.books.noted_marks();
     const auto differs = [&](float price, float booked) {
@@ -95,15 +163,24 @@ void BlindSpots::note_marks(double tolerance) {
         }
     }
     if (!record.spans.empty() || record.silent != noted.silent) office_.commit(record);
+    volatility_notes_.note(range.volatility_changes, !is_same);
 }
 
-bool BlindSpots::on_tick(Instant now, bool exchanges_heard) {
+BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
     const bool moved = std::exchange(version_, marks_.version()) != marks_.version();
-    const bool is_new_while = follow_prices(now, moved);
+    follow_prices(now, moved);
     const bool shrank =
-        std::erase_if(gateways_, [&](const Spot& spot) { return !is_silent(now, spot.seat); }) != 0;
-    const bool grew = add_silent(now, exchanges_heard);
-    if (grew || shrank || is_new_while) note_marks(grew ? 0 : office_.settings.price_threshold);
+        std::erase_if(gateways_, [&](const Spot& spot) { return !is_blind(now, spot.seat); }) != 0;
+    const bool has_late_fills = follow_fills(now, fills_known);
+    const bool grew = add_spots(now) || has_late_fills;
+    settle(now);
+    note_marks(now);
+    if (now - newer_at_ > office_.settings.price_grace) {
+        std::swap(older_, newer_);
+        newer_.lows = newer_.highs = marks_.underlyings().snapshot();
+        newer_.volatility_changes = marks_.volatility_changes();
+        newer_at_ = now;
+    }
 
     if (moved || grew) {
         // Those that fell silent together are neighbours, and share their range.
@@ -116,20 +193,17 @@ bool BlindSpots::on_tick(Instant now, bool exchanges_heard) {
         if (exchanges_.since) exchanges_.stretch = stretch_since(*exchanges_.since);
     }
 
-    // Gateways come back to a new leader one by one, and a look at every account is dear.
+    stretch_max_ = exchanges_.stretch;
+    for (const Spot& spot : gateways_) stretch_max_ = std::max(stretch_max_, spot.stretch);
+
+    // Gateways come back to a new leader one by one, and a review of many accounts is dear.
     has_eased_ = has_eased_ || shrank;
     if (!has_eased_ || (!gateways_.empty() && now - eased_at_ < office_.settings.price_grace)) {
-        return grew;
+        return {grew, false};
     }
     has_eased_ = false;
     eased_at_ = now;
-    return true;
-}
-
-double BlindSpots::stretch_max() const {
-    double most = exchanges_.stretch;
-    for (const Spot& spot : gateways_) most = std::max(most, spot.stretch);
-    return most;
+    return {grew, true};
 }
 
 static double unknown_weight(const Allocation& allocation) {
@@ -140,13 +214,28 @@ static double unknown_weight(const Allocation& allocation) {
     return std::max(weight, 0.0);
 }
 
+void BlindSpots::prefetch(const AccountBook& book, const Allocation& allocation) const {
+    if (gateways_.size() > tuning::blind_spots_apart_max) return;
+    for (const Spot& spot : gateways_) {
+        prefetch_item(book.stakes, spot.seat);
+        prefetch_item(allocation.seats, spot.seat);
+        prefetch_item(allocation.scenario_seats, spot.seat);
+    }
+}
+
 BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& allocation) const {
+    if (gateways_.empty() && !exchanges_.since) return {};
+    const double lent = book.slack_lent.step * Slack::steps_max;
+    // So many are a sign of overload, which a pass over them for each account would make worse.
+    if (gateways_.size() > tuning::blind_spots_apart_max) {
+        const double all = to_double(book.claimed) + lent;
+        return {all, all > 0 ? all * stretch_max_ : 0};
+    }
     Unseen unseen;
     const auto add = [&](const Spot& spot, double held) {
         unseen.held += held;
         if (held > 0) unseen.rise += held * spot.stretch;
     };
-    const double lent = book.slack_lent.step * Slack::steps_max;
     const Spot* unheard = nullptr;
     for (const Spot& spot : gateways_) {
         const std::optional<double> weight = allocation.weight_of(spot.seat);

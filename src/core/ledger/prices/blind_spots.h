@@ -1,43 +1,51 @@
 // Allows for open orders and fills that the leader can't see.
 //
-// A gateway re-marks its own orders and reports a debt at once. One that has fallen silent doesn't,
-// and nobody knows what it holds. So all its budget and slack are taken to be in the worst mover
-// since it was last heard. The same goes for fills on their way from an exchange that is silent.
+// A gateway re-marks its own orders and reports a debt at once. One that hasn't done so within
+// `price_grace` of a move may hold anything. So all its budget and slack are taken to be in the
+// worst mover since its last report. The same goes for fills on their way from an exchange that is
+// silent or behind.
 //
-// A gateway may stay silent for longer than its leader lives, so the books keep the prices that the
-// rise is counted from.
+// Either may stay silent for longer than its leader lives, so the books keep the prices and
+// volatilities that the rise is counted from.
 #pragma once
 
 #include <memory>
 
 #include "ledger/allocation/allocation.h"
 #include "ledger/leases/sessions.h"
-#include "ledger/prices/marks.h"
+#include "ledger/prices/volatility_notes.h"
 
 namespace headroom::ledger {
 
 class BlindSpots {
 public:
     BlindSpots(Office& office, const Sessions& sessions, const Marks& marks)
-        : office_(office), sessions_(sessions), marks_(marks) {}
+        : office_(office), sessions_(sessions), marks_(marks), volatility_notes_(office, marks) {}
 
-    // True if another gateway or exchange has fallen silent, or a gateway is heard again, so that
-    // every account needs a look.
-    bool on_tick(Instant now, bool exchanges_heard);
+    struct Change {
+        bool has_grown = false;
+        bool has_eased = false;
+    };
+    // The books have the fills from before `fills_known`.
+    Change on_tick(Instant now, Instant fills_known);
+    // Up to here, every gateway has reported what prices did to its orders, or is allowed for.
+    [[nodiscard]] FeedPlace settled() const { return settled_; }
 
     struct Unseen {
         double held = 0;
         double rise = 0;
     };
     [[nodiscard]] Unseen of(const AccountBook& book, const Allocation& allocation) const;
+    void prefetch(const AccountBook& book, const Allocation& allocation) const;
 
-    [[nodiscard]] double stretch_max() const;
+    [[nodiscard]] double stretch_max() const { return stretch_max_; }
 
 private:
     // The lowest and the highest prices of a while.
     struct Range {
         model::Underlyings::Snapshot lows;
         model::Underlyings::Snapshot highs;
+        double volatility_changes = HUGE_VAL;  // As Marks had them when it began.
 
         void include(const model::Underlyings::Snapshot& prices);
         void include(const Range& other);
@@ -45,29 +53,46 @@ private:
 
     struct Spot {
         Seat seat = 0;
-        std::shared_ptr<const Range> since;
+        std::shared_ptr<Range> since;
         double stretch = 0;
     };
 
-    bool follow_prices(Instant now, bool moved);
+    void follow_prices(Instant now, bool moved);
+    void widen_spots(const model::Underlyings::Snapshot& prices);
     [[nodiscard]] bool is_silent(Instant now, Seat seat) const;
-    bool add_silent(Instant now, bool exchanges_heard);
+    [[nodiscard]] bool is_blind(Instant now, Seat seat) const;
+    [[nodiscard]] std::shared_ptr<Range> recent_range(bool with_inherited) const;
+    bool add_spots(Instant now);
+    bool follow_fills(Instant now, Instant fills_known);
+    void settle(Instant now);
     [[nodiscard]] double stretch_since(const Range& range) const;
-    void note_marks(double tolerance);
+    void note_marks(Instant now);
 
     Office& office_;
     const Sessions& sessions_;
     const Marks& marks_;
-    // Between them, these two cover the last word of anything that is found silent now.
+    VolatilityNotes volatility_notes_;
+    Range inherited_;  // While some gateway has yet to report to this leader.
+    // Between them, these two cover the last word of anything else that is found blind now.
     Range older_;
     Range newer_;
     Instant newer_at_;
+    Instant began_at_;
+    Instant noted_at_;
+    AgingPlaces moves_;
+    FeedPlace settled_;
     std::uint64_t version_ = 0;
     bool awaits_reports_ = true;  // Gateways that this leader has not heard yet get the usual time.
     bool has_eased_ = false;
     Instant eased_at_;
     std::vector<Spot> gateways_;
+    std::vector<Incarnation> silent_;
     Spot exchanges_;
+    // It takes over once the fills from before its time are booked, so that a drop copy that is
+    // always behind is not charged for the whole day's move.
+    std::shared_ptr<Range> exchanges_next_;
+    Instant exchanges_next_at_;
+    double stretch_max_ = 0;
 };
 
 }  // namespace headroom::ledger

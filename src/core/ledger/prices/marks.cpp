@@ -8,8 +8,7 @@ void Marks::take_in(const Reference& reference, prices::Client& market) {
     const bool is_revised = edition_ != reference.edition();
     for (const InstrumentId id :
          reference.ids_beyond(is_revised ? Extent{} : underlyings_.extent())) {
-        const Contract& contract = reference.contract(id);
-        if (!contract.is_option()) market.set_opening(id, contract.opening_price);
+        market.set_opening(id, opening_tick(reference.contract(id)));
     }
     extend(reference, market.prices());
     revise(reference);
@@ -18,9 +17,22 @@ void Marks::take_in(const Reference& reference, prices::Client& market) {
 void Marks::extend(const Reference& reference, std::span<const Price> market) {
     const std::vector<InstrumentId> added = underlyings_.extend(reference, market);
     prices_.resize(underlyings_.snapshot().size());
+    ticks_.resize(underlyings_.instruments());
+    volatilities_.resize(ticks_.size());
+    stated_.resize(ticks_.size());
+    is_restated_.resize(ticks_.size());
     for (const InstrumentId id : added) {
-        if (underlyings_.is_underlying(id))
-            prices_[underlyings_.slot_of(id)] = market[index_of(id)];
+        const Contract& contract = reference.contract(id);
+        const Price tick = ticks_[index_of(id)] = market[index_of(id)];
+        beliefs.add(id, contract);
+        stated_[index_of(id)] = contract.volatility;
+        is_restated_[index_of(id)] = false;
+        if (contract.is_option()) {
+            volatilities_[index_of(id)] = static_cast<float>(model::volatility_of(contract, tick));
+            has_ticked_volatilities_ = has_ticked_volatilities_ || tick > Price{};
+        } else {
+            prices_[underlyings_.slot_of(id)] = tick;
+        }
     }
 }
 
@@ -29,17 +41,63 @@ void Marks::revise(const Reference& reference) {
     edition_ = reference.edition();
     underlyings_.revise(reference);
     values = {};
+    double change = 0;
+    for (std::uint32_t index = 0; index < volatilities_.size(); ++index) {
+        const Contract& contract = reference.contract(reference.id_at(index));
+        if (volatilities_[index] == 0 || !contract.is_option() ||
+            std::exchange(stated_[index], contract.volatility) == contract.volatility) {
+            continue;
+        }
+        is_restated_[index] = true;
+        if (ticks_[index] > Price{}) continue;
+        change = std::max(change, set_volatility(index, contract.volatility));
+    }
+    volatility_changes_ += change;
+}
+
+// Gives the change.
+double Marks::set_volatility(std::uint32_t index, double volatility) {
+    const float before = std::exchange(volatilities_[index], static_cast<float>(volatility));
+    return model::volatility_change(before, volatilities_[index]);
 }
 
 void Marks::move(std::span<const Price> market, std::span<const InstrumentId> changed,
                  FeedPlace place) {
     place_ = place;
+    double change = 0;
     for (const InstrumentId id : changed) {
-        if (underlyings_.is_underlying(id))
-            prices_[underlyings_.slot_of(id)] = market[index_of(id)];
+        const std::uint32_t index = index_of(id);
+        if (underlyings_.is_underlying(id)) {
+            prices_[underlyings_.slot_of(id)] = market[index];
+        } else if (index < ticks_.size() && volatilities_[index] > 0 && market[index] > Price{}) {
+            change = std::max(change, set_volatility(index, to_double(market[index])));
+            has_ticked_volatilities_ = true;
+            is_restated_[index] = false;
+        } else {
+            continue;
+        }
+        ticks_[index] = market[index];
+        jumps_ += beliefs.doubts(id, market[index]) ? 1 : 0;
     }
+    volatility_changes_ += change;
     underlyings_.move(market, changed);
     version_ += changed.empty() ? 0 : 1;
+}
+
+std::vector<UnderlyingPrice> Marks::ticked_volatilities(const Reference& reference) const {
+    std::vector<UnderlyingPrice> ticked;
+    for (std::uint32_t index = 0; has_ticked_volatilities_ && index < ticks_.size(); ++index) {
+        if (volatilities_[index] == 0 || ticks_[index] <= Price{}) continue;
+        const Price tick = is_restated_[index] ? price_near(stated_[index]) : ticks_[index];
+        ticked.push_back({reference.id_at(index), 0, tick});
+    }
+    return ticked;
+}
+
+// No two volatilities are further apart than the bound, which keeps the stretch finite.
+double Marks::volatility_stretch_since(double changes) const {
+    constexpr double change_max = 17;
+    return model::volatility_stretch(std::min(volatility_changes_ - changes, change_max));
 }
 
 int Marks::class_for(double stretch) {
@@ -55,9 +113,11 @@ int Marks::take_due_class() {
     int due = classes - 1;
     for (double stretch = tuning::stretch_between_looks_max / 2; due > 0; --due, stretch /= 2) {
         const auto& before = looked_at_[due];
-        if (before.size() != prices_.size() || underlyings_.stretch_since(before) > stretch) break;
+        const double left = stretch - volatility_stretch_since(looked_at_changes_[due]);
+        if (before.size() != prices_.size() || underlyings_.stretch_since(before) > left) break;
     }
     std::fill_n(looked_at_.begin() + 1, due, underlyings_.snapshot());
+    std::fill_n(looked_at_changes_.begin() + 1, due, volatility_changes_);
     return due;
 }
 

@@ -5,6 +5,7 @@
 // for a small part of the looks that a sum of each tick's worst move would.
 #pragma once
 
+#include "ledger/prices/beliefs.h"
 #include "model/cell_values.h"
 #include "model/underlyings.h"
 #include "prices/client.h"
@@ -27,6 +28,24 @@ public:
 
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] Price price(Slot slot) const { return prices_[slot]; }
+    // These two are by index. An option has a volatility before it has a tick.
+    [[nodiscard]] std::span<const Price> ticks() const { return ticks_; }
+    [[nodiscard]] std::span<const float> volatilities() const { return volatilities_; }
+    [[nodiscard]] float stated_volatility(std::uint32_t index) const {
+        return static_cast<float>(stated_[index]);
+    }
+    [[nodiscard]] Contract live(InstrumentId id, const Contract& contract) const {
+        return model::at_tick(contract, contract.is_option() ? ticks_[index_of(id)] : Price{});
+    }
+    // Where an operator has set one since its tick, this has the operator's, as a feed will soon.
+    [[nodiscard]] std::vector<UnderlyingPrice> ticked_volatilities(
+        const Reference& reference) const;
+    // No volatility has changed by more than this has grown. See model::volatility_change().
+    [[nodiscard]] double volatility_changes() const { return volatility_changes_; }
+    // Since volatility_changes() was that.
+    [[nodiscard]] double volatility_stretch_since(double changes) const;
+    // It grows with each tick that is in doubt.
+    [[nodiscard]] std::uint64_t jumps() const { return jumps_; }
     [[nodiscard]] std::uint32_t edition() const { return edition_; }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
@@ -41,15 +60,26 @@ public:
 
     const model::Model& model;
     model::CellValues values;
+    Beliefs beliefs;
 
 private:
+    [[nodiscard]] double set_volatility(std::uint32_t index, double volatility);
+
     model::Underlyings underlyings_;
     std::vector<Price> prices_;  // By slot.
+    std::vector<Price> ticks_;
+    std::vector<float> volatilities_;  // Zero for an underlying.
+    std::vector<double> stated_;       // The contracts' own,
+    std::vector<bool> is_restated_;    // and whether that has changed since the last tick.
+    bool has_ticked_volatilities_ = false;
+    double volatility_changes_ = 0;
+    std::uint64_t jumps_ = 0;
     FeedPlace place_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;
     std::uint64_t looked_at_version_ = 0;
     std::array<model::Underlyings::Snapshot, classes> looked_at_;
+    std::array<double, classes> looked_at_changes_{};
 };
 
 }  // namespace headroom::ledger

@@ -1,9 +1,12 @@
 #include "ledger/prices/room.h"
 
-#include "prices/client.h"
+#include "model/lot.h"
+#include "protocol/threshold.h"
 
 namespace headroom::ledger {
 namespace {
+
+using Part = model::GroupSums::Part;
 
 constexpr model::Cell still = model::cell_of({});
 constexpr std::ptrdiff_t holdings_ahead = 6;
@@ -21,11 +24,33 @@ double worth_of(const Contract& contract, double lots, const Marks& marks) {
     return lots * contract.multiplier * model::value_of(contract, price);
 }
 
+// The most that a unit's value changes in any cell, for each unit of volatility. By Black's formula
+// that is the strike times the root of the years left, times a normal density.
+double vega_of(const Contract& option) {
+    constexpr double density_max = 0.4;
+    return density_max * (1 + model::volatility_shock) * option.strike *
+           std::sqrt(model::days_left(option) / 365);
+}
+
+Slopes::Drift drift_by_volatilities(const Slopes* options, const Marks& marks) {
+    if (marks.volatility_changes() == 0 || options == nullptr) return {};
+    return Slopes::drift_of(options->blocks(), marks.volatilities().data());
+}
+
+// As a move of a usual stock.
+double move_of(const Contract& then, Price price_then, const Contract& now, Price price_now) {
+    const double move =
+        model::move_between(price_then, price_now) / threshold_for(1, now.scan_range);
+    if (then.volatility == now.volatility) return move;
+    const double change = model::volatility_change(then.volatility, now.volatility);
+    return move + threshold_scan_range * model::volatility_stretch(change);
+}
+
 }  // namespace
 
 // A stock or a future is linear at every price. An option never moves faster than its units do.
-void Room::watch(Slopes& slopes, const Contract& contract, double lots, bool margin_counts,
-                 const Marks& marks) {
+void Room::watch(Slopes& slopes, InstrumentId id, const Contract& contract, double lots,
+                 bool margin_counts, const Marks& marks) {
     const model::Underlyings& underlyings = marks.underlyings();
     const Marks::Slot slot = underlyings.slot_of(contract.underlying);
     const double units = std::abs(lots) * contract.multiplier;
@@ -36,6 +61,12 @@ void Room::watch(Slopes& slopes, const Contract& contract, double lots, bool mar
     slopes.add(slot, underlyings.snapshot()[slot], gains_on_rise ? against : float_above(with),
                gains_on_rise ? float_above(with) : against);
     gross_ += against * underlyings.stride(slot);
+    if (!contract.is_option()) return;
+    const float volatility = marks.volatilities()[index_of(id)];
+    const float vega = float_above(units * vega_of(contract));
+    options_.add(index_of(id), volatility, lots > 0 || margin_counts ? vega : 0,
+                 lots < 0 || margin_counts ? vega : 0);
+    vega_ += vega * volatility * model::volatility_shock;
 }
 
 void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
@@ -48,13 +79,14 @@ void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Mark
     for (double& loss : losses) loss = -loss;
     losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
-    watch(rest_, contract, lots, is_capped_, marks);
+    groups_.add(Part::fills, id, contract, losses);
+    watch(rest_, id, contract, lots, is_capped_, marks);
 }
 
 // Only the lots' prices in all are kept, with the least and the most eager. An order's loss is
 // convex in its price, so the worst is that they are all at those two.
 void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use) {
-    const Contract& contract = basis.reference.contract(lot.instrument);
+    const Contract contract = marks.live(lot.instrument, basis.reference.contract(lot.instrument));
     const Marks::Slot slot = marks.underlyings().slot_of(lot.instrument);
     const double sign = sign_of(lot.side);
     model::CellLosses values{};
@@ -72,7 +104,37 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     }
     losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
-    watch(rest_, contract, sign * lots, true, marks);
+    groups_.add(Part::open_orders, lot.instrument, contract, losses);
+    watch(rest_, lot.instrument, contract, sign * lots, true, marks);
+}
+
+// Cover counts like adopted orders, which are all at its worst price. False if there is none.
+bool Room::add_covered(const Basis& basis, Marks& marks, model::Losses& use) {
+    if (!model::has_groups(marks.model.source)) return false;
+    bool has_any = false;
+    for (const ClosingStake& stake : basis.book.closings) {
+        const ClosingKey& key = stake.key;
+        if (key.right != Right::cover || stake.held() <= 0) continue;
+        const Contract contract =
+            marks.live(key.instrument, basis.reference.contract(key.instrument));
+        const Bid bid = basis.book.bid_of(key, stake.incarnation);
+        const double market = worth_of(contract, sign_of(key.side), marks) / contract.multiplier;
+        const double worst =
+            std::max(to_double(Price{bid.price}), market + to_double(Price{bid.slip}));
+        const Lot lot{.instrument = key.instrument,
+                      .side = key.side,
+                      .quantity = stake.held(),
+                      .bid_min = worst,
+                      .bid_max = worst};
+        add_adopted(basis, lot, marks, use);
+        has_any = true;
+    }
+    return has_any;
+}
+
+void Room::spare(Part part, model::Losses& use) const {
+    const double spared = groups_.spared(part);
+    if (spared != 0) model::for_scenarios([&](std::size_t scenario) { use[scenario] -= spared; });
 }
 
 // Each holding reads seven cache lines from four tables, and few of them are in the cache.
@@ -98,18 +160,19 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
     std::size_t option = 0;
     for (const Holding& holding : book.holdings) {
         prefetch_after(holding, basis, marks);
-        const auto lots = static_cast<double>(basis.pending ? holding.in_snapshot : holding.in_run);
+        const auto lots = static_cast<double>(basis.lots_of(holding));
         if (lots == 0) continue;
-        const Contract& contract = basis.reference.contract(holding.instrument);
+        const Contract& listed = basis.reference.contract(holding.instrument);
+        const Contract as_run = basis.as_run(holding, listed);
+        const Contract contract = marks.live(holding.instrument, listed);
         const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
-        const Price then =
-            basis.pending ? price_in(*basis.pending, contract.underlying) : holding.run_price;
-        watch(held_, contract, lots, is_capped_, marks);
+        const Price then = basis.price_of(holding, listed);
+        watch(held_, holding.instrument, contract, lots, is_capped_, marks);
         if (contract.is_option() && option++ == run_options_.size()) {
-            model::value_by_cell(contract, then, lots, run_options_.emplace_back());
+            model::value_by_cell(as_run, then, lots, run_options_.emplace_back());
         }
-        if (then == marks.price(slot)) continue;
-        largest_move_ = std::max(largest_move_, model::move_between(then, marks.price(slot)));
+        if (then == marks.price(slot) && as_run.volatility == contract.volatility) continue;
+        largest_move_ = std::max(largest_move_, move_of(as_run, then, contract, marks.price(slot)));
         model::CellLosses losses{};
         if (contract.is_option()) {
             losses = run_options_[option - 1];
@@ -124,6 +187,7 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
         for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses[cell] -= values[cell];
         losses.set_worst();
         model::add(moved.losses, losses, marks.underlyings().cells(slot));
+        groups_.add(Part::moves, holding.instrument, contract, losses);
     }
     return moved;
 }
@@ -145,27 +209,49 @@ void Room::take_costs(const model::Losses& costs, const model::Losses& adopted, 
     });
 }
 
+// A gain that is in doubt is no room, but the want of it proves no deficit either.
+void Room::withhold(double gain) {
+    if (gain <= 0) return;
+    unseen_ += gain;
+    model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= gain; });
+}
+
+void Room::clear(const Marks& marks) {
+    held_.clear();
+    rest_.clear();
+    options_.clear();
+    jumps_ = marks.jumps();
+    is_cut_ = false;
+    drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
+}
+
+void Room::leave_none() {
+    by_run_ = {-to_double(money_max), -to_double(money_max)};
+    by_run_.probes.fill(by_run_.least);
+    room_.fill(by_run_.least);
+    depth_max_ = 0;
+}
+
 void Room::value(const Basis& basis, Marks& marks) {
     const AccountBook& book = basis.book;
     const model::Outcome& outcome = basis.pending ? basis.pending->outcome : book.outcome;
     const Money transfers =
         basis.pending ? book.transfers_since_snapshot : book.transfers_since_run;
     const double limit = to_double(limit_of(outcome, transfers, book.cap));
-    const double proceeds = basis.pending ? book.proceeds_since_snapshot : book.proceeds_since_run;
-    held_.clear();
-    rest_.clear();
-    is_cut_ = false;
+    const double proceeds = basis.proceeds();
+    clear(marks);
     is_capped_ = book.cap < money_max;
-    drift_ = doubt_ = unseen_ = gross_ = at_risk_ = largest_move_ = 0;
     size_ = std::abs(limit) + std::abs(proceeds);
 
+    groups_ = model::GroupSums(outcome);
     Moved moved = value_moves(basis, marks);
     model::Losses use{};
     double gain = proceeds;  // On the fills. Only a cap needs it.
     for (const Holding& holding : book.holdings) {
-        const Quantity seen = basis.pending ? holding.in_snapshot : holding.in_run;
+        const Quantity seen = basis.lots_of(holding);
         if (holding.quantity == seen) continue;
-        const Contract& contract = basis.reference.contract(holding.instrument);
+        const Contract contract =
+            marks.live(holding.instrument, basis.reference.contract(holding.instrument));
         const auto lots = static_cast<double>(holding.quantity - seen);
         add_lots(holding.instrument, contract, lots, marks, use);
         if (is_capped_) gain += worth_of(contract, lots, marks);
@@ -176,9 +262,10 @@ void Room::value(const Basis& basis, Marks& marks) {
     const double over_cap = run_over_cap + std::max(gain, 0.0);
     const double unearned = std::max(over_cap, 0.0) - std::max(run_over_cap, 0.0);
     room_.fill(limit + proceeds - unearned - 4e-15 * size_);
-    for (std::size_t scenario = 0; scenario < outcome.slack.size(); ++scenario) {
-        room_[scenario] += outcome.slack[scenario];
+    if (!outcome.slack.empty() && !model::has_groups(outcome.source)) {
+        model::for_scenarios([&](std::size_t s) { room_[s] += outcome.slack[s]; });
     }
+    spare(Part::fills, use);
     const auto take_use = [&] {
         model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= use[scenario]; });
         return model::least(room_);
@@ -189,36 +276,43 @@ void Room::value(const Basis& basis, Marks& marks) {
     for (const Lot& lot : book.resting) {
         if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use);
     }
-    if (!book.resting.empty()) by_run_.least = take_use();
+    const bool has_cover = add_covered(basis, marks, use);
+    spare(Part::open_orders, use);
+    spare(Part::moves, moved.losses);
+    groups_ = {};
+    if (has_cover || !book.resting.empty()) by_run_.least = take_use();
     valued_ = rest_.size();
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         by_run_.probes[probe] = room_[marks.model.probes[probe]];
     }
+    // Covered lots count twice while their fill is on its way, which proves no account full.
+    if (has_cover && (book.in_transit != 0 || book.counted_twice != 0)) {
+        unseen_ = by_run_.least_without_adopted - by_run_.least;
+        by_run_.probes.fill(by_run_.least = by_run_.least_without_adopted);
+    }
+
+    if (valued_ > 0) withhold(marks.beliefs.gain_on_fills(basis, marks.ticks()) - unearned);
 
     const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
-    const bool counts = largest_move_ > basis.threshold - prices::conflation || valued_ > 0;
+    const bool counts = largest_move_ >= basis.threshold || valued_ > 0;
     model::Losses& costs = moved.losses;
     model::for_scenarios([&](std::size_t scenario) { costs[scenario] -= spared; });
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
-    if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * prices::conflation);
+    if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
-    if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) {
-        by_run_ = {-to_double(money_max), -to_double(money_max)};
-        by_run_.probes.fill(by_run_.least);
-        room_.fill(by_run_.least);
-        depth_max_ = 0;
-    }
+    if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }
 
 void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& marks) {
-    const Contract& contract = reference.contract(fill.instrument);
+    const Contract contract = marks.live(fill.instrument, reference.contract(fill.instrument));
     const auto lots = static_cast<double>(signed_quantity(fill.side, fill.quantity));
     const double cost = lots * contract.multiplier * to_double(fill.price);
     model::Losses use;
     use.fill(cost + 4e-15 * std::abs(cost));
     add_lots(fill.instrument, contract, lots, marks, use);
-    const double unearned = is_capped_ ? std::max(worth_of(contract, lots, marks) - cost, 0.0) : 0;
+    // A fill that seems to gain at once may be newer than our prices. A valuation credits that.
+    const double unearned = std::max(worth_of(contract, lots, marks) - cost, 0.0);
     unseen_ += unearned;
     model::for_scenarios([&](std::size_t s) { room_[s] -= use[s] += unearned; });
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
@@ -234,9 +328,10 @@ Slopes::Drift Room::Gauge::read(const Marks& marks) const {
     const float* prices = marks.underlyings().snapshot().data();
     const Slopes::Drift of_run = Slopes::drift_of(held, prices);
     const Slopes::Drift since = Slopes::drift_of(rest, prices);
-    const double passed = of_run.doubt > 0 || !rest.empty() ? let_pass : 0;
-    return {std::max(0.0, of_run.loss + passed) + since.loss,
-            of_run.doubt + since.doubt + passed + std::max(0.0, -of_run.loss)};
+    const Slopes::Drift by_vega = drift_by_volatilities(options, marks);
+    const double passed = of_run.doubt + by_vega.doubt > 0 || !rest.empty() ? let_pass : 0;
+    return {std::max(0.0, of_run.loss + passed) + since.loss + by_vega.loss,
+            of_run.doubt + since.doubt + by_vega.doubt + passed + std::max(0.0, -of_run.loss)};
 }
 
 void Room::Gauge::prefetch() const {
@@ -250,8 +345,10 @@ void Room::Gauge::prefetch() const {
 
 void Room::look(const Marks& marks) {
     const Slopes::Drift drift = gauge().read(marks);
-    drift_ = drift.loss;
-    doubt_ = drift.doubt;
+    // Only a valuation can tell whether fills have gained by a jump that is in doubt.
+    drift_ = jumps_ == marks.jumps() ? drift.loss : std::max(drift.loss, 0.0);
+    doubt_ = drift.doubt + drift_ - drift.loss;
+    vega_risen_ = model::volatility_shock * drift_by_volatilities(&options_, marks).doubt;
 }
 
 }  // namespace headroom::ledger

@@ -8,19 +8,11 @@
 // The bound decides only when to value again: no account is held back by its pessimism.
 #pragma once
 
-#include "ledger/books/account_book.h"
 #include "ledger/prices/marks.h"
 #include "ledger/prices/slopes.h"
+#include "model/groups.h"
 
 namespace headroom::ledger {
-
-// The run that a room rests on: the account's latest completed one, or one that is about to be.
-struct Basis {
-    const Reference& reference;
-    const AccountBook& book;
-    const records::RunCompleted* pending = nullptr;
-    double threshold = 0;
-};
 
 class Room {
 public:
@@ -36,12 +28,15 @@ public:
     struct Gauge {
         std::span<const Slopes::Block> held;
         std::span<const Slopes::Block> rest;
+        const Slopes* options = nullptr;
         double let_pass = 0;
 
         [[nodiscard]] Slopes::Drift read(const Marks& marks) const;
         void prefetch() const;
     };
-    [[nodiscard]] Gauge gauge() const { return {held_.blocks(), rest_.blocks(), let_pass_}; }
+    [[nodiscard]] Gauge gauge() const {
+        return {held_.blocks(), rest_.blocks(), &options_, let_pass_};
+    }
 
     // The most that these lots lose in any scenario, for each unit that their underlying moves.
     [[nodiscard]] static float steepest(const Contract& contract, double lots) {
@@ -75,8 +70,11 @@ public:
 
     // The most that a stretch of one in every price could cost.
     [[nodiscard]] double gross() const { return gross_; }
+    // The same for a stretch of one in every volatility.
+    [[nodiscard]] double vega() const { return vega_ + vega_risen_; }
     // What prices had cost at the valuation, and was let pass as they were inside the threshold.
     [[nodiscard]] double let_pass() const { return let_pass_; }
+    // Of its holdings since the run, as a move of a usual stock. See threshold_for().
     [[nodiscard]] double largest_move() const { return largest_move_; }
     [[nodiscard]] std::size_t holdings() const { return held_.size() + rest_.size(); }
 
@@ -86,22 +84,32 @@ private:
         double equity = 0;
     };
 
-    void watch(Slopes& slopes, const Contract& contract, double lots, bool margin_counts,
-               const Marks& marks);
+    void watch(Slopes& slopes, InstrumentId id, const Contract& contract, double lots,
+               bool margin_counts, const Marks& marks);
     Moved value_moves(const Basis& basis, Marks& marks);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
+    void withhold(double gain);
+    void clear(const Marks& marks);
+    void leave_none();
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
                   model::Losses& use);
     void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use);
 
+    bool add_covered(const Basis& basis, Marks& marks, model::Losses& use);
+    void spare(model::GroupSums::Part part, model::Losses& use) const;
+
     ByRun by_run_;
-    Slopes held_;  // The run's holdings,
-    Slopes rest_;  // and then the others, with new fills last.
+    Slopes held_;     // The run's holdings,
+    Slopes rest_;     // and then the others, with new fills last.
+    Slopes options_;  // Of both, by their indexes in Marks::volatilities().
     std::size_t valued_ = 0;
+    std::uint64_t jumps_ = 0;  // As of the valuation.
     double drift_ = 0;
     double doubt_ = 0;
     double unseen_ = 0;
     double gross_ = 0;
+    double vega_ = 0;
+    double vega_risen_ = 0;
     double at_risk_ = 0;  // What a move of every price by all of itself is worth, about.
     double size_ = 0;     // Of the numbers that were added, which bounds the rounding.
     double let_pass_ = 0;
@@ -114,6 +122,8 @@ private:
     // The run's options at the run's prices, in the order of the holdings.
     std::vector<model::CellLosses> run_options_;
     std::uint64_t run_options_of_ = 0;
+
+    model::GroupSums groups_;  // Only during a valuation.
 
     model::Losses room_{};
 };

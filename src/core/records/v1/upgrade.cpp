@@ -16,7 +16,7 @@ static headroom::Instrument upgrade(const Instrument& old) {
     return {.symbol = old.symbol,
             .sector = old.sector,
             .contract = {.underlying = InstrumentId{contract.underlying},
-                         .kind = InstrumentKind{contract.kind},
+                         .kind = static_cast<InstrumentKind>(contract.kind),
                          .sector = contract.sector,
                          .multiplier = contract.multiplier,
                          .scan_range = contract.scan_range,
@@ -138,18 +138,9 @@ headroom::Command upgrade(const Command& old) {
             .wall_ns = old.wall_ns};
 }
 
-}  // namespace headroom::records::v1
-
-namespace headroom::records {
-
-Result<Buffer> upgrade_records(std::uint8_t format, Bytes old) {
-    if (format != v1::format) {
-        return failure("a shard's journal entry has format {}, which this release can't read",
-                       format);
-    }
-    Buffer records;
-    const auto put = [&](const auto& record) { put_record(records, v1::upgrade(record)); };
-    return take_records<v1::ShardRecord>(old, put).map([&] { return std::move(records); });
+Result<> upgrade_entry(Bytes old, Buffer& records) {
+    return take_records<ShardRecord>(old,
+                                     [&](const auto& each) { put_record(records, upgrade(each)); });
 }
 
-}  // namespace headroom::records
+}  // namespace headroom::records::v1

@@ -23,4 +23,7 @@ auto upgrade(const std::vector<Old>& old) {
     return list;
 }
 
+// Adds an entry's records, in today's format.
+Result<> upgrade_entry(Bytes old, Buffer& records);
+
 }  // namespace headroom::records::v1

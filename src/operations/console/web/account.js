@@ -1,18 +1,22 @@
 // The dialog for one account.
 
 import { call } from "./api.js";
-import { openCommandDialog } from "./commands.js";
-import { age, clock, percent, price, signedPercent, spaced, whole } from "./format.js";
+import { openCommandDialog, scopeName } from "./commands.js";
+import { age, clock, limitPrice, percent, price, signedPercent, spaced, used, whole } from "./format.js";
 import { table } from "./table.js";
 import { byId, element, fill, pills, tile, toned } from "./widgets.js";
 
 const dialog = byId("account-dialog");
 let chosen = "";
+let kills = [];
+
+export const learnKills = (overview) => (kills = overview.kills);
 
 export const holderName = (holder) =>
   holder.gateway === null ? "ledger" : `gateway:${holder.gateway}`;
 const orderText = (each) =>
-  `${each.side} ${whole(each.quantity)} ${each.symbol} at ${price(each.price)}`;
+  `${each.side} ${whole(each.quantity)} ${each.symbol} at ${limitPrice(each.price)}` +
+  (each.price_max > each.price ? ` to ${limitPrice(each.price_max)}` : "");
 
 const showHolders = table(
   "holders",
@@ -41,10 +45,9 @@ const showOrders = table(
   "orders",
   [
     ["Order", "", orderText],
-    ["Holds", "number", (each) => whole(each.held)],
-    ["Gateway", "number spare", (each) => String(each.gateway)],
+    ["Holds", "number", (each) => whole(each.held ?? null)],
+    ["Gateway", "number spare", (each) => String(each.gateway ?? "ended")],
   ],
-  { empty: "No open orders" },
 );
 
 const showDenials = table(
@@ -54,45 +57,73 @@ const showDenials = table(
     ["Order", "", orderText],
     ["Reason", "", (each) => element("span", { title: each.meaning }, spaced(each.reason))],
     ["Needed", "number", (each) => whole(each.needed)],
-    ["Room left, at most", "number", (each) => whole(each.room)],
+    ["Room left", "number", (each) => whole(each.room)],
     ["Free at its gateway", "number", (each) => whole(each.gateway_free)],
   ],
   { empty: "No recent denials" },
 );
 
+// Until the exchanges have listed a dead gateway's orders, nobody can.
+const isBeingReclaimed = ({ state, held }) => held > 0 && !["leased", "adopted"].includes(state);
+const isPartlyUnknown = (account) =>
+  account.gateways_silent.length > 0 || account.holders.some(isBeingReclaimed);
+
+const usageNote = ({ usage, equity }) =>
+  usage !== null ? `${percent(usage)} is used` : equity > 0 ? "its cap is 0" : "it has no equity";
+
 function showFigures(account) {
-  const { equity, cap, margin, exposure, room } = account;
+  const { equity, cap, margin, exposure, room, adopted_use } = account;
+  const fills = account.unabsorbed - adopted_use;
   fill(
     byId("account-tiles"),
     tile("Equity", whole(equity), cap === null ? "no cap" : `capped at ${whole(cap)}`),
     tile("Margin", whole(margin), `from a run ${age(account.run_age_s)} old`),
-    tile("Exposure", whole(exposure), `${whole(account.unabsorbed)} from fills since`),
+    tile("Limit", whole(account.limit), `${cap === null ? "equity" : "at most the cap"} less margin`),
+    tile("Exposure", whole(exposure), `${whole(exposure - fills)} open, ${whole(fills)} from fills`),
     tile("Lost to prices", whole(account.price_cost), `largest move ${percent(account.move)}`),
-    tile("Left", whole(room), `${percent(account.usage)} is used`, room < 0 ? "bad" : ""),
+    tile("Left", whole(room), usageNote(account), room < 0 ? "bad" : ""),
     tile("Cash", whole(account.cash), "after fills and transfers"),
   );
   fill(byId("cover"), `if the shard falls silent, prices may go ${percent(account.cover)}`);
   showHolders(account.holders.filter((each) => each.held !== 0).sort((a, b) => b.held - a.held));
   showPositions(account.positions.map((each, place) => ({ ...each, ...account.prices[place] })));
-  showOrders(account.open_orders);
+  showOrders([...account.open_orders, ...account.adopted_orders], {
+    ifEmpty: isPartlyUnknown(account) ? "None that is known" : "No open orders",
+  });
   showDenials(account.denials);
 }
 
 const notesOn = (account) =>
   [
     account.stop && `Its orders are stopped: ${spaced(account.stop)}.`,
-    account.held_fills > 0 && `Fills that wait for an import: ${account.held_fills}.`,
+    account.held_fills > 0 &&
+      `Held fills: ${account.held_fills}. Import what is missing, or list the venue's held reports.`,
     !account.prices_fresh && "Its prices are stale.",
     account.more_open_orders && "Only each gateway's newest orders are listed.",
+    account.adopted_orders.length > 0 && "Ended gateways' orders are summed by symbol and side.",
+    account.holders.some(isBeingReclaimed) && "A lost gateway's orders are not known yet.",
     account.gateways_silent.length > 0 &&
       `The orders of gateway ${account.gateways_silent.join(", ")} are unknown.`,
   ].filter(Boolean);
+
+// Offers to undo the narrowest kill that covers the account.
+function showRevive({ name, desk }) {
+  const covering = (scope, target) =>
+    kills.find((kill) => kill.scope === scope && (scope === "firm" || kill.target === target));
+  const kill = covering("account", name) ?? covering("desk", desk) ?? covering("firm");
+  Object.assign(byId("revive"), {
+    hidden: !kill,
+    textContent: kill && kill.scope !== "account" ? `Revive ${scopeName(kill)}` : "Revive",
+    onclick: () => openCommandDialog("revive", kill),
+  });
+}
 
 async function load() {
   const name = chosen;
   const account = await call(`accounts/${encodeURIComponent(name)}`).catch((error) => ({ error }));
   if (name !== chosen) return;
   byId("account-figures").hidden = Boolean(account.error);
+  showRevive({ name, desk: account.desk });
   if (account.error) {
     fill(byId("account-name"), name);
     return fill(byId("account-note"), `Its figures are unknown: ${account.error.message}`);
@@ -120,7 +151,7 @@ async function workOut(form) {
     tile("Equity", whole(then.equity), `from ${whole(now.equity)}`),
     tile("Margin", whole(then.margin), `from ${whole(now.margin)}`),
     tile("Left", whole(then.room), `from ${whole(now.room)}`, then.room < 0 ? "bad" : ""),
-    tile("Used", percent(then.usage), `from ${percent(now.usage)}`),
+    tile("Used", used(then.usage), `from ${used(now.usage)}`),
   ];
 }
 
@@ -129,7 +160,7 @@ byId("what-if").onsubmit = async (event) => {
   const shown = await workOut(event.target).catch((error) => [toned("bad", error.message)]);
   fill(byId("what-if-result"), ...shown);
 };
-for (const button of byId("account-actions").children) {
+for (const button of byId("account-actions").querySelectorAll("[data-action]")) {
   button.onclick = () =>
     openCommandDialog(button.dataset.action, { scope: "account", target: chosen });
 }

@@ -2,13 +2,14 @@
 
 import { openAccount } from "./account.js";
 import { call } from "./api.js";
-import { age, percent, whole } from "./format.js";
-import { markSorted, sortedBy, table } from "./table.js";
+import { age, percent, plural, whole } from "./format.js";
+import { isAimedAt, markSorted, sortedBy, table } from "./table.js";
 import { byId, element, fill, meter, pills, signed } from "./widgets.js";
 
 const view = { sort: "usage", order: "desc", offset: 0, count: 50 };
 let latestRequest = 0;
 let shownQuery = "";
+let shownIds = [];
 
 const figure = (show) => (each) => (each.flags.includes("opening") ? "–" : show(each));
 
@@ -20,6 +21,7 @@ const showAccounts = table(
     ["Equity", "number spare", (each) => whole(each.equity), "equity"],
     ["Cap", "number spare", (each) => (each.cap === null ? "" : whole(each.cap))],
     ["Margin", "number spare", (each) => whole(each.margin), "margin"],
+    ["Limit", "number spare", figure((each) => whole(each.limit)), "limit"],
     ["Exposure", "number spare", figure((each) => whole(each.exposure)), "exposure"],
     ["Lost to prices", "number spare", figure((each) => whole(each.price_cost))],
     ["Left", "number", figure((each) => signed(each.room)), "room"],
@@ -29,7 +31,6 @@ const showAccounts = table(
     ["State", "state", (each) => pills(each.flags)],
   ],
   {
-    empty: "No account matches",
     onPick: (account) => openAccount(account.name),
     onSort: (sort) => change(sortedBy(view, sort)),
   },
@@ -40,10 +41,22 @@ export async function refreshAccounts() {
   const filters = Object.fromEntries(["search", "desk", "flag"].map((id) => [id, byId(id).value]));
   const query = new URLSearchParams({ ...view, ...filters }).toString();
   const page = await call(`accounts?${query}`);
+  // The rows under the pointer may have left this page of the list, and need new figures too.
+  const aims = query === shownQuery && isAimedAt(byId("accounts").tBodies[0]);
+  const held = aims ? (await call(`accounts?ids=${shownIds}`)).accounts : [];
   if (request !== latestRequest) return;
   if (page.accounts.length === 0 && view.offset > 0) return change({});
   const last = view.offset + page.accounts.length;
-  showAccounts(page.accounts, { reorder: query !== shownQuery });
+  const holds = aims && held.length === shownIds.length && isAimedAt(byId("accounts").tBodies[0]);
+  const rows = holds ? held : page.accounts;
+  const unknown = page.unknown > 0 && `${plural(page.unknown, "account")} on a silent shard`;
+  const isHeld = showAccounts(rows, {
+    reorder: !holds,
+    ifEmpty: unknown ? `Unknown: ${unknown} may match` : "No account matches",
+  });
+  const notes = [isHeld && "Rows keep their places under the pointer", unknown && `Not listed: ${unknown}`];
+  fill(byId("accounts-note"), notes.filter(Boolean).join(". "));
+  shownIds = rows.map((each) => each.id);
   shownQuery = query;
   fill(
     byId("range"),

@@ -2,16 +2,13 @@
 
 import { holderName } from "./account.js";
 import { showFlag } from "./accounts.js";
-import { call } from "./api.js";
-import { announceChange, openCommandDialog, scopeName } from "./commands.js";
+import { openCommandDialog, scopeName } from "./commands.js";
 import { few, percent, plural } from "./format.js";
-import { byId, element, fill, pill, toned } from "./widgets.js";
+import { button, byId, fill, notice, pill } from "./widgets.js";
 
 const widestFirst = ["firm", "desk", "gateway", "account"];
-let shownKey = "";
-
-const notice = (tone, ...parts) => element("div", { className: `notice ${tone}` }, ...parts);
-const button = (text, onclick) => element("button", { onclick }, text);
+// packaging/alerts.yml has the same threshold.
+const certificateWarningDays = 30;
 
 function killNotices({ kills, rules, role }) {
   const rank = (kill) => widestFirst.indexOf(kill.scope);
@@ -27,28 +24,11 @@ function killNotices({ kills, rules, role }) {
     );
 }
 
-async function settle(proposal, verb) {
-  const { message } = await call(`proposals/${proposal.id}/${verb}`, {}).catch((error) => error);
-  fill(byId("settled"), `${proposal.what}: ${message}`);
-  announceChange();
-}
-
-function proposalNotices({ proposals, login }) {
-  return proposals.map((each) =>
-    notice(
-      "warn",
-      `${each.who} proposes to ${each.what} (${each.why})`,
-      login && login !== each.who ? button("Approve", () => settle(each, "approve")) : "",
-      login ? button("Reject", () => settle(each, "reject")) : "",
-    ),
-  );
-}
-
 function riskNotices({ firm, levels }) {
   return [
     [firm.deficits, "bad", "deficit", "in deficit"],
     [firm.stopped, "bad", "stopped", "stopped"],
-    [firm.with_held_fills, "bad", "held_fills", "with fills that wait for an import"],
+    [firm.with_held_fills, "bad", "held_fills", "with held fills"],
     [firm.alarms, "bad", "alarm", `past ${percent(levels.alarm_at)} used`],
     [firm.warnings, "warn", "warning", `past ${percent(levels.warn_at)} used`],
     [firm.shocked, "warn", "shocked", `awaiting a run after moves of up to ${percent(firm.move)}`],
@@ -56,8 +36,20 @@ function riskNotices({ firm, levels }) {
     .filter(([count]) => count > 0)
     .map(([count, tone, flag, text]) => {
       const label = `${plural(count, "account")} ${text}`;
-      return notice(tone, label, Object.assign(button("Show"), { value: flag }));
+      return notice(tone, label, button("Show", () => showFlag(flag)));
     });
+}
+
+function warnings({ shards, nodes }) {
+  const failing = shards.reduce((sum, shard) => sum + shard.runs_failing, 0);
+  const daysLeft = (node) => Math.floor((node.certificate_left_s ?? Infinity) / 86400);
+  const ending = nodes.filter((node) => daysLeft(node) < certificateWarningDays);
+  const days = Math.min(...ending.map(daysLeft));
+  const when = days < 0 ? "has expired" : `expires within ${plural(days + 1, "day")}`;
+  return [
+    failing > 0 && `The risk model fails for ${plural(failing, "account")}: see the ledgers' logs`,
+    ending.length > 0 && `A certificate ${when}: ${few(ending.map((node) => node.name))}`,
+  ].filter(Boolean);
 }
 
 function faults({ shards, nodes, gateways }) {
@@ -100,20 +92,13 @@ export function showAlerts(overview) {
     tradingState(overview),
     problems.length > 0 ? pill("warn", "Degraded") : pill("good", nodes),
   );
-  const list = byId("notices");
-  // A button that reads the same may stand for another proposal now.
-  const key = overview.proposals.map((each) => each.id).join();
-  if (key !== shownKey) list.replaceChildren();
-  shownKey = key;
-  const notices = [
-    ...problems.map((text) => toned("notice warn", text)),
-    ...proposalNotices(overview),
-    ...killNotices(overview),
-    ...riskNotices(overview),
-  ];
-  fill(list, ...(notices.length > 0 ? notices : [toned("notice quiet", "No alerts")]));
+  // Each sort has its own place, so that no number of one can push another out of sight.
+  const others = [...problems, ...warnings(overview)].map((text) => notice("warn", text));
+  const alerts = [...riskNotices(overview), ...others];
+  const isCalm = alerts.length + overview.kills.length === 0;
+  fill(byId("risks"), ...(isCalm ? [notice("quiet", "No alerts")] : alerts));
+  const count = overview.kills.length > 3 ? [notice("bad", `${overview.kills.length} kills`)] : [];
+  fill(byId("kills"), ...count, ...killNotices(overview));
 }
 
 export const showNoContact = () => fill(byId("state"), pill("bad", "Unknown: no contact"));
-
-byId("notices").onclick = ({ target }) => target.value && showFlag(target.value);

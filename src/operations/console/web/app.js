@@ -1,6 +1,6 @@
 // Signs in, and refreshes the page once a second while it is visible, and after each command.
 
-import { refreshAccount } from "./account.js";
+import { learnKills, refreshAccount } from "./account.js";
 import { refreshAccounts } from "./accounts.js";
 import { refreshActions } from "./actions.js";
 import { showAlerts, showNoContact } from "./alerts.js";
@@ -9,6 +9,7 @@ import { openCommandDialog, showRights } from "./commands.js";
 import { learnNames } from "./names.js";
 import { showOverview } from "./overview.js";
 import { refreshPrices } from "./prices.js";
+import { showProposals } from "./proposals.js";
 import { holdHeights } from "./table.js";
 import { byId, fill, levels } from "./widgets.js";
 
@@ -28,7 +29,8 @@ async function refresh() {
     showSignIn(false);
     holdHeights();
     Object.assign(levels, overview.levels);
-    for (const show of [showRights, showAlerts, showOverview, learnNames]) show(overview);
+    const parts = [showRights, showProposals, showAlerts, showOverview, learnNames, learnKills];
+    for (const show of parts) show(overview);
     await Promise.all([refreshAccounts(), refreshAccount(), refreshPrices(), refreshActions()]);
     byId("offline").hidden = true;
   } catch (error) {
@@ -64,6 +66,7 @@ byId("sign-in").onsubmit = (event) => {
 document.addEventListener("commanded", refreshInTurn);
 byId("kill").onclick = () => openCommandDialog("kill");
 byId("act").onclick = () => openCommandDialog("deposit");
+byId("set-controls").onclick = () => openCommandDialog("controls");
 byId("sign-out").onclick = () => {
   sessionStorage.clear();
   location.reload();

@@ -2,7 +2,7 @@
 
 import { holderName } from "./account.js";
 import { listDesks, showDesk } from "./accounts.js";
-import { age, compact, few, latency, percent, spaced, whole } from "./format.js";
+import { age, compact, exact, few, latency, percent, spaced, whole } from "./format.js";
 import { markSorted, sortedBy, table } from "./table.js";
 import { byId, chart, element, fill, meter, pill, tile, toned } from "./widgets.js";
 
@@ -14,6 +14,7 @@ const flagged = (count, tone) => toned(count > 0 ? tone : "quiet", whole(Math.ce
 // A sum that lacks some accounts would pass for the whole.
 const ifWhole = (show) => (totals) => (totals.unknown > 0 ? "–" : show(totals));
 const ifUp = (show) => (gateway) => (gateway.state === "down" ? "–" : show(gateway));
+const ifKnown = (show) => ifUp((gateway) => (gateway.held === null ? "unknown" : show(gateway)));
 
 const showDenials = table(
   "denials",
@@ -43,25 +44,26 @@ const showDesks = table(
     ["Exposure", "number spare", ifWhole((each) => compact(each.exposure)), "exposure"],
     ["Left", "number", ifWhole((each) => compact(each.room)), "room"],
     ["Lacking", "number", ifWhole((each) => flagged(each.shortfall, "bad")), "shortfall"],
-    ["Used", "number", (each) => meter(each.usage), "usage"],
+    ["Used", "number", (each) => (each.unknown > 0 ? "unknown" : meter(each.usage)), "usage"],
     ["Deficits", "number spare", ifWhole((each) => flagged(each.deficits, "bad")), "deficits"],
   ],
   {
     onPick: (desk) => showDesk(desk.name),
     onSort: (sort) => {
       Object.assign(deskView, sortedBy(deskView, sort));
-      sortDesks();
+      sortDesks({ reorder: true });
     },
   },
 );
 
-function sortDesks() {
+function sortDesks(options) {
   const { sort, order } = deskView;
   const compare = (a, b) => {
     if (sort === "name") return a.name.localeCompare(b.name);
-    return (sort === "usage" && a.deficit - b.deficit) || a[sort] - b[sort];
+    return (sort === "usage" && a.deficit - b.deficit) || (a[sort] ?? 1e9) - (b[sort] ?? 1e9);
   };
-  showDesks([...latestDesks].sort((a, b) => (order === "asc" ? compare(a, b) : compare(b, a))));
+  const sorted = latestDesks.toSorted((a, b) => (order === "asc" ? compare(a, b) : compare(b, a)));
+  showDesks(sorted, options);
   markSorted("desks", deskView);
 }
 
@@ -75,8 +77,8 @@ const showGateways = table("gateways", [
   ["Check p99", "number", (each) => latency(each.check_p99_ns)],
   ["Saved p99", "number", (each) => latency(each.saved_p99_ns)],
   ["Open orders", "number", ifUp((each) => whole(each.open_orders))],
-  ["Budget", "number", ifUp((each) => compact(each.held))],
-  ["Spent", "number", ifUp((each) => meter(each.held > 0 ? 1 - each.free / each.held : 0))],
+  ["Budget", "number", ifKnown((each) => compact(each.held))],
+  ["Spent", "number", ifKnown((each) => meter(each.held > 0 ? 1 - each.free / each.held : 0))],
 ]);
 
 const lamp = (node) =>
@@ -105,13 +107,14 @@ function riskTiles({ firm, recent }) {
     firm.unknown > 0
       ? tile(name, "Unknown", `for ${whole(firm.unknown)} accounts`, "warn")
       : tile(name, value, note, tone);
+  const usage = firm.usage === null ? "no equity" : `${percent(firm.usage)} is used`;
   const lacks = firm.shortfall > 0 ? `; some lack ${compact(firm.shortfall)}` : "";
   return [
     sum("Equity", compact(firm.equity), `in ${whole(firm.accounts)} accounts`),
     sum("Margin", compact(firm.margin), `oldest run ${age(firm.oldest_run_s)}`),
     sum("Exposure", compact(firm.exposure), "open orders and new fills"),
     sum("Lost to prices", compact(firm.price_cost), `${recent.runs_per_s.toFixed(1)} runs a second`),
-    sum("Left", compact(firm.room), `${percent(firm.usage)} is used${lacks}`),
+    sum("Left", compact(firm.room), usage + lacks),
     sum(
       "Accounts in deficit",
       whole(firm.deficits),
@@ -143,7 +146,7 @@ function stormText({ storm, recent, firm }) {
 const controlsText = (controls) =>
   Object.entries(controls)
     .filter(([, value]) => value !== 0)
-    .map(([name, value]) => `${spaced(name)} ${value.toLocaleString("en")}`)
+    .map(([name, value]) => `${spaced(name)} ${exact(value)}`)
     .join(", ") || "none";
 
 function ruleLines({ controls, own_controls, restricted, closable }) {

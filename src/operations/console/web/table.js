@@ -14,16 +14,21 @@ export function markSorted(id, { sort, order }) {
   }
 }
 
-// A finger leaves :hover behind when it lifts.
-let lastPointer = "";
-document.addEventListener("pointerover", (event) => (lastPointer = event.pointerType));
-const isPointedAt = (part) => lastPointer === "mouse" && part.matches(":hover");
+// A pointer that has rested so long is not about to click.
+const aimForMs = 5000;
+let aimsUntil = 0;
+document.addEventListener("pointermove", ({ pointerType }) => {
+  // A finger leaves :hover behind when it lifts.
+  aimsUntil = pointerType === "mouse" ? performance.now() + aimForMs : 0;
+});
+export const isAimedAt = (part) => performance.now() < aimsUntil && part.matches(":hover");
 
-// A new line in a part above would push the rows from under the pointer.
+// A new line in a part above would push the rows from under the pointer. Only an alert may.
 export function holdHeights() {
-  const isHeld = [...document.querySelectorAll("main tbody")].some(isPointedAt);
+  const isHeld = [...document.querySelectorAll("main tbody")].some(isAimedAt);
   for (const part of document.querySelectorAll("header, main > section")) {
-    part.style.height = isHeld ? `${part.getBoundingClientRect().height}px` : "";
+    const bound = part.id === "notices" ? "minHeight" : "height";
+    part.style[bound] = isHeld ? `${part.getBoundingClientRect().height}px` : "";
   }
 }
 
@@ -42,17 +47,20 @@ function addHead(root, columns, onSort) {
 
 // A column is [title, class, item => content, sort key]. Returns a function that shows a list.
 //
-// Rows that can be picked keep their places while the pointer is over them, unless the user asked
-// for another list. One that has left the list meanwhile is dimmed.
+// Rows that can be picked keep their places while the pointer aims at them, unless the user asked
+// for another list or one of them has left it. The function returns whether they did.
 export function table(id, columns, { empty = "None", onPick, onSort } = {}) {
   const root = byId(id);
-  const caption = Object.assign(root.createCaption(), { textContent: empty });
+  const caption = root.createCaption();
   addHead(root, columns, onSort);
   const body = root.createTBody();
   let shown = [];
-  return (items, { reorder = false } = {}) => {
-    const isHeld = onPick && !reorder && isPointedAt(body);
-    shown = isHeld ? shown.map((old) => items.find(({ name }) => name === old.name) ?? old) : items;
+  return (items, { reorder = false, ifEmpty = empty } = {}) => {
+    const mayHold = Boolean(onPick) && !reorder && isAimedAt(body);
+    const kept = mayHold ? shown.map((old) => items.find(({ name }) => name === old.name)) : [];
+    const isHeld = kept.length > 0 && kept.every(Boolean);
+    shown = isHeld ? kept : items;
+    fill(caption, ifEmpty);
     caption.hidden = shown.length > 0;
     while (body.rows.length > shown.length) body.deleteRow(-1);
     shown.forEach((item, place) => {
@@ -62,10 +70,10 @@ export function table(id, columns, { empty = "None", onPick, onSort } = {}) {
         fill(cell, ...[content(item)].flat());
       });
       if (!onPick) return;
-      row.classList.toggle("stale", !items.includes(item));
       row.tabIndex = 0;
       row.onclick = () => onPick(item);
       row.onkeyup = (event) => event.key === "Enter" && onPick(item);
     });
+    return isHeld;
   };
 }

@@ -17,6 +17,8 @@ export function fill(parent, ...children) {
   if (!next.isEqualNode(parent)) parent.replaceChildren(...next.childNodes);
 }
 
+export const button = (text, onclick, more) => element("button", { onclick, ...more }, text);
+export const notice = (tone, ...parts) => element("div", { className: `notice ${tone}` }, ...parts);
 export const toned = (tone, text) => element("span", { className: tone }, text);
 export const pill = (tone, text) => toned(`pill ${tone}`, spaced(text));
 export const signed = (amount) => toned(amount < 0 ? "bad" : "", whole(amount));
@@ -29,8 +31,9 @@ export const pills = (flags) =>
 
 export const levels = { warn_at: 1, alarm_at: 1 };
 
+// A share of null is a use with no equity behind it.
 export function meter(share) {
-  if (share === null) return "unknown";
+  share ??= Infinity;
   const tone = share >= levels.alarm_at ? "bad" : share >= levels.warn_at ? "warn" : "approved";
   const bar = element("i", { className: tone });
   bar.style.width = `${Math.min(100, Math.max(0, share * 100)).toFixed(0)}%`;

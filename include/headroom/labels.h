@@ -1,0 +1,27 @@
+// Who is behind an order or a cancel, and what else its venue must be told. None of it bears on
+// the check. It goes into the records, and from `trader` on to a real venue. See docs/trail.md.
+#pragma once
+
+#include <string>
+
+namespace headroom {
+
+// Any may be empty. Each is cut to `bytes_max`, and its control characters become spaces.
+struct Labels {
+    static constexpr std::size_t bytes_max = 64;
+
+    std::string client;
+    std::string cl_ord_id;  // The client's own name for the request.
+    std::string text;       // Why a cancel is wanted.
+    std::string trader;
+    // The rest have the values of the FIX 4.4 fields.
+    std::string trader_role;      // PartyRole. Without one, the trader goes as SenderSubID.
+    std::string position_effect;  // Order::closes says "C" by itself.
+    std::string locate_required;
+    std::string destination;  // ExDestination.
+    std::string expire_time;  // For good till date, in place of Handling::last_day.
+
+    friend bool operator==(const Labels&, const Labels&) = default;
+};
+
+}  // namespace headroom

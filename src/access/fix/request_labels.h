@@ -1,0 +1,15 @@
+// Reads who is behind a request, and what else of it goes on to the venue.
+#pragma once
+
+#include "base/result.h"
+#include "fix/codec.h"
+#include "headroom/labels.h"
+
+namespace headroom::fix {
+
+// For an order or a replacement. It fails on a value that would reach the venue cut short.
+Result<Labels> order_labels(const Incoming& request);
+// For a cancel or a mass cancel, which nothing may hold up.
+Labels cancel_labels(const Incoming& request);
+
+}  // namespace headroom::fix

@@ -1,0 +1,272 @@
+#include "fix_venue/reports.h"
+
+#include <fmt/format.h>
+
+#include "base/parse.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "client/names.h"
+#include "fix/tags.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+using adapter::Event;
+using adapter::News;
+using adapter::Part;
+using adapter::SecurityKind;
+
+namespace tag {
+using namespace fix::tag;
+constexpr int exec_trans_type = 20;
+constexpr int security_id_source = 22;
+constexpr int security_id = 48;
+constexpr int transact_time = 60;
+constexpr int symbol_sfx = 65;
+constexpr int trade_date = 75;
+constexpr int multi_leg_reporting_type = 442;
+constexpr int trade_report_trans_type = 487;
+constexpr int trade_report_id = 571;
+constexpr int trade_report_type = 856;
+}  // namespace tag
+
+constexpr std::int64_t one_lot = 1'000'000;
+
+// Digits beyond millionths are rounded. A missing field is zero.
+Result<std::int64_t> micros_in(const fix::Incoming& message, int field) {
+    const std::string& text = message.field(field);
+    if (text.empty()) return 0;
+    if (const auto exact = client::parse_decimal(text)) return *exact;
+    const auto number = parse_number<double>(text);
+    if (number && std::abs(*number) < 1e12) return price_near(*number).micros;
+    return failure("tag {} is not a number", field);
+}
+
+Result<Quantity> quantity_in(const fix::Incoming& message, int field) {
+    const auto micros = micros_in(message, field);
+    if (micros && *micros >= 0 && *micros % one_lot == 0) return *micros / one_lot;
+    return failure("tag {} is not a whole quantity", field);
+}
+
+char letter_in(const fix::Incoming& message, int field) {
+    const std::string& text = message.field(field);
+    return text.size() == 1 ? text.front() : '\0';
+}
+
+bool is_among(char letter, std::string_view letters) {
+    return letters.find(letter) != std::string_view::npos;
+}
+
+bool is_spread(const fix::Incoming& message) {
+    return message.field(tag::security_type) == "MLEG" ||
+           message.field(tag::cfi_code).starts_with("MR");
+}
+
+// Whatever else goes by a stock's Symbol, such as its warrants or a spread, gets a name that no
+// instrument has.
+adapter::Security stock_in(const fix::Incoming& message) {
+    const std::string& suffix = message.field(tag::symbol_sfx);
+    const std::string symbol = message.field(tag::symbol) + (suffix.empty() ? "" : "." + suffix);
+    const std::string& type = message.field(tag::security_type);
+    const std::string& code = message.field(tag::cfi_code);
+    constexpr std::array<std::string_view, 8> types{"", "CS", "PS", "MF", "ETF", "EQ", "NONE", "?"};
+    const bool is_stock =
+        std::ranges::count(types, type) != 0 && (code.empty() || is_among(code[0], "ECX"));
+    return {is_stock ? symbol : fmt::format("{} ({}{})", symbol, type, code)};
+}
+
+adapter::Security security_in(const fix::Incoming& message) {
+    const std::string& symbol = message.field(tag::symbol);
+    const std::string& type = message.field(tag::security_type);
+    const std::string& code = message.field(tag::cfi_code);
+    const std::string& month = message.field(tag::maturity_month_year);
+    const std::string& day = message.field(tag::maturity_date);
+    const Price strike{micros_in(message, tag::strike_price).value_or(0)};
+    const bool is_put = message.field(tag::put_or_call) == "0" || code.starts_with("OP");
+    const bool is_call = message.field(tag::put_or_call) == "1" || code.starts_with("OC");
+    const bool is_option = type == "OPT" || code.starts_with('O') || strike != Price{};
+    const bool is_future =
+        type == "FUT" || code.starts_with('F') || (type.empty() && !(month + day).empty());
+    if (is_spread(message) || type == "WAR" || (!is_option && !is_future)) return stock_in(message);
+    const SecurityKind right = is_put ? SecurityKind::put : SecurityKind::call;
+    const SecurityKind kind = is_option ? right : SecurityKind::future;
+    const std::string& date = month.size() == 8 || !is_option ? month : day;
+    if (date.size() < (is_option ? 8 : 6) || (is_option && is_put == is_call)) {
+        const std::string& own = message.field(tag::security_id);
+        const bool has_own = !own.empty() && message.field(tag::security_id_source) == "8";
+        return {has_own ? own : symbol, kind};
+    }
+    const std::string of_month = is_option ? "-" + date.substr(6) : "";
+    return {"", kind, symbol, strike, date.substr(0, 4) + "-" + date.substr(4, 2) + of_month};
+}
+
+Part part_in(const fix::Incoming& message) {
+    const char reported = letter_in(message, tag::multi_leg_reporting_type);
+    if (reported == '2') return Part::leg;
+    return reported == '3' || is_spread(message) ? Part::summary : Part::whole;
+}
+
+// What any report says of its order.
+Event order_in(const fix::Incoming& message, News news) {
+    const char side = letter_in(message, tag::side);
+    return {.news = news,
+            .id = message.field(tag::cl_ord_id),
+            .venue_id = message.field(tag::order_id),
+            .account = message.field(tag::account),
+            .security = security_in(message),
+            .side = side == '1' || side == '3' ? Side::buy : Side::sell,
+            .open = quantity_in(message, tag::leaves_qty).value_or(0),
+            .is_verbatim = is_among(side, "123456"),
+            .replaces = message.field(tag::orig_cl_ord_id)};
+}
+
+Result<> read_trade(const fix::Incoming& message, Event& trade) {
+    const auto quantity = quantity_in(message, tag::last_qty);
+    const auto price = micros_in(message, tag::last_px);
+    trade.quantity = quantity.value_or(0);
+    trade.price = {price.value_or(0)};
+    if (trade.news == News::unreadable) return failure("its type is not one that is booked");
+    if (!quantity || !price) return tl::unexpected(quantity ? price.error() : quantity.error());
+    if (message.field(tag::exec_id).empty()) return failure("it has no ExecID(17)");
+    if (trade.news == News::bust) return {};
+    if (!trade.is_verbatim) return failure("its Side(54) is no buy or sale");
+    if (message.field(tag::last_px).empty()) return failure("it has no LastPx(31)");
+    if (message.field(tag::last_qty).empty()) return failure("it has no LastQty(32)");
+    return {};
+}
+
+// An ExecID may come again on the other side of a trade, but not on one order in one day.
+Event trade_in(const fix::Incoming& message, News news) {
+    Event trade = order_in(message, news);
+    const std::string& own = message.field(tag::exec_id);
+    trade.trade =
+        trade.venue_id + "/" + (own.empty() ? "#" + message.field(tag::msg_seq_num) : own);
+    if (news == News::bust || news == News::correction) {
+        trade.undoes = trade.venue_id + "/" + message.field(tag::exec_ref_id);
+    }
+    trade.part = part_in(message);
+    trade.filled = quantity_in(message, tag::cum_qty).value_or(0);
+    trade.day = parse_number<std::int32_t>(message.field(tag::trade_date)).value_or(0);
+    // A venue that sends a trade again may give it the time of that.
+    const bool is_timed = message.field(tag::poss_resend) != "Y";
+    if (is_timed)
+        trade.time_s =
+            fix::parse_timestamp(message.field(tag::transact_time)).value_or(0) / 1'000'000;
+    if (const Result<> read = read_trade(message, trade); !read) {
+        trade.news = News::unreadable;
+        trade.cause = read.error();
+    }
+    trade.is_verbatim = true;
+    return trade;
+}
+
+// Many venues still give FIX 4.2's two types of fill, and its ExecTransType to undo them.
+std::optional<News> trade_news_in(const fix::Incoming& message, char type) {
+    const std::string& transaction = message.field(tag::exec_trans_type);
+    if (type == 'I') return std::nullopt;
+    if (type == 'H' || transaction == "1") return News::bust;
+    if (type == 'G' || transaction == "2") return News::correction;
+    if (is_among(type, "F12"))
+        return transaction.empty() || transaction == "0" ? News::fill : News::unreadable;
+    if (is_among(type, "03456789ABCDE") || quantity_in(message, tag::last_qty) == 0)
+        return std::nullopt;
+    return News::unreadable;
+}
+
+// OrdStatus alone won't do: a pending change hides an acceptance, and proves none.
+std::optional<News> state_in(const fix::Incoming& message, char type, bool undoes) {
+    const char status = letter_in(message, tag::ord_status);
+    if (type == '8' && message.field(tag::ord_rej_reason) == "6" && status != '8') {
+        return News::rumour;  // A repeat was rejected, and its first may stand.
+    }
+    if (type == '8' || (type == 'I' && status == '8')) return News::rejected;
+    if ((!undoes && is_among(type, "4C")) || is_among(status, "24C")) return News::ended;
+    if (type == '3' || is_among(status, "3B")) return News::day_ended;
+    const bool is_open = is_among(status, "01579D") && !is_among(type, "6AE");
+    if (is_among(type, "05D") || is_open) return News::accepted;
+    return std::nullopt;
+}
+
+std::vector<Event> events_in_execution(const fix::Incoming& message) {
+    std::vector<Event> events;
+    const char type =
+        message.field(tag::exec_trans_type) == "3" ? 'I' : letter_in(message, tag::exec_type);
+    const auto traded = trade_news_in(message, type);
+    if (traded) events.push_back(trade_in(message, *traded));
+    const auto news = state_in(message, type, traded == News::bust || traded == News::correction);
+    if (!news) return events;
+    Event state = order_in(message, *news);
+    if (traded) state.undoes = events.front().undoes;
+    const bool is_whole =
+        message.field(tag::cum_qty).empty() && message.field(tag::ord_status) == "2";
+    const int filled_tag = is_whole ? tag::order_qty : tag::cum_qty;
+    state.quantity = (micros_in(message, filled_tag).value_or(0) + one_lot - 1) / one_lot;
+    state.price = {micros_in(message, tag::price).value_or(0)};
+    if (message.field(tag::leaves_qty).empty() && news == News::accepted) {
+        state.open = std::max<Quantity>(
+            0, quantity_in(message, tag::order_qty).value_or(0) - state.quantity);
+    }
+    if (type == '5' && news != News::accepted) {
+        events.push_back(state);
+        events.back().news = News::accepted;
+    }
+    events.push_back(std::move(state));
+    return events;
+}
+
+// It is not booked, as its trade may also come as an ExecutionReport under another name. One that
+// has that report's OrderID and ExecID is a repeat.
+std::vector<Event> events_in_capture(const fix::Incoming& message) {
+    Event trade = trade_in(message, News::unreadable);
+    trade.cause = "it is a TradeCaptureReport";
+    const auto is_new = [&](int field) {
+        return message.field(field).empty() || message.field(field) == "0";
+    };
+    if (!is_new(tag::trade_report_trans_type) || !is_new(tag::trade_report_type) ||
+        is_among(letter_in(message, tag::exec_type), "GH")) {
+        trade.trade += "/" + message.field(tag::trade_report_id);
+    }
+    std::vector<Event> sides{trade};
+    for (const fix::Field& field : message.fields) {
+        if (field.tag != tag::account || field.value == trade.account) continue;
+        Event& other = sides.emplace_back(trade);
+        other.account = field.value;
+        other.trade += "/" + field.value;
+    }
+    return sides;
+}
+
+std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
+    if (message.field(tag::cxl_rej_response_to) == "2") {
+        return {{News::rejected, message.field(tag::cl_ord_id)}};
+    }
+    const char status = letter_in(message, tag::ord_status);
+    if (is_among(status, "4C") || (message.field(tag::cxl_rej_reason) == "1" && status != '2')) {
+        return {{News::unknown, message.field(tag::orig_cl_ord_id)}};
+    }
+    return {};
+}
+
+// Only an order or an amend is undone by being refused.
+std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& refused) {
+    const char stated = letter_in(message, tag::ref_msg_type);
+    const char type = stated != 0 ? stated : refused.type;
+    const std::string& id =
+        type == refused.type ? refused.id : message.field(tag::business_reject_ref_id);
+    if (is_among(type, "DG")) return {{News::rejected, id}};
+    if (message.field(tag::business_reject_reason) != "1" || type != refused.type) return {};
+    return {{News::unknown, type == 'F' ? refused.replaces : refused.id}};
+}
+
+}  // namespace
+
+std::vector<Event> events_in(const fix::Incoming& message, const Sent& refused) {
+    const std::string& type = message.field(tag::msg_type);
+    if (type == "8") return events_in_execution(message);
+    if (type == "9") return events_in_cancel_reject(message);
+    if (type == "3" || type == "j") return events_in_reject(message, refused);
+    if (type == "AE") return events_in_capture(message);
+    return {};
+}
+
+}  // namespace headroom::fix_venue

@@ -1,0 +1,20 @@
+// The venue's FIX messages as the adapter's events. It keeps no state.
+#pragma once
+
+#include "fix/codec.h"
+#include "headroom/adapter.h"
+
+namespace headroom::fix_venue {
+
+// A request that a Reject or a BusinessMessageReject names by its number.
+struct Sent {
+    int sequence = 0;
+    char type = 0;
+    std::string id;
+    std::string replaces;
+};
+
+// With its trade first. A message that is about no order or trade gives none.
+std::vector<adapter::Event> events_in(const fix::Incoming& message, const Sent& refused = {});
+
+}  // namespace headroom::fix_venue

@@ -1,0 +1,109 @@
+#include "fix_venue/requests.h"
+
+#include "base/units.h"
+#include "client/names.h"
+#include "fix/messages.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+using adapter::Ask;
+using adapter::Request;
+using adapter::SecurityKind;
+using client::decimal_of;
+using Fields = std::vector<fix::Field>;
+
+namespace tag {
+using namespace fix::tag;
+constexpr int transact_time = 60;
+}  // namespace tag
+
+// SecurityID always has the firm's own symbol, for a venue that shares it.
+Fields fields_of(const adapter::Security& security) {
+    if (security.kind == SecurityKind::stock) return {{tag::symbol, security.symbol}};
+    const bool is_future = security.kind == SecurityKind::future;
+    std::string date = security.expiry;
+    std::erase(date, '-');
+    Fields fields{{tag::symbol, date.empty() ? security.symbol : security.underlying},
+                  {tag::security_id, security.symbol},
+                  {tag::security_id_source, "8"},
+                  {tag::security_type, is_future ? "FUT" : "OPT"},
+                  {tag::maturity_month_year, date.substr(0, 6)}};
+    if (is_future) return fields;
+    const bool is_call = security.kind == SecurityKind::call;
+    fields.insert(fields.end(), {{tag::cfi_code, is_call ? "OCXXXX" : "OPXXXX"},
+                                 {tag::put_or_call, is_call ? "1" : "0"},
+                                 {tag::strike_price, decimal_of(security.strike.micros)},
+                                 {tag::maturity_date, date}});
+    return fields;
+}
+
+const char* side_of(const Request& request) {
+    constexpr std::array sales{"2", "5", "6"};
+    return request.side == Side::buy ? "1" : sales.at(request.short_sale);
+}
+
+// It counts in quarters of a millionth, in which a step of some 256ths is whole.
+Price limit_of(const Request& request, Price step) {
+    if (!request.is_market) return request.price;
+    const std::int64_t in_256ths = std::llround(to_double(step) * 256);
+    const std::int64_t size =
+        price_of_256ths(in_256ths) == step ? in_256ths * 15'625 : 4 * step.micros;
+    const std::int64_t over = (4 * request.price.micros % size + size) % size;
+    const bool rounds_up = over != 0 && request.side == Side::sell;
+    const std::int64_t limit = 4 * request.price.micros - over + (rounds_up ? size : 0);
+    return {(limit + (limit < 0 ? -2 : 2)) / 4};
+}
+
+Fields trader_in(const Labels& labels) {
+    if (labels.trader.empty() || labels.trader_role.empty())
+        return {{tag::sender_sub_id, labels.trader}};
+    return {{tag::no_party_ids, "1"},
+            {tag::party_id, labels.trader},
+            {tag::party_id_source, "D"},
+            {tag::party_role, labels.trader_role}};
+}
+
+// A market order goes as a limit order at its collar, since that is all that it was charged for.
+Fields terms_of(const Request& request, Price price_step) {
+    const Handling& handling = request.handling;
+    const Labels& labels = request.labels;
+    const auto unless_zero = [](auto number) { return number == 0 ? "" : std::to_string(number); };
+    return {{tag::handl_inst, "1"},
+            {tag::ord_type, handling.is_stop() ? "4" : "2"},
+            {tag::price, decimal_of(limit_of(request, price_step))},
+            {tag::stop_px, handling.is_stop() ? decimal_of(handling.stop_price) : ""},
+            {tag::time_in_force, {fix::times_in_force.at(raw(handling.time_in_force))}},
+            {tag::expire_date, labels.expire_time.empty() ? fix::expire_date_of(handling) : ""},
+            {tag::expire_time, labels.expire_time},
+            {tag::position_effect, request.closes ? "C" : labels.position_effect},
+            {tag::locate_reqd, labels.locate_required},
+            {tag::ex_destination, labels.destination},
+            {tag::exec_inst, handling.post_only ? "6" : ""},
+            {tag::max_floor, unless_zero(handling.display_quantity)},
+            {tag::venue_data, unless_zero(request.venue_data)}};
+}
+
+}  // namespace
+
+fix::Outgoing message_for(const Request& request, Price price_step, std::int64_t wall_us) {
+    constexpr std::array types{'D', 'G', 'F', 'H'};
+    fix::Outgoing message{types.at(raw(request.ask)), fields_of(request.security)};
+    const auto add = [&](const Fields& more) {
+        message.fields.insert(message.fields.end(), more.begin(), more.end());
+    };
+    add({{tag::cl_ord_id, request.id},
+         {tag::account, request.account},
+         {tag::side, side_of(request)}});
+    add(trader_in(request.labels));
+    // With an OrderID, a venue might answer for an amend that it never got.
+    if (request.ask == Ask::status) return message;
+    add({{tag::orig_cl_ord_id, request.replaces},
+         {tag::order_id, request.venue_id},
+         {tag::order_qty, std::to_string(request.quantity)},
+         {tag::transact_time, fix::timestamp_of(wall_us)}});
+    if (request.ask != Ask::cancel) add(terms_of(request, price_step));
+    return message;
+}
+
+}  // namespace headroom::fix_venue

@@ -1,0 +1,11 @@
+// The adapter's requests as FIX messages. It keeps no state.
+#pragma once
+
+#include "fix/codec.h"
+#include "headroom/adapter.h"
+
+namespace headroom::fix_venue {
+
+fix::Outgoing message_for(const adapter::Request& request, Price price_step, std::int64_t wall_us);
+
+}  // namespace headroom::fix_venue

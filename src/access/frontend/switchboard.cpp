@@ -1,0 +1,370 @@
+#include "frontend/switchboard.h"
+
+#include <boost/range/iterator_range_core.hpp>
+
+#include "protocol/exchange.h"
+
+namespace headroom::frontend {
+namespace {
+
+// As many as a gateway remembers by default.
+constexpr std::size_t ended_orders_max = 1 << 19;
+constexpr std::size_t foreign_cancels_max = 1'000'000;
+// Each takes the exchanges a pass over an account's orders.
+constexpr std::size_t mass_cancels_max = 16'384;
+// The right to close is fetched for each order. This outlasts another gateway's unspent hold on it.
+constexpr Duration reduce_only_patience = 500ms;
+
+}  // namespace
+
+Switchboard::Switchboard(Backend& backend, std::size_t clients)
+    : backend_(backend),
+      incarnation_(backend.incarnation()),
+      places_(backend.connections_max(), clients > 1),
+      ended_(ended_orders_max),
+      mass_shares_(mass_cancels_max, clients > 1),
+      foreign_shares_(foreign_cancels_max, clients > 1) {}
+
+bool Switchboard::takes_orders() {
+    // Until on_restart is delivered, the gateway may be an incarnation ahead of the switchboard.
+    const bool ready = known_to_shards_ || backend_.ready();
+    if (backend_.incarnation() != incarnation_) return false;
+    return known_to_shards_ = ready;
+}
+
+std::optional<Connection> Switchboard::join(Listener& trader, const Permit& permit) {
+    if (!takes_orders()) return std::nullopt;
+    while (!places_.take(&permit)) {
+        if (!make_room || !make_room()) return std::nullopt;
+    }
+    const auto connection = backend_.open_connection();
+    if (connection) {
+        traders_[connection->number] = {&trader, &permit};
+    } else {
+        places_.give_back(&permit);
+    }
+    return connection;
+}
+
+std::optional<Connection> Switchboard::dead_connection() {
+    if (given_up_ == Incarnation{} || takes_orders()) return std::nullopt;
+    return Connection{given_up_, dead_number_--};
+}
+
+void Switchboard::leave(Connection connection) {
+    const auto trader = traders_.find(connection.number);
+    if (connection.incarnation == incarnation_ && trader != traders_.end()) {
+        places_.give_back(trader->second.permit);
+        traders_.erase(trader);
+    }
+    backend_.close_connection(connection);
+}
+
+void Switchboard::submit(Permit& permit, Order order, Duration patience, const Labels* labels) {
+    if (permit.credentials().cancel_on_disconnect && !order.handling.outlives_the_day()) {
+        order.handling.cancel_on_disconnect = true;
+    }
+    Reason reason = Reason::none;
+    if (!permit.allows(order.account)) {
+        reason = Reason::not_permitted;
+    } else if (order.side != Side::buy && order.side != Side::sell) {
+        reason = Reason::invalid_order;
+    } else if (!label(order.id, labels)) {
+        reason = Reason::journal_behind;
+    } else if (order.replaces.token != Token{}) {
+        reason = prepare_amend(order);
+    }
+    if (order.closes) patience = std::max(patience, reduce_only_patience);
+    if (reason != Reason::none) {
+        answer(order, {.verdict = verdict_of(reason), .reason = reason});
+    } else if (const auto first = backend_.submit(order, patience)) {
+        settle(order, *first, false);
+    } else {
+        unanswered_[{order.id.connection.number, order.id.sequence}] = {
+            order.account, order.instrument, order.handling.cancel_on_disconnect};
+    }
+}
+
+// No order is checked that the records could not trace to its sender.
+bool Switchboard::label(const OrderId& id, const Labels* labels) {
+    const auto found = traders_.find(id.connection.number);
+    if (found != traders_.end() && !found->second.is_named &&
+        id.connection.incarnation == incarnation_) {
+        Trader& trader = found->second;
+        trader.is_named =
+            backend_.label({id.connection}, {.client = trader.permit->credentials().name});
+        if (!trader.is_named) return false;
+    }
+    return labels == nullptr || backend_.label(id, *labels);
+}
+
+// The charge of an amend rests on the old order, so nothing about that is taken from the client.
+Reason Switchboard::prepare_amend(Order& amend) {
+    if (amend.replaces.token.incarnation != incarnation_) return Reason::stale_connection;
+    OpenOrder* old = find(amend.replaces.token);
+    if (old == nullptr || old->connection != amend.id.connection.number) {
+        return Reason::invalid_order;
+    }
+    const Handling handling = old->is_handled
+                                  ? handlings_.at({old->connection, amend.replaces.token.serial})
+                                  : Handling{};
+    const bool same = may_amend(handling, amend.handling) && old->account == amend.account &&
+                      old->instrument == amend.instrument && old->side == amend.side &&
+                      (old->closes || !amend.closes);
+    if (!same || old->amending || old->cancelling || old->replaces != 0) {
+        return Reason::invalid_order;
+    }
+    old->amending = true;
+    amend.replaces.quantity = old->quantity;
+    amend.closes = old->closes;
+    return Reason::none;
+}
+
+Reason Switchboard::cancel(Permit& permit, const Token& token, Labels labels) {
+    if (is_foreign(token)) return Reason::stale_connection;
+    OpenOrder* order = find(token);
+    if (order == nullptr) return Reason::invalid_order;
+    if (!permit.allows(order->account)) return Reason::not_permitted;
+    labels.client = permit.credentials().name;
+    cancel(token.serial, *order, labels);
+    return Reason::none;
+}
+
+// With an amend pending, either token may be the one in force when the cancel arrives.
+void Switchboard::cancel(std::uint64_t serial, const OpenOrder& order, const Labels& labels) {
+    for (const std::uint64_t each : {order.replaces, serial, order.successor}) {
+        OpenOrder* target = find(each);
+        if (target == nullptr || std::exchange(target->cancelling, true)) continue;
+        cancels_.push_back({{incarnation_, each, target->unit_charge}});
+        backend_.label_cancel(cancels_.back().token, labels);
+    }
+}
+
+Reason Switchboard::cancel_all(Permit& permit, Connection asker, const client::CancelAll& request) {
+    if (!permit.allows(request.account)) return Reason::not_permitted;
+    if (backend_.desk_of(request.account).empty()) return Reason::unknown_account;
+    const bool any = request.instrument == any_instrument;
+    if (!any && backend_.kind_of(request.instrument).empty()) return Reason::unknown_instrument;
+    if (!mass_shares_.take(&permit)) return Reason::too_many_orders;
+    for (auto& [key, order] : unanswered_) {
+        order.cancelling |=
+            order.account == request.account && (any || order.instrument == request.instrument);
+    }
+    backend_.label_cancel_all(request.account, request.instrument,
+                              {.client = permit.credentials().name});
+    unsent_mass_cancels_.push_back({request, asker.number, &permit});
+    // At once, so that it spares the orders that follow it.
+    send_mass_cancels();
+    return Reason::none;
+}
+
+void Switchboard::send_mass_cancels() {
+    for (; !unsent_mass_cancels_.empty(); unsent_mass_cancels_.pop_front()) {
+        const MassCancel& next = unsent_mass_cancels_.front();
+        const auto token = backend_.cancel_all(next.request.account, next.request.instrument);
+        if (!token) return;
+        mass_cancels_[*token] = next;
+    }
+}
+
+void Switchboard::on_disconnect(Connection connection) {
+    if (connection.incarnation != incarnation_) return;
+    const auto those_in = [&](auto& map) {
+        return boost::make_iterator_range(map.lower_bound({connection.number, 0}),
+                                          map.upper_bound({connection.number, UINT64_MAX}));
+    };
+    for (auto& [key, order] : those_in(unanswered_)) order.cancelling |= order.cancel_on_disconnect;
+    const auto trader = traders_.find(connection.number);
+    const Labels labels{
+        .client = trader != traders_.end() ? trader->second.permit->credentials().name : "",
+        .text = "it was to be cancelled on disconnect"};
+    for (const auto& [key, handling] : those_in(handlings_)) {
+        if (handling.cancel_on_disconnect) cancel(key.second, *find(key.second), labels);
+    }
+}
+
+Reason Switchboard::cancel_foreign(Permit& permit, const Token& token, AccountId account,
+                                   std::optional<Connection> asker, Labels labels) {
+    if (!permit.allows(account)) return Reason::not_permitted;
+    if (!foreign_shares_.take(&permit)) return Reason::too_many_orders;
+    if (!foreign_cancels_.contains(token)) unsent_foreign_cancels_.push_back({token, account});
+    labels.client = permit.credentials().name;
+    if (token.serial != 0) backend_.label_cancel(token, labels);
+    foreign_cancels_.insert({token, {account, asker, &permit}});
+    return Reason::none;
+}
+
+lookup::Reply Switchboard::look_up(const Permit& permit, lookup::Question question) {
+    question.asker = &permit;
+    return backend_.look_up(question);
+}
+
+std::size_t Switchboard::poll() {
+    if (!known_to_shards_) static_cast<void>(takes_orders());  // It may not be ready when asked.
+    for (std::deque<Cancel>* queue : {&cancels_, &unsent_foreign_cancels_}) {
+        while (!queue->empty() && backend_.cancel(queue->front().token, queue->front().account)) {
+            queue->pop_front();
+        }
+    }
+    send_mass_cancels();
+    return backend_.poll(*this);
+}
+
+Switchboard::OpenOrder* Switchboard::find(std::uint64_t serial) {
+    const SerialMap::Place place = order_places_->find(serial);
+    return serial == 0 || place == SerialMap::none ? nullptr : &orders_[place];
+}
+
+Switchboard::OpenOrder& Switchboard::find_or_add(std::uint64_t serial) {
+    SerialMap::Place place = order_places_->find(serial);
+    if (place == SerialMap::none) order_places_->add(serial, place = orders_.take());
+    return orders_[place];
+}
+
+Switchboard::OpenOrder* Switchboard::find(const Token& token) {
+    OpenOrder* order = token.incarnation == incarnation_ ? find(token.serial) : nullptr;
+    return order != nullptr && order->unit_charge == token.unit_charge ? order : nullptr;
+}
+
+void Switchboard::answer(const Order& order, const Answer& answer) {
+    if (order.id.connection.incarnation != incarnation_) return;
+    const auto trader = traders_.find(order.id.connection.number);
+    if (trader != traders_.end()) trader->second.listener->on_answer(order, answer);
+}
+
+void Switchboard::on_answer(const Order& order, const Answer& given) {
+    const auto waited = unanswered_.extract({order.id.connection.number, order.id.sequence});
+    settle(order, given, waited && waited.mapped().cancelling);
+}
+
+void Switchboard::settle(const Order& order, const Answer& given, bool cancelling) {
+    const bool approved = given.verdict == Verdict::approve;
+    if (OpenOrder* old = find(order.replaces.token)) {
+        old->amending = approved;
+        old->successor = approved ? given.token.serial : 0;
+        cancelling = cancelling || old->cancelling;
+    }
+    if (approved && given.token.incarnation == incarnation_) {
+        find_or_add(given.token.serial) = {.unit_charge = given.token.unit_charge,
+                                           .replaces = order.replaces.token.serial,
+                                           .quantity = order.quantity,
+                                           .connection = order.id.connection.number,
+                                           .account = order.account,
+                                           .instrument = order.instrument,
+                                           .side = order.side,
+                                           .cancelling = cancelling,
+                                           .closes = order.closes,
+                                           .is_handled = !order.handling.is_plain()};
+        if (!order.handling.is_plain()) {
+            handlings_[{order.id.connection.number, given.token.serial}] = order.handling;
+        }
+        if (cancelling) cancels_.push_back({given.token});
+    }
+    answer(order, given);
+}
+
+void Switchboard::on_acknowledged(std::uint64_t serial) {
+    // What the next incarnation saves of this one's ring may have been called absent already.
+    if (backend_.incarnation() != incarnation_) return;
+    for (const auto& [number, trader] : traders_) trader.listener->on_acknowledged(serial);
+}
+
+void Switchboard::on_foreign_report(const Report& report) {
+    if (report.kind != ReportKind::cancelled && report.kind != ReportKind::cancel_rejected) return;
+    const auto first = foreign_cancels_.lower_bound(report.token);
+    if (first == foreign_cancels_.end() || first->first != report.token) return;
+    const std::optional<Connection> asker = first->second.asker;
+    foreign_shares_.give_back(first->second.permit);
+    const auto next = foreign_cancels_.erase(first);
+    if (next != foreign_cancels_.end() && next->first == report.token) {
+        unsent_foreign_cancels_.push_back({report.token, next->second.account});
+    }
+    const auto trader = asker ? traders_.find(asker->number) : traders_.end();
+    if (trader != traders_.end()) trader->second.listener->on_report(report);
+}
+
+void Switchboard::on_mass_cancelled(Report report) {
+    const auto asked = mass_cancels_.extract(report.token);
+    if (!asked) return;
+    mass_shares_.give_back(asked.mapped().permit);
+    report.token = asked.mapped().request.token();
+    const auto trader = traders_.find(asked.mapped().asker);
+    if (trader != traders_.end()) trader->second.listener->on_report(report);
+}
+
+void Switchboard::on_report(const Report& report) {
+    if (report.kind == ReportKind::mass_cancelled) return on_mass_cancelled(report);
+    if (is_foreign(report.token)) return on_foreign_report(report);
+    OpenOrder* order = find(report.token);
+    if (order == nullptr) return on_late_fill(report);
+    const std::uint32_t connection = order->connection;
+    if (report.kind == ReportKind::fill) {
+        order->filled += report.quantity;
+        if (order->filled >= order->quantity) end(report.token.serial);
+    } else if (report.kind == ReportKind::amended || report.kind == ReportKind::amend_rejected) {
+        settle_amend(report, *order);
+    } else if (!report.is_trade()) {
+        end(report.token.serial);
+    }
+    const auto trader = traders_.find(connection);
+    if (trader != traders_.end()) trader->second.listener->on_report(report);
+}
+
+void Switchboard::end(std::uint64_t serial) {
+    const SerialMap::Place place = order_places_->find(serial);
+    if (place == SerialMap::none) return;
+    const auto trader = traders_.find(orders_[place].connection);
+    if (trader != traders_.end())
+        ended_.push_back({serial, trader->second.listener, trader->first});
+    if (orders_[place].is_handled) handlings_.erase({orders_[place].connection, serial});
+    orders_.remove(place);
+    order_places_->erase(serial);
+}
+
+// These are rare and come soon, so a search from the newest costs less than an index would.
+void Switchboard::on_late_fill(const Report& report) {
+    if (!report.is_trade()) return;
+    const auto ended =
+        std::ranges::find(ended_.rbegin(), ended_.rend(), report.token.serial, &EndedOrder::serial);
+    if (ended == ended_.rend()) return;
+    if (traders_.contains(ended->connection) || heirs_.contains(ended->trader)) {
+        ended->trader->on_report(report);
+    }
+}
+
+void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
+    OpenOrder* old = find(amend.replaces);
+    if (report.kind == ReportKind::amend_rejected) {
+        if (old != nullptr) old->amending = false, old->successor = 0;
+        return end(report.token.serial);
+    }
+    if (old != nullptr) amend.filled = old->filled;
+    end(std::exchange(amend.replaces, 0));
+    find_or_add(report.token.serial) = amend;
+}
+
+void Switchboard::on_restart(Incarnation incarnation) {
+    if (known_to_shards_) given_up_ = incarnation_;
+    incarnation_ = incarnation;
+    known_to_shards_ = false;
+    orders_ = Slab<OpenOrder>();
+    order_places_ = std::make_unique<SerialMap>();
+    handlings_.clear();
+    unanswered_.clear();
+    ended_.clear();
+    unsent_mass_cancels_.clear();
+    mass_cancels_.clear();
+    mass_shares_.clear();
+    cancels_.clear();
+    unsent_foreign_cancels_.clear();
+    foreign_cancels_.clear();
+    foreign_shares_.clear();
+    places_.clear();
+    std::set<Listener*> listeners = heirs_;
+    for (const auto& [number, trader] : std::exchange(traders_, {})) {
+        listeners.insert(trader.listener);
+    }
+    for (Listener* listener : listeners) listener->on_restart(incarnation);
+}
+
+}  // namespace headroom::frontend

@@ -1,0 +1,166 @@
+// Shares one gateway among many clients. It holds each to its own accounts and orders, and sends
+// every answer and report back to the connection that it belongs to.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/serial_map.h"
+#include "base/slab.h"
+#include "client/protocol.h"
+#include "frontend/permit.h"
+
+namespace headroom::frontend {
+
+class Switchboard final : private Listener {
+public:
+    // `clients` is how many names may log in.
+    Switchboard(Backend& backend, std::size_t clients);
+
+    [[nodiscard]] Backend& backend() { return backend_; }
+
+    // False until every shard knows this incarnation: any other would never reclaim it, and an
+    // order in doubt would stay so for ever.
+    [[nodiscard]] bool takes_orders();
+    // `trader` hears about the connection's orders until leave() or a restart. Empty unless it
+    // takes orders, and the client's share of the connections has room.
+    std::optional<Connection> join(Listener& trader, const Permit& permit);
+    // While an incarnation has been given up and the next takes no orders: a connection of the old
+    // one that was never opened. The records call any order on it absent.
+    std::optional<Connection> dead_connection();
+    void leave(Connection connection);
+    // True if the connection is of the present incarnation and takes no more orders.
+    [[nodiscard]] bool has_left(Connection connection) const {
+        return connection.incarnation == incarnation_ && !traders_.contains(connection.number);
+    }
+
+    // The answer goes to the trader's on_answer, possibly before this returns. An amend needs only
+    // `replaces.token`, which must name an open order of the same connection.
+    void submit(Permit& permit, Order order, Duration patience, const Labels* labels = nullptr);
+    // Reason::none if the request is on its way. Any client of the account may cancel.
+    Reason cancel(Permit& permit, const Token& token, Labels labels = {});
+    // For a token of another incarnation. Unless it is refused here, `asker` gets one report.
+    Reason cancel_foreign(Permit& permit, const Token& token, AccountId account,
+                          std::optional<Connection> asker, Labels labels = {});
+    // Unless it is refused here, `asker` gets one report, under the request's token.
+    Reason cancel_all(Permit& permit, Connection asker, const client::CancelAll& request);
+    // Cancels the connection's orders that have `cancel_on_disconnect`.
+    void on_disconnect(Connection connection);
+    [[nodiscard]] bool is_foreign(const Token& token) const {
+        return token.incarnation != incarnation_;
+    }
+    lookup::Reply look_up(const Permit& permit, lookup::Question question);
+    // A fill may follow its order's end, and so the closing of its connection. `heir` gets those of
+    // the connections that it has joined, and hears of restarts, until it is disinherited.
+    void name_heir(Listener& heir) { heirs_.insert(&heir); }
+    void disinherit(Listener& heir) { heirs_.erase(&heir); }
+    std::size_t poll();
+
+    // Makes some trader leave that needs its connection less than a new one does. False if none
+    // did.
+    std::function<bool()> make_room;
+
+private:
+    struct OpenOrder {
+        Money unit_charge;
+        std::uint64_t replaces = 0;   // For a pending amend: the serial in force.
+        std::uint64_t successor = 0;  // The serial of this order's pending amend.
+        Quantity quantity = 0;
+        Quantity filled = 0;
+        std::uint32_t connection = 0;
+        AccountId account{};
+        InstrumentId instrument{};
+        Side side = Side::buy;
+        bool amending = false;  // From an amend's submission to its denial or its report.
+        bool cancelling = false;
+        bool closes = false;
+        bool is_handled = false;
+    };
+    // An order whose answer is still to come. A cancel can't name it yet.
+    struct Unanswered {
+        AccountId account{};
+        InstrumentId instrument{};
+        bool cancel_on_disconnect = false;
+        bool cancelling = false;
+    };
+    struct MassCancel {
+        client::CancelAll request;
+        std::uint32_t asker = 0;
+        const Permit* permit = nullptr;
+    };
+    // A connection's number, and a serial or a sequence.
+    using Key = std::pair<std::uint32_t, std::uint64_t>;
+
+    struct EndedOrder {
+        std::uint64_t serial = 0;
+        Listener* trader = nullptr;  // It may be gone.
+        std::uint32_t connection = 0;
+    };
+    struct Cancel {
+        Token token;
+        AccountId account = any_account;
+    };
+    struct ForeignCancel {
+        AccountId account{};
+        std::optional<Connection> asker;
+        const Permit* permit = nullptr;
+    };
+    struct Trader {
+        Listener* listener = nullptr;
+        const Permit* permit = nullptr;
+        bool is_named = false;  // The gateway knows whose connection it is.
+    };
+
+    OpenOrder* find(std::uint64_t serial);
+    OpenOrder& find_or_add(std::uint64_t serial);
+    OpenOrder* find(const Token& token);
+    Reason prepare_amend(Order& amend);
+    bool label(const OrderId& id, const Labels* labels);
+    void cancel(std::uint64_t serial, const OpenOrder& order, const Labels& labels);
+    void answer(const Order& order, const Answer& answer);
+    void settle(const Order& order, const Answer& answer, bool cancelling);
+    void end(std::uint64_t serial);
+    void on_late_fill(const Report& report);
+    void settle_amend(const Report& report, OpenOrder amend);
+    void send_mass_cancels();
+    void on_mass_cancelled(Report report);
+    void on_foreign_report(const Report& report);
+
+    void on_answer(const Order& order, const Answer& answer) override;
+    void on_acknowledged(std::uint64_t serial) override;
+    void on_report(const Report& report) override;
+    void on_restart(Incarnation incarnation) override;
+
+    Backend& backend_;
+    Incarnation incarnation_;
+    bool known_to_shards_ = false;
+    Incarnation given_up_{};  // The last that the shards knew, once it has ended.
+    std::uint32_t dead_number_ =
+        UINT32_MAX;  // A gateway's own numbers count up from the other end.
+    lookup::Shares places_;
+    boost::unordered_flat_map<std::uint32_t, Trader> traders_;
+    // Not a hash map: one of millions stalls every client for a second when it grows.
+    Slab<OpenOrder> orders_;
+    std::unique_ptr<SerialMap> order_places_ = std::make_unique<SerialMap>();
+    std::map<Key, Handling> handlings_;
+    std::map<Key, Unanswered> unanswered_;
+    boost::circular_buffer<EndedOrder> ended_;
+    std::set<Listener*> heirs_;
+    // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
+    std::deque<Cancel> cancels_;
+    std::deque<Cancel> unsent_foreign_cancels_;
+    std::deque<MassCancel> unsent_mass_cancels_;
+    std::map<Token, MassCancel> mass_cancels_;
+    lookup::Shares mass_shares_;
+    lookup::Shares foreign_shares_;
+    // A report names only the token. So that nobody gets the outcome of a request made for another
+    // account, only the first of a token's requests is under way.
+    std::multimap<Token, ForeignCancel> foreign_cancels_;
+};
+
+}  // namespace headroom::frontend

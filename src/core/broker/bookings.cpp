@@ -1,0 +1,342 @@
+#include "broker/bookings.h"
+
+namespace headroom::broker {
+namespace {
+
+using adapter::Event;
+using adapter::News;
+using adapter::Part;
+
+// Two copies of one trade have nearly the same time, and namesakes of two days are far apart.
+constexpr std::int64_t copies_apart_s_max = 1;
+constexpr std::int64_t days_apart_s_min = 3600;
+
+template <class... Values>
+std::uint32_t hash_of(const Values&... values) {
+    Buffer bytes;
+    (wire::put(bytes, values), ...);
+    const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    return static_cast<std::uint32_t>(Trades::key_of(text)) | 1U;
+}
+
+// One copy of a bust may have the terms, and the other not.
+std::uint32_t terms_in(const Event& event) {
+    const bool has_terms = event.news == News::fill || event.news == News::correction;
+    return has_terms ? hash_terms(event.quantity, event.price) : 0;
+}
+
+// Some venues give an order a new name with each amend, or another on the drop copy.
+std::uint64_t key_within(const Ticket* ticket, const Event& event, std::string_view name) {
+    if (ticket == nullptr || !event.is_verbatim) return 0;
+    if (name.starts_with(event.venue_id + "/")) name.remove_prefix(event.venue_id.size() + 1);
+    return Trades::key_of(name, ticket->number);
+}
+
+std::uint64_t key_of_legs(const Event& event) {
+    return Trades::key_of(event.venue_id, ~std::uint64_t{raw(event.news)});
+}
+
+bool may_belong(const Trade& trade, const Ticket* ticket) {
+    if (ticket == nullptr) return true;
+    return trade.origin == Origin::ours ? trade.ticket == ticket->number
+                                        : trade.ticket >= ticket->number;
+}
+
+// Empty unless both have a time.
+std::optional<std::int64_t> seconds_apart(const Trade& trade, const Event& event) {
+    if (trade.time_s == 0 || event.time_s == 0) return std::nullopt;
+    return std::abs(event.time_s - trade.time_s);
+}
+
+bool is_of_another_day(const Trade& trade, const Event& event) {
+    if (trade.day != 0 && event.day != 0) return trade.day != event.day;
+    return seconds_apart(trade, event).value_or(0) >= days_apart_s_min;
+}
+
+// A fill in a retired instrument is the ledger's to settle.
+bool has_outlived_its_shares(const Ticket& ticket, const Reference& reference) {
+    const InstrumentId id = ticket.terms.request.instrument;
+    return ticket.last_contract != 0 && reference.is_listed(id) &&
+           reference.contract(id).retired == 0 &&
+           ticket.last_contract != hash_contract(reference, id);
+}
+
+}  // namespace
+
+std::uint32_t hash_terms(Quantity quantity, Price price) { return hash_of(quantity, price); }
+
+// A split or a load gives a stock another opening price.
+std::uint32_t hash_contract(const Reference& reference, InstrumentId id) {
+    if (!reference.is_listed(id)) return hash_of(id);
+    const Contract& contract = reference.contract(id);
+    if (!contract.is_option()) return hash_of(contract.opening_price, contract.retired != 0);
+    return hash_of(contract.multiplier, contract.strike, contract.retired != 0);
+}
+
+std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
+    return {Trades::key_of(event.trade), event.undoes.empty() ? 0 : Trades::key_of(event.undoes),
+            event.part == Part::whole ? 0 : key_of_legs(event)};
+}
+
+Result<> Bookings::book(Instant now, const Arrival& arrival) {
+    const Event& event = arrival.event;
+    const Tickets::Named order = orders_.find(event);
+    const bool is_summary = event.part == Part::summary && order.ticket == nullptr;
+    if (is_summary && has_leg(arrival)) return {};
+    bool is_unclear = false;
+    for (const Trades::Number number :
+         trades_.named(Trades::key_of(event.trade), key_within(order.ticket, event, event.trade))) {
+        const Likeness likeness = compare(trades_[number], arrival, order.ticket);
+        if (likeness == Likeness::same) return adopt(now, trades_[number], event, order);
+        is_unclear = is_unclear || likeness == Likeness::unclear;
+    }
+    if (is_unclear)
+        return failure("it has the name of an earlier trade, and may or may not be that");
+    if (event.news == News::unreadable) return tl::unexpected(event.cause);
+    if (is_summary) return failure("it sums up a spread, none of whose legs is booked");
+    if (event.quantity < 0 || event.quantity > order_quantity_max) {
+        return failure("its quantity is out of range");
+    }
+    if (event.news != News::fill) return undo(now, arrival, order.ticket);
+    return event.quantity == 0 ? Result<>{} : book_fill(now, arrival, order);
+}
+
+Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
+                                     const Ticket* ticket) {
+    const Event& event = arrival.event;
+    if (!event.is_verbatim) return Likeness::same;
+    if (is_of_another_day(trade, event) || !may_belong(trade, ticket)) return Likeness::other;
+    const std::uint32_t terms = terms_in(event);
+    bool agrees = terms == 0 || trade.first_terms == 0 || terms == trade.first_terms;
+    if (trade.is_dismissed != 0) return agrees ? Likeness::same : Likeness::other;
+    if (trade.origin != Origin::ours && event.news != News::unreadable) {
+        const bool is_elsewhere =
+            securities_.find(event.security, trade.instrument).value_or(trade.instrument) !=
+            trade.instrument;
+        if (is_elsewhere && event.part == Part::leg) return Likeness::other;
+        if (ticket == nullptr && event.news == News::fill && trade.is_corrected == 0) {
+            agrees =
+                agrees && !is_elsewhere && trade.side == event.side &&
+                reference_.find_account(event.account).value_or(trade.account) == trade.account;
+        }
+    }
+    const bool is_of_its_day =
+        (trade.day != 0 && event.day != 0) || trade.business_date == arrival.business_date ||
+        seconds_apart(trade, event).value_or(INT64_MAX) <= copies_apart_s_max;
+    if (is_of_its_day) return agrees ? Likeness::same : Likeness::unclear;
+    return agrees ? Likeness::unclear : Likeness::other;
+}
+
+bool Bookings::has_leg(const Arrival& summary) {
+    const auto legs = trades_.named(0, key_of_legs(summary.event), 1);
+    return !legs.empty() && !is_of_another_day(trades_[legs.front()], summary.event) &&
+           trades_[legs.front()].business_date == summary.business_date;
+}
+
+Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named order) {
+    const Event& event = arrival.event;
+    Trade trade = record_of(arrival, order.ticket);
+    trade.price = event.price;
+    trade.quantity = static_cast<std::int32_t>(event.quantity);
+    if (order.ticket == nullptr) {
+        if (auto read = read_terms(event, trade); !read) return read;
+        const InstrumentId underlying = reference_.contract(trade.instrument).underlying;
+        if (!follows_v1_ && reference_.edition_of(underlying) > arrival.edition) {
+            return failure("its underlying has been split, loaded or revised since it came");
+        }
+        post(now, trade);
+    } else {
+        const Ticket& ticket = *order.ticket;
+        if (auto checked = orders_.check_terms(event, ticket); !checked) return checked;
+        if (!follows_v1_ && has_outlived_its_shares(ticket, reference_)) {
+            return failure("its instrument has been split or loaded since its order ended");
+        }
+        if (event.filled != 0 &&
+            ticket.booked() + event.quantity > std::max(event.filled, ticket.reported)) {
+            return failure("its order has filled only {} with it, so it may be a repeat",
+                           event.filled);
+        }
+        trade.account = ticket.terms.request.account;
+        trade.instrument = ticket.terms.request.instrument;
+        trade.side = ticket.terms.request.side;
+        orders_.on_fill(now, order, event);
+    }
+    trade.contract = hash_contract(reference_, trade.instrument);
+    trades_.add(trade);
+    return {};
+}
+
+// The first copy of a fill didn't tell its order. Its gateway's charge is only settled by a fill
+// that reaches the ledger with the order's token, so it is taken back and booked again.
+Result<> Bookings::adopt(Instant now, Trade& trade, const Event& event, Tickets::Named order) {
+    if (follows_v1_ || order.ticket == nullptr || event.news != News::fill ||
+        trade.origin != Origin::outside || trade.is_dismissed != 0) {
+        return {};
+    }
+    if (auto checked = orders_.check_terms(event, *order.ticket); !checked) return checked;
+    const OrderRequest& terms = order.ticket->terms.request;
+    const Trade stood = trade;
+    post(now, trade, true);
+    trade.origin = Origin::ours;
+    trade.ticket = order.ticket->number;
+    trade.account = terms.account;
+    trade.instrument = terms.instrument;
+    trade.side = terms.side;
+    trade.contract = hash_contract(reference_, terms.instrument);
+    Event fill = event;
+    fill.quantity = stood.quantity;
+    fill.price = stood.price;
+    if (stood.is_corrected != 0) fill.filled = 0;
+    if (fill.quantity > 0) orders_.on_fill(now, order, fill);
+    return {};
+}
+
+Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named) {
+    const Event& event = arrival.event;
+    Trade record = record_of(arrival, named);
+    const auto found = find_undone(event, named);
+    if (!found) {
+        // A link that checks its events may bust a trade that is forgotten, or has yet to come.
+        Trade stated{.price = event.price, .quantity = static_cast<std::int32_t>(event.quantity)};
+        if (event.is_verbatim || event.news != News::bust || event.quantity == 0 ||
+            !read_terms(event, stated)) {
+            return tl::unexpected(found.error());
+        }
+        post(now, stated, true);
+        trades_.add(record);
+        if (named != nullptr) orders_.on_put_back(now, named->number, event.open);
+        return {};
+    }
+    Trade& fill = trades_[*found];
+    const auto after = after_undoing(fill, event);
+    if (!after) return tl::unexpected(after.error());
+    const bool is_ours = fill.origin == Origin::ours || named != nullptr;
+    const std::uint64_t ticket = named != nullptr ? named->number : fill.ticket;
+    post(now, fill, true);
+    Trade part = *after;
+    // What a correction adds is a fill of the order like any other.
+    if (is_ours && fill.origin != Origin::outside && !follows_v1_) {
+        part.quantity -= orders_.on_undone(now, ticket, fill, *after, event);
+    }
+    post(now, part);
+    if (is_ours) orders_.on_put_back(now, ticket, event.open);
+    fill = *after;
+    record.fill_back = static_cast<std::uint32_t>(trades_.next() - *found);
+    record.account = fill.account;
+    record.instrument = fill.instrument;
+    trades_.add(record);
+    return {};
+}
+
+Result<Trades::Number> Bookings::find_undone(const Event& event, const Ticket* named) {
+    auto numbers =
+        trades_.named(Trades::key_of(event.undoes), key_within(named, event, event.undoes));
+    std::erase_if(numbers, [&](auto number) {
+        return trades_.fill_of(number) == 0 ||
+               (event.is_verbatim && !may_belong(trades_[trades_.fill_of(number)], named));
+    });
+    // Each of these narrows the choice only if it leaves one.
+    const auto prefer = [&](const auto& fits) {
+        if (numbers.size() < 2 || std::ranges::none_of(numbers, fits)) return;
+        std::erase_if(numbers, std::not_fn(fits));
+    };
+    prefer([&](auto number) { return trades_[number].is_dismissed == 0; });
+    prefer([&](auto number) {
+        return securities_.find(event.security) == trades_[number].instrument;
+    });
+    prefer([&](auto number) {
+        return reference_.find_account(event.account) == trades_[number].account;
+    });
+    prefer([&](auto number) { return event.day != 0 && event.day == trades_[number].day; });
+    if (numbers.size() > 1) return failure("several trades have the name {:?}", event.undoes);
+    if (numbers.empty()) return failure("the trade {:?} that it undoes is not known", event.undoes);
+    return trades_.fill_of(numbers.front());
+}
+
+Result<Trade> Bookings::after_undoing(const Trade& fill, const Event& event) {
+    Trade after = fill;
+    after.is_corrected = 1;
+    after.price = event.price;
+    after.quantity = event.news == News::bust ? 0 : static_cast<std::int32_t>(event.quantity);
+    if (fill.is_dismissed != 0)
+        return failure("the trade that it undoes was dismissed, or its account is gone");
+    if (!follows_v1_ && fill.contract != 0 &&
+        fill.contract != hash_contract(reference_, fill.instrument)) {
+        return failure("its instrument has been split, loaded or expired since the trade");
+    }
+    if (!event.is_verbatim) return after;
+    if (event.news == News::correction && fill.origin == Origin::outside) {
+        return read_terms(event, after).map([&] {
+            after.contract = hash_contract(reference_, after.instrument);
+            return after;
+        });
+    }
+    const bool is_whole = event.quantity == 0 || fill.quantity == 0 ||
+                          event.quantity == fill.quantity ||
+                          hash_terms(event.quantity, event.price) == fill.first_terms;
+    if (event.news == News::bust && !is_whole) {
+        return failure("the trade that it busts has {} lots", fill.quantity);
+    }
+    // Some venues give a bust the other side.
+    const Side side = event.news == News::bust ? event.side : fill.side;
+    return orders_.check_terms(event, fill.account, fill.instrument, side).map([&] {
+        return after;
+    });
+}
+
+Result<> Bookings::read_terms(const Event& event, Trade& trade) {
+    const auto account = reference_.find_account(event.account);
+    if (!account) return failure("its account is not imported");
+    const auto instrument = securities_.find(event.security);
+    if (!instrument) return failure("its instrument is not imported, or not named in full");
+    trade.account = *account;
+    trade.instrument = *instrument;
+    trade.side = event.side;
+    return {};
+}
+
+Trade Bookings::record_of(const Arrival& arrival, const Ticket* ticket) const {
+    const Event& event = arrival.event;
+    const bool is_leg = ticket == nullptr && event.part == Part::leg;
+    return {.keys = {Trades::key_of(event.trade),
+                     is_leg ? key_of_legs(event) : key_within(ticket, event, event.trade)},
+            .ticket = ticket != nullptr ? ticket->number : orders_.last_ticket(),
+            .first_terms = terms_in(event),
+            .time_s = static_cast<std::uint32_t>(event.time_s),
+            .day = event.day,
+            .business_date = arrival.business_date,
+            .origin = ticket != nullptr ? Origin::ours : Origin::outside};
+}
+
+void Bookings::post(Instant now, const Trade& trade, bool reversed) {
+    if (trade.quantity == 0) return;
+    const Side other = trade.side == Side::buy ? Side::sell : Side::buy;
+    clearing_.on_fill(now, {.price = trade.price,
+                            .account = trade.account,
+                            .instrument = trade.instrument,
+                            .quantity = trade.quantity,
+                            .side = reversed ? other : trade.side});
+}
+
+void Bookings::dismiss(const Arrival& arrival) {
+    Trade trade = record_of(arrival, orders_.find(arrival.event).ticket);
+    trade.is_dismissed = 1;
+    trades_.add(trade);
+}
+
+std::vector<AccountId> Bookings::accounts_of(const Event& event) {
+    std::set<AccountId> accounts;
+    if (const auto stated = reference_.find_account(event.account)) accounts.insert(*stated);
+    if (const Ticket* ticket = orders_.find(event).ticket) {
+        const OrderRequest& terms = ticket->terms.request;
+        if (orders_.is_for_holder(terms)) accounts.insert(terms.account);
+    } else if (!event.undoes.empty()) {
+        for (const Trades::Number number : trades_.named(Trades::key_of(event.undoes))) {
+            const Trades::Number fill = trades_.fill_of(number);
+            if (fill != 0 && trades_[fill].quantity != 0) accounts.insert(trades_[fill].account);
+        }
+    }
+    return {accounts.begin(), accounts.end()};
+}
+
+}  // namespace headroom::broker

@@ -1,0 +1,62 @@
+// Books the venue's trades, busts and corrections, each once. Where the books and a report leave
+// two readings, it books nothing and says why.
+#pragma once
+
+#include "broker/placed_orders.h"
+#include "broker/trades.h"
+
+namespace headroom::broker {
+
+// A report, and the state of the reference data when it came.
+struct Arrival {
+    adapter::Event event;
+    Date business_date = Date::unknown;
+    std::uint32_t edition = 0;
+};
+
+class Bookings {
+public:
+    Bookings(const Reference& reference, SecurityIndex& securities, PlacedOrders& orders,
+             venue::Clearing& clearing)
+        : reference_(reference), securities_(securities), orders_(orders), clearing_(clearing) {}
+
+    // A repeat succeeds too.
+    Result<> book(Instant now, const Arrival& arrival);
+    // It then counts as booked, with nothing traded.
+    void dismiss(const Arrival& arrival);
+    // Those whose positions it may bear on.
+    std::vector<AccountId> accounts_of(const adapter::Event& event);
+    // An event that can't be booked may become so once one that shares a key with it has been.
+    static std::array<std::uint64_t, 3> keys_of(const adapter::Event& event);
+
+    Trades& trades() { return trades_; }
+    [[nodiscard]] const Trades& trades() const { return trades_; }
+    // See v1.h.
+    void follow_v1() { follows_v1_ = true; }
+
+private:
+    enum class Likeness : std::uint8_t { same, other, unclear };
+
+    Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
+    bool has_leg(const Arrival& summary);
+    Result<> book_fill(Instant now, const Arrival& arrival, Tickets::Named order);
+    Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);
+    Result<> undo(Instant now, const Arrival& arrival, const Ticket* named);
+    Result<Trades::Number> find_undone(const adapter::Event& event, const Ticket* named);
+    Result<Trade> after_undoing(const Trade& fill, const adapter::Event& event);
+    Result<> read_terms(const adapter::Event& event, Trade& trade);
+    [[nodiscard]] Trade record_of(const Arrival& arrival, const Ticket* ticket) const;
+    void post(Instant now, const Trade& trade, bool reversed = false);
+
+    const Reference& reference_;
+    SecurityIndex& securities_;
+    PlacedOrders& orders_;
+    venue::Clearing& clearing_;
+    Trades trades_;
+    bool follows_v1_ = false;
+};
+
+// For Trade::first_terms.
+std::uint32_t hash_terms(Quantity quantity, Price price);
+
+}  // namespace headroom::broker

@@ -1,0 +1,37 @@
+// What an operator says to an adapter. Repeat a command until it is answered.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/node.h"
+
+namespace headroom::broker {
+
+enum class VenueAction : std::uint8_t {
+    list,
+    end_order,        // target: the id of any request about it.
+    dismiss,          // target: the number of a held report.
+    dismiss_account,  // target: the account that held reports name.
+};
+
+struct VenueCommand {
+    static constexpr MessageType type = 477;
+    std::uint64_t id = 0;  // Random.
+    VenueAction action = VenueAction::list;
+    std::string target;
+    std::string who;
+    std::string why;
+};
+
+struct VenueAnswer {
+    static constexpr MessageType type = 478;
+    static constexpr std::size_t lines_max = 1000;  // Of each list.
+    std::uint64_t id = 0;
+    std::string error;
+    std::uint64_t count = 0;  // For a list, of all held reports. Otherwise of what was changed.
+    std::vector<std::string> held;
+    std::vector<std::string> orders;
+};
+
+}  // namespace headroom::broker

@@ -1,0 +1,175 @@
+#include "broker/held_reports.h"
+
+#include <boost/range/iterator_range_core.hpp>
+
+namespace headroom::broker {
+namespace {
+
+using adapter::Event;
+
+constexpr int retries_per_tick_max = 256;
+
+std::string text_of(const HeldReports::Held& held) {
+    const Event& event = held.arrival.event;
+    constexpr std::array kinds{"fill", "bust", "correction", "trade"};
+    const adapter::Security& security = event.security;
+    std::string instrument = security.symbol;
+    if (instrument.empty()) {
+        constexpr std::array rights{"", "future", "call", "put"};
+        instrument = fmt::format("{} {} {} {}", security.underlying, security.expiry,
+                                 rights.at(raw(security.kind)), to_double(security.strike));
+    }
+    return fmt::format("report {} is held, as {}: {} {:?} of account {:?}, {} {} of {:?} at {}",
+                       held.number, held.cause,
+                       kinds.at(raw(event.news) - raw(adapter::News::fill)), event.trade,
+                       event.account, event.side == Side::buy ? "buy" : "sell", event.quantity,
+                       instrument, to_double(event.price));
+}
+
+template <class Index>
+auto under(const Index& index, std::uint64_t key) {
+    return boost::make_iterator_range(index.lower_bound({key, 0}),
+                                      index.upper_bound({key, UINT64_MAX}));
+}
+
+}  // namespace
+
+void HeldReports::on_report(Instant now, const Arrival& arrival) {
+    if (follows_v1_ && has_copy(arrival.event)) return;
+    const Result<> booked = bookings_.book(now, arrival);
+    if (booked) {
+        wake_related(arrival.event);
+        if (follows_v1_ && !due_.empty()) retry_all(now);
+    } else if (!has_copy(arrival.event)) {
+        Held held{++last_number_, arrival, booked.error(), bookings_.accounts_of(arrival.event)};
+        host_.log(Severity::alert, text_of(held));
+        add(std::move(held));
+    }
+}
+
+// A copy that says more is held as well: it may be the one that can be booked later.
+bool HeldReports::has_copy(const Event& event) const {
+    const auto gist = [](const Event& each) {
+        return std::tuple(each.news, each.day, each.quantity, each.price, each.side, each.account,
+                          each.id, wire::encode(each.security));
+    };
+    return std::ranges::any_of(under(by_key_, Trades::key_of(event.trade)), [&](const auto& entry) {
+        const Event& other = held_.at(entry.second).arrival.event;
+        return other.trade == event.trade && (follows_v1_ || gist(other) == gist(event));
+    });
+}
+
+void HeldReports::wake_related(const Event& event) {
+    if (held_.empty()) return;
+    for (const std::uint64_t key : Bookings::keys_of(event)) {
+        for (const auto& entry : under(by_key_, key)) due_.insert(entry.second);
+    }
+}
+
+void HeldReports::on_reference_changed(Instant now) {
+    untried_ = held_.size();
+    if (follows_v1_) retry_all(now);
+}
+
+void HeldReports::on_tick(Instant now) {
+    if (follows_v1_) return;
+    for (int count = 0; count < retries_per_tick_max && has_work(); ++count) {
+        if (!due_.empty()) {
+            retry(now, held_.find(due_.extract(due_.begin()).value()));
+            continue;
+        }
+        auto next = held_.upper_bound(last_tried_);
+        if (next == held_.end()) next = held_.begin();
+        last_tried_ = next->first;
+        --untried_;
+        retry(now, next);
+    }
+}
+
+void HeldReports::retry(Instant now, Place place) {
+    Held& held = place->second;
+    const Result<> booked = bookings_.book(now, held.arrival);
+    if (!booked) {
+        held.cause = booked.error();
+        return stop(held, bookings_.accounts_of(held.arrival.event));
+    }
+    wake_related(held.arrival.event);
+    remove(place);
+}
+
+void HeldReports::retry_all(Instant now) {
+    for (std::size_t before = SIZE_MAX; held_.size() < before;) {
+        before = held_.size();
+        for (auto place = held_.begin(); place != held_.end();) retry(now, place++);
+    }
+    due_.clear();
+}
+
+void HeldReports::add(Held held) {
+    for (const std::uint64_t key : Bookings::keys_of(held.arrival.event)) {
+        if (key != 0) by_key_.emplace(key, held.number);
+    }
+    stop(held, std::exchange(held.stopped, {}));
+    const std::uint64_t number = held.number;
+    held_.emplace(number, std::move(held));
+}
+
+void HeldReports::remove(Place place) {
+    for (const std::uint64_t key : Bookings::keys_of(place->second.arrival.event)) {
+        by_key_.erase({key, place->first});
+    }
+    for (const AccountId account : place->second.stopped) stops_.count(account, -1);
+    due_.erase(place->first);
+    held_.erase(place);
+    untried_ = std::min(untried_, held_.size());
+}
+
+// An account stays stopped even if the ticket that named it is forgotten.
+void HeldReports::stop(Held& held, const std::vector<AccountId>& accounts) {
+    for (const AccountId account : accounts) {
+        if (std::ranges::count(held.stopped, account) != 0) continue;
+        held.stopped.push_back(account);
+        stops_.count(account, 1);
+    }
+}
+
+std::size_t HeldReports::dismiss(const VenueCommand& command) {
+    const std::size_t before = held_.size();
+    for (auto next = held_.begin(); next != held_.end();) {
+        const auto place = next++;
+        const Arrival& arrival = place->second.arrival;
+        const bool by_number = command.action == VenueAction::dismiss;
+        if (command.target != (by_number ? std::to_string(place->first) : arrival.event.account)) {
+            continue;
+        }
+        bookings_.dismiss(arrival);
+        wake_related(arrival.event);
+        remove(place);
+    }
+    return before - held_.size();
+}
+
+// Those that stop an account come first.
+void HeldReports::list(VenueAnswer& answer) const {
+    answer.count = held_.size();
+    for (const bool stops : {true, false}) {
+        for (const auto& [number, held] : held_) {
+            if (answer.held.size() == VenueAnswer::lines_max) return;
+            if (held.stopped.empty() != stops) answer.held.push_back(text_of(held));
+        }
+    }
+}
+
+HeldReports::Saved HeldReports::save() const {
+    Saved saved{last_number_};
+    for (const auto& [number, held] : held_) saved.reports.push_back(held);
+    return saved;
+}
+
+void HeldReports::restore(Saved saved) {
+    last_number_ = saved.last_number;
+    for (Held& held : saved.reports) add(std::move(held));
+    untried_ = held_.size();
+}
+
+}  // namespace headroom::broker

@@ -1,0 +1,65 @@
+// Reports that could not be booked. Each stops the accounts that it may bear on, until an import or
+// a later report lets it be booked, or an operator dismisses it.
+#pragma once
+
+#include "broker/bookings.h"
+#include "broker/control.h"
+
+namespace headroom::broker {
+
+class HeldReports {
+public:
+    struct Held {
+        std::uint64_t number = 0;
+        Arrival arrival;
+        std::string cause;
+        std::vector<AccountId> stopped;
+    };
+    struct Saved {
+        std::uint64_t last_number = 0;
+        std::vector<Held> reports;
+    };
+
+    HeldReports(Host& host, Bookings& bookings, Stops& stops)
+        : host_(host), bookings_(bookings), stops_(stops) {}
+
+    // Books it, or holds it.
+    void on_report(Instant now, const Arrival& arrival);
+    // They are tried again a few at a time, so that no order waits behind thousands.
+    void on_reference_changed(Instant now);
+    void on_tick(Instant now);
+    [[nodiscard]] bool has_work() const { return !due_.empty() || untried_ != 0; }
+
+    // Gives how many.
+    std::size_t dismiss(const VenueCommand& command);
+    void list(VenueAnswer& answer) const;
+
+    [[nodiscard]] Saved save() const;
+    void restore(Saved saved);
+    // See v1.h.
+    void follow_v1() { follows_v1_ = true; }
+
+private:
+    using Place = std::map<std::uint64_t, Held>::iterator;
+
+    [[nodiscard]] bool has_copy(const adapter::Event& event) const;
+    void add(Held held);
+    void remove(Place place);
+    void stop(Held& held, const std::vector<AccountId>& accounts);
+    void retry(Instant now, Place place);
+    void retry_all(Instant now);
+    void wake_related(const adapter::Event& event);
+
+    Host& host_;
+    Bookings& bookings_;
+    Stops& stops_;
+    std::uint64_t last_number_ = 0;
+    std::map<std::uint64_t, Held> held_;
+    std::set<std::pair<std::uint64_t, std::uint64_t>> by_key_;  // Keys and numbers.
+    std::set<std::uint64_t> due_;
+    std::size_t untried_ = 0;       // So many are yet to be tried in turn,
+    std::uint64_t last_tried_ = 0;  // beginning after this one.
+    bool follows_v1_ = false;
+};
+
+}  // namespace headroom::broker

@@ -1,0 +1,22 @@
+// An adapter's books, as they are stored. A change of any type in them, adapter::Event included,
+// needs a new version.
+#pragma once
+
+#include "broker/held_reports.h"
+
+namespace headroom::broker {
+
+inline constexpr std::uint64_t saved_magic = 0x5245'4b4f'5242'5248;  // "HRBROKER"
+inline constexpr std::uint32_t saved_version = 2;
+
+struct Saved {
+    Buffer counter;
+    PlacedOrders::Kept orders;
+    std::vector<Trade> trades;
+    HeldReports::Saved held;
+    std::vector<AccountId> stopped;
+    Learned reference;
+    std::string bookmark;
+};
+
+}  // namespace headroom::broker

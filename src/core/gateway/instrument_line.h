@@ -1,0 +1,68 @@
+// All that the check and the agent need of an instrument, in one cache line.
+//
+// No tick of its underlying writes it, so it stays in both threads' caches. While its contract is
+// revised the check may read a mix of both. No lease runs then, or the instrument is restricted.
+#pragma once
+
+#include <atomic>
+
+#include "model/lot.h"
+
+namespace headroom::gateway {
+
+// In a shard's own controls. The first of them is always off.
+using ControlsPlace = std::uint16_t;
+
+class alignas(64) InstrumentLine {
+public:
+    std::atomic<const model::CellMap*> cells{nullptr};
+    std::atomic<std::uint32_t> slot{0};          // Its underlying's.
+    std::atomic<std::uint32_t> restricted{~0U};  // One bit for each shard.
+    std::atomic<float> volatility{0};
+    std::atomic<std::uint16_t> generation{0};
+    std::atomic<ControlsPlace> own_controls{0};
+    std::atomic<std::uint8_t> exchange{0};
+
+    void set(const Contract& contract) {
+        const model::Specification next(contract);
+        multiplier_ = contract.multiplier;
+        scan_range_ = next.scan_range;
+        floor_ = next.floor;
+        opening_ = next.opening;
+        strike_ = next.strike;
+        root_years_ = next.root_years;
+        part_ = next.part;
+        kind_ = next.kind;
+    }
+    [[nodiscard]] model::Specification specification() const {
+        model::Specification own;
+        own.scan_range = scan_range_.load(relaxed);
+        own.floor = floor_.load(relaxed);
+        own.opening = opening_.load(relaxed);
+        own.strike = strike_.load(relaxed);
+        own.root_years = root_years_.load(relaxed);
+        own.part = part_.load(relaxed);
+        own.kind = kind_.load(relaxed);
+        return own;
+    }
+    [[nodiscard]] double multiplier() const { return multiplier_.load(relaxed); }
+    [[nodiscard]] bool is_option() const { return kind_.load(relaxed) >= InstrumentKind::call; }
+    [[nodiscard]] bool is_for(InstrumentId id) const {
+        return generation.load(std::memory_order_acquire) == generation_of(id);
+    }
+
+private:
+    static constexpr auto relaxed = std::memory_order_relaxed;
+
+    std::atomic<InstrumentKind> kind_{};
+    std::atomic<float> scan_range_{0};
+    std::atomic<double> multiplier_{0};
+    std::atomic<float> floor_{0};
+    std::atomic<float> opening_{0};
+    std::atomic<float> strike_{0};
+    std::atomic<float> root_years_{0};
+    std::atomic<float> part_{1};
+};
+static_assert(sizeof(InstrumentLine) == 64);
+
+}  // namespace headroom::gateway

@@ -1,0 +1,88 @@
+#include "gateway/large_sheets.h"
+
+#include "gateway/tuning.h"
+
+namespace headroom::gateway {
+
+LargeSheets::LargeSheets(Board& board, const Moments& moments, const StretchClasses& classes,
+                         const model::Underlyings& underlyings)
+    : board_(board),
+      moments_(moments),
+      classes_(classes),
+      underlyings_(underlyings),
+      large_(board.accounts.size()),
+      active_{large_, large_},
+      norms_(board.accounts.size(), unknown),
+      move_norms_(board.moves.copies + 1) {}
+
+void LargeSheets::on_sheet(const Sheet& sheet) {
+    norms_[raw(sheet.account)] = unknown;
+    const bool is_large = sheet.rows.size() > tuning::deltas_checked_max;
+    is_large ? large_.add(sheet.account) : large_.remove(sheet.account);
+}
+
+double LargeSheets::norm_of(AccountId account) {
+    float& kept = norms_[raw(account)];
+    if (kept != unknown) return kept;
+    double norm = 0;
+    for (const auto rows : board_.sheets.parts(account)) {
+        double squares = 0;
+        for (const Sensitivity& row : rows) {
+            if (row.slot >= underlyings_.snapshot().size()) return HUGE_VAL;
+            const double most = std::max(row.fall, row.rise) * classes_.stride(row.slot);
+            squares += most * most;
+        }
+        norm += std::sqrt(squares);
+    }
+    return kept = float_above(norm);
+}
+
+double LargeSheets::norm_since(std::size_t copy) {
+    float& norm = move_norms_[copy];
+    if (norm == unknown) {
+        norm = float_above(classes_.norm(underlyings_.snapshot(), board_.moves.copy(copy)));
+    }
+    return norm;
+}
+
+void LargeSheets::keep_loss(AccountId account, MoveTable::Look look) {
+    const AccountLine& line = board_.accounts[raw(account)];
+    const Terms terms = line.terms.load();
+    if (!terms.lets_trade()) return;
+    const bool is_stopped = terms.stop != Reason::none;
+    const double bound =
+        is_stopped ? HUGE_VAL
+                   : norm_of(account) * std::max(norm_since(look.before), norm_since(look.after));
+    // Orders take from what is free, and a word that is overdue from the allowance.
+    const double borne = (terms.allowance.value() + to_double(Money{line.free_micros.load()})) / 2;
+    const double loss =
+        bound <= borne ? bound : board_.sheets.sum(account, board_.moves, look, is_stopped);
+    board_.sheets.keep(account, board_.moves, loss, is_stopped);
+}
+
+void LargeSheets::keep_losses(Instant now) {
+    if (now >= forget_at_) {
+        forget_at_ = now + tuning::activity_memory;
+        std::swap(active_.front(), active_.back());
+        active_.front().clear();
+    }
+    bool is_any_late = false;
+    for (std::uint32_t shard = 0; shard < board_.shards.size(); ++shard) {
+        is_any_late = is_any_late || moments_.look(shard).is_late();
+    }
+    if (is_any_late) {
+        std::ranges::fill(move_norms_, unknown);
+        move_norms_.front() = 0;
+        accounts_.clear();
+        active_.back().append_to(accounts_);
+        std::erase_if(accounts_, [&](AccountId each) { return active_.front().has(each); });
+        active_.front().append_to(accounts_);
+        for (const AccountId account : accounts_) {
+            const MoveTable::Look look = moments_.look(board_.topology.shard_of(account));
+            if (look.is_late()) keep_loss(account, look);
+        }
+    }
+    board_.moves.turn.store(board_.moves.turn.load() + 1, std::memory_order_release);
+}
+
+}  // namespace headroom::gateway

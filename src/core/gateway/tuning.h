@@ -1,0 +1,71 @@
+// The constants behind the gateway's judgement calls, each with its reason.
+#pragma once
+
+#include "base/units.h"
+
+namespace headroom::gateway::tuning {
+
+// A move must stop an account within 5 ms. Reaching the gateway and the agent's turn after this
+// wait take the rest of that, so until then the shard's stops are the only guard.
+inline constexpr Duration word_wait = 2ms;
+// After a jump by this stretch it doesn't wait.
+inline constexpr float gap_stretch = 0.25;
+// Prices are copied at most this often. A loss may be counted from this much too early.
+inline constexpr Duration copy_interval = 3ms;
+// The times of so many batches of prices are kept, which is over `blind_max` of them.
+inline constexpr std::size_t milestones_max = 256;
+// What a shard has not settled is worked out only from this long before it is overdue.
+inline constexpr Duration overdue_notice = 10ms;
+// The check prices so many deltas itself. The agent keeps the loss of an account that has more,
+inline constexpr std::uint32_t deltas_checked_max = 192;
+// if that has sent an order here within one or two of these.
+inline constexpr Duration activity_memory = 100ms;
+
+// An agent is held up once it has missed a whole turn, and this much more. That holds for a while
+// after the whole market has stretched so fast. In a calm one it has longer, since hosts often keep
+// a thread waiting for a few milliseconds.
+inline constexpr Duration turn_spare = 500us;
+inline constexpr Duration calm_turn_max = 10ms;
+inline constexpr double sliding_stretch_per_s = 0.25;
+inline constexpr Duration sliding_memory = 1s;
+inline constexpr Duration opening_memory = 100ms;  // Names open one by one.
+// While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
+// At the opening they are taken to jump first, by about a scan range.
+inline constexpr double unseen_stretch_per_s = 4;
+inline constexpr double unseen_gap = 1;
+// An order borrows to bear a loss of at most so many times its charge. A larger one is beyond the
+// lender in all likelihood, and waiting for that answer would make the orders behind it late.
+inline constexpr double borne_by_loan_orders = 16;
+
+// An order is refused if its charge rose by more than this part while it was being checked. The
+// agent books a smaller rise as a debt, a moment later.
+inline constexpr double rise_ignored = 0.03;
+
+// Open orders are swept at most this often, but after a gap. An agent whose turns have grown that
+// long skips every other, or sweeps would keep it from catching up.
+inline constexpr Duration sweep_interval = 2ms;
+inline constexpr Duration sweep_interval_max = 5ms;
+// An account's open orders may go unswept for as long as this part of its free budget covers them.
+inline constexpr double reserved_part = 0.25;
+inline constexpr double reserved_part_if_counted = 0.25;
+// Orders are marked again once that could free this part of what is free. Unless the account is in
+// debt or has few, only those are whose hold is off by the second part.
+inline constexpr double remark_part = 0.7;
+inline constexpr double remark_order_part = 0.01;
+inline constexpr std::size_t remark_few_orders = 16;
+// So many are marked in a turn, on average and at most.
+inline constexpr std::ptrdiff_t remarks_per_turn = 32;
+inline constexpr std::ptrdiff_t remarks_saved_max = 2048;
+
+// A miss costs about 200 ns alone, and 10 ns among dozens. So the agent works in batches of so many
+// orders or accounts, and asks for all of a batch's memory first. See journal/cold-turns.md.
+inline constexpr std::size_t batch_max = 64;
+
+// Memory is taken at the start for one account in so many to count by scenario, and for so many
+// deltas for each account.
+inline constexpr std::size_t counted_one_in = 8;
+inline constexpr std::size_t deltas_expected = 48;
+
+static_assert(reserved_part < 0.5);
+
+}  // namespace headroom::gateway::tuning

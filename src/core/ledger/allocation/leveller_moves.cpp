@@ -1,0 +1,260 @@
+// When the leader moves budget itself.
+//
+// Gateways refill from the lender, and give back what is beyond their high mark. The leader sets
+// the marks, stocks those that have no order to ask with, and recalls only when the pool is dry.
+// Each Budget carries its gateway's present marks, so a change in them is no reason for a message.
+#include "base/invariant.h"
+#include "ledger/allocation/leveller.h"
+#include "ledger/tuning.h"
+
+namespace headroom::ledger {
+namespace {
+
+using namespace tuning;
+
+// A split stands until the spare changes by this part, or twice that of its orders are new.
+constexpr double stale_part = 0.2;
+constexpr Duration stale_after = 1s;
+// The pool is dry below this part of its reserve. Stocks may take it down to the second.
+constexpr double dry_part = 0.6;
+constexpr double kept_part = 0.4;
+// A move of less than this part of a target, or of a mean order, is not worth its messages.
+constexpr double move_part_min = 0.3;
+// Once the pool will do, a recall goes on only to those that have this part of what is missing.
+constexpr double large_surplus_part = 1.0 / 8;
+// Idle gateways are many, so each is recalled to this part of its target, and seldom.
+constexpr double idle_keep_part = 0.5;
+// Orders spend some of what is recalled on its way, and a second recall would come too late.
+constexpr double pressing_margin = 1.25;
+
+bool is_low(const Share& share) { return share.free < share.low_mark(); }
+
+// The split has room for its wanted order, which can't pass yet.
+bool awaits_budget(const Share& share) {
+    return share.wanted > 0 && share.target >= share.wanted * (1 - float_error) &&
+           share.free < std::min(share.target, share.wanted * (1 + float_error));
+}
+
+// What may be claimed without breaking the word that gateways have been given.
+double unpledged(const Fit& fit) {
+    return std::min(fit.capacity, std::max(fit.claimed, fit.capacity - fit.pledged));
+}
+
+double keep_of(const Share& share) { return share.target * (share.is_idle ? idle_keep_part : 1); }
+
+}  // namespace
+
+// Half of the cushion absorbs small slides without a recall. A refused order may have all of it.
+double Leveller::pool_of(const Fit& fit, const Allocation& allocation) {
+    const double leased = fit.claimed - to_double(allocation.allotted);
+    const double unleased = fit.capacity - leased;
+    double pool = fit.ceiling - leased;
+    const bool has_slid = pool < 0 && pool + fit.cushion / 2 >= 0;
+    bool is_awaited = false;
+    for (const Want& want : allocation.wants.all()) {
+        const double charge = want.charge * (1 + float_error);
+        const double needed = charge - to_double(allocation.free);
+        if (!want.served || needed > unleased) continue;
+        pool = std::max(pool, needed);
+        is_awaited = is_awaited || charge > to_double(allocation.seats[want.seat].free);
+    }
+    // What is recalled for that order would otherwise vanish into the slide, a crumb at a time.
+    return has_slid && !is_awaited ? std::max(pool, 0.0) : pool;
+}
+
+// Most reports end here, before any pass over the gateways.
+bool Leveller::split_stands(Instant now, const Allocation& allocation, double pool) const {
+    if (pool <= 0 && allocation.free == 0 && allocation.unlearned.orders == 0) return true;
+    const LastSplit& last = allocation.split;
+    const double spare = std::max(0.0, pool + to_double(allocation.free));
+    return last.settled && last.roster == roster_ && now - allocation.flow_at < stale_after &&
+           pool >= last.pool_min && pool <= last.pool_max &&
+           std::abs(spare - last.spare) <= stale_part * last.spare &&
+           allocation.unlearned.orders <= 2 * stale_part * allocation.flow.orders_seen;
+}
+
+// Returns the shares' free budget.
+double Leveller::fill_shares(AccountId id, const Allocation& allocation) {
+    shares_.assign(seats_.size() + expected_, {});
+    double all_free = 0;
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const SeatState& seated = allocation.seats[seats_[place]];
+        Share& share = shares_[place];
+        share.spent = seated.used;
+        share.weight = seated.orders;
+        share.is_idle = seated.orders < 0.5 && shares_.size() > few_gateways;
+        all_free += share.free = to_double(seated.free);
+    }
+    for (const Want& want : allocation.wants.all()) {
+        const auto found = std::lower_bound(seats_.begin(), seats_.end(), want.seat);
+        if (want.served && found != seats_.end() && *found == want.seat) {
+            Share& share = shares_[found - seats_.begin()];
+            share.wanted = want.charge;
+            share.is_idle = false;
+            share.has_right = has_right(id, want.seat, Right::trade);
+        }
+    }
+    return all_free;
+}
+
+Leveller::Needs Leveller::set_marks(Allocation& allocation, double spare) const {
+    Needs needs{.reserve = spare};
+    for (const Share& share : shares_) needs.reserve -= share.target;
+    needs.reserve = std::max(needs.reserve, 0.0);
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const Share& share = shares_[place];
+        SeatState& seated = allocation.seats[seats_[place]];
+        seated.low = static_cast<float>(share.low_mark());
+        seated.free_max =
+            allotments_.has_lender() ? static_cast<float>(free_max_targets * share.target) : -1;
+        if (!is_low(share)) continue;
+        needs.all += share.target - share.free;
+        const bool can_wait = share.wanted == 0 && (share.is_idle || loans_ == Loans::quick) &&
+                              share.free >= share.low_mark() / 2;
+        if (!can_wait) needs.urgent += share.low_mark() - share.free;
+    }
+    return needs;
+}
+
+void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allocation,
+                     double pool) {
+    learn_flow(now, allocation);
+    if (seats_.empty()) return;
+
+    // The last leader's split knew more than a blind one would.
+    const bool inherited = allocation.flow.mean <= 0 && allocation.used_of(fit.claimed) > 1e-3;
+    if (inherited && pool >= 0 && (loans_ == Loans::quick || pool <= to_double(allocation.free)) &&
+        allocation.wants.all().empty()) {
+        return;
+    }
+    double spare = std::max(pool + fill_shares(id, allocation), 0.0);
+    // An account that holds a hair too much must not be left so by rounding.
+    if (pool < 0) spare *= 1 - 100 * float_error;
+    policies_.split({spare, seconds_in(sessions_.round_trip()), allocation.flow, loans_}, shares_);
+    const Needs needs = set_marks(allocation, spare);
+    const double dry = allocation.flow.mean > 0 ? dry_part * needs.reserve : 0;
+    const double lacking = needs.urgent + dry - pool;
+    if (lacking > 0) recall(id, allocation, needs, lacking, pool);
+
+    // An old loan or pledge that is not confirmed away yet may keep a part of the pool back.
+    const double unleased = unpledged(fit) - fit.claimed + to_double(allocation.allotted);
+    const bool is_held_back =
+        pool > unleased + (allocation.wants.all().empty() ? stale_part / 2 * spare : 0);
+    if (is_held_back && fit.is_open) level_again(now + sessions_.round_trip(), id);
+    const Money grantable = money_below(std::min(pool, unleased));
+    if (grantable > Money{} && fit.is_open) {
+        const WideMicros claimed = office_.books.account(id).claimed;
+        const Money unclaimed = money_below(unpledged(fit) - fit.claimed);
+        const Money kept = money_below(kept_part * needs.reserve);
+        pool -= to_double(grantable - grant(id, allocation, grantable, unclaimed, kept));
+        INVARIANT(fit.claimed + to_double(office_.books.account(id).claimed - claimed) <=
+                  fit.capacity + 1e-15 * fit.capacity);
+    }
+    const double step = stale_part / 4 * spare;
+    allocation.split = {
+        .settled = !is_held_back && allocation.wants.all().empty() && (fit.is_open || pool < 0),
+        .roster = roster_,
+        .spare = std::max(0.0, pool + to_double(allocation.free)),
+        .pool_min = pool < 0     ? pool
+                    : pool < dry ? std::max(0.0, pool - step / 4)
+                                 : dry,
+        .pool_max = pool < 0        ? pool
+                    : needs.all > 0 ? pool + step
+                                    : HUGE_VAL};
+}
+
+// It recalls at least `least`, and up to all that is needed, which keeps recalls rare. The largest
+// surpluses go first, so that few gateways are troubled.
+void Leveller::recall(AccountId id, Allocation& allocation, const Needs& needs, double least,
+                      double pool) {
+    double most = needs.all + needs.reserve - pool;
+    const bool pressing = pool < 0 || std::ranges::any_of(shares_, awaits_budget);
+    // However small, a surplus is worth recalling if two such would lift all to their low marks.
+    const double decisive = needs.urgent > pool ? (needs.urgent - pool) / 2 : HUGE_VAL;
+    if (pressing) {
+        least *= pressing_margin;
+        most *= pressing_margin;
+    }
+    gaps_.clear();
+    double coming = 0;
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const Share& share = shares_[place];
+        const double worthwhile =
+            pressing
+                ? float_error * share.free
+                : std::min(decisive, move_part_min * std::max(share.target, allocation.flow.mean));
+        if (share.free - share.target <= worthwhile) continue;
+        if (allocation.seats[seats_[place]].recalling) {
+            coming += share.free - keep_of(share);
+        } else {
+            gaps_.push_back({.amount = share.free - keep_of(share), .place = place});
+        }
+    }
+    if (coming >= most) return;
+    const double large = large_surplus_part * (most - coming);
+    std::ranges::sort(gaps_, std::greater<>());
+    for (const Gap& gap : gaps_) {
+        if (coming >= most || (coming >= least && gap.amount < large)) break;
+        coming += gap.amount;
+        SeatState& seated = allocation.seats[seats_[gap.place]];
+        seated.keep = static_cast<float>(keep_of(shares_[gap.place]) * (1 - 10 * float_error));
+        seated.recalling = true;
+        mark_changed(seats_[gap.place], id, allocation);
+    }
+}
+
+// Serves wanted orders, and then the low shares from what is beyond `kept`. The lender has all of
+// the pool that is not `unclaimed`. Returns what is left of it.
+Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, Money unclaimed,
+                      Money kept) {
+    gaps_.clear();
+    double needed = 0;
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const Share& share = shares_[place];
+        if (!is_low(share)) continue;
+        needed += share.target - share.free;
+        gaps_.push_back({awaits_budget(share), share.target - share.free, place});
+    }
+    std::ranges::sort(gaps_, std::greater<>());
+    for (const auto& [urgency, gap, place] : gaps_) {
+        Share& share = shares_[place];
+        const Money at_hand = urgency > 0 ? pool : pool - kept;
+        // When the pool can't meet every need, each gets to its low mark or a like part of its gap.
+        const double part = needed > to_double(at_hand) ? to_double(at_hand) / needed : 1;
+        needed -= gap;
+        const Money due = money_above(std::max(share.low_mark() - share.free, gap * part));
+        const bool is_crumb = to_double(at_hand) < move_part_min * share.target;
+        if (due > at_hand && urgency == 0 && is_crumb) continue;
+        unclaimed += allotments_.take_back(id, allocation, std::min(due, at_hand) - unclaimed);
+        const Money amount = std::min({due, at_hand, unclaimed});
+        if (amount <= Money{}) break;
+        office_.commit(records::Granted{id, seats_[place], amount});
+        pool -= amount;
+        unclaimed -= amount;
+        allocation.free += amount.micros;
+        allocation.seats[seats_[place]].free += amount;
+        share.free += to_double(amount);
+        mark_changed(seats_[place], id, allocation);
+    }
+    return pool;
+}
+
+// The pool stays with the lender. `claimed` is as in the Fit, with what has been granted and taken
+// back since.
+void Leveller::restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed) {
+    if (!allotments_.has_lender()) return;
+    const double allotted = to_double(allocation.allotted);
+    const double unleased = std::clamp(fit.capacity - fit.ceiling, 0.0, std::max(0.0, fit.ceiling));
+    const bool has_bursts = allocation.flow.surge > burst_orders * allocation.flow.mean;
+    const double ceiling = fit.ceiling + (has_bursts ? lender_extra_part * unleased : 0);
+    const double target =
+        fit.is_open ? std::max(0.0, std::min(ceiling, unpledged(fit)) - claimed + allotted) : 0;
+    if (allotted > (1 + allotment_band) * target) {
+        allotments_.take_back(id, allocation, money_above(allotted - target));
+    } else if (target > (1 + allotment_band) * allotted) {
+        const Money added = money_below((target - allotted) * (1 - float_error));
+        if (added > Money{}) allotments_.allot(id, allocation, added);
+    }
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,196 @@
+#include "ledger/covers.h"
+
+#include "model/groups.h"
+
+namespace headroom::ledger {
+namespace {
+
+// Several of the longest runs, so that the retry of an order finds its answer.
+constexpr Duration question_kept_for = 10s;
+
+// The account as if it had only the group of this instrument, which is all that an order in it can
+// change. Empty if the last run gave that no slack.
+std::optional<AccountBook> group_book(const AccountBook& book, InstrumentId id,
+                                      const Reference& reference) {
+    const auto has = [&](const model::Group& group, InstrumentId each) {
+        const bool is_own = book.outcome.source == model::Source::limit;
+        const InstrumentId member = is_own ? each : reference.contract(each).underlying;
+        return std::ranges::find(group.members, member) != group.members.end();
+    };
+    const auto groups = model::groups_of(book.outcome).value_or(std::vector<model::Group>{});
+    const auto group =
+        std::ranges::find_if(groups, [&](const auto& each) { return has(each, id); });
+    if (group == groups.end()) return std::nullopt;
+    AccountBook part{.run_completed = book.run_completed,
+                     .outcome = {.source = book.outcome.source}};
+    model::append(*group, part.outcome);
+    std::ranges::copy_if(book.holdings, std::back_inserter(part.holdings),
+                         [&](const Holding& each) { return has(*group, each.instrument); });
+    std::ranges::copy_if(book.resting, std::back_inserter(part.resting),
+                         [&](const Lot& each) { return has(*group, each.instrument); });
+    std::ranges::copy_if(
+        book.closings, std::back_inserter(part.closings),
+        [&](const ClosingStake& each) { return has(*group, each.key.instrument); });
+    return part;
+}
+
+Quantity covered_lots(const AccountBook& book, const ClosingKey& key) {
+    Quantity lots = book.adopted_in(key);
+    for (const ClosingStake& stake : book.closings) lots += stake.key == key ? stake.held() : 0;
+    return lots;
+}
+
+}  // namespace
+
+void Covers::on_report(Seat seat, std::span<const ClosingUsage> report) {
+    for (const ClosingUsage& usage : report) {
+        if (usage.key.right != Right::cover || !office_.books.owns(usage.key.account)) continue;
+        reports_[{usage.key, sessions_.all()[seat].incarnation}] = usage;
+    }
+}
+
+std::vector<AccountId> Covers::work(Instant now) {
+    std::erase_if(questions_, [&](const auto& each) { return now >= each.second.until; });
+    std::vector<AccountId> changed;
+    std::erase_if(reports_, [&](const auto& report) {
+        const auto& [holder, usage] = report;
+        const std::optional<Seat> seat = office_.books.seat_of(holder.second);
+        if (!seat) return true;
+        const AccountId id = usage.key.account;
+        const AccountBook& book = office_.books.account(id);
+        // Lots that have filled count as open until the books have the fill.
+        const Quantity returned =
+            usage.returned - book.stake_of(holder.first, holder.second).returned;
+        const bool waits = returned > 0 && book.stake_of(*seat).in_transit != Money{};
+        if (waits) return false;
+        if (returned != 0)
+            office_.commit(records::ClosingMoved{usage.key, holder.second, 0, returned});
+        const bool is_granted = serve(now, sessions_.all()[*seat], usage);
+        if (is_granted || returned != 0) changed.push_back(id);
+        return true;
+    });
+    return changed;
+}
+
+// True if it grants any. With no answer at all, the order is refused, and asks again.
+bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
+    const ClosingKey& key = usage.key;
+    const Books& books = office_.books;
+    const AccountBook& book = books.account(key.account);
+    if (usage.wanted < usage.wanted_min || !session.open || book.run_completed == 0 ||
+        states_[books.place_of(key.account)].safety.pending_run || books.is_outdated(key.account) ||
+        books.halt_of(key.account) != Halt::none || !books.reference().is_listed(key.instrument)) {
+        return false;
+    }
+    const Quantity held = book.stake_of(key, session.incarnation).held();
+    const Bid bid = held > 0 ? usage.bid.with(book.bid_of(key, session.incarnation)) : usage.bid;
+    const Quantity unspent = std::max<Quantity>(0, held - usage.resting);
+    const auto lacking = [&](Quantity lots) { return std::max<Quantity>(0, lots - unspent); };
+    for (const Quantity lots : {lacking(usage.wanted), lacking(usage.wanted_min)}) {
+        if (is_free(key, session.incarnation, lots, bid)) {
+            grant(session, key, lots, bid);
+            return true;
+        }
+        if (usage.wanted == usage.wanted_min) break;
+    }
+    if (put_to_model(now, key, lacking(usage.wanted_min)) || book.in_transit != 0 ||
+        book.counted_twice != 0 || has_unspent(key, session)) {
+        return false;
+    }
+    session.closings.push_back({.key = key,
+                                .granted = book.stake_of(key, session.incarnation).granted,
+                                .order_max = usage.wanted_min - 1,
+                                .bid = usage.bid});
+    return false;
+}
+
+// It must take no room at the run's prices, and none at the present ones.
+bool Covers::is_free(const ClosingKey& key, Incarnation incarnation, Quantity lots, Bid bid) {
+    const Reference& reference = office_.books.reference();
+    auto book = group_book(office_.books.account(key.account), key.instrument, reference);
+    if (!book) return false;
+    Room before;
+    before.value({reference, *book}, marks_);
+    book->closing_stake(key, incarnation).granted += lots;
+    ClosingStake& worst = book->closing_stake(key.with(Right::bid), incarnation);
+    worst.granted = bid.price;
+    worst.returned = bid.slip;
+    Room after;
+    after.value({reference, *book}, marks_);
+    const double rounding = 1e-4 + 1e-13 * std::abs(before.prospect());
+    return after.by_run().least >= before.by_run().least - rounding &&
+           after.prospect() >= before.prospect() - rounding;
+}
+
+void Covers::grant(Session& session, const ClosingKey& key, Quantity lots, Bid bid) {
+    const AccountBook& book = office_.books.account(key.account);
+    const Incarnation incarnation = session.incarnation;
+    if (const Bid before = book.bid_of(key, incarnation); bid != before) {
+        office_.commit(records::ClosingMoved{key.with(Right::bid), incarnation,
+                                             bid.price - before.price, bid.slip - before.slip});
+    }
+    if (lots != 0) office_.commit(records::ClosingMoved{key, incarnation, lots, 0});
+    questions_.erase(key);
+    session.closings.push_back({.key = key,
+                                .granted = book.stake_of(key, incarnation).granted,
+                                .errand = Errand::cover,
+                                .bid = bid});
+}
+
+// What another order has been granted and not spent may be all that is in the way.
+bool Covers::has_unspent(const ClosingKey& key, const Session& asker) const {
+    const auto is_unspent = [&](const ClosingStake& stake) {
+        const std::optional<Seat> seat = office_.books.seat_of(stake.incarnation);
+        if (!seat || stake.key.right != Right::cover) return false;
+        if (stake.key == key && stake.incarnation == asker.incarnation) return false;
+        return stake.held() > sessions_.all()[*seat].resting_in(stake.key);
+    };
+    return std::ranges::any_of(office_.books.account(key.account).closings, is_unspent);
+}
+
+// False if the model has nothing more to say about these lots.
+bool Covers::put_to_model(Instant now, const ClosingKey& key, Quantity lots) {
+    const AccountBook& book = office_.books.account(key.account);
+    const Quantity closable = -signed_quantity(key.side, book.position_in(key.instrument));
+    const Quantity in_all = covered_lots(book, key) + lots;
+    if (book.outcome.source != model::Source::limit || lots == 0 || in_all > closable) return false;
+    Question& question = questions_[key];
+    if (question.lots != in_all) question = {in_all, book.run_started};
+    const bool is_open = book.run_completed <= question.after_run;
+    if (is_open) question.until = now + question_kept_for;
+    return is_open;
+}
+
+bool Covers::waits_beyond(AccountId id, std::uint64_t run) const {
+    for (auto each = questions_.lower_bound({id}); each != questions_.end(); ++each) {
+        if (each->first.account != id) break;
+        if (each->second.after_run >= run) return true;
+    }
+    return false;
+}
+
+std::vector<Position> Covers::closings_of(AccountId id) const {
+    const AccountBook& book = office_.books.account(id);
+    std::vector<Position> closings;
+    std::map<ClosingKey, Quantity> listed;
+    const auto raise_to = [&](const ClosingKey& key, Quantity lots) {
+        lots = std::min(lots, -signed_quantity(key.side, book.position_in(key.instrument)));
+        if (lots <= listed[key]) return;
+        const Quantity added = lots - std::exchange(listed[key], lots);
+        closings.push_back({key.instrument, 0, signed_quantity(key.side, added)});
+    };
+    for (const ClosingStake& stake : book.closings) {
+        // That of no incarnation is held by adopted orders.
+        const bool is_adopted =
+            stake.key.right == Right::close && stake.incarnation == Incarnation{};
+        if (stake.held() <= 0 || (stake.key.right != Right::cover && !is_adopted)) continue;
+        raise_to(stake.key.with(Right::cover), covered_lots(book, stake.key.with(Right::cover)));
+    }
+    for (auto each = questions_.lower_bound({id}); each != questions_.end(); ++each) {
+        if (each->first.account != id) break;
+        raise_to(each->first, each->second.lots);
+    }
+    return closings;
+}
+
+}  // namespace headroom::ledger

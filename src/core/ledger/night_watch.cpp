@@ -1,0 +1,109 @@
+#include "ledger/night_watch.h"
+
+namespace headroom::ledger {
+namespace {
+
+// A feed may correct its close, or pass on stray quotes, before the first trade of the day. After
+// so many, a step by half is more likely a takeover, but one that doubles or halves is still not.
+constexpr int early_moves = 10;
+// They must fit in one journal entry.
+constexpr std::size_t closes_max = 200'000;
+
+}  // namespace
+
+bool NightWatch::on_tick(Instant now) {
+    const Standing& standing = office_.books.standing();
+    if (standing.day == 1 && !standing.day_closed) return false;
+    const bool is_fresh = now < market_.fresh_until();
+    const std::pair night{standing.day, office_.books.reference().extent()};
+    if (!listed_for_ || (standing.day_closed && listed_for_ != night)) {
+        listed_for_ = night;
+        list_stocks(is_fresh);
+    }
+    if (!is_fresh) return false;
+
+    bool has_changed = settles_leftovers();
+    if (std::exchange(seen_, market_.place()) != market_.place()) {
+        for (auto& [stock, watched] : watched_) {
+            const Price price = market_.prices()[index_of(stock)];
+            if (price == watched.last) continue;
+            has_changed |=
+                doubts(stock, std::exchange(watched.last, price), watched.moves_left > 0);
+            if (!standing.day_closed && watched.moves_left > 0) --watched.moves_left;
+        }
+    }
+    if (standing.day_closed && !standing.has_closes && standing.turnover.day_is_dated == 0) {
+        note_closes();
+    }
+    return has_changed;
+}
+
+// A node that has heard no price for a stock has its opening price, which may be months old. A new
+// leader counts from the close, as the step may have come while nobody led.
+void NightWatch::list_stocks(bool is_fresh) {
+    const Reference& reference = office_.books.reference();
+    const Standing& standing = office_.books.standing();
+    erase_if(watched_, [&](const auto& each) { return !reference.is_listed(each.first); });
+    const bool awaits_closes = standing.day_closed && !standing.has_closes;
+    for (std::uint32_t index = 0; index < reference.extent().instruments; ++index) {
+        const InstrumentId id = reference.id_at(index);
+        const Contract& contract = reference.contract(id);
+        if (contract.kind != InstrumentKind::stock || contract.retired != 0) continue;
+        // One that was listed today has had no night.
+        if (!standing.day_closed && !price_among(standing.closes, id)) continue;
+        const Price price = market_.prices()[index];
+        const bool is_heard = is_fresh || price != contract.opening_price;
+        const Watched first{is_heard && awaits_closes ? price : office_.books.close_of(id)};
+        watched_.try_emplace(id, first).first->second.moves_left = early_moves;
+    }
+    seen_.reset();
+}
+
+void NightWatch::note_closes() {
+    const Reference& reference = office_.books.reference();
+    records::ClosesNoted record;
+    for (std::uint32_t index = 0; index < reference.extent().instruments; ++index) {
+        const InstrumentId id = reference.id_at(index);
+        const Contract& contract = reference.contract(id);
+        if (contract.is_option() || record.closes.size() == closes_max) continue;
+        const Price price = is_awaited(id) ? office_.books.close_of(id) : market_.prices()[index];
+        record.closes.push_back({id, 0, price});
+    }
+    std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
+    office_.commit(record);
+}
+
+bool NightWatch::doubts(InstrumentId stock, Price last, bool is_early) {
+    const Reference& reference = office_.books.reference();
+    const Price price = market_.prices()[index_of(stock)];
+    if (std::min(last, price) <= Price{}) return false;
+    if (!(is_early ? looks_like_split(last, price) : halves_or_doubles(last, price)) ||
+        is_awaited(stock) || is_near(office_.books.close_of(stock), price) ||
+        !reference.is_listed(stock) || reference.contract(stock).retired != 0) {
+        return false;
+    }
+    office_.commit(records::PriceDoubted{awaiting(stock, price, last)});
+    office_.host.log(
+        Severity::alert,
+        fmt::format("{} has gone from {} to {}, as if it had split, so it and its "
+                    "holders wait; enter the `split`, or `unrestrict` it",
+                    reference.instrument(stock).symbol, to_double(last), to_double(price)));
+    return true;
+}
+
+// One account at a time, as they are rare. On a closed day a statement may be about to settle them.
+bool NightWatch::settles_leftovers() {
+    const Books& books = office_.books;
+    if (books.standing().day_closed || books.size() == 0) return false;
+    const auto record = books.leftovers_of(books.account_at(turns_++ % books.size()));
+    if (record.prices.empty()) return false;
+    office_.commit(record);
+    return true;
+}
+
+bool NightWatch::is_awaited(InstrumentId id) const {
+    return std::ranges::count(office_.books.standing().turnover.awaited, id,
+                              &AwaitedPrice::underlying) != 0;
+}
+
+}  // namespace headroom::ledger

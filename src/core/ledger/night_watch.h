@@ -1,0 +1,42 @@
+// Notes the closing prices, settles fills that come after an expiry or a delisting, and looks for
+// splits that nobody has entered.
+//
+// The books of a stock that split in the night are in old shares, and its first price is for new
+// ones. However long that price lasts, it is no gain and no loss. So the stock and its holders wait
+// as they do after a split, until the price comes back, the split is entered, or an operator says
+// that the move is real.
+#pragma once
+
+#include "ledger/office.h"
+#include "prices/client.h"
+
+namespace headroom::ledger {
+
+class NightWatch {
+public:
+    NightWatch(Office& office, const prices::Client& market) : office_(office), market_(market) {}
+
+    // True if it has made some stock or account wait.
+    [[nodiscard]] bool on_tick(Instant now);
+
+private:
+    struct Watched {
+        Price last;
+        int moves_left = 0;  // Until it is no longer early in its day.
+    };
+
+    void list_stocks(bool is_fresh);
+    void note_closes();
+    bool doubts(InstrumentId stock, Price last, bool is_early);
+    bool settles_leftovers();
+    [[nodiscard]] bool is_awaited(InstrumentId id) const;
+
+    Office& office_;
+    const prices::Client& market_;
+    boost::unordered_flat_map<InstrumentId, Watched> watched_;
+    std::optional<std::pair<std::uint32_t, Extent>> listed_for_;  // The day that the night follows.
+    std::optional<FeedPlace> seen_;
+    std::size_t turns_ = 0;
+};
+
+}  // namespace headroom::ledger

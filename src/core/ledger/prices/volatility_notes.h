@@ -1,0 +1,36 @@
+// Tells the next leader how far volatilities may be from those that unseen orders are marked at.
+//
+// Marks::volatility_changes() means nothing outside one term. So the books keep each option's
+// volatility, and how far from those the orders may be marked. A successor adds how far its own are
+// from them. That holds however stale the noted ones are: keeping them fresh only keeps it tight.
+#pragma once
+
+#include "ledger/office.h"
+#include "ledger/prices/marks.h"
+
+namespace headroom::ledger {
+
+// All changes are as in model::volatility_change().
+class VolatilityNotes {
+public:
+    VolatilityNotes(Office& office, const Marks& marks) : office_(office), marks_(marks) {}
+
+    // Call it first. It gives the change since the orders that the last leader allowed for.
+    [[nodiscard]] double inherit();
+    // No order is marked from before Marks::volatility_changes() was `since`.
+    void note(double since, bool is_exact);
+
+private:
+    // Lists up to `most` that have changed by over `tolerance`, and leaves `noted_at_` right for
+    // books that have those.
+    std::vector<records::Volatility> compare(double tolerance, std::size_t most);
+
+    Office& office_;
+    const Marks& marks_;
+    // The noted ones are no further off than Marks::volatility_changes() is from this.
+    double noted_at_ = 0;
+    std::uint32_t edition_ = 0;
+    std::size_t next_ = 0;
+};
+
+}  // namespace headroom::ledger

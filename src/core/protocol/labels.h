@@ -1,0 +1,18 @@
+// Labels as they are sent and stored: the fields in their order, with a zero byte between them.
+// Empty fields at the end are left out, so a new one may only be added there.
+#pragma once
+
+#include <string_view>
+
+#include "headroom/labels.h"
+
+namespace headroom {
+
+std::string pack(const Labels& labels);
+Labels unpack_labels(std::string_view packed);
+
+// Gives them this client, unless they name their own.
+std::string with_client(std::string_view client, std::string_view packed);
+bool concerns_venue(std::string_view packed);
+
+}  // namespace headroom

@@ -1,0 +1,68 @@
+// Turns version 2's records into today's, and picks the way for an entry of any older version.
+#include "records/v1/upgrade.h"
+
+#include "records/v2/layout.h"
+
+namespace headroom::records {
+namespace {
+
+template <class Record>
+const Record& upgrade(const Record& unchanged) {
+    return unchanged;
+}
+
+Revision upgrade(const v2::Revision& old) {
+    return {.extent = old.extent,
+            .edition = old.edition,
+            .starts_day = old.starts_day,
+            .days = old.days,
+            .date = old.date,
+            .instruments = old.instruments,
+            .contracts = old.contracts,
+            .accounts = old.accounts,
+            .splits = old.splits,
+            .adjustments = old.adjustments,
+            .settlements = old.settlements,
+            .awaited = old.awaited,
+            .closed = old.closed,
+            .reopened = old.reopened,
+            .departures = old.departures,
+            .needs_a_cent = 1};
+}
+
+Command upgrade(const v2::Command& old) {
+    Command command{.id = old.id,
+                    .kind = old.kind,
+                    .scope = old.scope,
+                    .flag = old.flag,
+                    .target = old.target,
+                    .desk = old.desk,
+                    .amount = old.amount,
+                    .controls = old.controls,
+                    .accounts = old.accounts,
+                    .instruments = old.instruments,
+                    .who = old.who,
+                    .why = old.why,
+                    .wall_ns = old.wall_ns,
+                    .saved_from = old.saved_from,
+                    .number = old.number,
+                    .imported = old.imported};
+    for (const v2::Revision& each : old.revision) command.revision.push_back(upgrade(each));
+    return command;
+}
+
+}  // namespace
+
+Result<Buffer> upgrade_records(std::uint8_t format, Bytes old) {
+    if (format != v1::format && format != v2::format) {
+        return failure("a shard's journal entry has format {}, which this release can't read",
+                       format);
+    }
+    Buffer records;
+    const auto put = [&](const auto& record) { put_record(records, upgrade(record)); };
+    const Result<> read = format == v1::format ? v1::upgrade_entry(old, records)
+                                               : take_records<v2::ShardRecord>(old, put);
+    return read.map([&] { return std::move(records); });
+}
+
+}  // namespace headroom::records

@@ -1,0 +1,102 @@
+// Sees commands through. One whose dialog has closed or moved on is listed until it is dismissed.
+//
+// Only a kill is then still repeated by itself: anything else might overtake a later command.
+
+import { call } from "./api.js";
+import { button, byId, element, notice } from "./widgets.js";
+
+const repeatAfterMs = 500;
+const unwatched = new Set();
+let shownKey = "";
+
+export const announceChange = () => document.dispatchEvent(new Event("commanded"));
+
+async function give(action, body) {
+  try {
+    const { state, message, still_stopped_by, lines } = await call(`commands/${action}`, body);
+    const tone = state === "in_force" && !still_stopped_by ? "good" : "warn";
+    const text = state === "unchanged" ? `${message}.` : `It is ${message}.`;
+    return { tone, text, lines, isFinal: state !== "saved", isDone: state !== "unchanged" };
+  } catch (error) {
+    const text = error.status ? error.message : "No answer came, so it may or may not be saved.";
+    return { tone: "bad", text, lines: error.lines, isFinal: error.status < 500 };
+  }
+}
+
+function noticeOf(command) {
+  const giveUp = button("Stop trying", () => command.giveUp());
+  const tryAgain = button("Try again", () => command.run());
+  const dismiss = button("Dismiss", () => {
+    unwatched.delete(command);
+    showUnwatched();
+  });
+  const idle = command.news.isFinal ? [dismiss] : [tryAgain, dismiss];
+  const text = element("span", {}, `${command.label}: ${command.text}`);
+  return notice(command.news.tone, text, ...(command.repeats ? [giveUp] : idle));
+}
+
+function showUnwatched() {
+  const key = JSON.stringify([...unwatched].map((each) => [each.id, each.text]));
+  if (key !== shownKey) byId("unsettled").replaceChildren(...[...unwatched].map(noticeOf));
+  shownKey = key;
+}
+
+export class Command {
+  news = { tone: "warn", text: "Waiting for every gateway…" };
+  repeats = false;
+  #isRunning = false;
+
+  // `body` has the id, so a repeat takes effect once.
+  constructor({ id, action, body, label, onNews }) {
+    Object.assign(this, { id, action, body, label, onNews });
+  }
+
+  get text() {
+    return this.repeats && this.news.isFinal === false
+      ? `${this.news.text} Still trying…`
+      : this.news.text;
+  }
+
+  async run() {
+    this.repeats = true;
+    this.#tell();
+    if (this.#isRunning) return;
+    this.#isRunning = true;
+    while (this.repeats) {
+      this.news = await give(this.action, this.body);
+      this.repeats &&= !this.news.isFinal && (this.action === "kill" || !unwatched.has(this));
+      announceChange();
+      this.#tell();
+      if (this.repeats) await new Promise((resume) => setTimeout(resume, repeatAfterMs));
+    }
+    this.#isRunning = false;
+  }
+
+  giveUp() {
+    this.repeats = false;
+    this.#tell();
+  }
+
+  unwatch() {
+    if (this.news.isFinal) return;
+    unwatched.add(this);
+    this.repeats &&= this.action === "kill";
+    this.#tell();
+  }
+
+  #tell() {
+    if (unwatched.has(this)) showUnwatched();
+    else this.onNews(this);
+  }
+}
+
+// The operator has thought better of them, and a late one would undo the revive.
+export function giveUpKills({ scope, target }) {
+  for (const each of unwatched) {
+    if (each.action === "kill" && each.body.scope === scope && each.body.target === target) {
+      each.giveUp();
+    }
+  }
+}
+
+export const isAnyRepeated = () => [...unwatched].some((each) => each.repeats);

@@ -1,0 +1,88 @@
+#include "operate/adapters.h"
+
+#include "broker/control.h"
+
+namespace headroom::operate {
+namespace {
+
+using broker::VenueAction;
+using broker::VenueAnswer;
+using broker::VenueCommand;
+using Stage = ChangeReport::Stage;
+
+Result<std::vector<NodeId>> find_adapters(const config::ClusterFile& file,
+                                          const std::string& name) {
+    std::vector<NodeId> nodes = file.nodes(Role::exchange);
+    std::erase_if(nodes, [&](NodeId each) {
+        const auto found = file.placements.find(node_name(each));
+        return found == file.placements.end() || !found->second.is_adapter() ||
+               (!name.empty() && name != found->first);
+    });
+    if (!nodes.empty()) return nodes;
+    return failure("{} has no adapter to a venue{}", file.path.string(),
+                   name.empty() ? "" : " named " + name);
+}
+
+// Gives it in words too.
+std::string read_target(const std::string& action, Fields& fields, VenueCommand& command) {
+    if (action == "venue-end") {
+        command.action = VenueAction::end_order;
+        command.target = fields.text("order");
+        return fmt::format("end the venue's order {}", command.target);
+    }
+    const bool by_account = fields.has("account");
+    command.action = by_account ? VenueAction::dismiss_account : VenueAction::dismiss;
+    command.target = fields.text(by_account ? "account" : "number");
+    return fmt::format("dismiss the venue's held report{} {}", by_account ? "s of" : "",
+                       command.target);
+}
+
+void list(NodeId node, const VenueAnswer& answer, std::vector<std::string>& lines) {
+    lines.push_back(fmt::format("{}: held reports {}, orders in doubt {}{}", node_name(node),
+                                answer.count, answer.orders.size(),
+                                answer.orders.size() < VenueAnswer::lines_max ? "" : " or more"));
+    for (const std::string& line : answer.held) lines.push_back("  " + line);
+    for (const std::string& line : answer.orders) lines.push_back("  order " + line);
+}
+
+}  // namespace
+
+bool is_for_adapter(std::string_view action) {
+    return action == "venue-list" || action == "venue-end" || action == "venue-dismiss";
+}
+
+Result<ChangeReport> ask_adapters(const config::ClusterFile& file, runtime::Client& client,
+                                  const Request& request) {
+    const bool lists = request.action == "venue-list";
+    auto texts = request.fields;
+    if (lists) texts["why"] = "to look";
+    Fields fields(std::move(texts));
+    const Command notes = read_notes(fields);
+    VenueCommand command{.id = notes.id, .who = notes.who, .why = notes.why};
+    ChangeReport report{.stage = lists ? Stage::shown : Stage::sent,
+                        .what = lists ? "" : read_target(request.action, fields, command),
+                        .receipt = {.id = notes.id, .state = CommandState::in_force}};
+    const std::string name = fields.has("node") ? fields.text("node") : "";
+    if (auto read = fields.finish(); !read) return tl::unexpected(read.error());
+    if (!lists && file.second_operator && !request.seconded) {
+        return ChangeReport{Stage::unseconded, report.what, {report.what}, {.id = notes.id}};
+    }
+    const auto nodes = find_adapters(file, name);
+    if (!nodes) return tl::unexpected(nodes.error());
+    if (!lists && nodes->size() > 1) return failure("say which adapter, with --node");
+    for (const NodeId node : *nodes) {
+        const auto reply = client.ask<VenueAnswer>({node}, command, 10s);
+        if (!reply) return failure("{} does not answer", node_name(node));
+        const VenueAnswer& answer = reply->message;
+        if (!answer.error.empty()) return tl::unexpected(answer.error);
+        if (lists) {
+            list(node, answer, report.lines);
+        } else {
+            const bool ends = command.action == VenueAction::end_order;
+            report.lines = {fmt::format("{} {}", ends ? "ended" : "dismissed", answer.count)};
+        }
+    }
+    return report;
+}
+
+}  // namespace headroom::operate

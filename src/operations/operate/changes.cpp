@@ -1,0 +1,286 @@
+#include "operate/changes.h"
+
+#include "base/parse.h"
+#include "client/names.h"
+#include "operate/fields.h"
+#include "operate/plans.h"
+#include "operate/reassignments.h"
+#include "operate/words.h"
+
+namespace headroom::operate {
+namespace {
+
+using Stage = ChangeReport::Stage;
+
+struct Change {
+    std::string words;  // For the record. A repeat must have the same.
+    std::function<Result<Plan>(Planner&)> plan;
+    std::string once_a_night;  // If set, no other change that night may have words that start so.
+};
+
+struct Given {
+    Fields fields;
+    std::map<std::string, config::Path> paths;
+
+    config::Path path(const std::string& name) {
+        auto found = paths.extract(name);
+        if (!found) fields.fail("it needs its files");
+        return found ? found.mapped() : config::Path{};
+    }
+
+    config::Path path_if_any(const std::string& name) {
+        return paths.contains(name) ? path(name) : config::Path{};
+    }
+
+    // With its text, for the record.
+    std::pair<Price, std::string> price() {
+        const Price given = fields.price("price");
+        return {given, client::decimal_of(given)};
+    }
+
+    Quantity lots() {
+        const std::string text = fields.text("quantity");
+        const auto lots = parse_number<Quantity>(text.substr(text.starts_with('+') ? 1 : 0));
+        if (!lots) fields.fail(fmt::format("a quantity is a whole number, not '{}'", text));
+        return lots.value_or(0);
+    }
+
+    Result<> finish() {
+        if (!paths.empty()) {
+            fields.fail(fmt::format("the file '{}' does not belong here", paths.begin()->first));
+        }
+        return fields.finish();
+    }
+};
+
+Change load(Given& given) {
+    const std::string text = given.fields.text("date");
+    const Date date = parse_date(text).value_or(Date::unknown);
+    if (date == Date::unknown) {
+        given.fields.fail(fmt::format("a date is written like 2027-03-19, not '{}'", text));
+    }
+    const config::Path folder = given.path("folder");
+    return {"load the start of " + text,
+            [=](Planner& planner) { return planner.load(folder, date); }};
+}
+
+Change risk_terms(Given& given) {
+    return {"set scan ranges and volatilities",
+            [file = given.path("file")](Planner& planner) { return planner.risk_terms(file); }};
+}
+
+Change split(Given& given) {
+    const std::string symbol = given.fields.text("symbol");
+    const std::string ratio = given.fields.text("ratio");
+    const std::size_t colon = ratio.find(':');
+    const auto after = parse_number<std::uint32_t>(ratio.substr(0, colon));
+    const auto before = parse_number<std::uint32_t>(ratio.substr(colon + 1));
+    if (colon == std::string::npos || !after || !before) {
+        given.fields.fail(fmt::format("a ratio is NEW:OLD, such as 2:1, not '{}'", ratio));
+    }
+    const auto price = given.price();
+    return {fmt::format("split {} {} at {}", symbol, ratio, price.second),
+            [=](Planner& planner) {
+                return planner.split(symbol, after.value_or(0), before.value_or(0), price.first);
+            },
+            fmt::format("split {} ", symbol)};
+}
+
+Change rename_symbol(Given& given) {
+    const std::string symbol = given.fields.text("symbol");
+    const std::string new_symbol = given.fields.text("new_symbol");
+    return {fmt::format("rename {} to {}", symbol, new_symbol),
+            [=](Planner& planner) { return planner.rename(symbol, new_symbol); }};
+}
+
+Change delist(Given& given) {
+    const std::string symbol = given.fields.text("symbol");
+    const auto price = given.price();
+    return {fmt::format("delist {} at {}", symbol, price.second),
+            [=](Planner& planner) { return planner.delist(symbol, price.first); }};
+}
+
+Change correct(Given& given) {
+    const std::string account = given.fields.text("account");
+    const std::string symbol = given.fields.text("symbol");
+    const Quantity lots = given.lots();
+    const auto price = given.price();
+    return {
+        fmt::format("correct {} by {:+} {} at {}", account, lots, symbol, price.second),
+        [=](Planner& planner) { return planner.trade(account, {}, symbol, lots, price.first); }};
+}
+
+Change move_position(Given& given) {
+    const std::string from = given.fields.text("from");
+    const std::string to = given.fields.text("to");
+    const std::string symbol = given.fields.text("symbol");
+    const Quantity lots = given.lots();
+    const auto price = given.price();
+    return {fmt::format("move {} {} from {} to {} at {}", lots, symbol, from, to, price.second),
+            [=](Planner& planner) { return planner.trade(to, from, symbol, lots, price.first); }};
+}
+
+Change exercise(Given& given) {
+    const std::string account = given.fields.text("account");
+    const std::string symbol = given.fields.text("symbol");
+    const Quantity lots = given.lots();
+    return {fmt::format("exercise {} {} for {}", lots, symbol, account),
+            [=](Planner& planner) { return planner.exercise(account, symbol, lots); }};
+}
+
+template <bool Closed>
+Change set_closed(Given& given) {
+    const std::string account = given.fields.text("account");
+    return {fmt::format("{} the account {}", Closed ? "close" : "reopen", account),
+            [=](Planner& planner) { return planner.set_closed(account, Closed); }};
+}
+
+const std::map<std::string_view, Change (*)(Given&)> revisions{
+    {"load", load},
+    {"risk-terms", risk_terms},
+    {"split", split},
+    {"rename", rename_symbol},
+    {"delist", delist},
+    {"correct", correct},
+    {"move-position", move_position},
+    {"exercise", exercise},
+    {"close-account", set_closed<true>},
+    {"reopen-account", set_closed<false>}};
+
+Result<> check_once_a_night(const Session& session, const Change& change) {
+    const Command* earlier = nullptr;
+    for (const Command* each : session.actions()) {
+        if (each->kind == CommandKind::open_day) earlier = nullptr;
+        if (each->kind == CommandKind::revise && each->desk.starts_with(change.once_a_night)) {
+            earlier = each;
+        }
+    }
+    if (change.once_a_night.empty() || earlier == nullptr) return {};
+    return failure("'{}' has been done since the day was closed", earlier->desk);
+}
+
+// One change on its way to the ledger.
+class Errand {
+public:
+    Errand(Session& session, const Request& request, Duration timeout)
+        : session_(session),
+          request_(request),
+          timeout_(timeout),
+          given_{Fields(request.fields), request.paths},
+          command_(read_notes(given_.fields)),
+          applies_(given_.fields.has("apply") ? given_.fields.flag("apply")
+                                              : request.action != "load"),
+          confirms_(given_.fields.flag("confirm")),
+          report_{.receipt = {.id = command_.id}} {}
+
+    Result<ChangeReport> revise() {
+        const Change change = revisions.at(request_.action)(given_);
+        command_.kind = CommandKind::revise;
+        report_.what = command_.desk = change.words;
+        const bool has_id = request_.fields.contains("id");
+        const auto known = given_.finish().and_then([&] {
+            return has_id || !change.once_a_night.empty() ? session_.refresh_every_shard(timeout_)
+                                                          : Result<>{};
+        });
+        if (!known) return tl::unexpected(known.error());
+        const auto is_same = [&](const Command* each) { return each->id == command_.id; };
+        if (std::ranges::none_of(session_.actions(), is_same)) {
+            if (auto planned = plan(change); !planned) return tl::unexpected(planned.error());
+        } else if (!applies_) {
+            report_.stage = Stage::shown;
+        }
+        return finish({.command = std::move(command_)}, has_id);
+    }
+
+    Result<ChangeReport> import() {
+        const csv::ReferenceFiles files{given_.path_if_any("instruments"),
+                                        given_.path_if_any("accounts"),
+                                        given_.path_if_any("positions")};
+        auto request = given_.finish().and_then(
+            [&] { return import_of(session_, files, command_.who, command_.why, timeout_); });
+        if (!request) return tl::unexpected(request.error());
+        request->command.id = command_.id;
+        for (const Command& first : request->before) list_imported(first);
+        list_imported(request->command);
+        for (const Revision& revision : request->command.revision) {
+            list_imported(revision);
+            for (const Reassignment& each : revision.reassignments) list_imported(each.account);
+        }
+        report_.what = fmt::format("import {} instruments and accounts", report_.lines.size());
+        for (const Revision& revision : request->command.revision) {
+            for (const Reassignment& each : revision.reassignments)
+                report_.lines.push_back(describe(each));
+        }
+        report_.stage = stage_of(/*is_doubted=*/false);
+        return finish(std::move(*request), /*may_be_old=*/false);
+    }
+
+private:
+    // Any but the closing of an account can move equity or margin, and so make room.
+    [[nodiscard]] Stage stage_of(bool is_doubted) const {
+        if (!applies_) return Stage::shown;
+        if (is_doubted && !confirms_) return Stage::unconfirmed;
+        const bool is_alone = session_.file().second_operator && !request_.seconded;
+        return is_alone && request_.action != "close-account" ? Stage::unseconded : Stage::sent;
+    }
+
+    Result<> plan(const Change& change) {
+        Planner planner(session_, timeout_);
+        auto plan =
+            check_once_a_night(session_, change).and_then([&] { return change.plan(planner); });
+        if (!plan) return tl::unexpected(plan.error());
+        const bool is_needless = plan->differences.empty() && plan->revision.starts_day == 0;
+        report_.lines = std::move(plan->differences);
+        if (report_.lines.empty()) report_.lines = {"no differences"};
+        for (const std::string& line : plan->objections) report_.lines.push_back("CHECK " + line);
+        report_.stage = is_needless ? Stage::needless : stage_of(!plan->objections.empty());
+        if (report_.stage != Stage::sent) return {};
+        if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
+        return planner.end_outdated_orders(plan->revision).map([&] {
+            command_.revision = {std::move(plan->revision)};
+        });
+    }
+
+    // Of a command or a revision.
+    void list_imported(const auto& import) {
+        for (const Instrument& each : import.instruments) {
+            report_.lines.push_back(fmt::format("new {} {}, with a scan range of {}",
+                                                csv::word_for(each.contract.kind), each.symbol,
+                                                each.contract.scan_range));
+        }
+        for (const Account& each : import.accounts) list_imported(each);
+    }
+
+    void list_imported(const Account& account) {
+        report_.lines.push_back(fmt::format("new account {}, with {} of equity and {} positions",
+                                            account.name, money_text(account.equity),
+                                            account.positions.size()));
+    }
+
+    ChangeReport finish(CommandRequest request, bool may_be_old) {
+        if (report_.stage == Stage::sent) {
+            report_.receipt = session_.submit(std::move(request), timeout_, may_be_old);
+        }
+        return std::move(report_);
+    }
+
+    Session& session_;
+    const Request& request_;
+    Duration timeout_;
+    Given given_;
+    Command command_;
+    bool applies_;
+    bool confirms_;
+    ChangeReport report_;
+};
+
+}  // namespace
+
+bool is_change(std::string_view action) { return action == "import" || revisions.contains(action); }
+
+Result<ChangeReport> perform_change(Session& session, const Request& request, Duration timeout) {
+    Errand errand(session, request, timeout);
+    return request.action == "import" ? errand.import() : errand.revise();
+}
+
+}  // namespace headroom::operate

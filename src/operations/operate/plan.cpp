@@ -1,0 +1,125 @@
+#include "operate/plan.h"
+
+#include "client/names.h"
+#include "model/run.h"
+
+namespace headroom::operate {
+namespace {
+
+// A change may be the sum of these three. See journal/false-money-at-night.md.
+constexpr double part_of_equity = 0.05;
+constexpr double part_of_gross = 0.001;
+constexpr double small_amount = 100;
+
+}  // namespace
+
+Market::Market(const Reference& reference, const ShardView& view)
+    : heard(view.prices),
+      closes(reference.opening_prices()),
+      is_fresh(view.prices_fresh != 0),
+      has_closes(view.has_closes != 0) {
+    const std::vector<Price> openings = closes;
+    heard.resize(closes.size());
+    for (const UnderlyingPrice& each : view.closes)
+        closes.at(index_of(each.underlying)) = each.price;
+    believed = heard;
+    // A ledger that has heard no price since it started has the opening price.
+    for (std::size_t index = 0; index < heard.size() && !is_fresh; ++index) {
+        if (heard[index] == openings[index]) believed[index] = closes[index];
+    }
+    for (const AwaitedPrice& each : view.awaited) {
+        believed.at(index_of(each.underlying)) = closes.at(index_of(each.underlying));
+    }
+}
+
+void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, const Contract& before,
+                     const Contract& after) {
+    std::vector<std::string> parts;
+    const auto note = [&](std::string_view name, double from, double to) {
+        if (from != to) parts.push_back(fmt::format("{} {} -> {}", name, from, to));
+    };
+    note("multiplier", before.multiplier, after.multiplier);
+    if (!before.is_option() && before.opening_price != after.opening_price) {
+        parts.push_back(fmt::format("price {} -> {}",
+                                    client::decimal_of(before.opening_price.micros),
+                                    client::decimal_of(after.opening_price.micros)));
+    }
+    note("scan_range", before.scan_range, after.scan_range);
+    note(before.is_option() ? "strike" : "superseded feed price", before.strike, after.strike);
+    if (before.delivered_part() != after.delivered_part()) {
+        note("deliverable", in_delivered_units(before).multiplier,
+             in_delivered_units(after).multiplier);
+    }
+    if (before.pays_cash != after.pays_cash) {
+        parts.emplace_back(after.pays_cash ? "settles in cash" : "is delivered");
+    }
+    if (before.has_last_day != after.has_last_day) parts.emplace_back("has an expiry");
+    note("expiry_days", before.expiry_days, after.expiry_days);
+    note("volatility", before.volatility, after.volatility);
+    if (before.retired != after.retired) {
+        parts.emplace_back(after.retired != 0 ? "stops trading" : "trades again");
+    }
+    if (before == after) return;
+    plan.revision.contracts.push_back({.instrument = id, .contract = after});
+    if (!parts.empty())
+        plan.differences.push_back(fmt::format("{}: {}", symbol, fmt::join(parts, ", ")));
+}
+
+void expire(Plan& plan, const Reference& before, const Reference& after,
+            std::span<const Price> prices, std::set<InstrumentId> underlyings) {
+    for (const InstrumentId id : before.ids_beyond({})) {
+        if (before.contract(id).retired != 0 || after.contract(id).retired == 0) continue;
+        const InstrumentId underlying = after.contract(id).underlying;
+        underlyings.insert(underlying);
+        plan.differences.push_back(
+            fmt::format("{}: expires with {} at {}", after.instrument(id).symbol,
+                        after.instrument(underlying).symbol,
+                        client::decimal_of(prices[index_of(underlying)].micros)));
+    }
+    for (const InstrumentId id : underlyings) {
+        plan.revision.settlements.push_back({.underlying = id, .price = prices[index_of(id)]});
+    }
+}
+
+std::string unused_root(const Reference& reference, InstrumentId stock) {
+    std::set<std::string_view> used;
+    for (const InstrumentId id : reference.ids_beyond({})) {
+        const Contract& contract = reference.contract(id);
+        if (contract.has_own_root && contract.retired == 0) used.insert(reference.root_of(id));
+    }
+    for (int number = 1;; ++number) {
+        std::string root = fmt::format("{}{}", reference.instrument(stock).symbol, number);
+        if (!used.contains(root)) return root;
+    }
+}
+
+double lot_value(const Contract& contract, Price underlying_price) {
+    if (!contract.is_option() || contract.retired == 0) {
+        return contract.multiplier * model::value_of(contract, underlying_price);
+    }
+    const double gain = contract.delivered_part() * to_double(underlying_price) - contract.strike;
+    return contract.multiplier *
+           std::max(0.0, contract.kind == InstrumentKind::call ? gain : -gain);
+}
+
+void check_held_fills(Plan& plan, const Reference& reference,
+                      std::span<const AccountDetail> books) {
+    for (const AccountDetail& book : books) {
+        if (book.row.held_fills == 0) continue;
+        plan.objections.push_back(
+            fmt::format("{}: {} fills are held, and would be booked on top of this",
+                        reference.account(book.row.account).name, book.row.held_fills));
+    }
+}
+
+void check_jump(Plan& plan, const std::string& account, Worth before, double change) {
+    const double usual =
+        part_of_equity * std::abs(before.equity) + part_of_gross * before.gross + small_amount;
+    if (std::abs(change) <= usual) return;
+    plan.objections.push_back(
+        fmt::format("{}: equity would go from {:.2f} to {:.2f}, which no trade, deposit or price "
+                    "explains",
+                    account, before.equity, before.equity + change));
+}
+
+}  // namespace headroom::operate

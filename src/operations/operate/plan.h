@@ -1,0 +1,77 @@
+// What a command is to change, and what it is worked out from.
+//
+// An account's equity never jumps unless a trade, a deposit or a believable price explains it.
+// Whoever makes a plan values the accounts before and after it, and objects to the rest.
+#pragma once
+
+#include "protocol/operator.h"
+
+namespace headroom::operate {
+
+struct Plan {
+    Revision revision;
+    std::vector<std::string> differences;  // For people, a line each.
+    // Why it may be a mistake, likewise. With any, it is applied only if an operator confirms it.
+    std::vector<std::string> objections;
+};
+
+// The underlyings' prices, by index.
+struct Market {
+    // From an answer with_market.
+    Market(const Reference& reference, const ShardView& view);
+
+    std::vector<Price> heard;   // The feed's last, which may be stale or for other shares.
+    std::vector<Price> closes;  // At the last close, or as a load or a split has stated them since.
+    std::vector<Price> believed;  // The first if it fits the books, or else the second.
+    bool is_fresh = false;
+    bool has_closes = false;  // They are of the day that is now closed.
+};
+
+// The cluster, as a plan finds it.
+struct Firm {
+    const Reference& reference;
+    std::span<const AccountDetail> books;  // By account.
+    const Market& market;
+    std::set<std::string> split_tonight;  // Symbols.
+    std::set<std::string> killed_desks;
+    bool has_own_feed = true;
+};
+
+// Adds the line that tells how a contract changes, and the change itself, if there is any.
+void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, const Contract& before,
+                     const Contract& after);
+
+// Settles what is retired only `after`, and all that is retired on `underlyings`, at these prices.
+void expire(Plan& plan, const Reference& before, const Reference& after,
+            std::span<const Price> prices, std::set<InstrumentId> underlyings = {});
+
+// The first of ACME1, ACME2 and so on that none of the stock's options has.
+std::string unused_root(const Reference& reference, InstrumentId stock);
+
+// An option that has expired is worth what its exercise gives.
+double lot_value(const Contract& contract, Price underlying_price);
+
+// A fill that is booked after a load or a split would count twice, or in the old shares.
+void check_held_fills(Plan& plan, const Reference& reference, std::span<const AccountDetail> books);
+
+// An account before a change.
+struct Worth {
+    double equity = 0;
+    double gross = 0;  // Its positions' values, long and short together.
+};
+// `value` gives one lot's.
+template <class Value>
+Worth worth_of(Money cash, std::span<const Position> positions, const Value& value) {
+    Worth worth{.equity = to_double(cash)};
+    for (const Position& each : positions) {
+        const double amount = static_cast<double>(each.quantity) * value(each.instrument);
+        worth.equity += amount;
+        worth.gross += std::abs(amount);
+    }
+    return worth;
+}
+
+// Objects, unless the unexplained change is as small as fees, interest and late trades make.
+void check_jump(Plan& plan, const std::string& account, Worth before, double change);
+
+}  // namespace headroom::operate

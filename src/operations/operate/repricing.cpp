@@ -1,0 +1,170 @@
+#include "operate/repricing.h"
+
+#include "client/names.h"
+
+namespace headroom::operate {
+namespace {
+
+// A feed's last trade and an official close differ by about this much on any night.
+constexpr double dividend_min = 0.001;
+
+struct Holder {
+    std::uint32_t account = 0;
+    double lots = 0;
+    double ratio = 0;  // Of its lots after the load to those before.
+};
+
+class Repricing {
+public:
+    Repricing(Plan& plan, const Firm& firm, const Loaded& loaded)
+        : plan_(plan),
+          firm_(firm),
+          loaded_(loaded),
+          for_old_books_(loaded.prices.begin(), loaded.prices.end()),
+          believed_(firm.market.believed),
+          in_force_(for_old_books_) {
+        std::ranges::copy(believed_, in_force_.begin());
+        for (std::uint32_t account = 0; account < firm.books.size(); ++account) {
+            std::map<InstrumentId, double> next;
+            for (const Position& each : loaded.books[account].positions) {
+                next[each.instrument] = static_cast<double>(each.quantity);
+            }
+            for (const auto& [id, padding, quantity] : firm.books[account].positions) {
+                const auto lots = static_cast<double>(quantity);
+                if (!firm.reference.contract(id).is_option())
+                    holders_[id].push_back({account, lots, next[id] / lots});
+            }
+        }
+    }
+
+    void plan() && {
+        std::vector<InstrumentId> fallen;
+        for (const InstrumentId id : firm_.reference.ids_beyond({})) {
+            const Contract& contract = firm_.reference.contract(id);
+            if (contract.kind != InstrumentKind::stock || contract.retired != 0) continue;
+            if (std::min(stated(id), believed(id)) <= 0 || find_split(id)) continue;
+            if (believed(id) > stated(id) * (1 + dividend_min)) fallen.push_back(id);
+        }
+        std::vector<double> unexplained(firm_.books.size());
+        for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
+            unexplained[account] =
+                after(account, loaded_.prices) - before(account, for_old_books_, true).equity;
+        }
+        std::ranges::sort(fallen, {}, [&](InstrumentId id) { return stated(id) / believed(id); });
+        for (const InstrumentId id : fallen) {
+            if (firm_.has_own_feed) find_dividend(id, unexplained);
+        }
+        // An option's mark may explain a change as a price, or a change of cash as no change.
+        for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
+            const Worth worth = before(account, believed_, false);
+            const double seen = after(account, in_force_) - worth.equity;
+            check_jump(
+                plan_, firm_.reference.account(AccountId{account}).name, worth,
+                std::abs(seen) < std::abs(unexplained[account]) ? seen : unexplained[account]);
+        }
+    }
+
+private:
+    [[nodiscard]] double stated(InstrumentId id) const {
+        return to_double(loaded_.prices[index_of(id)]);
+    }
+    [[nodiscard]] double believed(InstrumentId id) const {
+        return to_double(believed_[index_of(id)]);
+    }
+    [[nodiscard]] const std::string& symbol(InstrumentId id) const {
+        return loaded_.reference.instrument(id).symbol;
+    }
+
+    [[nodiscard]] Worth before(std::uint32_t account, std::span<const Price> prices,
+                               bool at_new_marks) const {
+        const AccountDetail& book = firm_.books[account];
+        return worth_of(book.row.cash, book.positions, [&](InstrumentId id) {
+            Contract contract = aged(firm_.reference.contract(id), plan_.revision.days);
+            if (at_new_marks) contract.volatility = loaded_.reference.contract(id).volatility;
+            return lot_value(contract, prices[index_of(contract.underlying)]);
+        });
+    }
+
+    [[nodiscard]] double after(std::uint32_t account, std::span<const Price> prices) const {
+        const AccountDetail& book = loaded_.books[account];
+        return worth_of(book.row.cash, book.positions,
+                        [&](InstrumentId id) {
+                            const Contract& contract = loaded_.reference.contract(id);
+                            return lot_value(contract, prices[index_of(contract.underlying)]);
+                        })
+            .equity;
+    }
+
+    double usual_ratio(InstrumentId id) {
+        std::vector<Holder>& all = holders_[id];
+        if (all.empty()) return 1;
+        const auto middle = all.begin() + std::ssize(all) / 2;
+        std::ranges::nth_element(all, middle, {}, &Holder::ratio);
+        return middle->ratio;
+    }
+
+    // A price that looks like a split's, where nobody's shares have changed, is taken only as an
+    // operator's word. So the old books stay at the old price, and the holders' jumps are shown.
+    bool find_split(InstrumentId id) {
+        const std::uint32_t index = index_of(id);
+        const Price price = loaded_.prices[index];
+        const Price last_stated = firm_.reference.contract(id).opening_price;
+        const double ratio = usual_ratio(id);
+        const Price unsplit = price_near(std::clamp(stated(id) * ratio, 0.0, 1e12));
+        const bool has_split =
+            !is_near(price, unsplit) &&
+            (is_near(unsplit, believed_[index]) || is_near(unsplit, firm_.market.closes[index]));
+        if (!has_split &&
+            (!looks_like_split(believed_[index], price) || is_near(price, last_stated))) {
+            return false;
+        }
+        if (has_split) believed_[index] = unsplit;
+        for_old_books_[index] = believed_[index];
+        in_force_[index] = price;
+        plan_.revision.awaited.push_back(awaiting(id, believed_[index], price));
+        plan_.differences.push_back(
+            fmt::format("{}: it seems to have split, so it and its holders wait until the feed has "
+                        "a price near {}, or for `unrestrict`",
+                        symbol(id), client::decimal_of(price.micros)));
+        if (firm_.split_tonight.contains(firm_.reference.instrument(id).symbol)) {
+            plan_.objections.push_back(fmt::format(
+                "{}: the files would undo tonight's split; were they cut before it?", symbol(id)));
+        }
+        return true;
+    }
+
+    // Most holders have had cash for at least half of what the price has fallen by.
+    void find_dividend(InstrumentId id, std::vector<double>& unexplained) {
+        const double fall = (believed(id) - stated(id)) * firm_.reference.contract(id).multiplier;
+        const std::vector<Holder>& all = holders_[id];
+        const auto is_paid = [&](const Holder& each) {
+            return unexplained[each.account] / each.lots > fall / 2;
+        };
+        if (2 * std::ranges::count_if(all, is_paid) <= std::ssize(all)) return;
+        for (const Holder& each : all) unexplained[each.account] -= each.lots * fall;
+        in_force_[index_of(id)] = loaded_.prices[index_of(id)];
+        Contract contract = loaded_.reference.contract(id);
+        contract.strike = believed(id);
+        plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
+        plan_.differences.push_back(
+            fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",
+                        symbol(id), stated(id), believed(id)));
+    }
+
+    Plan& plan_;
+    const Firm& firm_;
+    const Loaded& loaded_;
+    // These three are by index.
+    std::vector<Price> for_old_books_;  // The statement's, but from before any split.
+    std::vector<Price> believed_;
+    std::vector<Price> in_force_;  // After the load.
+    std::map<InstrumentId, std::vector<Holder>> holders_;
+};
+
+}  // namespace
+
+void reprice(Plan& plan, const Firm& firm, const Loaded& loaded) {
+    Repricing(plan, firm, loaded).plan();
+}
+
+}  // namespace headroom::operate

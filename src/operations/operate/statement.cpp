@@ -1,0 +1,307 @@
+#include "operate/statement.h"
+
+#include "client/names.h"
+#include "csv/dates.h"
+#include "model/implied.h"
+#include "model/run.h"
+#include "operate/matching.h"
+#include "operate/repricing.h"
+
+namespace headroom::operate {
+namespace {
+
+// An equity goes through a file in whole millionths, and its positions' value through a double.
+constexpr Money cash_noise{2};
+// From a Thursday, over Easter.
+constexpr std::int32_t night_days_max = 5;
+
+class Load {
+public:
+    Load(Plan& plan, const Firm& firm, const csv::Statement& statement)
+        : plan_(plan),
+          firm_(firm),
+          ours_(firm.reference),
+          statement_(statement),
+          stated_(statement.firm),
+          ids_(match_instruments(firm, statement, plan.revision.days)),
+          listed_(ours_) {
+        for (const Account& account : stated_.accounts()) {
+            for (const Position& each : account.positions) held_.insert(each.instrument);
+        }
+    }
+
+    Result<> plan() && {
+        check_dates();
+        check_held_fills(plan_, ours_, firm_.books);
+        auto after = rename().and_then([&] { return load_instruments(); }).and_then([&] {
+            return revise(ours_, plan_.revision);
+        });
+        if (!after) return tl::unexpected(after.error());
+        std::vector<AccountDetail> books(firm_.books.begin(), firm_.books.end());
+        for (const Account& account : stated_.accounts()) {
+            if (auto done = load_account(account, *after, books); !done) return done;
+        }
+        for (const Account& known : ours_.accounts()) {
+            if (stated_.find_account(known.name)) continue;
+            plan_.differences.push_back(left_out_line(known.name));
+        }
+        std::vector<Price> prices = after->opening_prices();
+        std::ranges::copy(firm_.market.believed, prices.begin());
+        for (const InstrumentId id : stated_.ids_beyond({})) {
+            if (const auto own = ids_[index_of(id)])
+                prices[index_of(*own)] = stated_.contract(id).opening_price;
+        }
+        reprice(plan_, firm_, {*after, books, prices});
+        settle(*after, books, prices);
+        return {};
+    }
+
+private:
+    // It is of the day that it starts, or of the last one.
+    void check_dates() {
+        const Date day = stated_.date();
+        const bool knows_last = ours_.date() != Date::unknown && plan_.revision.days != 0;
+        const std::int32_t age_max = knows_last ? day - ours_.date() : night_days_max;
+        const auto fits = [&](Date date) { return day - date >= 0 && day - date <= age_max; };
+        for (const std::string& text : statement_.dates) {
+            if (std::ranges::any_of(csv::readings_of(text), fits)) continue;
+            plan_.objections.push_back(
+                fmt::format("the files are dated '{}', which is not the night before {}", text,
+                            date_text(day)));
+        }
+    }
+
+    // One that the statement leaves out may have a symbol that it gives to another.
+    Result<> rename() {
+        std::set<std::optional<InstrumentId>> matched(ids_.begin(), ids_.end());
+        for (const InstrumentId id : stated_.ids_beyond({})) {
+            const auto own = ids_[index_of(id)];
+            const auto& [symbol, sector, contract] = stated_.instrument(id);
+            if (const auto holder = ours_.find_instrument(symbol);
+                holder && !matched.contains(holder)) {
+                label(*holder, fmt::format("{:.50}~{}", symbol, raw(*holder)),
+                      ours_.instrument(*holder).sector);
+            }
+            if (!own) continue;
+            const Contract& known = ours_.contract(*own);
+            if (!contract.is_option() || contract.has_own_root) {
+                label(*own, symbol, sector);
+            } else if (needs_root(contract, known)) {
+                const auto [root, is_new] = roots_.try_emplace(known.underlying);
+                if (is_new) root->second = unused_root(ours_, known.underlying);
+                label(*own, symbol, root->second);
+            } else {
+                label(*own, symbol, ours_.instrument(*own).sector);
+            }
+        }
+        for (const auto& [id, symbol, sector] : plan_.revision.labels) {
+            if (auto done = listed_.relabel(id, symbol, sector); !done) return done;
+        }
+        return {};
+    }
+
+    // Under its old root, a venue would take it for the standard contract with the same strike.
+    static bool needs_root(const Contract& stated, const Contract& known) {
+        return known.is_option() && !known.has_own_root && stated.multiplier != known.multiplier;
+    }
+
+    void label(InstrumentId id, const std::string& symbol, const std::string& sector) {
+        const Instrument& last = ours_.instrument(id);
+        if (symbol != last.symbol) {
+            plan_.differences.push_back(fmt::format("{}: is now {}", last.symbol, symbol));
+        }
+        if (sector != last.sector) {
+            plan_.differences.push_back(fmt::format(
+                "{}: {} {}", symbol, last.contract.is_option() ? "root" : "sector", sector));
+        }
+        if (symbol != last.symbol || sector != last.sector)
+            plan_.revision.labels.push_back({id, symbol, sector});
+    }
+
+    // Files written for earlier releases may repeat the underlying's price in an option's row.
+    [[nodiscard]] std::optional<Price> mark_of(InstrumentId id) const {
+        const auto found = statement_.marks.find(stated_.instrument(id).symbol);
+        if (found == statement_.marks.end() ||
+            found->second == stated_.contract(id).opening_price) {
+            return std::nullopt;
+        }
+        return found->second;
+    }
+
+    // Only what is held, or a large firm's marks would not fit in one command.
+    void take_mark(InstrumentId id, Contract& option) const {
+        const auto mark = mark_of(id);
+        if (!mark || !held_.contains(id) || option.retired != 0) return;
+        option.volatility = model::implied_volatility(option, option.opening_price, *mark)
+                                .value_or(option.volatility);
+    }
+
+    Result<> load_instruments() {
+        for (const InstrumentId id : stated_.ids_beyond({})) {
+            Instrument instrument = stated_.instrument(id);
+            Contract& contract = instrument.contract;
+            contract.underlying = ids_[index_of(contract.underlying)].value_or(InstrumentId{});
+            if (const auto own = ids_[index_of(id)]) {
+                if (auto done = restate(id, *own, contract); !done) return done;
+            } else if (!contract.is_option() || contract.retired == 0 || held_.contains(id)) {
+                take_mark(id, contract);
+                const auto added = listed_.add(instrument);
+                if (!added) return tl::unexpected(added.error());
+                ids_[index_of(id)] = *added;
+                plan_.differences.push_back(instrument.symbol + ": new");
+                plan_.revision.instruments.push_back(std::move(instrument));
+            }
+        }
+        return {};
+    }
+
+    Result<> restate(InstrumentId id, InstrumentId own, Contract contract) {
+        const std::string& symbol = stated_.instrument(id).symbol;
+        const Contract before = aged(ours_.contract(own), plan_.revision.days);
+        if (contract.kind != before.kind || contract.underlying != before.underlying) {
+            return failure("the kind and underlying of '{}' can't change", symbol);
+        }
+        if (!contract.is_option() && !contract.has_last_day && before.has_last_day) {
+            contract.has_last_day = true;
+            contract.expiry_days = before.expiry_days;
+            contract.retired = before.retired;
+        }
+        if (contract.retired != 0 && before.retired != 0) return {};
+        if (ours_.contract(before.underlying).retired != 0) {
+            return failure("'{}' is delisted; leave it out, or list it under a new symbol", symbol);
+        }
+        if (contract.exchange_number != 0 && contract.exchange_number != before.exchange_number) {
+            return failure("the exchange_node of '{}' can't change", symbol);
+        }
+        contract.exchange_number = before.exchange_number;
+        contract.sector = before.sector;
+        if (!statement_.with_settlement.contains(symbol)) contract.pays_cash = before.pays_cash;
+        if (contract.is_option()) {
+            contract.has_own_root |= before.has_own_root || needs_root(contract, before);
+            if (!statement_.with_deliverable.contains(symbol) &&
+                contract.multiplier == before.multiplier) {
+                contract.part_over = before.part_over;
+                contract.part_under = before.part_under;
+            }
+            take_mark(id, contract);
+            contract.opening_price = before.opening_price;
+        } else {
+            contract.sector = listed_.number_sector(stated_.instrument(id).sector);
+            if (contract.opening_price == before.opening_price) contract.strike = before.strike;
+        }
+        change_contract(plan_, symbol, own, before, contract);
+        return {};
+    }
+
+    // Gives the account its positions by our ids. Its cash is its equity less the clearer's marks.
+    Money translate(Account& account, const Reference& after) const {
+        double beyond_model = 0;
+        for (Position& each : account.positions) {
+            const auto mark = mark_of(each.instrument);
+            const Price price = stated_.contract(each.instrument).opening_price;
+            each.instrument = ids_[index_of(each.instrument)].value_or(InstrumentId{});
+            const Contract& contract = after.contract(each.instrument);
+            const double modelled =
+                contract.multiplier * model::value_of(contract, contract.opening_price);
+            const double value =
+                mark ? contract.multiplier * to_double(*mark) : lot_value(contract, price);
+            beyond_model += static_cast<double>(each.quantity) * (value - modelled);
+        }
+        account.equity = account.equity - money_below(beyond_model);
+        return model::opening_cash(after, account);
+    }
+
+    // Leaves in `books` what the account will have.
+    Result<> load_account(Account account, const Reference& after, std::span<AccountDetail> books) {
+        const Money cash = translate(account, after);
+        const auto id = ours_.find_account(account.name);
+        if (!id) {
+            plan_.differences.push_back(account.name + ": new");
+            plan_.revision.accounts.push_back(std::move(account));
+            return {};
+        }
+        restate(*id, account);
+        AccountDetail& book = books[raw(*id)];
+        if (std::abs(book.row.cash.micros) >= cash_max.micros) {
+            return failure("the cash of '{}' is too large to compare", account.name);
+        }
+        std::map<InstrumentId, std::pair<Quantity, Quantity>> lots;
+        for (const Position& each : book.positions) lots[each.instrument].first = each.quantity;
+        for (const Position& each : account.positions) lots[each.instrument].second = each.quantity;
+        Adjustment adjustment{.account = *id};
+        if (std::abs((cash - book.row.cash).micros) > cash_noise.micros) {
+            adjustment.cash = cash - book.row.cash;
+            plan_.differences.push_back(fmt::format("{}: cash {} -> {}", account.name,
+                                                    client::decimal_of(book.row.cash.micros),
+                                                    client::decimal_of(cash.micros)));
+        }
+        for (const auto& [instrument, both] : lots) {
+            if (both.first == both.second) continue;
+            adjustment.positions.push_back({instrument, 0, both.second - both.first});
+            plan_.differences.push_back(fmt::format("{}: {} {} -> {}", account.name,
+                                                    after.instrument(instrument).symbol, both.first,
+                                                    both.second));
+        }
+        book.row.cash = cash;
+        book.positions = std::move(account.positions);
+        if (adjustment.cash != Money{} || !adjustment.positions.empty()) {
+            plan_.revision.adjustments.push_back(std::move(adjustment));
+        }
+        return {};
+    }
+
+    void restate(AccountId id, const Account& account) {
+        const Account& known = ours_.account(id);
+        const bool cancels = statement_.with_cancel_on_deficit.contains(account.name)
+                                 ? account.cancel_on_deficit
+                                 : known.cancel_on_deficit;
+        if (account.desk == known.desk && account.kind == known.kind &&
+            cancels == known.cancel_on_deficit) {
+            return;
+        }
+        plan_.revision.restated.push_back({id, 0, account.desk, account.kind, cancels});
+        plan_.differences.push_back(fmt::format(
+            "{}: desk {}, kind {}, cancel_on_deficit {}", account.name, account.desk,
+            account.kind == AccountKind::house ? "house" : "client", cancels ? "yes" : "no"));
+        if (firm_.killed_desks.contains(known.desk) && !firm_.killed_desks.contains(account.desk)) {
+            plan_.objections.push_back(
+                fmt::format("{}: it would leave the killed desk {}, and trade again", account.name,
+                            known.desk));
+        }
+    }
+
+    // A statement that was cut before an expiry still holds the option.
+    void settle(const Reference& after, std::span<const AccountDetail> books,
+                std::span<const Price> prices) {
+        std::set<InstrumentId> ended;
+        for (const AccountDetail& book : books) {
+            for (const Position& each : book.positions) {
+                if (after.contract(each.instrument).retired == 1)
+                    ended.insert(after.contract(each.instrument).underlying);
+            }
+        }
+        expire(plan_, ours_, after, prices, std::move(ended));
+    }
+
+    Plan& plan_;
+    const Firm& firm_;
+    const Reference& ours_;
+    const csv::Statement& statement_;
+    const Reference& stated_;
+    std::vector<std::optional<InstrumentId>> ids_;  // Ours, by the stated instrument's index.
+    std::set<InstrumentId> held_;                   // Stated ids.
+    Reference listed_;                              // Ours, with the new names and instruments.
+    std::map<InstrumentId, std::string> roots_;     // For options that it adjusts, by underlying.
+};
+
+}  // namespace
+
+std::string left_out_line(const std::string& account) {
+    return account + ": not in the files, and left as it is";
+}
+
+Result<> plan_load(Plan& plan, const Firm& firm, const csv::Statement& statement) {
+    return Load(plan, firm, statement).plan();
+}
+
+}  // namespace headroom::operate

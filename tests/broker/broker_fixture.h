@@ -1,0 +1,77 @@
+// An adapter's books, which are saved and restored after every step.
+#pragma once
+
+#include "broker/broker.h"
+#include "venue/exchange_fixture.h"
+
+namespace headroom::broker {
+
+using adapter::Event;
+using adapter::News;
+using adapter::State;
+using venue::amend;
+using venue::cancel;
+using venue::Lines;
+using venue::order;
+
+inline constexpr NodeId self{Role::exchange, 0};
+
+class BrokerTest : public venue::ExchangeTest, protected Outlet {
+protected:
+    BrokerTest() {
+        EXPECT_TRUE(reference_.add(Account{"A", "desk"}));
+        listed_ = reference_;
+        exchange_ = make_broker(*this, settings_, self, reference_, *this);
+        link(StateChanged{State::up});
+    }
+
+    void step(Duration time = 5ms) {
+        run_for(time);
+        const Buffer books = exchange_->save(now_);
+        exchange_ = make_broker(*this, settings_, self, reference_, *this);
+        ASSERT_TRUE(exchange_->restore(now_, books));
+        tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
+    }
+    void ask(const OrderRequest& one) { request({one}), step(); }
+    template <class Message>
+    void link(const Message& message) {
+        tell(self, message), step();
+    }
+    // Lists another instrument, as an import does.
+    void list(Instrument instrument) {
+        const Extent before = listed_.extent();
+        ASSERT_TRUE(listed_.add(std::move(instrument)));
+        link(Learned{listed_.since(before)});
+    }
+    // B takes the place of A.
+    Learned successor() {
+        return {listed_.since(listed_.extent()),
+                {.number = 1},
+                {{.edition = 1, .desk = "desk", .name = "B", .generation = 1}}};
+    }
+    void hear(Event event) {
+        event.id = books_ + event.id;
+        link(Reported{event});
+    }
+    void fill(const std::string& id, const std::string& trade, Quantity quantity) {
+        hear({.news = News::fill, .id = id, .quantity = quantity, .trade = trade});
+    }
+    void close_login() { tell(venue::ledger, CloseLogin{0, venue::login, 100}), step(); }
+    Lines new_requests() { return std::exchange(requests_, {}); }
+
+    void send(adapter::Request request, std::uint32_t /*expires*/) override {
+        constexpr std::array asks{"order", "amend", "cancel", "status"};
+        books_ = request.id.substr(0, 7);
+        const std::string replaces =
+            request.replaces.empty() ? "" : " " + request.replaces.substr(7);
+        requests_.push_back(asks.at(raw(request.ask)) + (" " + request.id.substr(7)) + replaces);
+    }
+    void on_books_lost(std::uint32_t /*shard*/) override { ++losses_; }
+
+    Reference listed_;
+    std::string books_;
+    Lines requests_;
+    int losses_ = 0;
+};
+
+}  // namespace headroom::broker

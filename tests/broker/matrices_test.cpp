@@ -1,0 +1,413 @@
+// FIX 4.4's order state matrices and their kin, from a venue's words to the drop copy.
+#include "broker/broker_fixture.h"
+#include "broker/control.h"
+#include "fix_venue/reports.h"
+
+namespace headroom::broker {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Most reports are about a purchase of 10 S at 100, which the venue has taken as V.
+class Matrices : public BrokerTest {
+protected:
+    Matrices() {
+        ask(order(1, 10));
+        says("150=0|39=0|151=10");
+        new_requests();
+    }
+
+    // Of a tag's values the first counts, and an empty one leaves it out. @ begins our own ids.
+    void says(std::string fields, const fix_venue::Sent& refused = {}) {
+        fields += "|35=8|11=@1|37=V|1=A|55=S|54=1|17=E" + std::to_string(++reports_given_) + "|";
+        fix::Incoming message;
+        for (std::size_t end = 0; (end = fields.find('|')) != std::string::npos;
+             fields.erase(0, end + 1)) {
+            const std::size_t value = fields.find('=') + 1;
+            std::string text = fields.substr(value, end - value);
+            if (text.starts_with('@')) text = books_ + text.substr(1);
+            message.fields.push_back({std::stoi(fields), text});
+        }
+        for (const Event& event : fix_venue::events_in(message, refused))
+            if (!is_copy_ || is_trade(event.news)) tell(self, Reported{event});
+        step();
+    }
+    void outside(const std::string& fields) { says(fields + "|11=|37=W|150=F|39=2|31=100"); }
+
+    Quantity position(std::uint32_t instrument = 0) {
+        for (const venue::NetFill& each : control().net_fills) {
+            if (raw(each.instrument) == instrument) return each.quantity;
+        }
+        return 0;
+    }
+    bool is_stopped() {
+        return std::ranges::count(drops_[0], DropKind::doubted, &DropEvent::kind) >
+               std::ranges::count(drops_[0], DropKind::cleared, &DropEvent::kind);
+    }
+    bool is_at_rest() { return control().open_orders + control().drop_backlog == 0; }
+    VenueAnswer command(VenueAction action, const std::string& target = {}) {
+        tell({Role::tool, 1},
+             VenueCommand{static_cast<std::uint64_t>(++reports_given_), action, target});
+        VenueAnswer answer = wire::decode<VenueAnswer>(tool_got_).value();
+        step();
+        return answer;
+    }
+    void expect_held(const std::string& cause) {
+        EXPECT_TRUE(is_stopped());
+        EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr(cause)));
+        EXPECT_EQ(command(VenueAction::dismiss_account, "A").count, 1);
+        EXPECT_FALSE(is_stopped());
+    }
+    void open_day(const char* date, std::vector<Revised> contracts = {}) {
+        listed_.take({listed_.edition() + 1, parse_date(date).value(), std::move(contracts)});
+        link(Learned{listed_.since(listed_.extent()), listed_.revised_since(0)});
+    }
+
+    int reports_given_ = 0;
+    bool is_copy_ = false;  // Of the drop copy's reports only the trades count.
+};
+
+TEST_F(Matrices, OlderBustsCorrectionsAndStatusesAreNoFills) {
+    says("17=a|20=0|150=2|39=2|32=10|31=100|14=10");
+    says("17=0|20=3|150=2|39=2|32=10|31=100|14=10");
+    says("17=b|19=a|20=2|150=2|39=2|32=10|31=99|14=10");
+    EXPECT_EQ(position(), 10);
+    says("17=c|19=b|20=1|150=2|39=4|32=10|31=99|14=0");
+    step(5s);
+    EXPECT_EQ(position(), 0);
+    EXPECT_EQ(new_reports(),
+              (Lines{"fill 1 x10", "busted 1 x10", "corrected 1 x10", "busted 1 x10"}));
+    EXPECT_TRUE(is_at_rest());
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, ACorrectionUpwardsUsesUpTheOrder) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    says("17=b|19=a|150=G|39=1|32=6|31=100|14=6|151=4");
+    says("150=F|39=2|32=4|31=100|14=10");
+    EXPECT_EQ(new_reports(),
+              (Lines{"fill 1 x4", "busted 1 x4", "fill 1 x2", "corrected 1 x4", "fill 1 x4"}));
+    EXPECT_EQ(new_drops(),
+              (Lines{"fill 1 x4", "fill 0 x4", "fill 1 x2", "fill 0 x4", "fill 1 x4"}));
+    EXPECT_EQ(position(), 10);
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, ACancelledOrderHasABustAndANewFill) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    says("150=4|39=4|14=4");
+    says("19=a|150=H|39=4|14=0|37=OTHER");
+    says("150=F|39=4|32=3|31=100|14=3");
+    step(5s);
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x4", "cancelled 1 x6", "busted 1 x4", "fill 1 x3"}));
+    EXPECT_EQ(position(), 3);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, ABustThatReopensAnOrderCancelsIt) {
+    says("17=a|150=F|39=2|32=10|31=100|14=10");
+    says("19=a|150=H|39=0|14=0|151=10");
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+    EXPECT_TRUE(is_stopped());
+    says("11=@1-1|150=4|39=4|14=0");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, WhatLeavesTwoReadingsIsHeld) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    for (const auto& [fields, cause] : std::vector<std::pair<std::string, std::string>>{
+             {"17=a|150=F|32=5|31=100", "name of an earlier trade"},
+             {"150=F|32=4|31=100|14=4", "may be a repeat"},
+             {"150=F|32=1|31=100|54=2", "its side"},
+             {"150=F|32=1|31=100|55=S C90", "booked in \"S\""},
+             {"150=F|32=1.5|31=100", "whole quantity"},
+             {"150=F|32=-1|31=100", "whole quantity"},
+             {"150=F|32=1", "LastPx"},
+             {"150=K|32=1|31=100", "its type"},
+             {"150=H|19=a|32=1|31=100", "has 4 lots"},
+             {"150=H|19=z|32=4|31=100", "is not known"},
+             {"35=AE|32=1|31=100", "TradeCaptureReport"},
+             {"35=AE|17=a|487=1|571=x|32=4|31=100", "TradeCaptureReport"}}) {
+        SCOPED_TRACE(fields);
+        const std::string report = fmt::format("{}|17=R{}", fields, reports_given_);
+        for (int copy = 0; copy < 2; ++copy) says(report);
+        expect_held(cause);
+        says(report);
+        EXPECT_FALSE(is_stopped());
+    }
+    says("35=AE|17=a|32=4|31=100");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(position(), 4);
+}
+
+TEST_F(Matrices, AStoppedAccountsOrdersAreRejectedUntilABetterCopyComes) {
+    says("17=a|150=F|32=4");
+    ask(order(2, 10));
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(new_reports(), (Lines{"rejected 2 x10", "fill 1 x4"}));
+}
+
+TEST_F(Matrices, ASpreadIsBookedByItsLegsWhicheverComesFirst) {
+    outside("17=s|442=3|167=MLEG|32=5");
+    EXPECT_TRUE(is_stopped());
+    outside("17=s|442=2|55=S C90|32=5");
+    outside("17=s|442=2|54=2|32=50");
+    outside("17=t|442=3|32=5");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(std::pair(position(0), position(1)), (std::pair<Quantity, Quantity>(-50, 5)));
+    outside("17=u|19=s|150=H|442=2|55=S C90");
+    EXPECT_EQ(std::pair(position(0), position(1)), (std::pair<Quantity, Quantity>(-50, 0)));
+}
+
+TEST_F(Matrices, NamesMayComeAgainOnAnotherDay) {
+    for (const char* day : {"75=20270114", "75=20270114", "75=20270115", "75=20270114"}) {
+        outside(std::string("17=a|32=1|") + day);
+    }
+    EXPECT_EQ(position(), 2);
+    for (const char* day : {"18", "18", "19"})
+        outside(fmt::format("17=b|32=10|60=202701{}-15:00:00", day));
+    EXPECT_EQ(position(), 22);
+    outside("19=a|150=H|75=20270120");
+    expect_held("several trades");
+    outside("19=a|150=H|75=20270115");
+    EXPECT_EQ(position(), 21);
+
+    outside("17=c|32=100");
+    open_day("2027-01-21");
+    outside("17=c|32=100");
+    expect_held("name of an earlier trade");
+    outside("17=c|32=200");
+    ask(order(2, 1));
+    says("11=@2|37=W|17=a|150=F|39=2|32=1|31=100|14=1");
+    EXPECT_EQ(position(), 322);
+}
+
+TEST_F(Matrices, ABustOfSharesThatHaveSinceSplitIsHeld) {
+    outside("17=a|32=10");
+    Contract split = listed_.contract(InstrumentId{0});
+    split.opening_price = price_near(50);
+    open_day("2027-01-21", {{InstrumentId{0}, 1, split}});
+    outside("19=a|150=H");
+    expect_held("split");
+}
+
+TEST_F(Matrices, AFillOfAnOrderThatEndedBeforeASplitIsHeld) {
+    says("150=4|39=4|14=0|151=0");
+    open_day("2027-01-20");
+    says("17=a|150=F|39=1|32=1|31=100|14=1");
+    EXPECT_EQ(position(), 1);
+    Contract split = listed_.contract(InstrumentId{0});
+    split.opening_price = price_near(50);
+    open_day("2027-01-21", {{InstrumentId{0}, 2, split}});
+    says("17=b|150=F|39=1|32=4|31=100|14=5");
+    EXPECT_EQ(position(), 1);
+    expect_held("split");
+
+    ask(order(2, 3));
+    says("11=@2|37=W|17=c|150=F|39=2|32=3|31=50|14=3");
+    EXPECT_EQ(position(), 4);
+}
+
+TEST_F(Matrices, AHeldTradeIsNotBookedInTheSharesOfALaterSplit) {
+    outside("1=B|32=10");
+    Contract split = listed_.contract(InstrumentId{0});
+    split.opening_price = price_near(50);
+    open_day("2027-01-21", {{InstrumentId{0}, 1, split}});
+    const Extent before = listed_.extent();
+    ASSERT_TRUE(listed_.add(Account{"B", "desk"}));
+    link(Learned{listed_.since(before)});
+    EXPECT_EQ(position(), 0);
+    EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr("split")));
+}
+
+TEST_F(Matrices, ASessionThatLagsBehindABustRaisesNoDoubt) {
+    for (int session = 0; session < 2; ++session) {
+        says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+        says("17=b|19=a|150=H|39=0|14=0|151=6");
+    }
+    step(5s);
+    EXPECT_EQ(new_drops(), (Lines{"fill 1 x4", "fill 0 x4"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AReportFindsItsOrderWithoutItsClOrdId) {
+    says("11=|17=a|150=F|32=4|31=100");
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    says("11=theirs|41=@1|37=NONE|150=4|39=4|14=4");
+    // Before the venue has named the order, a copy passes for a trade from outside.
+    ask(order(2, 10));
+    says("11=|37=U|17=b|150=F|32=10|31=100");
+    says("11=@2|37=U|17=b|150=F|39=2|32=10|31=100|14=10");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x4", "cancelled 1 x6", "fill 2 x10"}));
+    EXPECT_EQ(position(), 14);
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, ARestatementBeyondItsChargeIsCancelled) {
+    says("150=D|39=0|38=8|151=8|44=99");
+    EXPECT_EQ(new_requests(), Lines{});
+    says("150=D|39=0|38=20|151=20|44=50");
+    says("150=F|39=1|32=10|31=50|14=10|151=10");
+    EXPECT_THAT(new_requests(), Contains("cancel 1-1 1"));
+    EXPECT_TRUE(is_stopped());
+    says("11=@1-1|150=4|39=4|14=10");
+    EXPECT_TRUE(is_at_rest());
+    ask(order(2, 10));
+    says("11=@2|150=0|39=0|151=10|44=100.01");
+    EXPECT_THAT(new_requests(), Contains("cancel 2-1 2"));
+}
+
+TEST_F(Matrices, AnOrderThatComesBackAfterItsEndIsCancelled) {
+    says("150=3|39=3");
+    says("150=D|378=1|39=0|151=10");
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+}
+
+TEST_F(Matrices, PendingStoppedSuspendedAndRepeatedOrdersStayCharged) {
+    for (const char* fields : {"150=6|39=6", "150=E|39=E", "150=7|39=7|32=10|31=100", "150=9|39=9",
+                               "150=8|39=0|103=6", "35=9|41=@1|434=1|102=2|39=0"}) {
+        says(std::string(fields) + "|151=10");
+    }
+    EXPECT_EQ(new_reports(), Lines{});
+    EXPECT_EQ(new_drops(), Lines{});
+    says("150=B|39=B");
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
+}
+
+TEST_F(Matrices, EveryKindOfRejectEndsWhatItRefuses) {
+    ask(amend(2, 1, 20));
+    says("35=j|372=G|379=@1-1|380=0");
+    ask(order(3, 10));
+    says("35=3|45=7", {7, 'D', books_ + "2"});
+    says("35=3|45=8|372=H", {8, 'H', books_ + "1"});
+    ask(cancel(1));
+    says("35=9|11=@1-2|41=@1|434=1|102=1|39=8");
+    EXPECT_EQ(new_reports(), (Lines{"amend_rejected 2 x20", "rejected 3 x10"}));
+    says("35=9|11=@1-3|41=@1|434=1|102=1|39=8");
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
+}
+
+TEST_F(Matrices, MissingFillsStopTheAccountUntilTheyComeOrAnOperatorEndsTheOrder) {
+    EXPECT_NE(command(VenueAction::end_order, books_ + "1").error, "");
+    says("150=F|39=1|32=1|31=100|14=3|151=7");
+    step(1100ms);
+    EXPECT_TRUE(is_stopped());
+    says("150=F|39=1|32=2|31=100|14=2|151=8");
+    EXPECT_FALSE(is_stopped());
+    says("150=4|39=4|14=5");
+    step(1100ms);
+    EXPECT_TRUE(is_stopped());
+    EXPECT_THAT(command(VenueAction::list).orders, ElementsAre(HasSubstr("with 3 booked")));
+    EXPECT_EQ(command(VenueAction::end_order, books_ + "1").error, "");
+    says("11=@1-1|150=4|39=4|14=5");
+    step(5s);
+    EXPECT_FALSE(is_stopped());
+    EXPECT_TRUE(is_at_rest());
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x1", "fill 1 x2", "cancelled 1 x7"}));
+}
+
+TEST_F(Matrices, AfterABackupWhatTheBooksLackIsCancelledAndNoIdComesAgain) {
+    const std::string backed_up = books_;
+    link(Restarted{});
+    step(1100ms);
+    EXPECT_EQ(new_requests(), Lines{"status 1"});
+    ask(order(2, 10));
+    EXPECT_NE(books_, backed_up);
+    books_ = backed_up;
+    says("11=@2|37=U|150=0|39=0|151=1000");
+    says("11=@1-3|150=5|39=0|151=500");
+    EXPECT_EQ(new_requests(), (Lines{"order 2", "cancel 2-1 2", "cancel 1-4 1-3"}));
+    says("11=@1-4|150=4|39=4");
+    EXPECT_TRUE(is_stopped());
+    says("11=@2|37=U|150=F|39=1|32=3|31=100|14=3|151=997");
+    says("11=@2-1|37=U|150=4|39=4|14=3");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
+    EXPECT_EQ(position(), 3);
+}
+
+// What a venue says of an order for 10, until it is cancelled or filled. Gives what stands.
+Quantity tell_story(std::mt19937& random, Lines& reports) {
+    std::vector<std::pair<std::size_t, Quantity>>
+        trades;  // Each one's latest ExecID, and its lots.
+    Quantity filled = 0;
+    Quantity left = 10;
+    const auto say = [&](const std::string& fields) {
+        const int status = left == 0 ? (filled == 10 ? 2 : 4) : (filled == 0 ? 0 : 1);
+        reports.push_back(fmt::format("{}|17={}|39={}|14={}|151={}|31=100", fields, reports.size(),
+                                      status, filled, left));
+    };
+    say("150=0");
+    for (int step = 0; step < 6; ++step) {
+        const Quantity lots = static_cast<Quantity>(random() % 6);
+        auto* old =
+            trades.empty() || random() % 2 == 0 ? nullptr : &trades[random() % trades.size()];
+        const Quantity more = lots - (old != nullptr ? old->second : 0);
+        if (more > left || (old != nullptr ? old->second : lots) == 0) continue;
+        filled += more;
+        left -= std::max<Quantity>(more, 0);
+        const std::pair trade{reports.size(), lots};
+        if (old == nullptr) {
+            trades.push_back(trade);
+            say(fmt::format("150=F|32={}", lots));
+        } else {
+            say(fmt::format("150={}|19={}|32={}", lots == 0 ? 'H' : 'G',
+                            std::exchange(*old, trade).first, lots));
+        }
+    }
+    if (std::exchange(left, 0) != 0) say("150=4");
+    return filled;
+}
+
+TEST_F(Matrices, TwoSessionsInAnyOrderGiveTheVenuesPosition) {
+    says("150=4|39=4");
+    std::mt19937 random(1);
+    Quantity traded = 0;
+    for (std::uint64_t number = 2; number < 200; ++number) {
+        Lines reports;
+        traded += tell_story(random, reports);
+        ask(order(number, 10));
+        const std::string own = fmt::format("11=@{0}|37=V{0}|", number);
+        const std::string copied = (random() % 2 == 0 ? "11=|" : "") + own;
+        for (std::array<std::size_t, 2> read{}; std::min(read[0], read[1]) < reports.size();) {
+            is_copy_ = random() % 2 == 0;
+            std::size_t& next = read.at(is_copy_ ? 1 : 0);
+            if (next < reports.size()) says((is_copy_ ? copied : own) + reports[next++]);
+        }
+        step(2s);
+        ASSERT_EQ(position(), traded) << fmt::format("{}", fmt::join(reports, "\n"));
+        ASSERT_TRUE(is_at_rest() && !is_stopped())
+            << fmt::format("{}\n{}", copied, fmt::join(reports, "\n"));
+    }
+    Quantity told = 0;
+    for (const Report& report : reports_) {
+        if (report.is_trade())
+            told += report.kind == ReportKind::busted ? -report.quantity : report.quantity;
+    }
+    EXPECT_EQ(told, traded);
+}
+
+TEST_F(Matrices, HeldTradesAreBookedAFewAtATime) {
+    constexpr int count = 2000;
+    for (int trade = 0; trade < count; ++trade) {
+        tell(self, Reported{{.quantity = 1,
+                             .trade = std::to_string(trade),
+                             .account = "A",
+                             .security = {"NEW"}}});
+    }
+    ASSERT_TRUE(listed_.add({"NEW", "all", {.scan_range = 0.1}}));
+    tell(self, Learned{listed_.since(reference_.extent())});
+    run_for(0ms);
+    EXPECT_THAT(position(2), testing::AllOf(testing::Gt(0), testing::Lt(count / 4)));
+    step(), step(1s);
+    EXPECT_EQ(position(2), count);
+    EXPECT_FALSE(is_stopped());
+}
+
+}  // namespace
+}  // namespace headroom::broker

@@ -1,0 +1,281 @@
+// Loads, from files to books, with no cluster.
+#include "operate/statement.h"
+
+#include "broker/securities.h"
+#include "csv/folder.h"
+#include "ledger/books/books.h"
+#include "ledger/checkpoint.h"
+#include "model/run.h"
+#include "publish/inbox.h"
+#include "records/v2/layout.h"
+#include "support/results.h"
+
+namespace headroom::operate {
+namespace {
+
+using support::must;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const std::string acme = "ACME,,tech,stock,1,100,0.12\n";
+const Date friday = parse_date("2027-03-19").value_or(Date{});
+const Date monday = friday + 3;
+
+struct Files {
+    std::string instruments = acme;
+    std::string accounts = "A,d,client,100000\n";
+    std::string positions = "A,ACME,1000\n";
+    std::string as_of;
+};
+
+class Night : public csv::FolderTest {
+protected:
+    csv::Statement read(const Files& files, Date day) {
+        put("instruments.csv",
+            "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry,volatility,"
+            "settlement,root,deliverable\n" +
+                padded(files.instruments, 12));
+        put("accounts.csv", "account,desk,kind,equity\n" + files.accounts);
+        put("positions.csv",
+            "account,symbol,quantity,as_of\n" + padded(files.positions, 3, files.as_of));
+        return must(csv::read_statement(folder_, day));
+    }
+    static std::string padded(const std::string& rows, std::size_t commas,
+                              const std::string& last = {}) {
+        std::istringstream lines(rows);
+        std::string text;
+        for (std::string line; std::getline(lines, line);) {
+            line.append(commas - std::ranges::count(line, ','), ',');
+            text += fmt::format("{}{}\n", line, last);
+        }
+        return text;
+    }
+
+    void found(const Files& files) {
+        founding_ = read(files, friday).firm;
+        books_ = new_books();
+        for (std::uint32_t id = 0; id < founding_.accounts().size(); ++id) {
+            const Account& account = founding_.accounts()[id];
+            books_->apply(records::AccountOpened{
+                AccountId{id}, model::opening_cash(founding_, account), account.positions});
+        }
+        books_->apply(Command{.kind = CommandKind::close_day});
+        feed_ = {.prices_fresh = 1, .prices = founding_.opening_prices()};
+    }
+    std::unique_ptr<ledger::Books> new_books() {
+        return std::make_unique<ledger::Books>(Settings{.topology = {.shards = 1}}, 0, founding_);
+    }
+
+    // It is applied even against objections.
+    Plan load(const Files& files) {
+        std::vector<AccountDetail> details;
+        for (std::uint32_t id = 0; id < books_->size(); ++id) {
+            const ledger::AccountBook& book = books_->account(AccountId{id});
+            details.push_back({.row = {.account = AccountId{id}, .cash = book.cash},
+                               .positions = book.positions()});
+        }
+        Plan plan{.revision = {ours().extent(), ours().edition(), 1,
+                               static_cast<std::uint32_t>(monday - ours().date()), monday}};
+        const Market market(ours(), feed_);
+        must(plan_load(plan, {ours(), details, market, split_, killed_}, read(files, monday)));
+        books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
+        return plan;
+    }
+
+    const Reference& ours() { return books_->reference(); }
+    InstrumentId id_of(const std::string& symbol) {
+        return ours().find_instrument(symbol).value_or(InstrumentId{UINT32_MAX});
+    }
+    Quantity lots(const std::string& symbol) {
+        return books_->account({}).position_in(id_of(symbol));
+    }
+    double cash() { return to_double(books_->account({}).cash); }
+
+    Reference founding_;
+    std::unique_ptr<ledger::Books> books_;
+    ShardView feed_;
+    std::set<std::string> split_;
+    std::set<std::string> killed_;
+};
+
+TEST_F(Night, TradesFeesAndAFallNeedNoConfirming) {
+    found({});
+    feed_.prices[0] = price_near(75);
+    const Plan plan = load({.accounts = "A,d,client,99900\n", .positions = "A,ACME,900\n"});
+    EXPECT_THAT(plan.objections, IsEmpty());
+    EXPECT_THAT(plan.revision.awaited, IsEmpty());
+    EXPECT_EQ(ours().contract({}).superseded_price(), Price{});
+    EXPECT_EQ(cash(), 9900);
+}
+
+TEST_F(Night, AnEquityThatNothingExplainsIsShownWithItsAccount) {
+    found({});
+    EXPECT_THAT(load({.accounts = "A,d,client,1100000\n"}).objections,
+                ElementsAre(HasSubstr("A: equity would go from 100000.00 to 1100000.00")));
+}
+
+TEST_F(Night, ANewPriceWithTheOldSharesIsAJump) {
+    found({});
+    EXPECT_THAT(load({"ACME,,tech,stock,1,2500,0.12\n", "A,d,client,2500000\n"}).objections,
+                ElementsAre(HasSubstr("to 2500000.00")));
+}
+
+TEST_F(Night, AStatementsSplitMakesTheStockWaitUnlessTheFeedHasItAlready) {
+    for (const double feed : {100, 80}) {
+        found({});
+        feed_.prices[0] = price_near(feed);
+        const Plan plan =
+            load({.instruments = "ACME,,tech,stock,1,80,0.12\n", .positions = "A,ACME,1250\n"});
+        EXPECT_THAT(plan.objections, IsEmpty());
+        ASSERT_EQ(plan.revision.awaited.size(), 1U);
+        EXPECT_EQ(plan.revision.awaited[0].is_met_by(feed_.prices[0]), feed == 80);
+    }
+}
+
+TEST_F(Night, ASplitIsNotUndoneNorLeftOutOfAnAccountSilently) {
+    found({.accounts = "A,d,client,100000\nB,d,client,100000\nC,d,client,100000\n",
+           .positions = "A,ACME,1000\nB,ACME,1000\nC,ACME,1000\n"});
+    split_ = {"ACME"};
+    EXPECT_THAT(load({"ACME,,tech,stock,1,4,0.12\n", "A,d,client,100000\nB,d,client,100000\n",
+                      "A,ACME,25000\nB,ACME,25000\n"})
+                    .objections,
+                ElementsAre(HasSubstr("undo tonight's split"), HasSubstr("C: equity")));
+}
+
+TEST_F(Night, ADividendCountsOnceWhileTheSourceRepeatsItsClose) {
+    found({});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    const auto published = [&](double price) {
+        if (price != 0) inbox.put_price({}, "ACME", price_near(price));
+        std::vector<prices::Tick> ticks;
+        inbox.take_ticks(ticks);
+        return to_double(ticks.at(0).price);
+    };
+    EXPECT_EQ(published(100), 100);
+    EXPECT_THAT(load({"ACME,,tech,stock,1,90,0.12\n"}).objections, IsEmpty());
+    EXPECT_EQ(cash(), 10'000);
+    inbox.follow(std::make_shared<Reference>(ours()));
+    EXPECT_EQ(published(0), 90);
+    EXPECT_EQ(published(100.25), 90);
+    EXPECT_EQ(published(91), 91);
+    EXPECT_EQ(published(100), 100);
+}
+
+TEST_F(Night, AnOptionsMarkGivesTheCashAndTheVolatility) {
+    found({acme + "P,ACME,,put,100,,,100,2027-04-16,0.3\n", "A,d,client,100000\n", "A,P,100\n"});
+    EXPECT_THAT(
+        load({acme + "P,ACME,,put,100,6,,100,20270416,0.3\n", "A,d,client,100000\n", "A,P,100\n"})
+            .objections,
+        IsEmpty());
+    EXPECT_NEAR(cash(), 40'000, 1e-5);
+    EXPECT_NEAR(model::value_of(ours().contract(id_of("P")), price_near(100)), 6, 0.001);
+}
+
+TEST_F(Night, AStatementIsOfTheLastCloseOrLater) {
+    for (const auto& [date, objections] : {std::pair{"2027-03-19", 0U},
+                                           {"20270322", 0U},
+                                           {"3/19/2027 16:00", 0U},
+                                           {"19.03.2027", 0U},
+                                           {"2027-03-18", 1U},
+                                           {"03/12/2027", 1U},
+                                           {"20270323", 1U},
+                                           {"Friday", 1U}}) {
+        found({});
+        EXPECT_EQ(load({.as_of = date}).objections.size(), objections) << date;
+    }
+}
+
+TEST_F(Night, AStatementCutBeforeTheExpiriesIsSettled) {
+    const Files files{
+        "E,,fx,future,125000,1.089,0.03,,2027-06-14\nEC,E,,call,125000,,,1.08,2027-03-19,0.1\n"
+        "OLD,,fx,future,10,50,0.03,,2027-03-19\n"
+        "X,,index,stock,1,5000,0.08,,,,cash\nXC,X,,call,100,,,4990,2027-03-19,0.1\n",
+        "A,d,client,9000000\n", "A,EC,10-\nA,OLD,2\nA,XC,10\n"};
+    found(files);
+    EXPECT_THAT(load(files).objections, IsEmpty());
+    EXPECT_EQ(lots("E"), -10);
+    EXPECT_EQ(books_->account({}).positions().size(), 1U);
+    EXPECT_NEAR(cash() - 10 * 125'000 * 1.089, 9'000'000, 1e-3);
+}
+
+TEST_F(Night, RenamedInstrumentsKeepTheirIdsThoughSymbolsChangeHands) {
+    found({acme +
+           "C100,ACME,,call,100,,,50,2027-04-16,0.3\nC50,ACME,,call,100,,,25,2027-04-16,0.3\n"
+           "C25,ACME,,call,100,,,12.5,2027-04-16,0.3\n"});
+    const std::array ids{id_of("ACME"), id_of("C100"), id_of("C50")};
+    const Plan plan =
+        load({.instruments = "NEW,,media,stock,1,100,0.12\nC50,NEW,,call,100,,,50,2027-04-16,0.3\n"
+                             "C25,NEW,,call,100,,,25,2027-04-16,0.3\n",
+              .accounts = "A,e,house,100000\n",
+              .positions = "A,NEW,1000\n"});
+    EXPECT_THAT(plan.revision.instruments, IsEmpty());
+    EXPECT_THAT(plan.objections, IsEmpty());
+    for (int life = 0; life < 2; ++life) {
+        EXPECT_EQ((std::array{id_of("NEW"), id_of("C50"), id_of("C25")}), ids);
+        EXPECT_FALSE(ours().find_instrument("ACME") || ours().find_instrument("C100"));
+        EXPECT_EQ(ours().contract(ids[1]).sector, 1U);
+        EXPECT_EQ(ours().account({}).desk, "e");
+        const Buffer checkpoint = ledger::checkpoint_of(*books_);
+        must((books_ = new_books())->restore(checkpoint));
+    }
+}
+
+TEST_F(Night, LeavingAKilledDeskNeedsConfirming) {
+    found({});
+    killed_ = {"d"};
+    EXPECT_THAT(load({.accounts = "A,e,client,100000\n"}).objections,
+                ElementsAre(HasSubstr("killed desk")));
+}
+
+TEST_F(Night, AnAdjustedOptionKeepsItsRootAndDeliverable) {
+    found({acme + "ADJ,ACME,,call,100,,,5,2027-03-22,0.3,,ACME1,10\n", "A,d,client,100000\n",
+           "A,ADJ,3\n"});
+    EXPECT_NEAR(cash(), 100'000 - 3 * (10 * 100 - 500), 0.01);
+    const Plan plan = load({acme + "ACME1C5,ACME,,call,100,,,5,2027-03-22,0.3\n",
+                            "A,d,client,100000\n", "A,ACME1C5,3\n"});
+    EXPECT_THAT(plan.revision.instruments, IsEmpty());
+    const adapter::Security security = broker::security_of(ours(), id_of("ACME1C5"));
+    EXPECT_EQ(security.underlying, "ACME1");
+    EXPECT_EQ(security.strike, price_near(5));
+    const Revision next{.extent = ours().extent(),
+                        .edition = ours().edition(),
+                        .starts_day = 1,
+                        .days = 1,
+                        .settlements = {{id_of("ACME"), 0, price_near(100)}}};
+    books_->apply(Command{.kind = CommandKind::open_day, .revision = {next}});
+    EXPECT_EQ(lots("ACME"), 30);
+    EXPECT_NEAR(cash(), 100'000 - 30 * 100, 0.01);
+}
+
+TEST_F(Night, AnEntryOfVersion2GivesTheBooksThatItDid) {
+    found({"E,,fx,future,125000,1.089,0.03\nEC,E,,call,125000,,,1.08,2027-03-19,0.1\n",
+           "A,d,client,100000\n", "A,EC,1\n"});
+    Buffer entry{records::v2::format, records::tag_of<Command>()};
+    wire::put(entry, records::v2::Command{
+                         .kind = CommandKind::open_day,
+                         .revision = {{.extent = ours().extent(),
+                                       .starts_day = 1,
+                                       .days = 3,
+                                       .settlements = {{id_of("E"), 0, price_near(1.089)}}}}});
+    must(records::for_each_record(entry, [&](const auto& record) { books_->apply(record); }));
+    EXPECT_THAT(books_->account({}).positions(), IsEmpty());
+}
+
+TEST(Expiries, EveryOptionOfALargeFirmAges) {
+    Reference firm;
+    must(firm.add(Instrument{"S", "x", {.scan_range = 0.1}}));
+    const Contract call{.kind = InstrumentKind::call,
+                        .scan_range = 0.1,
+                        .strike = 1,
+                        .expiry_days = 9,
+                        .volatility = 0.3};
+    for (int count = 0; count < 310'000; ++count)
+        must(firm.add(Instrument{std::to_string(count), "", call}));
+    const Reference next =
+        must(revise(firm, {.extent = firm.extent(), .starts_day = 1, .days = 1}));
+    EXPECT_EQ(next.contract(InstrumentId{310'000}).expiry_days, 8);
+}
+
+}  // namespace
+}  // namespace headroom::operate

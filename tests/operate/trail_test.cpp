@@ -1,0 +1,115 @@
+// Who sent an order, at what market, and who ended it.
+#include "client/names.h"
+#include "csv/reader.h"
+#include "operate/floor.h"
+
+namespace headroom::operate {
+namespace {
+
+class Trail : public Floor {
+protected:
+    struct Sent {
+        std::string id;
+        Token token;
+    };
+
+    Trail() : Floor(1) {}
+
+    Sent rest(const Ticket& ticket) {
+        const Answer answer = send(ticket);
+        EXPECT_EQ(answer.verdict, Verdict::approve);
+        wait_until_saved(answer);
+        return {client::text_of(last_id_), answer.token};
+    }
+    void expect_told(const Sent& order, const std::string& words) {
+        std::string text;
+        EXPECT_TRUE(eventually([&] {
+            text = run("explain " + order.id).output;
+            return text.find(words) != std::string::npos;
+        })) << words
+            << "\n"
+            << text;
+    }
+    std::vector<std::string> archived(const std::vector<csv::Column>& columns) {
+        EXPECT_EQ(run("archive old").exit_code, 0);
+        std::vector<std::string> rows;
+        for (const auto& file : std::filesystem::directory_iterator(folder_ / "old")) {
+            for (csv::Reader reader(file, columns, csv::Scrutiny::waived); reader.next();) {
+                std::string& row = rows.emplace_back();
+                for (std::size_t at = 0; at < columns.size(); ++at)
+                    row.append(reader.text(at)) += "|";
+            }
+        }
+        return rows;
+    }
+};
+
+TEST_F(Trail, NamesTheSenderTheMarketAndWhoeverCancelled) {
+    Gateway& own = *entrances_[0].gateway;
+    Gateway& other = *entrances_[1].gateway;
+    rest({.account = "A004"});
+    const Connection connection = entrances_[0].connection;
+    const std::string long_name(64, 'c');
+    ASSERT_TRUE(own.label({connection}, {.client = "fund"}));
+    ASSERT_TRUE(
+        own.label({connection, last_id_.sequence + 1}, {.cl_ord_id = long_name, .trader = "T1"}));
+    const OrderId labelled{connection, last_id_.sequence + 1};
+    const Sent asked = rest({});
+    const Sent foreign = rest({});
+    const Sent swept = rest({.account = "A002"});
+    const Sent killed = rest({.account = "A003"});
+    expect_told({client::text_of(labelled)},
+                "sent by   client fund, trader T1, ClOrdID " + long_name + "\nmarket    ACME at ");
+    ASSERT_TRUE(open_orders_become(5));
+
+    ASSERT_TRUE(own.label_cancel(asked.token, {"fund", "c1", "fat finger"}) &&
+                own.cancel(asked.token));
+    ASSERT_TRUE(other.label_cancel(foreign.token, {"desk"}) && other.cancel(foreign.token));
+    const AccountId account = *other.find_account("A002");
+    ASSERT_TRUE(other.label_cancel_all(account, any_instrument, {"risk"}) &&
+                other.cancel_all(account));
+    act("kill", {{"scope", "account"}, {"target", "A003"}, {"cancel", "true"}, {"why", "runaway"}});
+    expect_told(asked, "ended by  client fund, ClOrdID c1 (a cancel request: fat finger)");
+    expect_told(foreign, "ended by  client desk (a cancel request)");
+    expect_told(swept, "ended by  client risk (a mass cancel)");
+    expect_told(
+        killed,
+        "ended by  operator tester (a kill switch, or the closing of its account: runaway)");
+
+    EXPECT_THAT(archived({{"event"}, {"reason"}, {"account"}, {"client"}, {"cancelled_by"}}),
+                testing::IsSupersetOf({"approve||A001|fund||",
+                                       "cancelled|request|A001|fund|client fund, ClOrdID c1|",
+                                       "cancelled|mass_request|A002|fund|a caller of gateway:1|",
+                                       "cancel_request||A002||client risk|",
+                                       "cancelled|kill_switch|A003|fund|operator tester|"}));
+    EXPECT_THAT(archived({{"trader"}, {"cl_ord_id"}, {"market_price"}}),
+                testing::Contains(testing::ContainsRegex("T1.c{64}.[0-9.]+.$")));
+}
+
+TEST_F(Trail, GoodTillDateEndsWithItsLastDayThoughItsGatewayHasGone) {
+    const auto until = [](std::string_view date) {
+        return Ticket{
+            .handling = {.time_in_force = TimeInForce::good_till_date,
+                         .last_day = static_cast<std::uint16_t>(*parse_date(date) - Date{})}};
+    };
+    act("close-day");
+    ASSERT_EQ(run("open-day --date 2027-03-18 --why test").exit_code, 0);
+    const Sent thursday = rest(until("2027-03-18"));
+    const Sent saturday = rest(until("2027-03-20"));
+    rest(until("2027-03-22"));
+    ASSERT_TRUE(open_orders_become(3));
+    act("close-day");
+    expect_told(thursday, "its last day was closed");
+    ASSERT_TRUE(open_orders_become(2));
+    ASSERT_EQ(run("open-day --why test").exit_code, 0);
+    entrances_ = {};
+    for (const char* gateway : {"gateway:0", "gateway:1"}) must(cluster_->start(gateway));
+    expect_told(saturday, "adopted");
+    EXPECT_EQ(exchanges().open_orders, 2);
+    act("close-day");
+    expect_told(saturday, "ended by  operator tester (its last day was closed");
+    EXPECT_TRUE(open_orders_become(1));
+}
+
+}  // namespace
+}  // namespace headroom::operate

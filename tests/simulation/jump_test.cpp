@@ -1,0 +1,184 @@
+// A loss counts at once, and a large, sudden gain only once it has lasted or is confirmed.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr Duration gain_wait = 20s;
+
+class Jump : public Scenario {
+protected:
+    Jump() { blueprint.settings.gain_wait = gain_wait; }
+
+    void print(double price, Duration then = 6s) {
+        cluster().market().set(alfa, price_near(price));
+        world().run_for(then);
+    }
+    double limit(AccountId account) { return to_double(detail(account).row.limit); }
+    // It needs about 12,000.
+    bool may_spend(AccountId account) {
+        return reason(0, order(account, 1000, delta), 100ms) == Reason::none;
+    }
+};
+
+TEST_F(Jump, ABadPrintIsNoRoomAndItsEndGivesTheLosersTheirsBack) {
+    const AccountId seller = add_account(blueprint.firm, 3000, {{alfa, 0, -1000}});
+    start();
+    print(1);
+    EXPECT_NEAR(limit(seller), 3000, 1);
+    EXPECT_FALSE(may_spend(seller));
+    EXPECT_LT(limit(geared), 0);
+    print(100);
+    EXPECT_NEAR(limit(geared), 3000, 1);
+}
+
+TEST_F(Jump, AGainIsRoomOnceItHasLasted) {
+    start();
+    print(140, gain_wait - 1s);
+    EXPECT_FALSE(may_spend(geared));
+    world().run_for(6s);
+    EXPECT_TRUE(may_spend(geared));
+}
+
+TEST_F(Jump, ANewLeaderDoubtsItToo) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    print(140, 1s);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::power_loss, leader);
+    world().run_for(8s);
+    EXPECT_FALSE(may_spend(geared));
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(Jump, AnOperatorNeedNotWait) {
+    start();
+    print(140, 1s);
+    command({.kind = CommandKind::restrict, .flag = raw(Restriction::none), .target = raw(alfa)});
+    world().run_for(5s);
+    EXPECT_TRUE(may_spend(geared));
+}
+
+// The audit knows only the first edition.
+class RevisedJump : public Jump {
+protected:
+    void TearDown() override {}
+
+    Command revising_alfa(Price price) {
+        Contract contract = blueprint.firm.contract(alfa);
+        contract.scan_range = 0.11;
+        contract.opening_price = price;
+        return {
+            .kind = CommandKind::revise,
+            .revision = {{.extent = blueprint.firm.extent(), .contracts = {{alfa, 0, contract}}}}};
+    }
+};
+
+TEST_F(RevisedJump, AChangeOfContractsLetsNoBadPrintIn) {
+    start();
+    print(140, 1s);
+    command(revising_alfa(price_near(100)));
+    world().run_for(6s);
+    EXPECT_FALSE(may_spend(geared));
+    print(100);
+    EXPECT_NEAR(limit(geared), 4000, 1);
+}
+
+TEST_F(RevisedJump, NorDoesOneOvernight) {
+    start();
+    command({.kind = CommandKind::close_day});
+    print(140, 1s);
+    command(revising_alfa(price_near(100)));
+    command({.kind = CommandKind::open_day});
+    world().run_for(6s);
+    EXPECT_FALSE(may_spend(geared));
+    world().run_for(gain_wait);
+    EXPECT_TRUE(may_spend(geared));
+}
+
+TEST_F(RevisedJump, APriceThatTheChangeStatesIsNoJump) {
+    start();
+    print(140, 1s);
+    command(revising_alfa(price_near(140)));
+    world().run_for(6s);
+    EXPECT_TRUE(may_spend(geared));
+}
+
+TEST_F(Jump, FillsSinceTheRunEarnNothingByIt) {
+    blueprint.run_time = 3s;
+    start();
+    ASSERT_EQ(reason(0, filling(order(tight, 50)), 100ms), Reason::none);
+    world().run_for(50ms);
+    cluster().market().set(alfa, price_near(1000));
+    for (int turn = 0; turn < 10; ++turn) ASSERT_FALSE(may_spend(tight)) << turn;
+    world().run_for(10s);
+    EXPECT_FALSE(may_spend(tight));
+}
+
+TEST_F(Jump, AVolatilityCostsEachHolderWhatItCostsInMoneyAtOnce) {
+    const AccountId writer = add_account(blueprint.firm, 3000, {{alfa_call, 0, -100}});
+    const AccountId rich = add_account(blueprint.firm, 1e6, {{alfa_call, 0, -100}});
+    blueprint.run_time = 5s;
+    start();
+    ASSERT_EQ(reason(0, sale(writer, 1)), Reason::none);
+    cluster().market().set(alfa_call, price_near(1.2));
+    world().run_for(20ms);
+    for (std::uint32_t turn = 0; turn < 30; ++turn) {
+        EXPECT_NE(reason(turn % 3, sale(writer, 1)), Reason::none) << turn;
+        EXPECT_EQ(reason(turn % 3, sale(rich, 1)), Reason::none) << turn;
+        world().run_for(5ms);
+    }
+    cluster().market().set(alfa_call, price_near(0.3));
+    world().run_for(50ms);
+    EXPECT_EQ(reason(0, sale(writer, 1), 100ms), Reason::none);
+}
+
+class MorningJump : public Jump {
+protected:
+    void begin_second_day() {
+        blueprint.settings.topology.shards = 1;
+        start();
+        command({.kind = CommandKind::close_day});
+        world().run_for(100ms);
+        command({.kind = CommandKind::open_day});
+    }
+    void quote_old_shares() {
+        for (int turn = 1; turn <= 30; ++turn) print(100 + 0.01 * turn, 20ms);
+    }
+};
+
+TEST_F(MorningJump, ASplitIsNoRoomHoweverLongTheOldSharesWereQuoted) {
+    begin_second_day();
+    quote_old_shares();
+    print(2500, gain_wait + 10s);
+    EXPECT_FALSE(may_spend(geared));
+    print(100);
+    EXPECT_EQ(reason(0, order(geared, 1), 100ms), Reason::none);
+}
+
+TEST_F(MorningJump, ASplitIsNoRoomThoughNobodyLedWhenItCame) {
+    begin_second_day();
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::power_loss, leader);
+    print(2500, gain_wait + 10s);
+    EXPECT_FALSE(may_spend(geared));
+    cluster().apply(Fault::start, leader);
+    print(100);
+}
+
+TEST_F(MorningJump, ATakeoverStopsNobody) {
+    begin_second_day();
+    quote_old_shares();
+    print(150, 1s);
+    EXPECT_EQ(reason(0, order(investor, 1), 100ms), Reason::none);
+}
+
+TEST_F(Jump, ASmallHoldingHoldsUpNoRun) {
+    const AccountId rich = add_account(blueprint.firm, 1e6, {{alfa, 0, 10}});
+    start();
+    print(140);
+    EXPECT_NEAR(limit(rich), 1e6 + 400 * 0.88, 1);
+}
+
+}  // namespace
+}  // namespace headroom::sim
