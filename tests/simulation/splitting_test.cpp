@@ -151,6 +151,35 @@ TEST_F(Splitting, OneOfManyGatewaysLearnsTheRoomOnceItHasBlockedAnOrder) {
     EXPECT_NEAR(room_told(0), room(), 1e7);
 }
 
+TEST_F(Splitting, WhatGatewaysReserveForFurtherMovesIsStillToldAsRoom) {
+    start();
+    const double limit = to_double(detail(roomy).row.limit);
+    double charged = 0;
+    for (const std::uint32_t gateway : {0, 1}) {
+        const Ticket& resting = ask(gateway, order(roomy, 10'000'000), 50ms);
+        ASSERT_TRUE(resting.approved());
+        charged += to_double(resting.answer.value_or(Answer{}).charge);
+    }
+    for (const double factor : {1.002, 1 / 1.002}) {
+        cluster().market().move({alfa}, factor);
+        world().run_for(1s);
+    }
+    for (const std::uint32_t gateway : {0, 1, 2})
+        EXPECT_NEAR(room_told(gateway), limit - charged, 0.01 * limit) << gateway;
+}
+
+TEST_F(Splitting, ASmallReleaseIsToldAsRoomAtOnce) {
+    start();
+    const Ticket& small = ask(0, order(roomy, 100'000), 50ms);
+    ASSERT_TRUE(small.approved());
+    world().run_for(1s);
+    const double before = room_told(0);
+    const Answer answer = small.answer.value_or(Answer{});
+    cluster().gateway(0).cancel(answer.token);
+    world().run_for(5ms);
+    EXPECT_NEAR(room_told(0) - before, to_double(answer.charge), 1000);
+}
+
 TEST_F(Splitting, BudgetStandsStillWhenOrdersStop) {
     start();
     for (int turn = 0; turn < 3; ++turn) ask_everywhere(9);

@@ -63,11 +63,14 @@ struct alignas(64) AccountLine {
     Instant last_order_at;
     Instant rate_paid_until;
     std::uint32_t repeats = 0;
-
-    // As in Budget. It decides no answer.
-    std::atomic<float> spare_elsewhere{std::numeric_limits<float>::max()};
 };
 static_assert(sizeof(AccountLine) == 64);
+
+// An account's room beside its `free_micros`. It is told to a blocked client and decides no answer.
+struct Beside {
+    static constexpr float unknown = std::numeric_limits<float>::max();
+    std::atomic<float> room{unknown};
+};
 
 // What the check reads of an account only if an order's whole charge is not free.
 struct alignas(32) ScenarioLine {
@@ -114,6 +117,7 @@ struct Board {
           topology(topology),
           accounts(accounts_max),
           scenario_lines(accounts_max),
+          besides(accounts_max),
           instruments(instruments_max),
           closable(instruments_max),
           shards(topology.shards),
@@ -129,6 +133,7 @@ struct Board {
     const Topology topology;
     Table<AccountLine> accounts;
     Table<ScenarioLine> scenario_lines;
+    Table<Beside> besides;
     Table<InstrumentLine> instruments;
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;

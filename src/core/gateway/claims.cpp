@@ -188,8 +188,8 @@ double Claims::reserve_max(AccountId account) const {
 
 void Claims::set_uplift(AccountId account) {
     const Book& book = books_[raw(account)];
-    purses_.set_uplift(account,
-                       book.swept + StretchClasses::stretches[book.stretch_class] * book.gross);
+    purses_.set_uplift(account, book.swept,
+                       StretchClasses::stretches[book.stretch_class] * book.gross);
 }
 
 // Only a move puts an account in a laxer class, so prices that stand still reserve nothing.

@@ -3,9 +3,11 @@
 namespace headroom::gateway {
 
 Probes advice_on(const Board& board, AccountId account) {
-    const AccountLine& line = board.accounts[raw(account)];
-    const float unspent = line.spare_elsewhere.load(std::memory_order_relaxed) +
-                          static_cast<float>(to_double(Money{line.free_micros.load()}));
+    // The agent may be moving money between the two, and the sum must not miss it.
+    const std::atomic<float>& beside = board.besides[raw(account)].room;
+    const float before = beside.load();
+    const Money free{board.accounts[raw(account)].free_micros.load()};
+    const float unspent = std::max(before, beside.load()) + static_cast<float>(to_double(free));
     Probes advice{};
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         advice[probe] =

@@ -37,6 +37,7 @@ Purses::Purses(Board& board)
     : board_(board),
       tallies_(board.accounts.size() / tuning::counted_one_in * sizeof(Tally)),
       purses_(board.accounts.size()),
+      spares_(board.accounts.size()),
       fills_(board.accounts.size() * board.topology.exchanges),
       due_(board.shards.size()) {}
 
@@ -45,6 +46,7 @@ Purses::~Purses() {
     for (std::size_t account = 0; account < purses_.size(); ++account) {
         const Purse& purse = purses_[account];
         if (purse.tally) board_.gap_line(static_cast<AccountId>(account)).publish({}, [] {});
+        hide_beside(static_cast<AccountId>(account));
         const Money on_board = purse.free() - purse.unposted;
         if (on_board != Money{}) board_.accounts[account].free_micros.fetch_sub(on_board.micros);
     }
@@ -68,12 +70,14 @@ void Purses::make_due(AccountId account) {
 
 // Each change may cost the check thread a cache line, so it is rounded up by a little of what is
 // free.
-void Purses::set_uplift(AccountId account, double needed) {
+void Purses::set_uplift(AccountId account, double risen, double reserve) {
     const Purse& purse = purses_[raw(account)];
+    const double needed = risen + reserve;
     const double spare = purse.is_scarce() ? 0 : to_double(purse.free()) / (2 * posted_one_in);
     const double step = std::clamp(spare, 0.0, needed / 4);
-    if (needed <= purse.uplift && purse.uplift <= float_above(needed + 2 * step)) return;
-    touch(account).uplift = float_above(std::min(needed + step, to_double(money_max)));
+    if (needed > purse.uplift || purse.uplift > float_above(needed + 2 * step))
+        touch(account).uplift = float_above(std::min(needed + step, to_double(money_max)));
+    spares_[raw(account)].reserved = static_cast<float>(std::max(0.0, purse.uplift - risen));
 }
 
 void Purses::on_order(const RingRecord& record) {
@@ -153,7 +157,7 @@ void Purses::on_budget(const Budget& budget) {
     purse.free_max = budget.free_max;
     AccountLine& line = board_.accounts[raw(account)];
     publish(line.low_mark, Coarse::below(budget.free_max * (low_mark_part / free_max_targets)));
-    publish(line.spare_elsewhere, budget.spare_elsewhere);
+    spares_[raw(account)].elsewhere = budget.spare_elsewhere;
     if (budget.keep >= 0) purse.keep = budget.keep;
     if (budget.weight_granted != purse.weight_granted) {
         tally_of(account).add_weight(budget.weight_granted - purse.weight_granted);
@@ -203,11 +207,24 @@ void Purses::take_pressed(std::vector<AccountId>& pressed) {
 
 void Purses::post(AccountId account, Purse& purse) {
     const Money amount = std::exchange(purse.unposted, Money{});
+    if (amount < Money{}) hide_beside(account);
     if (amount != Money{}) board_.accounts[raw(account)].free_micros.fetch_add(amount.micros);
+}
+
+// Call it before money leaves the Board, or for a moment a client could be told too little.
+void Purses::hide_beside(AccountId account) {
+    board_.besides[raw(account)].room.store(Beside::unknown, std::memory_order_release);
+}
+
+void Purses::show_beside(AccountId account, const Purse& purse) {
+    const auto [elsewhere, reserved] = spares_[raw(account)];
+    const float room = elsewhere + reserved + static_cast<float>(to_double(purse.unposted));
+    board_.besides[raw(account)].room.store(room, std::memory_order_release);
 }
 
 Money Purses::take_from_board(AccountId account, Money keep) {
     auto& cell = board_.accounts[raw(account)].free_micros;
+    hide_beside(account);
     std::int64_t seen = cell.load();
     while (seen > keep.micros && !cell.compare_exchange_weak(seen, keep.micros)) continue;
     return std::max(Money{seen} - keep, Money{});
@@ -242,10 +259,8 @@ void Purses::give_back(AccountId account, Purse& purse) {
         purse.returned += take_from_board(account, money_above(purse.free_max));
         make_due(account);
     }
-    if (purse.returned == before) return;
     // It is still the account's room, and no Budget need follow to say so.
-    std::atomic<float>& elsewhere = board_.accounts[raw(account)].spare_elsewhere;
-    publish(elsewhere, elsewhere.load() + static_cast<float>(to_double(purse.returned - before)));
+    spares_[raw(account)].elsewhere += static_cast<float>(to_double(purse.returned - before));
 }
 
 void Purses::settle(AccountId account, Purse& purse) {
@@ -274,6 +289,7 @@ void Purses::settle(AccountId account, Purse& purse) {
         post(account, purse);
     }
     give_back(account, purse);
+    show_beside(account, purse);
     const bool is_new = purse.orders != 0 && !std::exchange(purse.known, true);
     const bool by_scenario =
         purse.counts() && ((purse.watched && purse.has_new_use) || purse.narrowed);
@@ -346,6 +362,7 @@ void Purses::refresh_in_turn(Instant now) {
             settle(AccountId{index}, purse);
         }
         post(AccountId{index}, purse);
+        if (!purse.touched) show_beside(AccountId{index}, purse);
         if (purse.counts()) relax(AccountId{index}, purse);
         if (purse.free() != purse.free_reported || purse.unreported_fills > 0 || purse.blocked ||
             (purse.has_new_use && purse.has_reported_use)) {
@@ -383,6 +400,7 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .orders = std::exchange(purse.orders, 0),
             .returned = purse.returned,
             .used = (purse.granted - purse.returned) - free,
+            .reserved = money_above(spares_[raw(account)].reserved),
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
             .demand = std::exchange(purse.demand, 0.0F),
             .demand_squares = std::exchange(purse.demand_squares, 0.0F),

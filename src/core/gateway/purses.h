@@ -29,8 +29,8 @@ public:
 
     [[nodiscard]] std::span<const AccountId> touched() const { return touched_; }
     [[nodiscard]] std::size_t size() const { return purses_.size(); }
-    // The uplift must be at least this.
-    void set_uplift(AccountId account, double needed);
+    // The uplift must cover what prices have added to open orders, and a reserve for further moves.
+    void set_uplift(AccountId account, double risen, double reserve);
 
     // An answer or a wish for a known account. An approval's charge is already off the Board.
     void on_order(const RingRecord& record);
@@ -75,6 +75,12 @@ private:
         Total risen;
     };
 
+    // What the room that a blocked client is told rests on, besides the Purse.
+    struct Spare {
+        float elsewhere = Beside::unknown;  // As in a Budget, plus what has gone back since.
+        float reserved = 0;                 // The part of the uplift that prices have not taken.
+    };
+
     [[nodiscard]] bool is_stopped(AccountId account) const;
     Tally& tally_of(AccountId account);
     void set_counting(AccountId account, bool counting);
@@ -83,6 +89,8 @@ private:
     void give_back(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
     void post(AccountId account, Purse& purse);
+    void hide_beside(AccountId account);
+    void show_beside(AccountId account, const Purse& purse);
     [[nodiscard]] static bool is_worth_working_out(const Purse& purse);
     [[nodiscard]] static bool has_news(const Purse& purse);
     Money take_from_board(AccountId account, Money keep);
@@ -94,6 +102,7 @@ private:
     Board& board_;
     Arena tallies_;
     Table<Purse> purses_;
+    Table<Spare> spares_;
     Table<Fills> fills_;  // By account, and then by exchange.
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.

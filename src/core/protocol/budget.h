@@ -61,7 +61,7 @@ struct Budget {
     std::uint32_t watched = 0;          // If set, report every change.
     // Unless it is negative: whenever much more than this is free, return the excess unasked.
     float free_max = -1;
-    // The account's room beside this gateway's free budget. Only for telling a blocked client.
+    // The account's room beside what this gateway has free or reserved. Only for telling a client.
     float spare_elsewhere = 0;
 };
 
@@ -70,6 +70,7 @@ struct Usage {
     std::uint32_t orders = 0;  // Since the last report, approved or not.
     Total returned;            // Recalled, or spent on fills, which the ledger nets from then on.
     Money used;                // By open orders, at present prices. Beyond the budget it is a debt.
+    Money reserved;            // The part of that which is only set aside for further moves.
     Probes open{};             // Their losses, or zeros if they are not counted by scenario.
     float demand = 0;          // The sum of the orders' charges,
     float demand_squares = 0;  // and of their squares.

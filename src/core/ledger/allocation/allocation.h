@@ -12,6 +12,7 @@ struct SeatState {
     // gateways reads one small array.
     Money free;
     float used = 0;
+    float reserved = 0;           // As in a Usage.
     float keep = -1;              // It goes out as a Budget, and is negative until set.
     float low = 0;                // With more free than this, a report needs no answer.
     float orders = 0;             // The account's recent ones here.
@@ -61,6 +62,7 @@ struct Advice {
 
 struct Allocation {
     WideMicros free = 0;  // The sum over the seats that have reported.
+    double reserved = 0;  // Likewise.
     Money allotted;       // To this term's lender, and not known to be lent.
     std::array<double, probe_count> open{};
     std::vector<SeatState> seats;

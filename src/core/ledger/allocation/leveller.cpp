@@ -18,8 +18,11 @@ constexpr Duration far_round_trip = 3ms;
 // A gateway that gives back this part of the spare is told the room again.
 constexpr double unnoticed_part = 0.01;
 
-void set_use(Allocation& allocation, Seat seat, const Stake& stake, Money used) {
+void set_use(Allocation& allocation, Seat seat, const Stake& stake, Money used, Money reserved) {
     SeatState& seated = allocation.seats[seat];
+    allocation.reserved -= seated.reserved;
+    seated.reserved = static_cast<float>(to_double(std::clamp(reserved, Money{}, used)));
+    allocation.reserved += seated.reserved;
     const Money free = std::max(stake.budget() - used, Money{});
     allocation.free += (free - std::exchange(seated.free, free)).micros;
     seated.used = static_cast<float>(to_double(used));
@@ -59,11 +62,12 @@ void Leveller::on_session(Seat seat, AccountId id, Allocation& allocation) {
     if (seat < allocation.scenario_seats.size()) note_scenario_use(seat, {}, true, allocation);
     if (seated.reported) return;
     seated.reported = true;
-    set_use(allocation, seat, office_.books.account(id).stake_of(seat), {});
+    set_use(allocation, seat, office_.books.account(id).stake_of(seat), {}, {});
 }
 
 void Leveller::on_reclaimed(Seat seat, Allocation& allocation) {
     if (seat < allocation.seats.size()) {
+        allocation.reserved -= allocation.seats[seat].reserved;
         allocation.free -= std::exchange(allocation.seats[seat], {}).free.micros;
     }
     if (seat >= allocation.scenario_seats.size()) return;
@@ -100,11 +104,13 @@ bool Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
     if (!is_first) allocation.flow.surge = std::max(allocation.flow.surge, spent);
     if (spent < -0.1 * allocation.flow.mean) allocation.advice.released_at = now;
     const Money free_before = seated.free;
-    set_use(allocation, seat, book.stake_of(seat), used);
+    const float reserved_before = seated.reserved;
+    set_use(allocation, seat, book.stake_of(seat), used, usage.reserved);
     // A gateway counts what it gives back as room, unless a Budget crosses that on its way.
     const double given_back = to_double(free_before - seated.free) - spent;
     const bool may_be_off = given_back > unnoticed_part * std::abs(allocation.advice.spare);
-    seated.spare_told = may_be_off ? NAN : seated.spare_told - static_cast<float>(spent);
+    const float taken = static_cast<float>(spent) - (seated.reserved - reserved_before);
+    seated.spare_told = may_be_off ? NAN : seated.spare_told - taken;
     if (usage.blocked != 0) {
         seated.blocked = true;
         allocation.advice.check_due = now;
@@ -203,7 +209,7 @@ void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allo
     level_weights(now, id, safety, allocation);
     advise_plainly(id, safety, allocation);
     advise_sharply(now, id, safety, allocation, spare);
-    tell_spare(now, id, fit, allocation, spare);
+    tell_spare(now, id, fit, allocation, spare + allocation.reserved);
 
     // Budget that was gathered in vain must go back before the next order needs it.
     if (const auto end = allocation.wants.next_end()) level_again(*end, id);
@@ -249,7 +255,8 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
                                          : advice.plain.value_or(Probes{any, any, any, any}),
                .watched = seated.watched,
                .free_max = seated.free_max,
-               .spare_elsewhere = advice.spare - static_cast<float>(to_double(seated.free))});
+               .spare_elsewhere =
+                   advice.spare - seated.reserved - static_cast<float>(to_double(seated.free))});
     if (seat >= allocation.scenario_seats.size()) return;
     ScenarioSeat& counted = allocation.scenario_seats[seat];
     budget.weight_granted = counted.granted;
