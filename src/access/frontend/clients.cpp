@@ -97,6 +97,7 @@ Result<std::vector<Credentials>> load_clients(const std::filesystem::path& path)
 Result<> create_clients_file(const std::filesystem::path& path) {
     std::error_code error;
     if (std::filesystem::exists(path, error)) return {};
+    if (error) return failure("{}: {}", path.string(), error.message());
     const auto secret = config::random_hex(secret_bytes_min);
     if (!secret) return tl::unexpected(secret.error());
     const std::string text = fmt::format(

@@ -10,11 +10,22 @@
 namespace headroom::cluster {
 namespace {
 
-Result<> admit_first_client(const config::ClusterFile& file) {
+// A machine that replaces a lost one may lack the clients file too, but it was given its secret.
+bool has_made_secret(config::ClusterFile file) {
     std::error_code ignored;
-    if (std::filesystem::exists(file.clients_path(), ignored)) return {};
-    return config::mark_founding(file).and_then(
-        [&] { return frontend::create_clients_file(file.clients_path()); });
+    if (std::filesystem::exists(file.founding_mark(0), ignored)) return true;
+    file.ring_folder.clear();  // As `init` left it.
+    return std::filesystem::exists(file.founding_mark(0), ignored);
+}
+
+// The cluster file may have gained gateways, or a ring folder, since the secret was made.
+Result<> admit_first_client(const config::ClusterFile& file) {
+    std::error_code error;
+    if (std::filesystem::exists(file.clients_path(), error) || error) return {};
+    if (has_made_secret(file)) {
+        if (auto marked = config::mark_founding(file); !marked) return marked;
+    }
+    return frontend::create_clients_file(file.clients_path());
 }
 
 }  // namespace
