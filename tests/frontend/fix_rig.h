@@ -35,6 +35,9 @@ public:
     using Message = std::map<int, std::string>;
 
     FixRig() { start(101); }
+    ~FixRig() { finish_syncs(); }
+    FixRig(const FixRig&) = delete;
+    FixRig& operator=(const FixRig&) = delete;
 
     // A new process, on the same folder.
     void start(std::uint64_t incarnation) {
@@ -42,14 +45,26 @@ public:
         backend.emplace(incarnation);
         switchboard_.emplace(*backend, test_clients.size());
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
+        const auto runner = [this](fix::DiskJob job) {
+            holds_syncs ? held_syncs_.push_back(std::move(job)) : job();
+        };
         service = fix::make_service(
             *switchboard_, permits_,
-            fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_},
+            fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_, runner},
                              {now, wall_us * 1000})
                 .value(),
             0, [this] { return wall_us; });
     }
+    // Only those that have begun.
+    void finish_held_syncs() {
+        for (fix::DiskJob& job : std::exchange(held_syncs_, {})) job();
+    }
+    void finish_syncs() {
+        holds_syncs = false;
+        finish_held_syncs();
+    }
     void stop() {
+        finish_syncs();
         session.reset();
         service.reset();
         permits_.clear();
@@ -71,7 +86,7 @@ public:
     }
     void feed(const std::string& text) {
         input += text;
-        while (turn()) continue;
+        while (turn() && held_syncs_.empty()) continue;
     }
     // As one turn of the server.
     bool turn() {
@@ -120,6 +135,7 @@ public:
     support::TemporaryFolder memory;
     Credentials client = test_clients[0];
     int sequence = 0;
+    bool holds_syncs = false;
     Instant now;
     std::int64_t wall_us = noon_us;
     std::string input;       // What the session has not taken yet.
@@ -129,6 +145,7 @@ public:
 
 private:
     bool rebooted_ = false;
+    std::vector<fix::DiskJob> held_syncs_;
     std::optional<Switchboard> switchboard_;
     std::vector<Permit> permits_;
 

@@ -359,18 +359,19 @@ TEST(FixLog, KeepsEveryRecordAsItGrows) {
         return Buffer(10'007, static_cast<std::uint8_t>(number));
     };
     constexpr int count = 1500;
-    const auto log = fix::MappedLog::create(paths).value();
+    const auto log = fix::SessionLog::create(paths).value();
     ASSERT_TRUE(log->install());
-    const std::size_t first = log->append(record(0));
-    for (int number = 1; number < count; ++number) log->append(record(number));
-    ASSERT_TRUE(log->commit());
-    EXPECT_TRUE(std::ranges::equal(log->at(first), record(0)));
+    for (int number = 0; number < count; ++number) {
+        log->append(record(number));
+        log->commit();
+    }
+    while (log->commit() > log->synced()) ASSERT_EQ(log->error(), 0);
 
     int read = 0;
     const auto expect_next = [&](Bytes got) {
         EXPECT_TRUE(std::ranges::equal(got, record(read++)));
     };
-    EXPECT_TRUE(fix::MappedLog::read(paths, expect_next).value());
+    EXPECT_EQ(fix::SessionLog::read(paths, expect_next).value(), fix::SessionLog::State::whole);
     EXPECT_EQ(read, count);
 }
 

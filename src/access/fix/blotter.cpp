@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t name_bytes_max = 64;
 constexpr std::size_t names_per_ticket_max = 256;
 constexpr std::size_t tickets_max = 2'000'000;
+constexpr std::size_t unchecked_max = 1024;
 constexpr std::size_t backlog_per_extra_event = 64;
 
 const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
@@ -75,6 +76,20 @@ bool Blotter::on_request(const Incoming& message) {
         on_change(message, type == "F" ? Change::cancel : Change::replace);
     }
     return true;
+}
+
+bool Blotter::must_wait(const Incoming& message) const {
+    if (unchecked_.empty()) return false;
+    const std::string& type = message.field(tag::msg_type);
+    const bool names_one = type == "D" || type == "F" || type == "G" || type == "H";
+    if (!names_one || unchecked_.size() >= unchecked_max) return true;
+    return std::ranges::any_of(std::array{tag::cl_ord_id, tag::orig_cl_ord_id}, [&](int tag) {
+        const Ticket* ticket = store_.find(message.field(tag));
+        if (ticket == nullptr) return false;
+        const OrderId& last = ticket->legs.back().id;
+        return last.connection == connection_ &&
+               last.sequence >= unchecked_.front().instruction.order.id.sequence;
+    });
 }
 
 // A ClOrdID is acted on at most once.
@@ -160,7 +175,7 @@ void Blotter::on_change(const Incoming& message, Change change) {
         return lifecycle_.send(business_reject(message, maybe_forgotten));
     }
     if (ticket == nullptr) return refuse(Objection::unknown_order, "unknown order");
-    if (ticket->status == Status::unanswered) {
+    if (ticket->status == Status::unanswered && change == Change::replace) {
         return lifecycle_.send(business_reject(message, still_in_doubt));
     }
     if (ticket->ended()) return refuse(Objection::too_late, "the order has ended");
@@ -217,6 +232,12 @@ Reason Blotter::send_cancel(const Ticket& ticket, const Labels& labels) {
 }
 
 Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
+    if (ticket.status == Status::unanswered) {
+        // It is sent once the order has a token.
+        store_.add_name(ticket, ticket.cancel_name = message.field(tag::cl_ord_id));
+        store_.save(ticket);
+        return {};
+    }
     const Reason reason = send_cancel(ticket, cancel_labels(message));
     if (reason == Reason::invalid_order) return failure("the order has ended");
     if (reason != Reason::none) return failure("{}", text_of(reason));
@@ -355,10 +376,31 @@ void Blotter::check(Ticket& ticket, Instruction instruction) {
     order.account = ticket.account_id = *account;
     order.instrument = *instrument;
     store_.save(ticket);
-    if (!store_.commit()) return deny(Reason::journal_behind);
     unanswered_[sequence_] = ticket.number;
     if (instruction.wants_room) wanting_room_.insert(sequence_);
-    switchboard_.submit(permit_, order, instruction.patience, &instruction.labels);
+    unchecked_.push_back({store_.commit(), std::move(instruction)});
+    check_synced();
+}
+
+// The share grows with the backlog, as in on_turn().
+bool Blotter::check_synced() {
+    const std::size_t share = 1 + unchecked_.size() / backlog_per_extra_event;
+    std::size_t count = 0;
+    for (; count < share && !unchecked_.empty(); ++count) {
+        const bool is_synced = unchecked_.front().needs <= store_.log().synced();
+        if (!is_synced && store_.log().error() == 0) break;
+        const Unchecked next = std::move(unchecked_.front());
+        unchecked_.pop_front();
+        const Instruction& instruction = next.instruction;
+        if (is_synced) {
+            switchboard_.submit(permit_, instruction.order, instruction.patience,
+                                &instruction.labels);
+        } else {
+            on_answer(instruction.order, {.reason = Reason::journal_behind});
+        }
+        if (next.precedes_disconnect) switchboard_.on_disconnect(instruction.order.id.connection);
+    }
+    return count != 0;
 }
 
 void Blotter::on_answer(const Order& order, const Answer& answer) {
@@ -377,7 +419,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
         if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
-        // A mass cancel may have come meanwhile.
+        // A cancel may have come meanwhile.
         if (!ticket.cancel_name.empty()) send_cancel(ticket, {.cl_ord_id = ticket.cancel_name});
     }
     retire_if_closed(ticket);
@@ -417,7 +459,8 @@ void Blotter::pass_on(const Event& event) {
 // Acknowledgements and reports come in bursts, and an order must not wait behind a whole one. The
 // share grows with the backlog, so it keeps up with any flow.
 bool Blotter::on_turn() {
-    if (due_.empty()) return false;
+    const bool has_checked = check_synced();
+    if (due_.empty()) return has_checked;
     const std::size_t share = 1 + due_.size() / backlog_per_extra_event;
     for (std::size_t count = 0; count < share; ++count, due_.pop_front()) apply(due_.front());
     if (due_.empty() || share > 1) publish_();
@@ -442,6 +485,7 @@ void Blotter::retire_if_closed(const Ticket& ticket) {
 void Blotter::on_restart(Incarnation /*incarnation*/) {
     if (connection_) switchboard_.leave(*std::exchange(connection_, std::nullopt));
     serial_saved_ = 0;
+    unchecked_.clear();
     unanswered_.clear();
     wanting_room_.clear();
     live_.clear();
@@ -451,6 +495,7 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
 }
 
 void Blotter::on_disconnect() {
+    if (!unchecked_.empty()) unchecked_.back().precedes_disconnect = true;
     if (connection_) switchboard_.on_disconnect(*connection_);
 }
 

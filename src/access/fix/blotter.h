@@ -1,7 +1,7 @@
 // One FIX client's orders: takes its requests to the switchboard, and the switchboard's events
 // back.
 //
-// An order's id is stored before the order is checked. So after a crash, every ClOrdID is either
+// An order's id is synced before the order is checked. So after a crash, every ClOrdID is either
 // unknown and was never checked, or has an id whose outcome the cluster's records give.
 #pragma once
 
@@ -20,7 +20,9 @@ public:
 
     // False if the type is not supported.
     bool on_request(const Incoming& message);
-    // Reports a little of what is due. False if nothing was.
+    // True while the request would overtake the check of an earlier one that it may be about.
+    [[nodiscard]] bool must_wait(const Incoming& message) const;
+    // Checks and reports a little of what is due. False if nothing was.
     bool on_turn();
     void on_tick(bool logged_on, std::int64_t wall_us);
     void on_disconnect();
@@ -30,6 +32,12 @@ private:
         std::uint64_t serial = 0;
         std::uint64_t ticket = 0;
         std::optional<Report> report;  // Empty for the approval itself.
+    };
+
+    struct Unchecked {
+        SessionLog::Position needs = 0;
+        Instruction instruction;
+        bool precedes_disconnect = false;
     };
 
     void on_new_order(const Incoming& message);
@@ -48,6 +56,7 @@ private:
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
     void check(Ticket& ticket, Instruction instruction);
+    bool check_synced();
     void pass_on(const Event& event);
     void apply(const Event& event);
     void retire_if_closed(const Ticket& ticket);
@@ -66,6 +75,7 @@ private:
     std::optional<Connection> connection_;
     std::uint64_t sequence_ = 0;
     std::uint64_t serial_saved_ = 0;
+    std::deque<Unchecked> unchecked_;                    // Until their ids are synced.
     std::map<std::uint64_t, std::uint64_t> unanswered_;  // Tickets by sequence.
     std::set<std::uint64_t> wanting_room_;         // Those of the sequences that have tag 20003.
     std::map<std::uint64_t, std::uint64_t> live_;  // Tickets by serial.

@@ -91,6 +91,11 @@ void Engine::disconnect(std::string cause) {
     owner_.on_disconnect(std::move(cause));
 }
 
+const Incoming* Engine::next_early() const {
+    const auto next = early_.find(store_.next_incoming);
+    return next != early_.end() && next->second ? &*next->second : nullptr;
+}
+
 bool Engine::catch_up() {
     if (resend_) {
         const std::string time = timestamp_of(wall_us_());

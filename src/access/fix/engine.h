@@ -54,6 +54,8 @@ public:
     void disconnect(std::string cause);
     // Does one step of what must precede the next input. False if there is none.
     bool catch_up();
+    // The message that waited behind a gap, and that catch_up() will take next.
+    [[nodiscard]] const Incoming* next_early() const;
     void receive(Instant now, Incoming message);
     void tick(Instant now);
     // While nobody is logged on, the message is only numbered and kept, for a later resend.

@@ -123,6 +123,7 @@ void Lifecycle::recall_replacements(Ticket& ticket, const lookup::Reply& first_l
             {ticket.legs.back().name, amend->id, amend->token, amend->quantity, amend->price});
         if (!amend->handling.is_plain()) ticket.handlings = {amend->handling};
     }
+    store_.save_whole(ticket);
     announce(ticket, ExecType::restated,
              {{tag::exec_restatement_reason, "99"},
               {tag::text, "replaced by a request whose ClOrdID this gateway has lost"}});
@@ -143,6 +144,7 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
     }
     if (ticket.legs.front().token == Token{}) {
         ticket.legs.front().token = outcomes.front().answer.token;
+        store_.save_whole(ticket);
     }
     accept(ticket);
 

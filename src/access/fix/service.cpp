@@ -39,7 +39,15 @@ public:
     void detach(const Session& connection) {
         if (connection_ != &connection) return;
         engine_.disconnect({});
+        drop_connection();
         publish();
+    }
+
+    // Whether this input must wait, for the disk, to be taken in its order. Null stands for any.
+    [[nodiscard]] bool must_wait(const Incoming* message) const {
+        const Incoming* early = engine_.next_early();
+        return closing_ || (early != nullptr && blotter_.must_wait(*early)) ||
+               (message != nullptr && blotter_.must_wait(*message));
     }
 
     bool catch_up() {
@@ -53,7 +61,10 @@ public:
         publish();
     }
 
-    bool on_turn() { return blotter_.on_turn(); }
+    bool on_turn() {
+        if (store_->log().is_syncing()) publish();
+        return blotter_.on_turn();
+    }
 
     void on_tick(Instant now) {
         store_->on_tick(now);
@@ -63,15 +74,35 @@ public:
     }
 
 private:
-    // Nothing leaves before it is stored, so a restart never takes back what the client has seen.
+    struct Unsynced {
+        SessionLog::Position needs = 0;
+        std::string text;
+    };
+
+    // Nothing leaves before it is synced, so no power cut takes back what the client has seen.
     void publish() {
-        if (!store_->commit()) {
-            engine_.disconnect("the disk is full; make room and restart the gateway");
-        } else if (connection_ != nullptr) {
-            wire::put_bytes(connection_->output, unsent_.data(), unsent_.size());
+        const SessionLog::Position position = store_->commit();
+        const SessionLog& log = store_->log();
+        if (connection_ == nullptr) return;
+        if (log.error() != 0) {
+            engine_.disconnect(fmt::format("can't write its file: {}; mend that and restart",
+                                           std::generic_category().message(log.error())));
+            return drop_connection();
         }
+        if (!unsent_.empty()) unsynced_.push_back({position, std::exchange(unsent_, {})});
+        for (; !unsynced_.empty() && unsynced_.front().needs <= log.synced();
+             unsynced_.pop_front()) {
+            const std::string& text = unsynced_.front().text;
+            wire::put_bytes(connection_->output, text.data(), text.size());
+        }
+        if (closing_ && unsynced_.empty()) drop_connection();
+    }
+
+    void drop_connection() {
+        std::exchange(connection_, nullptr)->ended = true;
+        closing_ = false;
         unsent_.clear();
-        if (std::exchange(closing_, false)) std::exchange(connection_, nullptr)->ended = true;
+        unsynced_.clear();
     }
 
     void write(const std::string& text) override { unsent_ += text; }
@@ -89,6 +120,7 @@ private:
     Blotter blotter_;
     Session* connection_ = nullptr;
     std::string unsent_;
+    std::deque<Unsynced> unsynced_;
     bool closing_ = false;
 };
 
@@ -155,7 +187,14 @@ public:
 
     bool on_input(Instant now, Bytes& in) override {
         for (int count = 0; count < steps_per_turn_max && !ended; ++count) {
-            if (counterparty_ != nullptr && counterparty_->catch_up()) continue;
+            if (counterparty_ != nullptr) {
+                if (counterparty_->must_wait(next_ ? &*next_ : nullptr)) break;
+                if (counterparty_->catch_up()) continue;
+                if (next_) {
+                    counterparty_->receive(now, *std::exchange(next_, std::nullopt));
+                    continue;
+                }
+            }
             std::string_view stream(reinterpret_cast<const char*>(in.data()), in.size());
             // A stranger's announcement of a large message is not waited for.
             if (!logged_in() && !message_size(stream)) {
@@ -180,12 +219,15 @@ private:
             const auto known = service_.log_on(now, *this, message);
             if (!known) return refuse("FIX: " + known.error());
             counterparty_ = *known;
+        } else if (message && counterparty_->must_wait(&*message)) {
+            next_ = std::move(message);
         } else if (message) {
             counterparty_->receive(now, std::move(*message));
         }
     }
 
     Framer framer_;
+    std::optional<Incoming> next_;  // It has been read, and waits its turn.
     FixService& service_;
     Counterparty* counterparty_ = nullptr;
 };
@@ -207,7 +249,7 @@ Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
     for (const frontend::Credentials& client : clients) {
         auto store = Store::open({places.folder / (client.name + ".fix"),
                                   places.witness_folder / (client.name + ".witness")},
-                                 places.witnesses_whole, moment);
+                                 places.witnesses_whole, moment, places.runner);
         if (!store) return tl::unexpected(store.error());
         stores.push_back(std::move(*store));
     }

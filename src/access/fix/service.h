@@ -20,6 +20,7 @@ struct StorePlaces {
     std::filesystem::path folder;
     std::filesystem::path witness_folder;  // In memory, and in no backup of the other.
     bool witnesses_whole = false;          // That folder is as old as the cluster.
+    DiskJobRunner runner = {};
 };
 
 // One for each client, in order. After a busy day it takes seconds, and any thread may call it.

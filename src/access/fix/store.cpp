@@ -17,25 +17,57 @@ std::optional<Ticket> decode_ticket(Bytes record) {
     return ticket;
 }
 
+// Moves all but the last two out of `items`, and back when it ends.
+template <class Item>
+class OnlyLastTwo {
+public:
+    explicit OnlyLastTwo(std::vector<Item>& items) : items_(items), all_(std::move(items)) {
+        items_.assign(all_.begin() + left_out(), all_.end());
+    }
+    ~OnlyLastTwo() { items_ = std::move(all_); }
+    OnlyLastTwo(const OnlyLastTwo&) = delete;
+    OnlyLastTwo& operator=(const OnlyLastTwo&) = delete;
+
+    [[nodiscard]] std::uint32_t left_out() const {
+        return std::max<std::size_t>(all_.size(), 2) - 2;
+    }
+
+private:
+    std::vector<Item>& items_;
+    std::vector<Item> all_;
+};
+
+// In a damaged file `earlier` may have fewer than `count`.
+template <class Item>
+void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>& later) {
+    earlier.resize(std::min(earlier.size(), count));
+    std::ranges::move(later, std::back_inserter(earlier));
+    later.swap(earlier);
+}
+
 }  // namespace
 
-template <class Record>
-std::size_t Store::append(Kind kind, const Record& record) {
-    scratch_.clear();
-    wire::put(scratch_, kind);
-    wire::put(scratch_, record);
-    return log_->append(scratch_);
+// True if nothing can be missing.
+Result<bool> Store::load(const LogPaths& paths, bool witnesses_whole, Moment moment) {
+    std::error_code error;
+    if (!std::filesystem::exists(paths.log, error)) {
+        if (error) return failure("{}: {}", paths.log.string(), error.message());
+        return witnesses_whole && !std::filesystem::exists(paths.witness, error) && !error;
+    }
+    const auto state = SessionLog::read(paths, [this](Bytes record) { replay(record); });
+    if (!state) return tl::unexpected(state.error());
+    if (*state == SessionLog::State::damaged) {
+        damaged_copy_ = fmt::format("{}.damaged-{}", paths.log.string(), moment.wall_ns);
+        std::filesystem::create_hard_link(paths.log, damaged_copy_, error);
+        if (error) return failure("{}: {}", damaged_copy_.string(), error.message());
+    }
+    return *state == SessionLog::State::whole;
 }
 
 Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses_whole,
-                                           Moment moment) {
+                                           Moment moment, DiskJobRunner runner) {
     auto store = std::make_unique<Store>();
-    std::deque<Message> messages;
-    std::error_code error;
-    const Result<bool> whole =
-        std::filesystem::exists(paths.log, error)
-            ? MappedLog::read(paths, [&](Bytes record) { store->replay(record, messages); })
-            : witnesses_whole && !std::filesystem::exists(paths.witness, error);
+    const Result<bool> whole = store->load(paths, witnesses_whole, moment);
     if (!whole) return tl::unexpected(whole.error());
     store->start_clock(moment, *whole);
     Counters& counters = store->counters_;
@@ -45,12 +77,12 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
     const std::uint64_t wall_ns = moment.wall_ns;
     counters.order_id = std::max({counters.order_id, last, wall_ns / 1000});
     counters.exec_id = std::max(counters.exec_id, wall_ns);
-    auto log = MappedLog::create(paths);
+    auto log = SessionLog::create(paths, std::move(runner));
     if (!log) return tl::unexpected(log.error());
     store->log_ = std::move(*log);
     store->next_outgoing = store->numbers_.next_outgoing;
     store->next_incoming = store->numbers_.next_incoming;
-    for (const Message& message : messages) store->keep(message.sequence, message.text);
+    for (const Message& message : store->messages_) store->append(Kind::message, message);
     std::erase_if(store->tickets_, [&](const auto& entry) {
         return entry.second.closed() && store->expired(entry.second.changed_ns);
     });
@@ -59,20 +91,37 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
         if (ticket.closed()) store->closed_.push_back(number);
         store->append(Kind::ticket, ticket);
     }
-    if (!store->commit()) return failure("{}: the disk is full", paths.log.string());
+    store->commit();
     return store->log_->install().map([&] { return std::move(store); });
 }
 
 Result<std::optional<Ticket>> Store::look_up(const std::filesystem::path& log,
                                              const std::string& name) {
-    std::optional<Ticket> found;
-    const auto visit = [&](Bytes record) {
-        Kind kind{};
-        if (!wire::take(record, kind) || kind != Kind::ticket) return;
-        auto ticket = decode_ticket(record);
-        if (ticket && std::ranges::count(ticket->names, name) != 0) found = std::move(ticket);
+    // A change holds only a part of its order, so one reading finds the order, and a second all
+    // that was said of it.
+    Store store;
+    std::uint64_t number = 0;
+    const auto read = [&](auto visit) {
+        return SessionLog::read({log, {}}, [&](Bytes record) {
+            Kind kind{};
+            Unchanged unchanged;
+            Bytes rest = record;
+            if (!wire::take(rest, kind) || (kind != Kind::ticket && kind != Kind::change)) return;
+            if (kind == Kind::change && !wire::take(rest, unchanged)) return;
+            if (const auto ticket = decode_ticket(rest)) visit(*ticket, record);
+        });
     };
-    return MappedLog::read({log, {}}, visit).map([&](bool) { return std::move(found); });
+    auto state = read([&](const Ticket& ticket, Bytes /*record*/) {
+        if (std::ranges::count(ticket.names, name) != 0) number = ticket.number;
+    });
+    if (state && number != 0) {
+        state = read([&](const Ticket& ticket, Bytes record) {
+            if (ticket.number == number) store.replay(record);
+        });
+    }
+    if (!state) return tl::unexpected(state.error());
+    const Ticket* found = store.find(number);
+    return found != nullptr ? std::optional(*found) : std::nullopt;
 }
 
 void Store::start_clock(Moment moment, bool same_boot) {
@@ -94,7 +143,7 @@ void Store::start_clock(Moment moment, bool same_boot) {
     counters_.clock_offset_ns = counters_.clock_ns - elapsed_ns;
 }
 
-void Store::replay(Bytes record, std::deque<Message>& messages) {
+void Store::replay(Bytes record) {
     Kind kind{};
     if (!wire::take(record, kind)) return;
     if (kind == Kind::numbers) {
@@ -102,27 +151,36 @@ void Store::replay(Bytes record, std::deque<Message>& messages) {
     } else if (kind == Kind::counters) {
         counters_ = wire::decode<Counters>(record).value_or(counters_);
     } else if (kind == Kind::reset) {
-        messages.clear();
+        messages_.clear();
     } else if (kind == Kind::message) {
-        if (auto message = wire::decode<Message>(record)) messages.push_back(std::move(*message));
-        if (messages.size() > messages_max) messages.pop_front();
+        if (auto message = wire::decode<Message>(record)) messages_.push_back(std::move(*message));
+        if (messages_.size() > messages_max) messages_.pop_front();
+    } else if (kind == Kind::change) {
+        replay_change(record);
     } else if (auto ticket = decode_ticket(record)) {
         const std::uint64_t number = ticket->number;
         tickets_[number] = std::move(*ticket);
     }
 }
 
+void Store::replay_change(Bytes record) {
+    Unchanged unchanged;
+    auto changed = wire::take(record, unchanged) ? decode_ticket(record) : std::nullopt;
+    if (!changed) return;
+    Ticket& ticket = tickets_[changed->number];
+    put_after(ticket.legs, unchanged.legs, changed->legs);
+    put_after(ticket.names, unchanged.names, changed->names);
+    ticket = std::move(*changed);
+}
+
 void Store::keep(int sequence, const std::string& text) {
-    messages_.emplace_back(sequence, append(Kind::message, Message{sequence, text}));
+    append(Kind::message, messages_.emplace_back(Message{sequence, text}));
     if (messages_.size() > messages_max) messages_.pop_front();
 }
 
 std::optional<Store::Message> Store::first_kept_from(int sequence) const {
-    const auto at = std::ranges::lower_bound(messages_, std::pair(sequence, std::size_t{}));
-    if (at == messages_.end()) return std::nullopt;
-    Bytes record = log_->at(at->second);
-    Kind kind{};
-    return wire::take(record, kind) ? wire::decode<Message>(record) : std::nullopt;
+    const auto at = std::ranges::lower_bound(messages_, sequence, {}, &Message::sequence);
+    return at != messages_.end() ? std::optional(*at) : std::nullopt;
 }
 
 void Store::reset() {
@@ -155,7 +213,11 @@ Ticket* Store::find(const std::string& name) {
 void Store::save(Ticket& ticket) {
     ticket.changed_ns = counters_.clock_ns;
     if (ticket.closed()) closed_.push_back(ticket.number);
-    append(Kind::ticket, ticket);
+    if (ticket.legs.size() <= 2 && ticket.names.size() <= 2) return save_whole(ticket);
+    // Or the file would grow with the square of an order's replacements.
+    const OnlyLastTwo legs(ticket.legs);
+    const OnlyLastTwo names(ticket.names);
+    append(Kind::change, Unchanged{legs.left_out(), names.left_out()}, ticket);
 }
 
 void Store::on_tick(Instant now) {
@@ -172,7 +234,7 @@ void Store::on_tick(Instant now) {
     }
 }
 
-bool Store::commit() {
+SessionLog::Position Store::commit() {
     numbers_.next_outgoing = next_outgoing;
     numbers_.next_incoming = next_incoming;
     if (std::exchange(numbers_logged_, numbers_) != numbers_) append(Kind::numbers, numbers_);

@@ -10,8 +10,8 @@
 #include <map>
 
 #include "base/units.h"
-#include "fix/mapped_log.h"
 #include "fix/numbering.h"
+#include "fix/session_log.h"
 #include "fix/ticket.h"
 
 namespace headroom::fix {
@@ -30,7 +30,9 @@ public:
     // Reads the file, if there is one, and rewrites it without what has been forgotten. With
     // neither file, the session is new only if no witness has been lost since the cluster began.
     static Result<std::unique_ptr<Store>> open(const LogPaths& paths, bool witnesses_whole,
-                                               Moment moment);
+                                               Moment moment, DiskJobRunner runner = {});
+    // Where a damaged file was kept, if open() met one.
+    [[nodiscard]] const std::filesystem::path& damaged_copy() const { return damaged_copy_; }
 
     // The order with this ClOrdID, if the file remembers one. The file may be in use.
     static Result<std::optional<Ticket>> look_up(const std::filesystem::path& log,
@@ -46,11 +48,14 @@ public:
     [[nodiscard]] Ticket* find(std::uint64_t number);
     [[nodiscard]] Ticket* find(const std::string& name);
     [[nodiscard]] const std::map<std::uint64_t, Ticket>& tickets() const { return tickets_; }
+    // For a change that reaches no further back than its last two legs and names.
     void save(Ticket& ticket);
+    void save_whole(const Ticket& ticket) { append(Kind::ticket, ticket); }
     // Moves the clock on, and forgets a few of the orders that are due.
     void on_tick(Instant now);
-    // Makes all changes so far survive the process, as one. False if the disk is full.
-    [[nodiscard]] bool commit();
+    // All changes so far survive a power cut, as one, once the log has synced up to the result.
+    SessionLog::Position commit();
+    [[nodiscard]] const SessionLog& log() const { return *log_; }
 
     // A store that lost its end, or its disk, may have forgotten orders that are live.
     void on_logon(int sequence) override;
@@ -60,7 +65,7 @@ public:
     [[nodiscard]] bool may_have_forgotten_any() const;
 
 private:
-    enum class Kind : std::uint8_t { numbers, message, reset, ticket, counters };
+    enum class Kind : std::uint8_t { numbers, message, reset, ticket, counters, change };
     struct Numbers {
         std::int32_t next_outgoing = 1;
         std::int32_t next_incoming = 1;
@@ -78,21 +83,35 @@ private:
         std::int64_t clock_offset_ns = 0;  // What to add to this boot's elapsed time.
     };
 
-    template <class Record>
-    std::size_t append(Kind kind, const Record& record);
-    void replay(Bytes record, std::deque<Message>& messages);
+    // Before a ticket that lacks so many of its first legs and names.
+    struct Unchanged {
+        std::uint32_t legs = 0;
+        std::uint32_t names = 0;
+    };
+
+    template <class... Parts>
+    void append(Kind kind, const Parts&... parts) {
+        scratch_.clear();
+        wire::put(scratch_, kind);
+        (wire::put(scratch_, parts), ...);
+        log_->append(scratch_);
+    }
+    Result<bool> load(const LogPaths& paths, bool witnesses_whole, Moment moment);
+    void replay(Bytes record);
+    void replay_change(Bytes record);
     void start_clock(Moment moment, bool same_boot);
     [[nodiscard]] bool expired(std::int64_t since_ns) const {
         return counters_.clock_ns - since_ns > memory.count();
     }
 
-    std::unique_ptr<MappedLog> log_;
+    std::unique_ptr<SessionLog> log_;
+    std::filesystem::path damaged_copy_;
     Buffer scratch_;
     Numbers numbers_;
     Numbers numbers_logged_{.next_outgoing = 0};
     Counters counters_;
     Counters counters_logged_;
-    std::deque<std::pair<int, std::size_t>> messages_;  // Sequence, and place in the log.
+    std::deque<Message> messages_;
     // Trees, because a hash table would stall every client each time that it grew.
     std::map<std::uint64_t, Ticket> tickets_;
     std::map<std::string, std::uint64_t> names_;

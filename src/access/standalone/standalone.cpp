@@ -173,6 +173,14 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
             return opening.get();
         })
         .and_then([&](fix::Stores stores) {
+            for (const auto& store : stores) {
+                if (store->damaged_copy().empty()) continue;
+                runtime::Log("clients").write(
+                    Severity::alert,
+                    fmt::format("a FIX session's file is damaged, and may have lost orders; it is "
+                                "kept as {}",
+                                store->damaged_copy().string()));
+            }
             fix = fix::make_service(switchboard, permits, std::move(stores), index, wall_us);
             return server.listen(file.fix_address(index), *fix);
         })
