@@ -57,6 +57,71 @@ TEST_F(Founding, ANewClusterDropsTheRingsOfADeletedOneButANewSecretDoesNot) {
     fs::remove_all(file.rings_root());
 }
 
+TEST_F(Founding, ANewClusterSetsAsideTheRingsInAFolderThatItsFileNames) {
+    const Path kept = folder_ / "kept.key";
+    must(create_secret(kept));
+    for (const std::string secret : {"made", "copied", "kept"}) {
+        ClusterFile file = loaded(secret == "kept" ? "cluster.secret_file = 'kept.key'" : "");
+        must(found(file));
+        const Path ring = file.gateway_ring_folder(0) / "ring";
+        must(replace_file(ring, "unsaved", Readers::owner));
+        must(found(file));
+        EXPECT_TRUE(exists(ring)) << secret;
+
+        fs::remove_all(file.data_folder);
+        if (secret == "copied") must(create_secret(file.secret_path()));
+        must(found(file));
+        EXPECT_FALSE(exists(ring)) << secret;
+        fs::remove_all(file.data_folder);
+    }
+}
+
+TEST_F(Founding, TheClustersIdOutlastsItsSecretAndTravelsWithTheNextOne) {
+    ClusterFile file = loaded();
+    must(found(file));
+    const ClusterId id = must(cluster_id(file));
+    const runtime::Secret first = must(read_secret(file.secret_path()));
+    fs::remove(file.secret_path());
+    must(create_cluster_secret(file));
+    EXPECT_NE(must(read_secret(file.secret_path())), first);
+    EXPECT_EQ(must(cluster_id(file)), id);
+
+    ClusterFile replacement = file;
+    replacement.data_folder = folder_ / "replacement";
+    replacement.secret_file = file.secret_path();
+    EXPECT_EQ(must(cluster_id(replacement)), id);
+}
+
+TEST_F(Founding, AnotherClustersFolderIsRefusedAndSoIsItsWholeDataFolder) {
+    ClusterFile file = loaded();
+    ClusterFile other = loaded("cluster.data_folder = 'other'");
+    must(found(file));
+    must(found(other));
+    const NodeId keeper{Role::keeper, 0};
+    must(claim_folder(other.disk_folder(keeper), must(cluster_id(other))));
+    must(claim_folder(other.disk_folder(keeper), must(cluster_id(other))));
+    EXPECT_THAT(error_of(claim_folder(other.disk_folder(keeper), must(cluster_id(file)))),
+                HasSubstr("another cluster"));
+
+    other.secret_file = file.secret_path();
+    EXPECT_THAT(runtime::differences(must(loop_options(file, keeper)).terms,
+                                     must(loop_options(other, keeper)).terms),
+                HasSubstr("the cluster that founding.toml names"));
+}
+
+TEST_F(Founding, ASecretThatCantBeLookedAtIsNotReplaced) {
+    ClusterFile file = loaded();
+    must(found(file));
+    fs::remove(file.secret_path());
+    fs::create_symlink(file.secret_path(), file.secret_path());
+    EXPECT_THAT(error_of(found(file)), HasSubstr("Too many levels"));
+    EXPECT_TRUE(is_symlink(file.secret_path()));
+
+    write("there", "first");
+    must(create_file(folder_ / "there", "second", Readers::owner));
+    EXPECT_EQ(must(read_file(folder_ / "there")), "first");
+}
+
 TEST_F(Founding, RemembersItsPortsAndItsSecret) {
     ClusterFile file = loaded();
     EXPECT_THAT(error_of(loop_options(file, {})), HasSubstr("never been started"));

@@ -132,6 +132,47 @@ TEST_F(RealDisk, ErrorsNameTheFileAndTheCause) {
     EXPECT_EQ(write("free", 0, 1)->error, "");
 }
 
+TEST_F(RealDisk, OnlyAMissingFileIsAbsentAndOneThatCantBeLookedAtFailsTheList) {
+    EXPECT_TRUE(run({.action = DiskAction::read, .file = "gone", .size = 1})->absent);
+    std::filesystem::create_symlink("loop", folder() / "loop");
+    EXPECT_TRUE(run({.action = DiskAction::read, .file = "loop", .size = 1})->worth_repeating());
+    EXPECT_THAT(run({.action = DiskAction::list})->error, HasSubstr("node/loop: Too many levels"));
+}
+
+TEST_F(RealDisk, NothingIsWrittenIntoAFolderThatHasTakenItsPlace) {
+    std::filesystem::rename(folder(), root / "hidden");
+    std::filesystem::create_directory(folder());
+    EXPECT_THAT(run({.action = DiskAction::replace, .file = "a", .data = {1}})->error,
+                HasSubstr("no longer the folder"));
+    EXPECT_TRUE(disk->is_displaced());
+    EXPECT_TRUE(std::filesystem::is_empty(folder()));
+}
+
+TEST_F(RealDisk, AnExceededQuotaDrawsOnTheReserve) {
+    disk.reset();
+    disk = open_file_disk(folder(), {}, block_bytes).value();
+    write("a", 0, 1);
+    journal::DiskRequest request{journal::Lane::urgent, DiskAction::write, "a"};
+    request.data.resize(block_bytes);
+    run(request);
+    WatchedSyncs syncs;
+    syncs.fail_with(EDQUOT);
+    run(request);
+    EXPECT_EQ(file_size(folder() / Reserve::file_name), 0);
+}
+
+TEST_F(RealDisk, TheLastSegmentIsSyncedAtTheStartWhateverTheClockSaid) {
+    disk.reset();
+    for (int number = 10; number <= 40; ++number) {
+        const auto path = folder() / fmt::format("bulk-{}.log", number);
+        std::ofstream(path) << "x";
+        last_write_time(path, last_write_time(path) - number * 1h);
+    }
+    WatchedSyncs syncs;
+    ASSERT_TRUE(open_file_disk(folder()));
+    EXPECT_THAT(syncs.take(), testing::Contains("bulk-40.log 1"));
+}
+
 TEST_F(RealDisk, OneUserAtATimeWhoClearsUpAfterTheLast) {
     EXPECT_THAT(open_file_disk(folder()).error(), HasSubstr("another process"));
     std::ofstream(folder() / "a.unfinished") << "half";

@@ -58,9 +58,12 @@ struct FileInfo {
 struct DiskJob : DiskRequest {
     explicit DiskJob(DiskRequest request) : DiskRequest(std::move(request)) {}
     [[nodiscard]] bool done() const { return finished.load(std::memory_order_acquire); }
+    [[nodiscard]] bool worth_repeating() const { return !error.empty() && !absent; }
 
     std::vector<FileInfo> files;
     std::string error;  // Empty on success. A failed write may have left any part of its data.
+    // A read failed as there is no such file. Any other error may pass, and says nothing of it.
+    bool absent = false;
     std::atomic<bool> finished{false};
 };
 using Job = std::shared_ptr<DiskJob>;
@@ -70,6 +73,10 @@ public:
     virtual ~Disk() = default;
     // Never blocks.
     virtual Job start(DiskRequest request) = 0;
+    // The id of the cluster that the folder belongs to, or zero.
+    [[nodiscard]] virtual std::uint64_t cluster() const { return 0; }
+    // Whether a file that names this cluster, or with zero none, may be used here.
+    [[nodiscard]] bool owns(std::uint64_t named) const { return named == 0 || named == cluster(); }
 };
 
 }  // namespace headroom::journal

@@ -111,6 +111,10 @@ bool MemoryDisk::corrupt_byte() {
 }
 
 void MemoryDisk::perform(DiskJob& job) {
+    if (fails_ && fails_(job)) {
+        job.error = job.file + ": Input/output error";
+        return;
+    }
     const bool needs_room = job.action == DiskAction::write ||
                             (job.action == DiskAction::reserve && job.size != 0) ||
                             job.action == DiskAction::replace;
@@ -141,6 +145,7 @@ void MemoryDisk::perform(DiskJob& job) {
     const auto found = files_.find(job.file);
     if (found == files_.end()) {
         job.error = job.file + ": No such file or directory";
+        job.absent = true;
         return;
     }
     const File& file = found->second;

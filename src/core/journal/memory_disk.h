@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <map>
 #include <random>
 
@@ -41,6 +42,10 @@ public:
     void restore_speed();
     // While it is full, changes that need room fail, and a write may leave a part behind.
     void set_full(bool full) { full_ = full; }
+    // Each job for which this is true fails, as in a passing fault, and harms nothing.
+    void fail_when(std::function<bool(const DiskRequest&)> fails) { fails_ = std::move(fails); }
+    void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
+    [[nodiscard]] std::uint64_t cluster() const override { return cluster_; }
 
     // The next three drop all unfinished jobs, so destroy the node with them.
     // For any crash: each lane's running job is lost, done or torn, sector by sector.
@@ -72,6 +77,8 @@ private:
     std::uint32_t operations_per_s_ = 0;
     Instant idle_at_;  // Under the cap.
     bool full_ = false;
+    std::function<bool(const DiskRequest&)> fails_;
+    std::uint64_t cluster_ = 0;
 };
 
 }  // namespace headroom::journal

@@ -9,10 +9,14 @@ namespace headroom::config {
 
 enum class Readers : std::uint8_t { owner, everyone };
 
+// Whether anything has this name. An error is no answer, so that nothing is replaced on a guess.
+Result<bool> is_present(const std::filesystem::path& path);
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t bytes_max = SIZE_MAX);
 // A reader, or a restart after a power cut, sees the old contents or the new.
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents,
                       Readers readers);
+// The same, but a file that is there already stays as it is, which is no error.
+Result<> create_file(const std::filesystem::path& path, std::string_view contents, Readers readers);
 // Makes a file's contents, or a folder's list of names, survive a power cut.
 Result<> sync_path(const std::filesystem::path& path);
 // With any parents that are missing.

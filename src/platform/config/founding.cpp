@@ -22,7 +22,7 @@ Path pins_path(const Path& data_folder) { return data_folder / "founding.toml"; 
 
 Result<toml::table> read_pins(const Path& data_folder) {
     const Path path = pins_path(data_folder);
-    if (std::error_code ignored; !exists(path, ignored)) return toml::table{};
+    if (is_present(path) == false) return toml::table{};
     return read_file(path, 1 << 20).and_then([&](const std::string& text) {
         return parse_toml(text, path.string());
     });
@@ -69,6 +69,32 @@ Result<> pin(ClusterFile& file, toml::table& pins) {
     return pin_reference(file, pins);
 }
 
+csv::Numbering numbering_in(const toml::table& pins) {
+    const bool is_old = pins.contains("reference") && !pins.contains("ids");
+    return is_old ? csv::Numbering::by_row : csv::Numbering::by_name;
+}
+
+// Zero if there is none.
+ClusterId pinned_cluster(const toml::table& pins) {
+    return parse_cluster(pins["cluster"].value_or(std::string_view()));
+}
+
+// The rings lie outside the data folder, so they outlive a cluster that was deleted.
+Result<> take_old_rings_away(const ClusterFile& file) {
+    if (!file.ring_folder.empty()) return set_rings_aside(file);
+    std::error_code error;
+    remove_all(file.rings_root(), error);
+    if (error) return failure("{}: {}", file.rings_root().string(), error.message());
+    return create_private_folder(file.rings_root());
+}
+
+Result<> pin_cluster(const ClusterFile& file, toml::table& pins) {
+    return cluster_id(file).and_then([&](ClusterId cluster) {
+        pins.insert_or_assign("cluster", cluster_text(cluster));
+        return claim_rings(file, cluster);
+    });
+}
+
 Result<> prepare_folders(const ClusterFile& file) {
     for (const Path& folder : {file.data_folder, file.secrets_folder(), file.run_folder(),
                                file.data_folder / "logs", file.rings_root()}) {
@@ -79,8 +105,7 @@ Result<> prepare_folders(const ClusterFile& file) {
 
 // Several machines must share one secret, so none of them may make its own unasked.
 Result<> prepare_secret(const ClusterFile& file) {
-    if (std::error_code ignored;
-        !file.is_on_one_machine() && !exists(file.secret_path(), ignored)) {
+    if (!file.is_on_one_machine() && is_present(file.secret_path()) == false) {
         return failure("{} is missing: run `headroom init {}` on one host, and copy it to all",
                        file.secret_path().string(), file.path.string());
     }
@@ -103,7 +128,13 @@ Result<Descriptor> found(ClusterFile& file) {
     toml::table pins = *before;
     if (auto pinned = pin(file, pins); !pinned) return tl::unexpected(pinned.error());
 
+    // A secret that is kept elsewhere outlives its cluster too, and gives the next one the same id.
+    const bool may_be_heir = !file.secret_file.empty() && file.is_on_one_machine();
+    if (may_be_heir && before->empty()) std::ignore = set_rings_aside(file);
+    if (auto pinned = pin_cluster(file, pins); !pinned) return tl::unexpected(pinned.error());
+
     Result<Descriptor> claim;
+    if (file.base_port == 0) file.base_port = pins["base_port"].value_or(std::uint16_t{0});
     if (file.base_port == 0) {
         claim = pick_ports(file);
         pins.insert_or_assign("base_port", file.base_port);
@@ -125,14 +156,12 @@ Result<> check_reference(ClusterFile& file) {
 }
 
 csv::Numbering numbering_of(const ClusterFile& file) {
-    const auto pins = read_pins(file.data_folder);
-    const bool is_old = pins && pins->contains("reference") && !pins->contains("ids");
-    return is_old ? csv::Numbering::by_row : csv::Numbering::by_name;
+    return numbering_in(read_pins(file.data_folder).value_or(toml::table{}));
 }
 
 Result<Reference> founding_reference(const ClusterFile& file) {
-    return read_pins(file.data_folder).and_then([&](const toml::table&) {
-        return csv::load_reference(file.reference_folder, numbering_of(file));
+    return read_pins(file.data_folder).and_then([&](const toml::table& pins) {
+        return csv::load_reference(file.reference_folder, numbering_in(pins));
     });
 }
 
@@ -176,20 +205,24 @@ Result<> mark_founding(const ClusterFile& file) {
 }
 
 Result<> create_cluster_secret(const ClusterFile& file) {
-    if (std::error_code ignored; exists(file.secret_path(), ignored)) return {};
-    // The default rings lie outside the data folder, so they outlive a cluster that was deleted.
-    // Its unsaved approvals must not be salvaged into the records of a new one in the same place.
-    if (file.ring_folder.empty() && !is_founded(file)) {
-        std::error_code error;
-        remove_all(file.rings_root(), error);
-        if (error) return failure("{}: {}", file.rings_root().string(), error.message());
-    }
-    return mark_founding(file).and_then([&] { return create_secret(file.secret_path()); });
+    const auto present = is_present(file.secret_path());
+    if (!present || *present) return present.map([](bool) {});
+    const auto pins = read_pins(file.data_folder);
+    if (!pins) return tl::unexpected(pins.error());
+    return (pins->empty() ? take_old_rings_away(file) : Result<>{})
+        .and_then([&] { return mark_founding(file); })
+        .and_then([&] { return create_secret(file.secret_path(), pinned_cluster(*pins)); });
 }
 
 bool is_founded(const ClusterFile& file) {
-    std::error_code ignored;
-    return exists(pins_path(file.data_folder), ignored);
+    return is_present(pins_path(file.data_folder)).value_or(true);
+}
+
+Result<ClusterId> cluster_id(const ClusterFile& file) {
+    return read_pins(file.data_folder).and_then([&](const toml::table& pins) -> Result<ClusterId> {
+        if (const ClusterId pinned = pinned_cluster(pins); pinned != 0) return pinned;
+        return read_cluster_of_secret(file.secret_path());
+    });
 }
 
 std::uint16_t remembered_base_port(const Path& data_folder) {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "base/descriptor.h"
-#include "config/cluster_file.h"
+#include "config/identity.h"
 #include "csv/reference_files.h"
 
 namespace headroom::config {
@@ -16,7 +16,10 @@ namespace headroom::config {
 // picking the same; hold it until the nodes listen. Several processes may call it at once.
 Result<Descriptor> found(ClusterFile& file);
 
+// Also if that can't be found out, so that nothing is founded over what is there.
 bool is_founded(const ClusterFile& file);
+// The pinned one or, on a machine that has no pin, the secret's.
+Result<ClusterId> cluster_id(const ClusterFile& file);
 // Checks the reference files against their pin, if this machine has one, and writes nothing.
 Result<> check_reference(ClusterFile& file);
 // By row, if this machine's pins are from a release that knew no other way.
@@ -36,7 +39,7 @@ std::uint16_t remembered_base_port(const Path& data_folder);
 // Tells this machine's gateways that no FIX session has existed yet, so that a missing one is new
 // and was not lost with a disk. That is sure only before there is a secret, or a clients file.
 Result<> mark_founding(const ClusterFile& file);
-// Does nothing if the secret exists. For a new cluster, it removes an earlier one's default rings.
+// Does nothing if the secret exists. For a new cluster, it takes an earlier one's rings away.
 Result<> create_cluster_secret(const ClusterFile& file);
 
 }  // namespace headroom::config

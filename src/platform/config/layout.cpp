@@ -4,6 +4,7 @@
 
 #include "config/cluster_file.h"
 #include "config/fault_hooks.h"
+#include "config/founding.h"
 #include "config/ports.h"
 #include "config/secrets.h"
 #include "config/terms.h"
@@ -219,6 +220,11 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     if (self.role == Role::tool) return options;
     if (self.role == Role::keeper || self.role == Role::ledger || self.role == Role::archiver) {
         options.disk_folder = file.disk_folder(self);
+    }
+    if (!options.disk_folder.empty() || self.role == Role::exchange) {
+        const auto cluster = cluster_id(file);
+        if (!cluster) return tl::unexpected(cluster.error());
+        options.terms["the cluster that founding.toml names"] = cluster_text(*cluster);
     }
     options.history_folder = file.history_folder;
     options.link_delay = file.link_delay;

@@ -5,6 +5,38 @@
 #include "config/files.h"
 
 namespace headroom::config {
+namespace {
+
+struct SecretFile {
+    runtime::Secret secret{};
+    ClusterId cluster = 0;
+};
+
+ClusterId number_in(Bytes bytes) {
+    ClusterId number = 0;
+    for (const std::uint8_t byte : bytes.first(sizeof number)) number = number << 8 | byte;
+    return number;
+}
+
+Result<SecretFile> read_secret_file(const Path& path) {
+    const auto text = read_private_file(path, 4096);
+    if (!text) return tl::unexpected(text.error());
+    SecretFile file;
+    std::array<std::uint8_t, sizeof file.secret + sizeof file.cluster> bytes{};
+    std::size_t size = 0;
+    if (sodium_hex2bin(bytes.data(), bytes.size(), text->data(), text->size(), " \r\n", &size,
+                       nullptr) != 0 ||
+        (size != file.secret.size() && size != bytes.size())) {
+        return failure("{}: a secret is {} hexadecimal digits", path.string(),
+                       2 * file.secret.size());
+    }
+    std::copy_n(bytes.begin(), file.secret.size(), file.secret.begin());
+    file.cluster = number_in(Bytes(bytes).last(sizeof file.cluster));
+    if (file.cluster == 0) file.cluster = number_in(derive_key(file.secret, "cluster's id")) | 1;
+    return file;
+}
+
+}  // namespace
 
 std::string hex_of(Bytes bytes) {
     std::string hex(2 * bytes.size(), '\0');
@@ -19,10 +51,12 @@ Result<std::string> random_hex(std::size_t bytes) {
     return hex_of(random);
 }
 
-Result<> create_secret(const Path& path) {
-    if (std::error_code ignored; std::filesystem::exists(path, ignored)) return {};
-    return random_hex(sizeof(runtime::Secret)).and_then([&](const std::string& hex) {
-        return replace_file(path, hex + "\n", Readers::owner);
+Result<> create_secret(const Path& path, ClusterId cluster) {
+    const auto present = is_present(path);
+    if (!present || *present) return present.map([](bool) {});
+    return random_hex(sizeof(runtime::Secret)).and_then([&](std::string text) {
+        if (cluster != 0) text += "\n" + cluster_text(cluster);
+        return create_file(path, text + "\n", Readers::owner);
     });
 }
 
@@ -30,8 +64,9 @@ Result<std::string> read_private_file(const Path& path, std::size_t bytes_max) {
     auto text = read_file(path, bytes_max);
     if (!text) return text;
     using std::filesystem::perms;
-    std::error_code ignored;
-    const perms mode = std::filesystem::status(path, ignored).permissions();
+    std::error_code error;
+    const perms mode = std::filesystem::status(path, error).permissions();
+    if (error) return failure("{}: {}", path.string(), error.message());
     if ((mode & (perms::group_all | perms::others_all)) != perms::none) {
         return failure("{0}: other users have access to this secret; run `chmod 600 {0}`",
                        path.string());
@@ -40,16 +75,11 @@ Result<std::string> read_private_file(const Path& path, std::size_t bytes_max) {
 }
 
 Result<runtime::Secret> read_secret(const Path& path) {
-    const auto text = read_private_file(path, 4096);
-    if (!text) return tl::unexpected(text.error());
-    runtime::Secret secret{};
-    std::size_t size = 0;
-    if (sodium_hex2bin(secret.data(), secret.size(), text->data(), text->size(), " \r\n", &size,
-                       nullptr) != 0 ||
-        size != secret.size()) {
-        return failure("{}: a secret is {} hexadecimal digits", path.string(), 2 * secret.size());
-    }
-    return secret;
+    return read_secret_file(path).map([](const SecretFile& file) { return file.secret; });
+}
+
+Result<ClusterId> read_cluster_of_secret(const Path& path) {
+    return read_secret_file(path).map([](const SecretFile& file) { return file.cluster; });
 }
 
 bool is_same_secret(std::string_view offered, std::string_view right) {

@@ -73,8 +73,7 @@ Result<TlsContext> server_context(const ClusterFile& file, const runtime::Addres
                                   std::span<const runtime::TlsKey> keys) {
     const Path chain = file.secrets_folder() / "server.crt";
     const Path key = file.secrets_folder() / "server.key";
-    std::error_code ignored;
-    if (exists(symlink_status(chain, ignored)) || exists(symlink_status(key, ignored))) {
+    if (is_present(chain).value_or(true) || is_present(key).value_or(true)) {
         return firms_own(chain, key, keys);
     }
     return prepare_authority(file)

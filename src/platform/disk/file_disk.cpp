@@ -39,6 +39,8 @@ public:
         thread_.join();
     }
 
+    [[nodiscard]] bool is_displaced() const { return files_.is_displaced(); }
+
     void push(Job job) {
         {
             const std::lock_guard lock(mutex_);
@@ -79,12 +81,13 @@ private:
 class ThreadedDisk final : public FileDisk {
 public:
     ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake, Delay delay,
-                 std::uint64_t reserve_bytes)
+                 std::uint64_t reserve_bytes, std::uint64_t cluster)
         : folder_(std::move(folder)),
           locked_(std::move(locked)),
           wake_(std::move(wake)),
           delay_(std::move(delay)),
-          reserve_(folder_, reserve_bytes) {}
+          reserve_(folder_, reserve_bytes),
+          cluster_(cluster) {}
 
     Job start(journal::DiskRequest request) override {
         auto& worker = workers_.at(raw(request.lane));
@@ -97,6 +100,11 @@ public:
     }
 
     [[nodiscard]] int wake_descriptor() const override { return wake_.get(); }
+    [[nodiscard]] std::uint64_t cluster() const override { return cluster_; }
+    [[nodiscard]] bool is_displaced() const override {
+        return std::ranges::any_of(workers_,
+                                   [](const auto& each) { return each && each->is_displaced(); });
+    }
 
 private:
     std::filesystem::path folder_;
@@ -104,6 +112,7 @@ private:
     Descriptor wake_;
     Delay delay_;
     Reserve reserve_;
+    std::uint64_t cluster_;
     std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
 };
 
@@ -122,7 +131,8 @@ Result<> create_durably(const std::filesystem::path& folder) {
 }  // namespace
 
 Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder, Delay delay,
-                                                 std::uint64_t reserve_bytes) {
+                                                 std::uint64_t reserve_bytes,
+                                                 std::uint64_t cluster) {
     if (auto created = create_durably(std::filesystem::absolute(folder)); !created) {
         return tl::unexpected(created.error());
     }
@@ -137,7 +147,7 @@ Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& fo
     Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
     if (!wake) return system_failure("eventfd");
     return std::make_unique<ThreadedDisk>(folder, std::move(locked), std::move(wake),
-                                          std::move(delay), reserve_bytes);
+                                          std::move(delay), reserve_bytes, cluster);
 }
 
 }  // namespace headroom::disk

@@ -1,10 +1,12 @@
 #include "disk/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "base/system_failure.h"
 
@@ -70,32 +72,74 @@ Bytes aligned_copy(Buffer& staging, Bytes data) {
     return {static_cast<std::uint8_t*>(start), data.size()};
 }
 
-}  // namespace
-
-Result<> settle(const std::filesystem::path& folder, int folder_descriptor) {
-    // Only the newest files can have had a write under way, and each sync costs a disk flush.
-    constexpr std::size_t newest_count = 4 * journal::lane_count;
-    std::vector<std::pair<std::filesystem::file_time_type, std::filesystem::path>> files;
+Result<std::vector<std::filesystem::directory_entry>> entries_of(
+    const std::filesystem::path& folder) {
+    std::vector<std::filesystem::directory_entry> entries;
     std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
-        if (entry.path().extension() == unfinished_extension) {
-            unlink(entry.path().c_str());
-        } else if (entry.is_regular_file(error)) {
-            files.emplace_back(entry.last_write_time(error), entry.path());
-        }
+    for (std::filesystem::directory_iterator at(folder, error), end; !error && at != end;
+         at.increment(error)) {
+        entries.push_back(*at);
     }
     if (error) return failure("{}: {}", folder.string(), error.message());
-    std::sort(files.rbegin(), files.rend());
-    files.resize(std::min(files.size(), newest_count));
-    for (const auto& [time, path] : files) {
+    std::sort(entries.begin(), entries.end());
+    return entries;
+}
+
+Descriptor open_to_read(const std::filesystem::path& path, DiskJob& job) {
+    Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    job.absent = !file && errno == ENOENT;
+    return file;
+}
+
+}  // namespace
+
+// Only the last files of each series can have had a write under way, and each sync costs a disk
+// flush. Their numbers say which those are; their times would not, after a step of the clock.
+Result<> settle(const std::filesystem::path& folder, int folder_descriptor) {
+    constexpr int newest_count = 4;
+    const auto entries = entries_of(folder);
+    if (!entries) return tl::unexpected(entries.error());
+    std::map<std::string, int> synced;
+    for (auto entry = entries->rbegin(); entry != entries->rend(); ++entry) {
+        const std::filesystem::path& path = entry->path();
+        if (path.extension() == unfinished_extension) {
+            unlink(path.c_str());
+            continue;
+        }
+        std::string series = path.filename();
+        std::erase_if(series, [](unsigned char each) { return std::isdigit(each) != 0; });
+        std::error_code unknown;
+        if (!entry->is_regular_file(unknown) && !unknown) continue;
+        if (++synced[series] > newest_count) continue;
         const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-        if (!file || fdatasync(file.get()) != 0) return system_failure(path);
+        if (file ? fdatasync(file.get()) != 0 : errno != ENOENT) return system_failure(path);
     }
     if (fsync(folder_descriptor) != 0) return system_failure(folder);
     return {};
 }
 
+// The second look is for a mount that came meanwhile, under which the job's outcome is hidden.
 Result<> Files::perform(DiskJob& job) {
+    if (auto placed = check_place(); !placed) return placed;
+    const Result<> outcome = act(job);
+    if (auto placed = check_place(); !placed) {
+        job.absent = false;
+        return placed;
+    }
+    return outcome;
+}
+
+Result<> Files::check_place() {
+    struct stat locked {};
+    struct stat named {};
+    if (fstat(folder_descriptor_, &locked) != 0) return system_failure(folder_);
+    if (stat(folder_.c_str(), &named) != 0 && errno != ENOENT) return system_failure(folder_);
+    if (named.st_dev == locked.st_dev && named.st_ino == locked.st_ino) return {};
+    displaced_ = true;
+    return failure("{} is no longer the folder that this node opened", folder_.string());
+}
+
+Result<> Files::act(DiskJob& job) {
     switch (job.action) {
         case DiskAction::write:
             return write(job);
@@ -126,7 +170,8 @@ Result<> Files::write(const DiskJob& job) {
     const auto stage = [&](Bytes piece) { return aligned_copy(staging_, piece); };
     while (!write_in_pieces(written_.get(), job.data, job.offset, stage) ||
            fdatasync(written_.get()) != 0) {
-        const bool may_draw = errno == ENOSPC && job.lane == journal::Lane::urgent;
+        const bool may_draw =
+            (errno == ENOSPC || errno == EDQUOT) && job.lane == journal::Lane::urgent;
         auto error = system_failure(folder_ / job.file);
         if (!may_draw || !reserve_.release(job.data.size())) return error;
     }
@@ -166,7 +211,7 @@ Result<> Files::remove(const DiskJob& job) {
 
 Result<> Files::read(DiskJob& job) {
     const auto path = folder_ / job.file;
-    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const Descriptor file = open_to_read(path, job);
     const off_t size = file ? lseek(file.get(), 0, SEEK_END) : -1;
     if (size < 0) return system_failure(path);
     job.data.resize(std::min(job.size, size - std::min<std::uint64_t>(size, job.offset)));
@@ -177,7 +222,7 @@ Result<> Files::read(DiskJob& job) {
 Result<> Files::gather(DiskJob& job) {
     if (job.ranges.empty()) return {};
     const auto path = folder_ / job.file;
-    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const Descriptor file = open_to_read(path, job);
     if (!file) return system_failure(path);
     std::size_t total = 0;
     for (const journal::Range range : job.ranges) total += range.size;
@@ -196,16 +241,14 @@ Result<> Files::gather(DiskJob& job) {
 }
 
 Result<> Files::list(DiskJob& job) {
-    std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(folder_, error)) {
-        std::error_code vanished;
-        const auto size = entry.file_size(vanished);
-        if (vanished || entry.path().extension() == unfinished_extension) continue;
-        job.files.push_back({entry.path().filename(), size});
+    const auto entries = entries_of(folder_);
+    if (!entries) return tl::unexpected(entries.error());
+    for (const std::filesystem::path& path : *entries) {
+        struct stat status {};
+        if (stat(path.c_str(), &status) != 0 && errno != ENOENT) return system_failure(path);
+        if (!S_ISREG(status.st_mode) || path.extension() == unfinished_extension) continue;
+        job.files.push_back({path.filename(), static_cast<std::uint64_t>(status.st_size)});
     }
-    if (error) return failure("{}: {}", folder_.string(), error.message());
-    std::sort(job.files.begin(), job.files.end(),
-              [](const auto& left, const auto& right) { return left.name < right.name; });
     return {};
 }
 

@@ -22,8 +22,12 @@ public:
         : folder_(std::move(folder)), folder_descriptor_(folder_descriptor), reserve_(reserve) {}
 
     Result<> perform(journal::DiskJob& job);
+    // For any thread. See FileDisk::is_displaced().
+    [[nodiscard]] bool is_displaced() const { return displaced_; }
 
 private:
+    Result<> check_place();
+    Result<> act(journal::DiskJob& job);
     Result<> write(const journal::DiskJob& job);
     Result<> reserve(const journal::DiskJob& job);
     Result<> replace(const journal::DiskJob& job);
@@ -36,6 +40,7 @@ private:
     std::filesystem::path folder_;
     int folder_descriptor_;
     Reserve& reserve_;
+    std::atomic<bool> displaced_{false};
     // A lane writes to one file for a long time, so that file stays open.
     std::string written_name_;
     Descriptor written_;
