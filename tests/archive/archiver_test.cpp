@@ -106,6 +106,37 @@ protected:
         world().start(node);
     }
 
+    // How many entries a reader gets, if it loses none.
+    std::optional<std::size_t> read_whole(JournalId journal) {
+        const NodeId tool{Role::tool, ++tools_};
+        journal::Reader* reader = nullptr;
+        world().add(tool, [&](Host& host) {
+            auto made = journal::make_reader(host, blueprint.settings, journal);
+            reader = made.get();
+            return std::make_unique<journal::ToolNode<journal::Reader>>(std::move(made));
+        });
+        std::size_t entries = 0;
+        const auto at_end = [&] {
+            while (reader->next()) ++entries;
+            return reader->at_end();
+        };
+        const bool is_whole = world().run_until(at_end, 10s) && reader->losses() == 0;
+        world().kill(tool);
+        return is_whole ? std::optional(entries) : std::nullopt;
+    }
+    JournalId gateways_journal() { return journal::journal_of(cluster().gateway(0).incarnation()); }
+
+    journal::MemoryDisk::Snapshot packs() { return cluster().disk(archiver).snapshot(); }
+    journal::MemoryDisk::Snapshot packs_without(const journal::MemoryDisk::Snapshot& away) {
+        auto rest = packs();
+        std::erase_if(rest, [&](const auto& file) { return away.contains(file.first); });
+        return rest;
+    }
+    void put_back(journal::MemoryDisk::Snapshot away) {
+        away.merge(packs());
+        restart(archiver, away);
+    }
+
     std::uint64_t bytes_read = 0;
 
 private:
@@ -247,6 +278,80 @@ TEST_F(Archiving, PacksThatWereAllMovedAwayLoseNothingWhenTheyArePutBack) {
     }
     world().run_for(5s);
     EXPECT_EQ(position(roomy), held);
+}
+
+TEST_F(Archiving, AKeeperThatHasBeenAwayDoesNotHideThePacksAfterAGap) {
+    start();
+    trade(1s);
+    cluster().apply(Fault::kill, keeper);
+    trade(3s);
+    const auto oldest = packs();
+    trade(6s);
+    world().kill(archiver);
+    const auto stayed = packs_without(oldest);
+    for (const NodeId other : {NodeId{Role::keeper, 1}, NodeId{Role::keeper, 2}}) {
+        world().cut(other, archiver);
+        world().cut(other, keeper);
+    }
+    cluster().apply(Fault::start, keeper);
+    restart(archiver, stayed);
+    world().run_for(500ms);
+    world().heal_all();
+    trade(3s);
+    put_back(oldest);
+    EXPECT_GT(read_whole(gateways_journal()), 1000);
+}
+
+TEST_F(Archiving, AGapInThePacksIsFilledFromTheKeepersAndWhatFollowsItStays) {
+    blueprint.settings.trim_after = 20s;
+    start();
+    trade(3s);
+    auto stayed = packs();
+    trade(3s);
+    const auto early = packs();
+    trade(3s);
+    stayed.merge(packs_without(early));
+    restart(archiver, stayed);
+    world().run_for(25s);
+    EXPECT_GT(dropped_of_gateway(), 800);
+    restart(archiver, packs());
+    EXPECT_GT(read_whole(gateways_journal()), 800);
+}
+
+TEST_F(Archiving, NoFailureOfTheArchiversDiskLosesAnEntry) {
+    start();
+    trade(3s);
+    using enum journal::DiskAction;
+    for (const journal::DiskAction action : {list, read, replace}) {
+        for (int spared = 0; spared < 6; ++spared) {
+            const Duration until = world().now() + 1500ms;
+            cluster().disk(archiver).fail_when([=, this, seen = 0](const auto& job) mutable {
+                return job.action == action && seen++ >= spared && world().now() < until;
+            });
+            restart(archiver, packs());
+            trade(200ms);
+            ASSERT_TRUE(read_whole(gateways_journal())) << raw(action) << " " << spared;
+        }
+    }
+}
+
+TEST_F(Archiving, AFailedReadIsNotReportedAsALoss) {
+    start();
+    trade(3s);
+    const Duration until = world().now() + 1s;
+    cluster().disk(archiver).fail_when([=, this](const auto&) { return world().now() < until; });
+    EXPECT_GT(read_whole(gateways_journal()), 200);
+}
+
+TEST_F(Archiving, ThePacksOfAnotherClusterAreNotServed) {
+    start();
+    cluster().disk(archiver).set_cluster(1);
+    trade(3s);
+    cluster().disk(archiver).set_cluster(2);
+    restart(archiver, packs());
+    EXPECT_FALSE(read_whole(gateways_journal()));
+    cluster().disk(archiver).set_cluster(1);
+    restart(archiver, packs());
 }
 
 TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {

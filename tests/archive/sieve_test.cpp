@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "archive/catalog.h"
 
@@ -70,10 +71,43 @@ TEST(Catalog, KeepsTheStartOfABlockThatALaterOneOverlaps) {
 TEST(Catalog, AGapThatTheKeepersCanStillFillIsArchivedAgain) {
     Catalog catalog;
     for (const Index first : {1, 11, 31}) catalog.add(share_from(first));
-    catalog.cut_at_gap_after(30);
-    EXPECT_EQ(catalog.last().index, 40);
-    catalog.cut_at_gap_after(29);
-    EXPECT_EQ(catalog.last().index, 20);
+    EXPECT_EQ(catalog.last_before_gap(30).index, 40);
+    EXPECT_EQ(catalog.last_before_gap(29).index, 20);
+}
+
+TEST(Catalog, HidesNothingInWhateverOrderOverlappingBlocksCome) {
+    for (std::uint64_t seed = 0; seed < 200; ++seed) {
+        std::mt19937_64 random(seed);
+        Catalog catalog;
+        std::set<Index> held;
+        for (int shares = 0; shares < 60; ++shares) {
+            Share share;
+            Index next = 1 + random() % 2000;
+            for (std::uint64_t blocks = 1 + random() % 4; blocks > 0; --blocks) {
+                const auto count = static_cast<std::uint32_t>(1 + random() % 30);
+                share.blocks.push_back({next, 1, count, 0, 0, 0, 0, 1});
+                for (std::uint32_t each = 0; each < count; ++each) held.insert(next++);
+            }
+            share.marks = {about_serials(Incarnation{7}, share.blocks[0].first, next - 1)};
+            catalog.add(share);
+        }
+        for (Index index = 1; index < 2200; ++index) {
+            ASSERT_EQ(catalog.epoch_at(index) != 0, held.contains(index)) << seed << " " << index;
+            if (!held.contains(index)) continue;
+            const journal::Sieve sieve{about_serials(Incarnation{7}, index, index)};
+            Index start = index;
+            while (held.contains(start - 1)) --start;
+            ASSERT_LE(catalog.sift(start, sieve), index) << seed;
+        }
+    }
+}
+
+TEST(Catalog, ABlockOfAnotherEpochReplacesAllFromThere) {
+    Catalog catalog;
+    for (const Index first : {1, 11, 21}) catalog.add(share_from(first));
+    catalog.add({{{.first = 15, .epoch = 2, .count = 2}}});
+    EXPECT_EQ(catalog.epoch_at(14), 1);
+    EXPECT_EQ(catalog.last_before_gap(100), (journal::Stamp{2, 16}));
 }
 
 }  // namespace

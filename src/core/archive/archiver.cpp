@@ -24,11 +24,14 @@ constexpr std::size_t bytes_per_tick_max = 512 << 10;
 struct Source {
     journal::ListedJournal listed;
     std::optional<journal::Cursor> cursor;
-    // The archive's last entry, until the keepers have shown that theirs is the same.
+    // The entry at which the archive left off, until the keepers have shown that theirs is the
+    // same.
     std::optional<journal::Stamp> unchecked;
     Draft draft;
-    Index in_pack = 0;  // The last entry that is on disk or on its way there.
+    Index taken = 0;    // Up to here the archive lacks nothing that can still be had.
+    Index in_pack = 0;  // The same, for what is on disk or on its way there.
     bool stopped = false;
+    bool is_foreign = false;
 
     [[nodiscard]] Index entries_behind() const {
         return listed.saved + 1 - std::min(listed.saved + 1, cursor->next_index());
@@ -49,7 +52,7 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (!loaded_) return;
-        const auto recall = [&](journal::Recall& got) { recalls_.on_recall(from, std::move(got)); };
+        const auto recall = [&](journal::Recall& got) { on_recall(from, std::move(got)); };
         const auto query = [&](const ArchiveQuery& got) { on_query(now, from, got); };
         const auto listing = [&](const journal::Listing& got) { on_listing(got); };
         if (host_.dispatch<journal::Recall>(frame, recall) ||
@@ -64,7 +67,7 @@ public:
     }
 
     Instant on_tick(Instant now) override {
-        loaded_ = shelves_.load();
+        loaded_ = shelves_.load(now);
         if (!loaded_) return now + busy_tick;
         recalls_.on_tick();
         if (shelves_.finish_write(now)) note_safe(now);
@@ -80,6 +83,19 @@ public:
     }
 
 private:
+    // Every cluster's shards have the same numbers, and an earlier release's packs name no cluster.
+    // So what the keepers still have of a shard is not served until it has been compared.
+    void on_recall(NodeId from, journal::Recall recall) {
+        const auto found = sources_.find(recall.journal);
+        const Source* source = found == sources_.end() ? nullptr : &found->second;
+        const bool in_doubt = journal::is_shard(recall.journal) && recall.first > recall.dropped &&
+                              (source == nullptr || source->unchecked);
+        if (in_doubt || (source != nullptr && source->is_foreign)) {
+            return recalls_.deny(from, std::move(recall));
+        }
+        recalls_.on_recall(from, std::move(recall));
+    }
+
     void on_query(Instant now, NodeId from, const ArchiveQuery& query) {
         if (query.hurry != 0) hurry_until_ = now + hurry_for;
         ArchiveView view;
@@ -113,17 +129,20 @@ private:
         if (row.saved == 0 || !journal::Placement(settings_.topology, row.journal).valid()) {
             return false;
         }
-        Catalog& catalog = shelves_.catalog(row.journal);
-        catalog.cut_at_gap_after(row.dropped);
-        const journal::Stamp last = catalog.last();
+        const journal::Stamp last = shelves_.catalog(row.journal).last_before_gap(row.dropped);
         if (row.is_spent() && last.index >= row.saved) return false;
         Source& source = sources_[row.journal];
         source.listed = row;
         source.in_pack = last.index;
-        if (last.index != 0) source.unchecked = last;
-        source.cursor.emplace(host_, settings_.topology, row.journal, last.index,
-                              journal::Archives{settings_.archivers, journal::OnLoss::skip});
+        resume(source, last);
         return true;
+    }
+
+    void resume(Source& source, journal::Stamp last) {
+        source.taken = last.index;
+        if (last.index != 0) source.unchecked = last;
+        source.cursor.emplace(host_, settings_.topology, source.listed.journal, last.index,
+                              journal::Archives{settings_.archivers, journal::OnLoss::skip});
     }
 
     // True if it stopped only to give others a turn.
@@ -155,10 +174,21 @@ private:
                                   "deleted before this one began, or its packs are gone",
                                   raw(journal), item.stamp.index));
         }
-        if (const auto last = std::exchange(source.unchecked, std::nullopt);
-            last && last->index == item.stamp.index) {
-            if (*last == item.stamp) return trimmer_.note_safe(now, journal, last->index);
+        const Catalog& catalog = shelves_.catalog(journal);
+        const Epoch held = catalog.epoch_at(item.stamp.index);
+        source.is_foreign = held != 0 && held != item.stamp.epoch;
+        if (source.is_foreign) {
             return stop(source, "the archive is another cluster's, or newer than the keepers");
+        }
+        if (std::exchange(source.unchecked, std::nullopt) == item.stamp) {
+            if (!shelves_.is_writing()) trimmer_.note_safe(now, journal, source.in_pack);
+            if (source.taken > source.in_pack && !oldest_unpacked_) oldest_unpacked_ = now;
+            return;
+        }
+        if (held != 0) {
+            // A gap is filled, or can't be, and the packs go on from here.
+            shelves_.add(journal, source.draft);
+            return resume(source, catalog.last_before_gap(item.stamp.index));
         }
         if (source.draft.size() >= sizes_.block_bytes ||
             !source.draft.is_continued_by(item.stamp)) {
@@ -167,6 +197,7 @@ private:
         if (auto added = source.draft.add(journal, item.stamp, item.bytes); !added) {
             return stop(source, added.error());
         }
+        source.taken = item.stamp.index;
         if (!oldest_unpacked_) oldest_unpacked_ = now;
     }
 
@@ -185,7 +216,7 @@ private:
     void write_pack() {
         for (auto& [journal, source] : sources_) {
             shelves_.add(journal, source.draft);
-            source.in_pack = shelves_.catalog(journal).last().index;
+            source.in_pack = source.taken;
         }
         oldest_unpacked_.reset();
         shelves_.write_pack();

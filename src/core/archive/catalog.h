@@ -10,13 +10,14 @@ namespace headroom::archive {
 
 class Catalog {
 public:
-    // Blocks that don't follow on replace what was there from their first entry on.
+    // Blocks may come in any order and overlap, as packs are moved away and put back. Only one that
+    // contradicts another, after a restore, replaces what was there from its first entry on.
     void add(const Share& share);
-    // Forgets all after the first gap that reaches beyond this entry.
-    void cut_at_gap_after(Index index);
 
-    // The last entry, or zeros.
-    [[nodiscard]] journal::Stamp last() const;
+    // The last entry before the first gap that reaches beyond this one, or zeros.
+    [[nodiscard]] journal::Stamp last_before_gap(Index beyond) const;
+    // Zero unless the entry is here.
+    [[nodiscard]] Epoch epoch_at(Index index) const;
     // The first block that has this entry or a later one.
     [[nodiscard]] std::optional<Block> block_from(Index index) const;
     // The first entry from here on that a reader with this sieve may have to see.
@@ -34,9 +35,11 @@ private:
         std::vector<Mark> marks;
     };
 
+    bool insert(const Block& block);
+    Stretch& cover(const Block& block, bool may_be_long);
     void cut_from(Index index);
 
-    std::vector<Block> blocks_;
+    std::vector<Block> blocks_;  // These two are in order, without overlaps.
     std::vector<Stretch> stretches_;
     Index newest_ = 0;  // The first entry of that block.
 };

@@ -71,20 +71,24 @@ Share PackWriter::add(JournalId journal, Draft& draft) {
     return {{block}, std::move(marks)};
 }
 
-Buffer PackWriter::finish() {
+Buffer PackWriter::finish(std::uint64_t cluster) {
     Contents contents(shares_.begin(), shares_.end());
     shares_.clear();
     for (auto& [journal, share] : contents) journal::condense(share.marks, ranges_per_key_max);
     const std::uint64_t offset = bytes_.size();
-    journal::put_record(bytes_, {.kind = RecordKind::pack_contents, .index = number_++},
+    journal::put_record(bytes_,
+                        {.kind = RecordKind::pack_contents, .index = number_++, .saved = cluster},
                         wire::encode(contents));
     wire::put(bytes_, offset);
     return std::exchange(bytes_, {});
 }
 
-std::optional<Contents> read_contents(Bytes record, std::uint64_t offset) {
+std::optional<PackEnd> read_contents(Bytes record, std::uint64_t offset) {
     const auto payload = payload_of(record, offset, RecordKind::pack_contents);
-    return payload ? wire::decode<Contents>(*payload) : std::nullopt;
+    auto contents = payload ? wire::decode<Contents>(*payload) : std::nullopt;
+    journal::RecordHeader header;
+    if (!contents || !wire::take(record, header)) return std::nullopt;
+    return PackEnd{header.saved, std::move(*contents)};
 }
 
 std::optional<std::vector<Mark>> read_marks(Bytes record, const Block& block) {

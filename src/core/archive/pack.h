@@ -38,6 +38,10 @@ struct Share {
     std::vector<Mark> marks;
 };
 using Contents = std::vector<std::pair<JournalId, Share>>;
+struct PackEnd {
+    std::uint64_t cluster = 0;  // Zero in an earlier release's.
+    Contents contents;
+};
 
 // A pack is named by the microsecond at which it was written, so no name comes twice, whichever
 // packs have been moved away or lost. Earlier releases counted from zero, and so sort first.
@@ -71,7 +75,7 @@ public:
     [[nodiscard]] std::uint32_t number() const { return number_; }
     [[nodiscard]] Bytes bytes() const { return bytes_; }
     // Gives the whole file, and goes on to the next number.
-    Buffer finish();
+    Buffer finish(std::uint64_t cluster);
 
 private:
     std::uint32_t number_;
@@ -81,7 +85,7 @@ private:
 };
 
 // Each takes the bytes of its record, and gives nothing if they are damaged.
-std::optional<Contents> read_contents(Bytes record, std::uint64_t offset);
+std::optional<PackEnd> read_contents(Bytes record, std::uint64_t offset);
 std::optional<std::vector<Mark>> read_marks(Bytes record, const Block& block);
 std::optional<std::vector<Buffer>> read_entries(Bytes record, const Block& block);
 

@@ -19,6 +19,11 @@ void Recalls::on_recall(NodeId from, journal::Recall recall) {
     if (read_next(search)) searches_.push_back(std::move(search));
 }
 
+void Recalls::deny(NodeId from, journal::Recall recall) {
+    const Index first = recall.first;
+    answer({from, std::move(recall), first}, journal::index_max);
+}
+
 void Recalls::on_tick() {
     for (auto search = searches_.begin(); search != searches_.end();) {
         bool goes_on = true;
@@ -66,17 +71,19 @@ bool Recalls::on_marks(Search& search) {
 
 bool Recalls::on_entries(Search& search) {
     const Block& block = search.block;
+    const std::string& error = search.job->error;
     auto entries = read_entries(search.job->data, block).value_or(std::vector<Buffer>{});
     if (!entries.empty()) {
         entries.erase(entries.begin(),
                       entries.begin() + static_cast<std::ptrdiff_t>(search.next - block.first));
     } else if (damaged_packs_.insert(block.pack).second) {
-        const std::string& error = search.job->error;
-        host_.log(Severity::alert,
-                  fmt::format("Can't read the archive; restore the pack from a backup: {}",
-                              error.empty() ? search.job->file + " is damaged" : error));
+        host_.log(
+            Severity::alert,
+            fmt::format("Can't read the archive; if it lasts, restore the pack from a backup: {}",
+                        error.empty() ? search.job->file + " is damaged" : error));
     }
-    answer(search, block.end(), std::move(entries));
+    // An answer would say that the entries are lost. Without one, the reader asks again.
+    if (!search.job->worth_repeating()) answer(search, block.end(), std::move(entries));
     return false;
 }
 

@@ -14,6 +14,8 @@ public:
     Recalls(Host& host, Shelves& shelves) : host_(host), shelves_(shelves) {}
 
     void on_recall(NodeId from, journal::Recall recall);
+    // Answers that this archive has nothing of the journal.
+    void deny(NodeId from, journal::Recall recall);
     void on_tick();
 
 private:

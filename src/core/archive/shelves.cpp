@@ -11,14 +11,20 @@ Shelves::Shelves(Host& host, journal::Disk& disk)
     : host_(host),
       disk_(disk),
       write_(host, disk),
-      loading_(disk.start({.action = DiskAction::list})) {}
+      loading_(disk.start({.action = DiskAction::list})),
+      rereader_(host, disk, "restore that pack from a backup, or move it away") {}
 
-bool Shelves::load() {
+bool Shelves::load(Instant now) {
     if (!loading_) return true;
-    if (refused_ || !loading_->done()) return false;
+    if (!rereader_.settled(now, loading_)) return false;
     stage_ == Stage::listing ? on_listed() : on_read();
-    if (refused_ || stage_ == Stage::reading_contents) return false;
+    if (stage_ == Stage::reading_contents) return false;
     if (unread_.empty()) {
+        if (foreign_ != 0) {
+            host_.log(
+                Severity::alert,
+                fmt::format("Passing over {} packs of another cluster; move them away", foreign_));
+        }
         loading_.reset();
         return true;
     }
@@ -33,8 +39,6 @@ bool Shelves::load() {
 }
 
 void Shelves::on_listed() {
-    refused_ = !loading_->error.empty();
-    if (refused_) host_.log(Severity::alert, fmt::format("Can't start: {}", loading_->error));
     std::map<std::uint64_t, journal::FileInfo> packs;
     for (const journal::FileInfo& file : loading_->files) {
         if (const auto number = pack_number(file.name)) packs[*number] = file;
@@ -49,21 +53,23 @@ void Shelves::on_listed() {
 
 void Shelves::on_read() {
     const journal::FileInfo& file = unread_.front();
-    std::optional<Contents> contents;
+    std::optional<PackEnd> end;
     if (stage_ == Stage::reading_contents) {
-        contents = read_contents(loading_->data, loading_->offset);
+        end = read_contents(loading_->data, loading_->offset);
     } else if (const auto offset = wire::decode<std::uint64_t>(loading_->data)) {
         stage_ = Stage::reading_contents;
         loading_ = disk_.start({.lane = Lane::reads,
                                 .action = DiskAction::read,
                                 .file = file.name,
-                                .offset = *offset,
+                                .offset = std::min(*offset, file.size),
                                 .size = file.size});
         return;
     }
-    if (contents) {
+    if (end && !disk_.owns(end->cluster)) {
+        ++foreign_;
+    } else if (end) {
         const auto place = static_cast<std::uint32_t>(numbers_.size() - unread_.size());
-        for (auto& [journal, share] : *contents) {
+        for (auto& [journal, share] : end->contents) {
             for (Block& block : share.blocks) block.pack = place;
             catalogs_[journal].add(share);
         }
@@ -88,7 +94,9 @@ void Shelves::write_pack() {
     const auto now_us = static_cast<std::uint64_t>(host_.wall_ns() / 1000);
     numbers_.push_back(numbers_.empty() ? now_us : std::max(now_us, numbers_.back() + 1));
     std::string file = pack_file(numbers_.back());
-    write_.start({.action = DiskAction::replace, .file = std::move(file), .data = open_.finish()});
+    write_.start({.action = DiskAction::replace,
+                  .file = std::move(file),
+                  .data = open_.finish(disk_.cluster())});
 }
 
 journal::Job Shelves::read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size) {

@@ -3,6 +3,7 @@
 
 #include "archive/catalog.h"
 #include "journal/log.h"
+#include "journal/rereader.h"
 
 namespace headroom::archive {
 
@@ -11,7 +12,7 @@ public:
     Shelves(Host& host, journal::Disk& disk);
 
     // Reads the packs' contents. Nothing else may be called until this has returned true.
-    bool load();
+    bool load(Instant now);
 
     [[nodiscard]] Catalog& catalog(JournalId journal) { return catalogs_[journal]; }
     [[nodiscard]] const Catalog* find(JournalId journal) const;
@@ -42,8 +43,9 @@ private:
 
     Stage stage_ = Stage::listing;
     journal::Job loading_;
+    journal::Rereader rereader_;
     std::deque<journal::FileInfo> unread_;  // The last of `numbers_`.
-    bool refused_ = false;
+    std::size_t foreign_ = 0;
 };
 
 }  // namespace headroom::archive

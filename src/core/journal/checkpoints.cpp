@@ -14,12 +14,17 @@ constexpr std::uint64_t saved_one_in = 8;
 
 Checkpoints::Checkpoints(Host& host, Disk& disk, const Topology& topology, std::uint32_t node,
                          std::uint32_t shard)
-    : host_(host), disk_(disk), shard_(shard), file_(fmt::format("shard-{}.checkpoint", shard)) {
+    : host_(host),
+      disk_(disk),
+      shard_(shard),
+      file_(fmt::format("shard-{}.checkpoint", shard)),
+      rereader_(host, disk, "the books come from another ledger, or from the journal") {
     for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
         const std::uint32_t peer = topology.ledger_of(shard, rank);
         if (peer != node) peers_.push_back({Role::ledger, peer});
     }
-    job_ = disk_.start({.action = DiskAction::read, .file = file_, .size = checkpoint_bytes_max});
+    reading_ =
+        disk_.start({.action = DiskAction::read, .file = file_, .size = checkpoint_bytes_max});
 }
 
 Bytes Checkpoints::state() const {
@@ -33,7 +38,8 @@ bool Checkpoints::draft(Index index, const StateMachine& state, std::size_t byte
             draft_.reserve(std::max(2 * record().size(), bytes_expected));
         wire::put(draft_, RecordHeader{.kind = RecordKind::checkpoint,
                                        .journal = journal_of_shard(shard_),
-                                       .index = index});
+                                       .index = index,
+                                       .saved = disk_.cluster()});
     }
     if (!state.checkpoint_part(parts_drafted_++, draft_)) return false;
     close_record(draft_, 0);
@@ -56,7 +62,7 @@ void Checkpoints::drop_draft() {
 // ask for the one in memory, and the disk's matters only when all of them have restarted, so most
 // are never written.
 void Checkpoints::keep(Buffer record) {
-    if ((kept_++ % saved_one_in != 0 && !must_save_) || job_) {
+    if ((kept_++ % saved_one_in != 0 && !must_save_) || job_ || reading_) {
         record_ = std::make_shared<Buffer>(std::move(record));
     } else {
         job_ =
@@ -76,8 +82,25 @@ bool Checkpoints::adopt(Bytes record) {
                   fmt::format("Ignoring {}: it is damaged or of another version", file_));
         return false;
     }
+    if (!disk_.owns(parsed->header.saved)) {
+        host_.log(Severity::alert, fmt::format("Ignoring {}: it is another cluster's", file_));
+        return false;
+    }
+    if (parsed->header.index <= index_) return false;
     index_ = parsed->header.index;
     return true;
+}
+
+// After a failure the peers are asked meanwhile.
+void Checkpoints::finish_reading(Instant now) {
+    if (!reading_ || !reading_->done()) return;
+    saved_at_ = now;
+    if (stage_ == Stage::reading) stage_ = Stage::starting;
+    if (!rereader_.settled(now, reading_)) return;
+    const Job job = std::move(reading_);
+    if (job->absent || !adopt(job->data)) return;
+    record_ = {job, &job->data};
+    on_disk_ = index_;
 }
 
 void Checkpoints::search() {
@@ -85,14 +108,11 @@ void Checkpoints::search() {
 }
 
 void Checkpoints::on_tick(Instant now) {
+    finish_reading(now);
     if (job_ && job_->done()) {
         const Job job = std::move(job_);
         saved_at_ = now;
-        if (stage_ == Stage::reading) {
-            if (job->error.empty() && adopt(job->data)) record_ = {job, &job->data};
-            on_disk_ = index_;
-            stage_ = Stage::starting;
-        } else if (job->error.empty()) {
+        if (job->error.empty()) {
             on_disk_ = saving_;
         } else {
             host_.log(Severity::warning, fmt::format("Can't save a checkpoint: {}", job->error));

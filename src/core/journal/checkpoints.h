@@ -5,6 +5,7 @@
 #include "journal/journal.h"
 #include "journal/messages.h"
 #include "journal/record.h"
+#include "journal/rereader.h"
 
 namespace headroom::journal {
 
@@ -26,8 +27,10 @@ public:
     [[nodiscard]] Index on_disk() const { return on_disk_; }
     // When the last one was read from the disk or written to it, or failed to be.
     [[nodiscard]] Instant saved_at() const { return saved_at_; }
+    // The replica has caught up without the disk's, so that may be replaced though it is unread.
+    void stop_reading() { reading_.reset(); }
     // The next checkpoint is to go to the disk, whether or not it is its turn.
-    void save_next() { must_save_ = !job_; }
+    void save_next() { must_save_ = !job_ && !reading_; }
     [[nodiscard]] bool must_save() const { return must_save_; }
 
     // A checkpoint is tens of megabytes, and the same thread may be leading another shard. So it is
@@ -42,6 +45,7 @@ private:
     void answer(NodeId from, const CheckpointQuery& query);
     void on_part(Instant now, NodeId from, const CheckpointPart& part);
     void pull(Instant now);
+    void finish_reading(Instant now);
     bool adopt(Bytes record);
     void keep(Buffer record);
     [[nodiscard]] Bytes record() const { return record_ ? Bytes(*record_) : Bytes{}; }
@@ -54,6 +58,8 @@ private:
     ClientId client_ = 0;
     std::shared_ptr<Buffer> record_;  // It may lie inside the job that read or saves it.
     Index index_ = 0;
+    Job reading_;
+    Rereader rereader_;
     Job job_;
     Index saving_ = 0;
     Index on_disk_ = 0;

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t readings_max = 256;
 constexpr std::uint32_t batch_entries_max = 4096;
 constexpr Index tail_entries = 16;
+constexpr Duration alert_interval = 10s;
 
 // How many of these records make one reply. Zero if the table is damaged from the start.
 std::size_t batch_size(std::span<const Range> places) {
@@ -65,12 +66,14 @@ void Fetches::on_fetch(NodeId from, const Fetch& fetch) {
                              log.table_offset(run->segment, fetch.journal), urgent});
 }
 
-void Fetches::on_tick() {
+void Fetches::on_tick(Instant now) {
     if (readings_.empty()) return;
     Reading& reading = readings_.front();
     if (!reading.job) return read_table(reading);
     if (!reading.job->done()) return;
-    if (reading.job->action == DiskAction::gather) {
+    if (reading.job->worth_repeating()) {
+        report_failure(now, reading);
+    } else if (reading.job->action == DiskAction::gather) {
         take_records(reading);
     } else if (gather_records(reading)) {
         return;
@@ -127,6 +130,15 @@ void Fetches::take_records(Reading& reading) {
         rest = rest.subspan(place.size);
         ++wanted.index;
     }
+}
+
+void Fetches::report_failure(Instant now, const Reading& reading) {
+    store_.set_aside(now, store_.copy(reading.reply.journal), reading.run.first, reading.run.count);
+    if (now < alert_after_) return;
+    alert_after_ = now + alert_interval;
+    host_.log(Severity::alert,
+              fmt::format("Can't read, and will try again: {}. If it lasts, replace this keeper",
+                          reading.job->error));
 }
 
 void Fetches::report_damage(const Reading& reading, Index first, std::uint32_t count) {

@@ -14,7 +14,7 @@ public:
     Fetches(Host& host, Disk& disk, Store& store) : host_(host), disk_(disk), store_(store) {}
 
     void on_fetch(NodeId from, const Fetch& fetch);
-    void on_tick();
+    void on_tick(Instant now);
 
 private:
     struct Reading {
@@ -30,12 +30,14 @@ private:
     void read_table(Reading& reading);
     bool gather_records(Reading& reading);
     void take_records(Reading& reading);
+    void report_failure(Instant now, const Reading& reading);
     void report_damage(const Reading& reading, Index first, std::uint32_t count);
 
     Host& host_;
     Disk& disk_;
     Store& store_;
     std::list<Reading> readings_;
+    Instant alert_after_;
 };
 
 }  // namespace headroom::journal

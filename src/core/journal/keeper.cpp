@@ -100,12 +100,12 @@ public:
     Instant on_tick(Instant now) override {
         if (loader_) {
             peers_.on_tick(now);
-            if (!loader_->on_tick()) return now + loading_tick;
+            if (!loader_->on_tick(now, peers_.all_loaded())) return now + loading_tick;
             loader_.reset();
             peers_.on_loaded();
         }
         for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
-        fetches_.on_tick();
+        fetches_.on_tick(now);
         peers_.on_tick(now);
         const Instant next_repair = repair_.on_tick(now);
         acknowledge_some();

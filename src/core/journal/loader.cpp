@@ -8,17 +8,26 @@ namespace headroom::journal {
 
 namespace {
 constexpr std::string_view unknown_layout = "is intact, but not in a layout that this build knows";
-}
+constexpr Duration read_patience = 5s;
+}  // namespace
 
 Loader::Loader(Host& host, Disk& disk, Store& store, Belongs belongs)
     : host_(host),
       disk_(disk),
       store_(store),
       belongs_(std::move(belongs)),
-      job_(disk.start({.action = DiskAction::list})) {}
+      job_(disk.start({.action = DiskAction::list})),
+      rereader_(host, disk, "start the other keepers, or replace this one") {}
 
-bool Loader::on_tick() {
-    if (refused_ || !job_->done()) return false;
+bool Loader::has_outcome(Instant now, bool peers_have_loaded) {
+    const bool gives_up = job_->done() && job_->action == DiskAction::read && peers_have_loaded &&
+                          rereader_.failing_for(now) >= read_patience;
+    if (gives_up) rereader_.give_up();
+    return gives_up || rereader_.settled(now, job_);
+}
+
+bool Loader::on_tick(Instant now, bool peers_have_loaded) {
+    if (refused_ || !has_outcome(now, peers_have_loaded)) return false;
     if (job_->action == DiskAction::list) {
         on_listed(*job_);
     } else if (Segment& segment = segments_.front(); segment.summarized) {
@@ -43,8 +52,6 @@ bool Loader::on_tick() {
 
 // The bulk log comes last, since it holds the replacements for damaged entries of both.
 void Loader::on_listed(const DiskJob& job) {
-    refused_ = !job.error.empty();
-    if (refused_) return host_.log(Severity::alert, fmt::format("Can't start: {}", job.error));
     std::set<std::string_view> names;
     for (const FileInfo& file : job.files) names.insert(file.name);
     for (std::uint32_t id = 0; id < log_count; ++id) {

@@ -1,11 +1,14 @@
 // Fills a Store from the disk when a keeper starts.
 //
 // Whatever is torn, damaged or missing is passed over. That can only make the disk look older than
-// it is, which a keeper assumes anyway until it has heard from its peers.
+// it is, which a keeper assumes anyway until it has heard from its peers. But that allows for one
+// bad disk, and one passing fault can fail the reads of all three. So those are repeated, and a
+// file that stays unreadable is passed over only once the peers are known to have read theirs.
 #pragma once
 
 #include <functional>
 
+#include "journal/rereader.h"
 #include "journal/store.h"
 
 namespace headroom::journal {
@@ -18,7 +21,7 @@ public:
 
     // True once the store is ready. It never is if the files are of another version, or hold
     // a journal that doesn't belong on this keeper.
-    bool on_tick();
+    bool on_tick(Instant now, bool peers_have_loaded);
 
 private:
     struct Segment {
@@ -28,6 +31,7 @@ private:
         bool summarized = false;
     };
 
+    bool has_outcome(Instant now, bool peers_have_loaded);
     void on_listed(const DiskJob& job);
     void read_next();
     bool load_summary(const Segment& segment, Bytes file);
@@ -43,6 +47,7 @@ private:
     Store& store_;
     Belongs belongs_;
     Job job_;
+    Rereader rereader_;
     std::deque<Segment> segments_;
     std::array<std::uint32_t, log_count> next_numbers_{};
     bool refused_ = false;

@@ -64,6 +64,11 @@ bool Peers::all_reported() const {
                        [](const auto& entry) { return entry.second.reported; });
 }
 
+bool Peers::all_loaded() const {
+    return std::all_of(peers_.begin(), peers_.end(),
+                       [](const auto& entry) { return entry.second.early_report.has_value(); });
+}
+
 void Peers::on_tick(Instant now) {
     if (tails_lost_ != store_.tails_lost()) {
         tails_lost_ = store_.tails_lost();

@@ -36,6 +36,8 @@ public:
     bool may_acknowledge(JournalId journal);
     bool may_vote(JournalId journal);
     [[nodiscard]] bool all_reported() const;
+    // While this keeper is loading: each of the others has finished that, and has reported.
+    [[nodiscard]] bool all_loaded() const;
     // When a peer last reported for the first time.
     [[nodiscard]] Instant joined_at() const { return joined_at_; }
 

@@ -5,7 +5,8 @@
 //
 // The checksum is XXH3 of all that follows it, seeded with the record's offset in its file, so a
 // record that has strayed, or that is quoted inside another, does not pass. The first 16 bytes keep
-// their meaning in every version.
+// their meaning in every version. In a checkpoint and in a pack's contents, `saved` is the id of
+// the cluster, or zero.
 #pragma once
 
 #include "journal/lineage.h"

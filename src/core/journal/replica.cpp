@@ -166,6 +166,7 @@ private:
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         unrest_.on_promise(now, promised, saved);
+        if (applied_ >= saved && ballot_->silent_for({})) checkpoints_.stop_reading();
         // A rival's bid may show in one keeper's vote a moment before it does in the others'.
         if (std::exchange(promised_, promised) < promised) {
             bids_from_ = now + 2 * settings_.leader_heartbeat;

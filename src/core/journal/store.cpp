@@ -6,6 +6,10 @@
 
 namespace headroom::journal {
 
+namespace {
+constexpr Duration set_aside_for = 1s;
+}
+
 std::optional<Hole> find_hole(const Copy& copy, Index from) {
     const Lineage& lineage = copy.state.lineage;
     from = std::max(from, copy.state.dropped + 1);
@@ -107,11 +111,32 @@ void Store::forget(Copy& copy, Stamp first, std::uint32_t count) {
     ++tails_lost_;
 }
 
+void Store::set_aside(Instant now, Copy& copy, Stamp first, std::uint32_t count) {
+    auto run = copy.runs.find(first);
+    if (!run || first.index > copy.state.saved) return;
+    run->count = std::min<Index>({run->count, count, copy.state.saved + 1 - first.index});
+    copy.unreadable.add(*run);
+    copy.runs.erase(first, run->count);
+    copy.whole = std::min(copy.whole, first.index - 1);
+    take_back_at_ = std::min(take_back_at_, now + set_aside_for);
+}
+
+// What a peer has supplied meanwhile keeps its new place.
+void Store::take_back_unreadable() {
+    take_back_at_ = Instant::max();
+    for (auto& [journal, copy] : copies_) {
+        if (copy.unreadable.all().empty()) continue;
+        for (const Run& run : copy.runs.all()) copy.unreadable.add(run);
+        copy.runs = std::exchange(copy.unreadable, {});
+    }
+}
+
 void Store::drop(Copy& copy, Index last) {
     // Beyond what it knows to be saved, this copy may not be the journal that was archived.
     last = std::max(copy.state.dropped, std::min(last, copy.state.saved));
     if (last == 0) return;
     copy.runs.erase_up_to(last);
+    copy.unreadable.erase_up_to(last);
     dropped_ = true;
     if (last <= copy.state.dropped) return;
     copy.state.dropped = last;
@@ -121,8 +146,10 @@ void Store::drop(Copy& copy, Index last) {
 void Store::retire_segments(std::uint32_t id) {
     std::set<std::uint32_t> needed;
     for (const auto& [journal, copy] : copies_) {
-        for (const Run& run : copy.runs.all()) {
-            if (run.log == id) needed.insert(run.segment);
+        for (const Runs* runs : {&copy.runs, &copy.unreadable}) {
+            for (const Run& run : runs->all()) {
+                if (run.log == id) needed.insert(run.segment);
+            }
         }
     }
     for (const JournalId journal : logs_[id].retire_segments(needed)) {
@@ -148,6 +175,7 @@ void Store::await_write(Copy& copy) {
 
 const std::vector<Copy*>& Store::on_tick(Instant now) {
     synced_.clear();
+    if (now >= take_back_at_) take_back_unreadable();
     const bool dropped = std::exchange(dropped_, false);
     for (std::uint32_t id = 0; id < log_count; ++id) {
         if (dropped) retire_segments(id);

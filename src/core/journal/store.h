@@ -15,6 +15,7 @@ struct Copy {
     Epoch fenced = 0;
     Stamp synced;
     Runs runs;
+    Runs unreadable;  // Saved entries that are missing for now, and whose segments must stay.
     Index whole = 0;  // No entry up to here is missing.
     std::uint64_t bytes = 0;
     std::uint64_t changed = 0;  // The store's count of changes, when the state last changed.
@@ -57,6 +58,9 @@ public:
     void fill(Copy& copy, Index index, Bytes entry);
     // These entries can't be read back. If they may be unsaved, the copy now ends before them.
     void forget(Copy& copy, Stamp first, std::uint32_t count);
+    // A read of these entries failed. Those that are saved count as missing for a while, so that
+    // they are copied from a peer if one has them, and are tried again if not.
+    void set_aside(Instant now, Copy& copy, Stamp first, std::uint32_t count);
 
     // Gives up the saved entries up to `last`, and any segment that this leaves unused.
     void drop(Copy& copy, Index last);
@@ -78,6 +82,7 @@ private:
     void await_write(Copy& copy);
     void write(Instant now, std::uint32_t id);
     void retire_segments(std::uint32_t id);
+    void take_back_unreadable();
 
     KeeperSizes sizes_;
     std::array<Log, log_count> logs_;
@@ -88,6 +93,7 @@ private:
     std::uint64_t changes_ = 1;
     std::uint64_t tails_lost_ = 0;
     bool dropped_ = false;
+    Instant take_back_at_ = Instant::max();
 };
 
 }  // namespace headroom::journal

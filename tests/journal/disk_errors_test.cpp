@@ -1,0 +1,129 @@
+// Disk errors that pass, on every disk at once, as when the nodes share one.
+#include "journal/site.h"
+
+namespace headroom::journal {
+namespace {
+
+using enum DiskAction;
+
+class DiskErrors : public testing::Test {
+protected:
+    DiskErrors() { world.run_for(2s); }
+
+    // Every job of this kind but the first few.
+    void fail(NodeId node, DiskAction action, int spared, Duration time) {
+        site.disk(node).fail_when(
+            [=, this, until = world.now() + time, seen = 0](const DiskRequest& job) mutable {
+                return job.action == action && seen++ >= spared && world.now() < until;
+            });
+    }
+
+    void drop_up_to(Index last) {
+        const Dropper& dropper = site.run_tool([&](Host& host) {
+            return make_dropper(host, site.settings, incarnation_of(journal), last);
+        });
+        ASSERT_TRUE(world.run_until([&] { return dropper.done(); }, 5s));
+        site.witness.give_up(journal, last);
+    }
+
+    void read_for(Duration time) {
+        Reader& reader =
+            site.run_tool([&](Host& host) { return make_reader(host, site.settings, journal); });
+        const auto drain = [&] {
+            while (reader.next()) continue;
+            return false;
+        };
+        std::ignore = world.run_until(drain, time);
+        world.kill(site.last_tool());
+    }
+
+    Site site{1, {.gateways = 1, .ledgers = 1, .shards = 0}};
+    sim::World& world = site.world;
+    JournalId journal = site.incarnations.front();
+};
+
+TEST_F(DiskErrors, KeepersLoseNothingWhicheverOperationFails) {
+    Index dropped = 0;
+    for (const DiskAction action : {list, read, gather, write, reserve, replace, remove}) {
+        for (const int spared : {0, 1, 5, 12}) {
+            for (std::uint32_t index = 0; index < 3; ++index) {
+                fail(keeper(index), action, spared, 500ms);
+                site.restart(keeper(index));
+            }
+            read_for(300ms);
+            drop_up_to(dropped += 100);
+            ASSERT_TRUE(site.advances(journal, 2s)) << raw(action) << " " << spared;
+            ASSERT_TRUE(site.has_three_copies(journal)) << raw(action) << " " << spared;
+        }
+    }
+}
+
+TEST_F(DiskErrors, ASegmentThatNoKeeperCanReadIsNotDeleted) {
+    for (std::uint32_t index = 0; index < 3; ++index) fail(keeper(index), read, 0, 3s);
+    read_for(500ms);
+    drop_up_to(1);
+    world.run_for(3s);
+    EXPECT_TRUE(site.logged("Input/output error"));
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(DiskErrors, NoKeeperStartsWithoutASegmentThatNoneCanRead) {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        fail(keeper(index), read, 0, 20s);
+        site.restart(keeper(index));
+    }
+    world.run_for(10ms);
+    EXPECT_FALSE(site.advances(journal, 19s));
+    EXPECT_TRUE(site.advances(journal, 2s));
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(DiskErrors, ASegmentThatStaysUnreadableIsCopiedFromThePeers) {
+    site.disk(keeper(0)).fail_when(
+        [](const DiskRequest& job) { return job.file == "bulk-0000000001.log"; });
+    EXPECT_TRUE(site.has_three_copies(journal));
+
+    site.disk(keeper(1)).fail_when(
+        [](const DiskRequest& job) { return job.file.starts_with("bulk-0000000002."); });
+    site.restart(keeper(1));
+    world.run_for(11s);
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+class Checkpointed : public testing::Test {
+protected:
+    Checkpointed() {
+        world.run_for(3s);
+        for (std::uint32_t index = 0; index < 3; ++index) site.crash(ledger(index));
+    }
+
+    Site site{1, {.gateways = 0, .shards = 1}};
+    sim::World& world = site.world;
+};
+
+TEST_F(Checkpointed, AFailedReadIsRepeated) {
+    for (std::uint32_t index = 0; index < 3; ++index) world.cut(ledger(1), keeper(index));
+    int failures = 3;
+    site.disk(ledger(1)).fail_when([&](const DiskRequest&) { return failures-- > 0; });
+    world.start(ledger(1));
+    world.run_for(1s);
+    EXPECT_NE(site.ledger_node(1)->shard(0).digest(), 0);
+}
+
+TEST_F(Checkpointed, AnotherClustersIsIgnored) {
+    site.disk(ledger(1)).wipe();
+    site.disk(ledger(1)).set_cluster(1);
+    for (const std::uint32_t index : {0, 1}) world.start(ledger(index));
+    world.run_for(3s);
+    for (std::uint32_t index = 0; index < 3; ++index) world.cut(ledger(1), keeper(index));
+    site.crash(ledger(0));
+    for (const std::uint64_t cluster : {1, 2}) {
+        site.disk(ledger(1)).set_cluster(cluster);
+        site.restart(ledger(1));
+        world.run_for(1s);
+        EXPECT_EQ(site.ledger_node(1)->shard(0).digest() != 0, cluster == 1);
+    }
+}
+
+}  // namespace
+}  // namespace headroom::journal
