@@ -24,7 +24,8 @@ struct Arguments {
 };
 
 Result<> create_if_missing(const config::Path& path) {
-    if (std::filesystem::exists(path)) return {};
+    const auto present = config::is_present(path);
+    if (!present || *present) return present.map([](bool) {});
     return cluster::write_sample_cluster(path).map([&] {
         fmt::print("wrote {}; the firm's data is in {}\n", path.string(),
                    (path.parent_path() / config::ClusterFile{}.reference_folder).string());
@@ -91,7 +92,7 @@ Result<int> run_up(const Arguments& arguments) {
 // A slip in the file must not keep its nodes running: their locks are in the data folder.
 Result<config::ClusterFile> load_to_stop(const Arguments& arguments) {
     auto file = config::load(arguments.path());
-    if (file || !std::filesystem::exists(arguments.path())) return file;
+    if (file || config::is_present(arguments.path()) != true) return file;
     if (!arguments.selection.host.empty()) {
         return failure("{}; nothing was stopped: mend that, or leave out --host", file.error());
     }

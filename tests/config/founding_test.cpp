@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "config/fault_hooks.h"
+#include "config/faulty_file.h"
 #include "config/files.h"
 #include "config/secrets.h"
 #include "config/terms.h"
@@ -120,6 +121,22 @@ TEST_F(Founding, ASecretThatCantBeLookedAtIsNotReplaced) {
     write("there", "first");
     must(create_file(folder_ / "there", "second", Readers::owner));
     EXPECT_EQ(must(read_file(folder_ / "there")), "first");
+}
+
+TEST_F(Founding, AFileWithFaultsStillLeadsToItsClusterUnlessTheyHideWhichThatIs) {
+    ClusterFile file = loaded("cluster.data_folder = 'books'\ntopology.shards = 2");
+    must(found(file));
+    const std::string sound = must(read_file(file.path)) + "\n";
+    std::string warning;
+    for (const std::string fault : {"[desk]\nwarn_at = 70", "[desk\nwarn_at = 0.7",
+                                    "[dusk]\na = 1\nb = 'open", "topology.shards = 2"}) {
+        write("cluster.toml", sound + fault);
+        const ClusterFile read = must(load_despite_faults(file.path, warning));
+        EXPECT_THAT(warning, HasSubstr("cluster.toml:")) << fault;
+        EXPECT_EQ(to_toml(read), to_toml(file)) << fault;
+    }
+    write("cluster.toml", "cluster.data_folder = 'books");
+    EXPECT_FALSE(load_despite_faults(file.path, warning));
 }
 
 TEST_F(Founding, RemembersItsPortsAndItsSecret) {
