@@ -186,7 +186,7 @@ struct Board {
     }
 
     [[nodiscard]] bool ready(Instant now) const {
-        return now < prices_until.load() && exchanges_tried.load() &&
+        return now < prices_until.load() && moves.are_vouched_for() && exchanges_tried.load() &&
                std::all_of(shards.begin(), shards.end(),
                            [&](const ShardLine& shard) { return now < shard.lease_until.load(); });
     }

@@ -9,6 +9,7 @@ Moments::Moments(MoveTable& table, const model::Underlyings& underlyings, std::s
     : table_(table),
       underlyings_(underlyings),
       blind_max_(settings.blind_max),
+      age_max_(settings.price_age_max),
       turn_max_(2 * settings.gateway_tick() + turn_spare),
       moments_(table.copies + 1),
       shards_(shards) {
@@ -31,6 +32,11 @@ void Moments::on_moved(FeedPlace place, double volatility_change, bool is_gap) {
 }
 
 void Moments::on_complete(FeedPlace place, Instant complete_at) {
+    const Milestone last = milestones_.empty() ? Milestone{} : milestones_.back();
+    if (place.life != last.place.life ||
+        (place != last.place && complete_at - last.left_at > age_max_)) {
+        for (Shard& shard : shards_) shard.known_from = place;
+    }
     if (!milestones_.empty() && !place.covers(milestones_.back().place)) milestones_.clear();
     if (!milestones_.empty() && milestones_.back().place == place) milestones_.pop_back();
     milestones_.push_back({place, complete_at});
@@ -40,6 +46,13 @@ Instant Moments::left_at(FeedPlace place) const {
     const auto beyond = std::ranges::partition_point(
         milestones_, [&](const Milestone& each) { return place.covers(each.place); });
     return beyond == milestones_.begin() ? Instant{} : std::prev(beyond)->left_at;
+}
+
+void Moments::on_new_leader(std::uint32_t shard) {
+    Shard& each = shards_[shard];
+    each.word = {};
+    const FeedPlace oldest = moments_[each.before].place;
+    if (oldest.covers(each.known_from)) each.known_from = oldest;
 }
 
 void Moments::on_word(std::uint32_t shard, const Vouched& word) {
@@ -118,6 +131,11 @@ void Moments::follow(Instant now, Shard& shard) {
     shard.before = kept_[position];
     shard.settled = kept_[newest_covered(shard.word.settled, shard.settled)];
     shard.look = {};
+    if (!shard.word.guarded.covers(shard.known_from)) {
+        shard.look.unsettled = Stretch(HUGE_VAL);
+        shard.overdue_at = MoveTable::Shard::unvouched;
+        return;
+    }
     shard.overdue_at = Instant::max();
     if (!shard.word.settled.covers(moved_at_) && moments_[shard.settled].left_at != Instant{}) {
         shard.overdue_at =

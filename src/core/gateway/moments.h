@@ -1,7 +1,8 @@
 // Keeps copies of recent prices, to tell how they have moved since a shard's word.
 //
 // A shard names its look by a place in the feed. The gateway may never have stood at just that
-// place, so it keeps the last copy before it and the first after it.
+// place, so it keeps the last copy before it and the first after it. If it has nothing from before
+// that place, it can't tell what has moved, and lets no order pass until the shard looks again.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -27,7 +28,7 @@ public:
     void on_complete(FeedPlace place, Instant complete_at);
 
     // A new leader may not have looked as far as the last one had.
-    void on_new_leader(std::uint32_t shard) { shards_[shard].word = {}; }
+    void on_new_leader(std::uint32_t shard);
     // The shard's terms must be on the Board first. Its words may overtake each other.
     void on_word(std::uint32_t shard, const Vouched& word);
 
@@ -54,6 +55,7 @@ private:
 
     struct Shard {
         Vouched word;
+        FeedPlace known_from;  // The moves since any earlier look are unknown.
         Copy before = 1;
         Copy settled = 1;
         MoveTable::Look look;
@@ -73,6 +75,7 @@ private:
     MoveTable& table_;
     const model::Underlyings& underlyings_;
     const Duration blind_max_;
+    const Duration age_max_;
     const Duration turn_max_;
     std::vector<Moment> moments_;  // By the number of their copy.
     std::vector<Copy> kept_{1};    // Oldest first.

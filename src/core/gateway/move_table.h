@@ -1,6 +1,7 @@
 // Prices, and how they have moved since each shard last looked at them. The agent writes it.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <span>
@@ -46,6 +47,9 @@ struct MoveTable {
         friend bool operator==(const Look&, const Look&) = default;
     };
     struct Shard {
+        // As `overdue_at`: it has not looked at any prices that the gateway has had.
+        static constexpr Instant unvouched = Instant::min();
+
         std::atomic<Look> look{};
         std::atomic<Instant> overdue_at{Instant::max()};  // From then on `unsettled` counts.
     };
@@ -64,6 +68,11 @@ struct MoveTable {
     [[nodiscard]] float* copy(std::size_t number) { return &prices[number * slots_max]; }
     [[nodiscard]] const float* copy(std::size_t number) const {
         return &prices[number * slots_max];
+    }
+
+    [[nodiscard]] bool are_vouched_for() const {
+        return std::ranges::none_of(
+            shards, [](const Shard& each) { return each.overdue_at.load() == Shard::unvouched; });
     }
 
     const std::size_t slots_max;

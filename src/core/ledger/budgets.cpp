@@ -219,6 +219,19 @@ void Budgets::review_for_prices(Instant now, std::span<const std::uint32_t> plac
                  [&](std::uint32_t place) { review_for_prices(now, place); });
 }
 
+void Budgets::follow_hearing(Instant now) {
+    const bool are_fresh = marks_.are_fresh(now);
+    if (const std::pair hearing{are_fresh, is_deaf()};
+        std::exchange(hearing_, hearing) != hearing) {
+        hurry_until_review_ = reviews_ + states_.size();
+        holds_word_ = vouched_.guarded == FeedPlace{};
+        reopened_by_.reset();
+    }
+    if (!holds_word_ || !are_fresh) return;
+    if (!reopened_by_ && reviews_ >= hurry_until_review_) reopened_by_ = office_.appended();
+    holds_word_ = !reopened_by_ || !office_.is_saved(*reopened_by_);
+}
+
 // Gateways are told of a look only once every account that it found has been reviewed.
 void Budgets::follow_prices(Instant now) {
     if (looked_.empty()) {
@@ -232,7 +245,7 @@ void Budgets::follow_prices(Instant now) {
     looked_ = looked_.subspan(slice.size());
     review_for_prices(now, slice);
     if (stopped_by_look_ * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
-    if (looked_.empty()) vouched_.guarded = looked_at_;
+    if (looked_.empty() && !holds_word_) vouched_.guarded = looked_at_;
 }
 
 // A look may be long, and gateways stop once open orders are not settled. So these don't wait for
@@ -273,6 +286,7 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     for (const AccountId id : covers_.work(now)) revalue(now, id);
     const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
+    follow_hearing(now);
     const bool has_swept_once = swept_edition_.has_value();
     if (unswept_ > 0) sweep(now);
     if (has_swept_once || unswept_ == 0) {

@@ -28,6 +28,7 @@ public:
     void on_report_end(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
         marks_.move(market_.prices(), changed, market_.place());
+        marks_.keep_fresh(market_.fresh_until());
     }
     void age_prices(Instant now) {
         marks_.beliefs.age(now, office_.settings.gain_wait, office_.books.reference(),
@@ -68,6 +69,7 @@ public:
     [[nodiscard]] Lookahead ahead() const { return {office_.books, states_, blind_spots_}; }
     [[nodiscard]] const Covers& covers() const { return covers_; }
     [[nodiscard]] const Marks& marks() const { return marks_; }
+    [[nodiscard]] bool is_deaf() const { return blind_spots_.is_deaf(); }
     // Many accounts are being stopped for prices, so this is no time for a change of leader.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
 
@@ -80,6 +82,7 @@ private:
     bool add_turns(Instant now);
     void sweep(Instant now);
     void review_for_prices(Instant now, std::span<const std::uint32_t> places);
+    void follow_hearing(Instant now);
     void follow_prices(Instant now);
     void settle_open_orders(Instant now);
     void review_for_prices(Instant now, std::uint32_t place);
@@ -108,6 +111,11 @@ private:
     FeedPlace looked_at_;
     std::size_t stopped_by_look_ = 0;
     Vouched vouched_;
+    std::pair<bool, bool> hearing_{true, false};  // Whether prices were fresh, and it was deaf.
+    // A leader that began without prices has stopped every account. A gateway is ready once it has
+    // the word, so that waits until all have had their turn, and that is saved.
+    bool holds_word_ = false;
+    std::optional<journal::Index> reopened_by_;
     std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
     FeedPlace settling_;
     std::size_t debtors_to_settle_ = 0;

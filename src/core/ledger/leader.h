@@ -27,6 +27,8 @@ public:
     [[nodiscard]] bool is_cut_off(Instant now) const {
         return roll_call_.has_lost_most(now) || drop_copies_.is_stranded(now);
     }
+    // Gateways have prices that it lacks.
+    [[nodiscard]] bool is_deaf() const { return budgets_.is_deaf(); }
     void expect_gateways(Instant by) { roll_call_.expect_gateways(by); }
     [[nodiscard]] bool is_at_ease(Instant now) const {
         return !budgets_.is_stormy(now) && roll_call_.all_are_renewing(now);

@@ -103,7 +103,8 @@ public:
     }
 
     void on_offer(Instant now, const HandbackOffer& offer) {
-        if (offer.shard == shard_ && replica_ && handback_.accepts(now) && replica_->relieve(now)) {
+        if (offer.shard == shard_ && replica_ && handback_.accepts(now) &&
+            now < premises_.prices.fresh_until() && replica_->relieve(now)) {
             relieving_until_ = now + premises_.settings.lease_term;
         }
     }
@@ -126,6 +127,7 @@ public:
         if (leader_) {
             leader_->on_prices(changed_prices);
             next = leader_->on_tick(now);
+            offer_if_deaf(now);
             step_down_if_cut_off(now);
         }
         if (!replica_ && now >= away_until_) replica_ = make_replica();
@@ -142,6 +144,21 @@ private:
     std::unique_ptr<journal::Replica> make_replica() {
         return journal::make_replica(premises_.host, disk_, premises_.settings, premises_.node,
                                      shard_, *this, premises_.sizes);
+    }
+
+    // Only a standby with fresh prices accepts, so an outage of the feed changes no leader.
+    void offer_if_deaf(Instant now) {
+        const Settings& settings = premises_.settings;
+        if (!leader_->is_deaf()) deaf_offer_at_ = now + settings.leader_timeout;
+        if (now < deaf_offer_at_) return;
+        deaf_offer_at_ = now + settings.leader_timeout;
+        const Topology& topology = settings.topology;
+        const std::uint32_t node = topology.ledger_of(shard_, deaf_offers_++ % topology.replicas());
+        if (node == premises_.node) {
+            deaf_offer_at_ = now;
+        } else {
+            premises_.host.send({Role::ledger, node}, HandbackOffer{shard_});
+        }
     }
 
     // It invites the standbys first. If it can't reach them either, it falls silent for long enough
@@ -200,6 +217,8 @@ private:
     Instant expects_from_;
     Handback handback_;
     Instant relieving_until_;
+    Instant deaf_offer_at_;
+    std::uint32_t deaf_offers_ = 0;
 };
 
 class LedgerNode final : public Node {

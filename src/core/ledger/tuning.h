@@ -58,6 +58,7 @@ inline constexpr double stretch_awaiting_reports_max = 0.1;
 inline constexpr std::size_t blind_spots_apart_max = 12;
 // The prices that a successor would count from are journalled this often.
 inline constexpr Duration marks_noted_interval = 400ms;
+inline constexpr std::size_t marks_per_record = 32768;
 
 // A room is valued again once its bound may be off by this part of the spare, but unless a stop
 // depends on it, after a rest that grows with its holdings, and at the latest after

@@ -25,8 +25,16 @@ constexpr Duration telling_cost = 500us;
 // A slow account's figures are checked whenever its spare moves, and any account's this often.
 constexpr Duration check_interval = tuning::turn_interval / 2;
 
+// More than any order loses.
+constexpr double blind_advice = 1e20;
+
+bool was_blind(const Advice& advice) {
+    return advice.plain && advice.plain->front() >= blind_advice;
+}
+
 // An order that can't deepen a deficit has room too.
 double with_deficit(double room, const Safety& safety) {
+    if (!safety.fit.has_prices) return blind_advice;
     const Room& bound = safety.room;
     const double most = room + std::max(0.0, -safety.least) + bound.doubt() - bound.drift();
     return std::max(0.0, most) * (1 + float_error);
@@ -45,7 +53,7 @@ void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& al
         outgrown = outgrown || room[probe] > (*advice.plain)[probe];
         shrunk = shrunk || room[probe] * 2 < (*advice.plain)[probe];
     }
-    const bool is_quiet = allocation.flow.orders_per_s < 1;
+    const bool is_quiet = allocation.flow.orders_per_s < 1 || was_blind(advice);
     if (advice.plain && !outgrown && !(shrunk && is_quiet)) return;
     if (outgrown) {
         const float lead = (plain_lead - 1) * std::ranges::min(room) +

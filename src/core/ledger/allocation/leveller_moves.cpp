@@ -140,9 +140,9 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     const double unleased = unpledged(fit) - fit.claimed + to_double(allocation.allotted);
     const bool is_held_back =
         pool > unleased + (allocation.wants.all().empty() ? stale_part / 2 * spare : 0);
-    if (is_held_back && fit.is_open) level_again(now + sessions_.round_trip(), id);
+    if (is_held_back && fit.may_grant()) level_again(now + sessions_.round_trip(), id);
     const Money grantable = money_below(std::min(pool, unleased));
-    if (grantable > Money{} && fit.is_open) {
+    if (grantable > Money{} && fit.may_grant()) {
         const WideMicros claimed = office_.books.account(id).claimed;
         const Money unclaimed = money_below(unpledged(fit) - fit.claimed);
         const Money kept = money_below(kept_part * needs.reserve);
@@ -152,7 +152,7 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     }
     const double step = stale_part / 4 * spare;
     allocation.split = {
-        .settled = !is_held_back && allocation.wants.all().empty() && (fit.is_open || pool < 0),
+        .settled = !is_held_back && allocation.wants.all().empty() && (fit.may_grant() || pool < 0),
         .roster = roster_,
         .spare = std::max(0.0, pool + to_double(allocation.free)),
         .pool_min = pool < 0     ? pool
@@ -248,7 +248,7 @@ void Leveller::restock(AccountId id, const Fit& fit, Allocation& allocation, dou
     const bool has_bursts = allocation.flow.surge > burst_orders * allocation.flow.mean;
     const double ceiling = fit.ceiling + (has_bursts ? lender_extra_part * unleased : 0);
     const double target =
-        fit.is_open ? std::max(0.0, std::min(ceiling, unpledged(fit)) - claimed + allotted) : 0;
+        fit.may_grant() ? std::max(0.0, std::min(ceiling, unpledged(fit)) - claimed + allotted) : 0;
     if (allotted > (1 + allotment_band) * target) {
         allotments_.take_back(id, allocation, money_above(allotted - target));
     } else if (target > (1 + allotment_band) * allotted) {

@@ -160,7 +160,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
             .version = sessions_.next_version()};
     }
     settle_limit(each);
-    if (safety.step == Step::in_force) lend(each);
+    if (safety.step == Step::in_force && marks_.are_fresh(now)) lend(each);
     watch_deficit(each);
     set_stop(each);
     set_fit(each);
@@ -220,6 +220,9 @@ Terms Limits::stop_of(const Case& each) const {
 
     const auto& [now, sure] = safety.capacities;
     const bool was_open = before.stop == Reason::none;
+    // Gateways guard an open account against the moves since the last look, but not for ever.
+    const bool has_prices = marks_.are_fresh(each.now);
+    if (!has_prices && (!was_open || blind_spots_.is_deaf())) return {.stop = Reason::price_move};
     if (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0) {
         return {.stop = Reason::none};
     }
@@ -228,7 +231,7 @@ Terms Limits::stop_of(const Case& each) const {
                              : each.left_where_lent(sure) >= 0;
     const bool moved = safety.room.largest_move() > 0 || safety.room.drift() > 0;
     Terms terms{.stop = moved ? Reason::price_move : Reason::recalled, .reduces = reduces};
-    if (const auto full = full_scenario(each)) {
+    if (const auto full = full_scenario(each); full && has_prices) {
         terms.stop = safety.deficit_since != Instant{} ? Reason::deficit : Reason::no_headroom;
         terms.full_in = *full;
     }
@@ -256,8 +259,10 @@ void Limits::set_fit(Case& each) const {
     fit.claimed = each.claimed;
     fit.capacity = each.left(sure) + each.claimed;
     fit.is_open = !is_stopped && each.left(sure) >= 0;
-    fit.is_sure = fit.is_open ||
-                  (is_stopped && safety.step == Step::in_force && each.left_where_lent(sure) >= 0);
+    fit.has_prices = marks_.are_fresh(each.now);
+    const bool may_reduce =
+        is_stopped && safety.step == Step::in_force && each.left_where_lent(sure) >= 0;
+    fit.is_sure = fit.has_prices && (fit.is_open || may_reduce);
 
     // An old loan that is about to be confirmed away is no reason for a recall.
     const double used = each.allocation.used_of(each.claimed);

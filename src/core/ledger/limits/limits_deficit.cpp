@@ -76,7 +76,7 @@ std::vector<Closable> Limits::closings_that_help(const Case& each) const {
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     if (safety.deficit_since == Instant{}) safety.deficit_uses.clear();
-    if (safety.step == Step::frozen) return;
+    if (safety.step == Step::frozen || !marks_.are_fresh(each.now)) return;
     if (office_.books.is_outdated(each.id)) {
         safety.deficit_since = {};
         return;

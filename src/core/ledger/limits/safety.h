@@ -30,7 +30,10 @@ struct Fit {
     // `claimed` fits in each scenario in which a gateway could approve. Nothing is granted
     // otherwise.
     bool is_sure = false;
-    bool is_open = false;  // That is every scenario.
+    bool is_open = false;     // That is every scenario.
+    bool has_prices = false;  // Without fresh ones nothing is sure, granted or blocked.
+
+    [[nodiscard]] bool may_grant() const { return is_open && has_prices; }
 };
 
 // The kindest amounts in any terms that a gateway may still have.

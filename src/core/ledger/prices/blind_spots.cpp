@@ -48,6 +48,26 @@ void BlindSpots::follow_prices(Instant now, bool moved) {
     moves_.age(now - office_.settings.price_grace);
 }
 
+// True if the ranges have grown, which they do at both ends of a deaf spell.
+bool BlindSpots::follow_hearing(Instant now) {
+    const auto hears_more = [&](const Session& session) {
+        return sessions_.is_responsive(now, session) && !marks_.place().covers(session.marked);
+    };
+    const bool is_deaf =
+        !marks_.are_fresh(now) && (is_deaf_ || std::ranges::any_of(sessions_.all(), hears_more));
+    if (std::exchange(is_deaf_, is_deaf) == is_deaf) return false;
+    const model::Underlyings& underlyings = marks_.underlyings();
+    for (const double way : {-1, 1}) {
+        model::Underlyings::Snapshot prices = underlyings.snapshot();
+        for (Marks::Slot slot = 0; slot < prices.size(); ++slot) {
+            prices[slot] += static_cast<float>(way * underlyings.stride(slot));
+        }
+        newer_.include(prices);
+        widen_spots(prices);
+    }
+    return true;
+}
+
 // Fills go on out of sight, at any of the prices on the way, and so do approvals while a lease
 // lasts.
 void BlindSpots::widen_spots(const model::Underlyings::Snapshot& prices) {
@@ -161,21 +181,29 @@ void BlindSpots::note_marks(Instant now) {
             differs(range.highs[slot], noted.highs[slot])) {
             record.spans.push_back({slot, range.lows[slot], range.highs[slot]});
         }
+        if (record.spans.size() < tuning::marks_per_record) continue;
+        // Who is silent changes only with the last part, once all that it rests on is noted.
+        office_.commit(records::MarksNoted{std::exchange(record.spans, {}), noted.silent});
+        office_.append_if_large(now);
     }
     if (!record.spans.empty() || record.silent != noted.silent) office_.commit(record);
     volatility_notes_.note(range.volatility_changes, !is_same);
 }
 
 BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
+    const bool has_widened = follow_hearing(now);
+    // Until it has had prices, all accounts are stopped, and the last leader's notes stand.
+    if (newer_at_ == Instant{} && !marks_.are_fresh(now) && !is_deaf_) return {};
     const bool moved = std::exchange(version_, marks_.version()) != marks_.version();
     follow_prices(now, moved);
+    if (has_widened) noted_at_ = {};
     const bool shrank =
         std::erase_if(gateways_, [&](const Spot& spot) { return !is_blind(now, spot.seat); }) != 0;
     const bool has_late_fills = follow_fills(now, fills_known);
-    const bool grew = add_spots(now) || has_late_fills;
+    const bool grew = add_spots(now) || has_late_fills || has_widened;
     settle(now);
     note_marks(now);
-    if (now - newer_at_ > office_.settings.price_grace) {
+    if (!is_deaf_ && now - newer_at_ > office_.settings.price_grace) {
         std::swap(older_, newer_);
         newer_.lows = newer_.highs = marks_.underlyings().snapshot();
         newer_.volatility_changes = marks_.volatility_changes();

@@ -7,6 +7,9 @@
 //
 // Either may stay silent for longer than its leader lives, so the books keep the prices and
 // volatilities that the rise is counted from.
+//
+// A leader that has lost prices which gateways still have is deaf. It stops every account, and
+// takes the orders that passed before that to have come at any price within a scan range.
 #pragma once
 
 #include <memory>
@@ -30,6 +33,8 @@ public:
     Change on_tick(Instant now, Instant fills_known);
     // Up to here, every gateway has reported what prices did to its orders, or is allowed for.
     [[nodiscard]] FeedPlace settled() const { return settled_; }
+
+    [[nodiscard]] bool is_deaf() const { return is_deaf_; }
 
     struct Unseen {
         double held = 0;
@@ -58,6 +63,7 @@ private:
     };
 
     void follow_prices(Instant now, bool moved);
+    bool follow_hearing(Instant now);
     void widen_spots(const model::Underlyings::Snapshot& prices);
     [[nodiscard]] bool is_silent(Instant now, Seat seat) const;
     [[nodiscard]] bool is_blind(Instant now, Seat seat) const;
@@ -83,6 +89,7 @@ private:
     FeedPlace settled_;
     std::uint64_t version_ = 0;
     bool awaits_reports_ = true;  // Gateways that this leader has not heard yet get the usual time.
+    bool is_deaf_ = false;
     bool has_eased_ = false;
     Instant eased_at_;
     std::vector<Spot> gateways_;

@@ -26,6 +26,10 @@ public:
     void move(std::span<const Price> market, std::span<const InstrumentId> changed,
               FeedPlace place);
 
+    void keep_fresh(Instant until) { fresh_until_ = until; }
+    // Stale prices may be the opening ones. They can stop an account, and nothing else.
+    [[nodiscard]] bool are_fresh(Instant now) const { return now < fresh_until_; }
+
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] Price price(Slot slot) const { return prices_[slot]; }
     // These two are by index. An option has a volatility before it has a tick.
@@ -75,6 +79,7 @@ private:
     double volatility_changes_ = 0;
     std::uint64_t jumps_ = 0;
     FeedPlace place_;
+    Instant fresh_until_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;
     std::uint64_t looked_at_version_ = 0;

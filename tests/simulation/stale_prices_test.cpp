@@ -1,0 +1,158 @@
+// A node without fresh prices grants nothing, lifts no stop and finds no deficit.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class StalePrices : public Scenario {
+protected:
+    StalePrices() { blueprint.run_time = 60s; }
+
+    std::vector<NodeId> all(Role role) {
+        std::vector<NodeId> nodes = world().nodes();
+        std::erase_if(nodes, [&](NodeId node) { return node.role != role; });
+        return nodes;
+    }
+    void deafen(NodeId node) {
+        cluster().record(Fault::cut, node);
+        for (const NodeId relay : all(Role::prices)) world().cut(relay, node);
+    }
+    void deafen_ledgers(std::optional<NodeId> but = {}) {
+        for (const NodeId ledger : all(Role::ledger)) {
+            if (ledger != but) deafen(ledger);
+        }
+    }
+    void mend() {
+        for (const NodeId ledger : all(Role::ledger)) cluster().apply(Fault::heal, ledger);
+    }
+    void restart(NodeId node) {
+        cluster().apply(Fault::kill, node);
+        cluster().apply(Fault::start, node);
+    }
+    NodeId leader_of(AccountId account) {
+        return cluster().leader(blueprint.settings.topology.shard_of(account));
+    }
+    void move_to(double price) {
+        cluster().market().set(alfa, price_near(price));
+        world().run_for(100ms);
+    }
+    // What passes of a purchase that is sent each 10 ms.
+    Quantity bought_during(Duration time, AccountId account, Quantity lots) {
+        Quantity bought = 0;
+        for (const Duration end = world().now() + time; world().now() < end;) {
+            bought += ask(0, order(account, lots)).approved() ? lots : 0;
+            world().run_for(10ms);
+        }
+        return bought;
+    }
+};
+
+// The standbys' prices are still fresh at the takeover, or long stale.
+class DeafSuccessor : public StalePrices, public testing::WithParamInterface<Duration> {};
+
+TEST_P(DeafSuccessor, LeavesStoppedWhatTheFallHasStopped) {
+    blueprint.settings.price_age_max = GetParam();
+    start();
+    const NodeId leader = leader_of(geared);
+    deafen_ledgers(leader);
+    move_to(92);
+    ASSERT_NE(reason(0, order(geared, 1)), Reason::none);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_EQ(bought_during(3s, geared, 1), 0);
+    mend();
+    cluster().apply(Fault::start, leader);
+    EXPECT_NE(insist(0, order(investor, 100), 2s), nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DeafSuccessor, testing::Values(250ms, 1500ms));
+
+TEST_F(StalePrices, ADeafLeaderHandsOverToAStandbyThatHasThem) {
+    start();
+    const NodeId leader = leader_of(investor);
+    deafen(leader);
+    move_to(99);
+    world().run_for(2s);
+    EXPECT_NE(leader_of(investor), leader);
+    EXPECT_EQ(reason(0, order(investor, 100), 100ms), Reason::none);
+    mend();
+}
+
+TEST_F(StalePrices, AnOutageOfTheFeedChangesNoLeaderAndTradingResumes) {
+    start();
+    move_to(99);
+    const Duration since = world().now();
+    cluster().apply(Fault::pause, Market::feed);
+    world().run_for(5s);
+    cluster().apply(Fault::resume, Market::feed);
+    EXPECT_NE(insist(0, order(investor, 100), 100ms), nullptr);
+    EXPECT_TRUE(traced(TraceKind::leading, since).empty());
+}
+
+// The last run was at 110. The gateway comes back to the opening price, and so sees no move.
+TEST_F(StalePrices, ARestartedGatewayApprovesNothingOnALookFromBeforeItsStart) {
+    blueprint.run_time = 200ms;
+    blueprint.settings.price_age_max = 2s;
+    start();
+    move_to(110);
+    world().run_for(4s);
+    ASSERT_GT(detail(geared).row.limit, money_below(11'000));
+    deafen_ledgers();
+    move_to(100);
+    restart(gateway_node(0));
+    EXPECT_LE(bought_during(3s, geared, 50), 250);
+    mend();
+    EXPECT_NE(insist(0, order(investor, 100), 2s), nullptr);
+}
+
+TEST_F(StalePrices, AStartBeforeTheFeedCancelsNoOrder) {
+    start();
+    move_to(107);
+    const Ticket& bid = ask(0, order(tight, 80), 100ms);
+    ASSERT_TRUE(bid.approved());
+    world().run_for(50ms);
+    cluster().apply(Fault::pause, Market::feed);
+    for (const Role role : {Role::prices, Role::ledger, Role::gateway}) {
+        for (const NodeId node : all(role)) restart(node);
+    }
+    world().run_for(8s);
+    EXPECT_EQ(open_orders(), 1);
+    EXPECT_EQ(detail(tight).row.deficit, 0);
+    cluster().apply(Fault::resume, Market::feed);
+    EXPECT_NE(insist(0, order(tight, 5), 2s), nullptr);
+    world().run_for(50ms);
+    EXPECT_EQ(open_orders(), 2);
+}
+
+// Sales at 96 need 16 each once the price is back at 100.
+TEST_F(StalePrices, ASuccessorAllowsForOrdersThatPassedUnderADeafLeader) {
+    blueprint.settings.lease_term = 5s;
+    const AccountId seller = add_account(blueprint.firm, 100'000, {});
+    start();
+    for (const std::uint32_t gateway : {0, 1})
+        ASSERT_NE(insist(gateway, sale(seller, 1), 1s), nullptr);
+    world().run_for(2s);
+    const NodeId leader = leader_of(seller);
+    deafen_ledgers();
+    move_to(96);
+    const auto sell_all = [&](std::uint32_t gateway) {
+        Quantity sold = 0;
+        while (ask(gateway, sale(seller, 100), 20ms).approved()) sold += 100;
+        return sold;
+    };
+    const Quantity early = sell_all(0);
+    ASSERT_GT(early, 0);
+    world().run_for(500ms);
+    EXPECT_EQ(reason(1, order(roomy, 1)), Reason::price_move);
+    cluster().apply(Fault::pause, gateway_node(0));
+    world().run_for(500ms);
+    move_to(100);
+    cluster().apply(Fault::kill, leader);
+    mend();
+    world().run_for(1500ms);
+    EXPECT_LE(16 * early + 12 * sell_all(1), 100'000);
+    cluster().apply(Fault::resume, gateway_node(0));
+    cluster().apply(Fault::start, leader);
+}
+
+}  // namespace
+}  // namespace headroom::sim
