@@ -32,8 +32,8 @@ public:
     Feed(const Feed&) = delete;
     Feed& operator=(const Feed&) = delete;
 
-    // Nothing trades until every stock and future has had one. A stock's must be above 0.
-    // An option's is taken as the volatility that it implies, at its underlying's last price.
+    // Nothing trades until every stock and future has had its present one. A stock's must be above
+    // 0. An option's is taken as the volatility that it implies, at its underlying's last price.
     [[nodiscard]] FeedResult publish_price(std::string_view symbol, Price price);
     // Of an option: 0.3 is 30% a year. It takes effect as a price does.
     [[nodiscard]] FeedResult publish_volatility(std::string_view symbol, double volatility);

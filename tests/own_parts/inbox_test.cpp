@@ -19,6 +19,24 @@ protected:
         return found == ticks.end() ? 0 : to_double(found->price);
     }
 
+    [[nodiscard]] std::shared_ptr<const Reference> with_stock(const std::string& symbol) const {
+        auto next = std::make_shared<Reference>(firm);
+        std::ignore = next->add(Instrument{symbol, "industry", firm.contract(acme)});
+        return next;
+    }
+    // ACME goes from 100 to 50.
+    [[nodiscard]] std::shared_ptr<const Reference> after_split() const {
+        Revision revision{.extent = firm.extent(), .edition = firm.edition()};
+        for (const InstrumentId id : {acme, call, put}) {
+            Contract contract = firm.contract(id);
+            contract.opening_price = price_near(50);
+            contract.strike /= 2;
+            revision.contracts.push_back({id, 0, contract});
+        }
+        return std::make_shared<Reference>(revise(firm, revision).value());
+    }
+
+    const InstrumentId acme{0};
     const Reference firm = cluster::sample_reference();
     const InstrumentId call{8};
     const InstrumentId put{9};
@@ -30,7 +48,7 @@ protected:
 TEST_F(Published, OnlyTheLastPriceOfASymbolWaits) {
     for (const double amount : {101, 102, 103}) ASSERT_EQ(price("ACME", amount), FeedResult::taken);
     ASSERT_EQ(price("CRUDE", -37), FeedResult::taken);
-    EXPECT_EQ(inbox.take_ticks(ticks), now);
+    EXPECT_EQ(inbox.take_ticks(ticks).alive_at, now);
     ASSERT_EQ(ticks.size(), 2U);
     EXPECT_EQ(ticks[0].price, price_near(103));
     EXPECT_EQ(ticks[1].price, price_near(-37));
@@ -49,7 +67,7 @@ TEST_F(Published, ABadValueChangesNothingAndProvesNoLife) {
     for (const double volatility : {0.0, -0.3, 30.0, HUGE_VAL, std::nan("")}) {
         EXPECT_EQ(inbox.put_volatility("ACME-P100", volatility), FeedResult::bad_volatility);
     }
-    EXPECT_EQ(inbox.take_ticks(ticks), Instant{});
+    EXPECT_EQ(inbox.take_ticks(ticks).alive_at, Instant{});
     EXPECT_TRUE(ticks.empty());
     EXPECT_EQ(inbox.volatilities_waiting(), 0U);
 }
@@ -123,6 +141,66 @@ TEST_F(Published, AnEarlierFeedsVolatilityStandsOnlyWhereThereIsNoOther) {
                              UnderlyingPrice{put, 0, price_near(0.8)}});
     EXPECT_DOUBLE_EQ(take_tick(call), 0.4);
     EXPECT_EQ(ticks.back().price, price_near(0.8));
+}
+
+TEST_F(Published, AnOptionsPriceIsNotReadAgainstAStocksFromBeforeItsSplit) {
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    const auto split = after_split();
+    inbox.follow(split, {awaiting(acme, price_near(100), price_near(50))});
+    const double worth = model::value_of(split->contract(put), price_near(50));
+    EXPECT_EQ(price("ACME-P100", worth), FeedResult::no_underlying_price);
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    EXPECT_EQ(price("ACME-P100", worth), FeedResult::no_underlying_price);
+    ASSERT_EQ(price("ACME", 50), FeedResult::taken);
+    ASSERT_EQ(price("ACME-P100", worth), FeedResult::taken);
+    EXPECT_NEAR(take_tick(put), firm.contract(put).volatility, 1e-4);
+}
+
+TEST_F(Published, ASplitUndoesOnlyVolatilitiesThatWereReadAtTheOldStrikeInNewShares) {
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    ASSERT_EQ(price("ACME-P100", 6), FeedResult::taken);
+    ASSERT_EQ(price("ACME", 50), FeedResult::taken);
+    ASSERT_EQ(price("ACME-C100", 2), FeedResult::taken);
+    ASSERT_GT(take_tick(call), 1);
+    inbox.follow(after_split());
+    EXPECT_DOUBLE_EQ(take_tick(call), firm.contract(call).volatility);
+    EXPECT_EQ(ticks.size(), 1U);
+}
+
+TEST_F(Published, ValuesThatComeBeforeTheSymbolsAreKeptForThem) {
+    Inbox early;
+    const auto imported = with_stock("NEW");
+    Contract dear = firm.contract(put);
+    dear.volatility = 0.6;
+    const Price worth = price_near(model::value_of(dear, price_near(95)));
+    EXPECT_EQ(early.put_price(now, "ACME-P100", worth), FeedResult::taken);
+    EXPECT_EQ(early.put_price(now, "ACME", price_near(95)), FeedResult::taken);
+    EXPECT_EQ(early.put_price(now, "NEW", price_near(50)), FeedResult::taken);
+    EXPECT_EQ(early.put_price(now, "NOPE", price_near(1)), FeedResult::taken);
+    EXPECT_EQ(early.put_price(now, "BOLT", Price{}), FeedResult::taken);
+    early.confirm(imported);
+    EXPECT_FALSE(early.take_ticks(ticks).voids_rest);
+    ASSERT_EQ(ticks.size(), 3U);
+    EXPECT_EQ(ticks[1].underlying, imported->find_instrument("NEW"));
+    EXPECT_EQ(ticks[1].price, price_near(50));
+    EXPECT_NEAR(to_double(ticks[2].price), 0.6, 1e-4);
+    EXPECT_THAT(early.unpriced(), testing::Contains("BOLT"));
+}
+
+TEST_F(Published, APriceStaysWithItsSymbolThroughARestore) {
+    inbox.follow(with_stock("DEAR"));
+    ASSERT_EQ(price("DEAR", 500), FeedResult::taken);
+    ASSERT_EQ(price("ACME", 101), FeedResult::taken);
+    inbox.confirm(with_stock("DEAR"));
+    EXPECT_FALSE(inbox.take_ticks(ticks).voids_rest);
+
+    inbox.confirm(with_stock("CHEAP"));
+    EXPECT_TRUE(inbox.take_ticks(ticks).voids_rest);
+    ASSERT_EQ(ticks.size(), 1U);
+    EXPECT_EQ(ticks[0].price, price_near(101));
+    EXPECT_THAT(inbox.unpriced(), testing::Contains("CHEAP"));
+    EXPECT_EQ(price("DEAR", 500), FeedResult::unknown_symbol);
+    EXPECT_EQ(price("CHEAP", 10), FeedResult::taken);
 }
 
 }  // namespace

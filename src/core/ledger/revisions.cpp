@@ -69,7 +69,6 @@ void Revisions::add_to(Instant /*now*/, ShardView& view, bool exchanges_heard) c
     const auto prices = market_.prices().first(reference.instruments().size());
     view.prices.assign(prices.begin(), prices.end());
     const Standing& standing = office_.books.standing();
-    view.awaited = standing.turnover.awaited;
     view.closes = standing.closes;
     view.has_closes = standing.has_closes;
 }

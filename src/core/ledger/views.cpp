@@ -181,6 +181,7 @@ ShardView Views::of_shard(const ShardQuery& query, ShardView sums) const {
     if (query.with_additions != 0) {
         view.additions = books.reference().since(query.known, additions_per_view);
     }
+    view.awaited = books.standing().turnover.awaited;
     if (query.with_marks != 0) {
         const Marks& marks = budgets_.marks();
         view.marks.resize(marks.underlyings().snapshot().size());

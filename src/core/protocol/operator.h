@@ -238,10 +238,10 @@ struct ShardView {
     Edition edition;
     std::vector<RestatedAccount> restated;
     std::uint8_t day_is_dated = 0;  // The day is closed, and the next one's date is set.
+    std::vector<AwaitedPrice> awaited;
     // Only with_market: the day is closed, with no order open and no fill on its way,
     std::uint8_t at_rest = 0;
     std::vector<Price> prices;  // and the underlyings' prices by id, even if they are stale.
-    std::vector<AwaitedPrice> awaited;
     std::vector<UnderlyingPrice> closes;  // See records::ClosesNoted.
     std::uint8_t has_closes = 0;          // They are of the day that is now closed.
 };

@@ -31,12 +31,9 @@ Result<operate::Session> open_session(const std::string& path) {
     }
     if (!config::is_founded(*file))
         return failure("{} has never run; give `headroom up` first", path);
-    auto session = config::check_reference(*file)
-                       .and_then([&] { return config::check_welcome(*file); })
-                       .and_then([&] { return operate::Session::open(*file); });
-    // So that symbols added since the founding are known at once. Prices don't wait for shard 0.
-    if (session) std::ignore = session->refresh(look_timeout);
-    return session;
+    return config::check_reference(*file)
+        .and_then([&] { return config::check_welcome(*file); })
+        .and_then([&] { return operate::Session::open(*file); });
 }
 
 }  // namespace
@@ -44,34 +41,50 @@ Result<operate::Session> open_session(const std::string& path) {
 struct Feed::Parts {
     explicit Parts(operate::Session opened)
         : session(std::move(opened)),
+          founding(session.reference()),
           member(or_throw(directory::Member::join(session.file(), {Role::feed, 0}))),
-          inbox(session.reference()),
-          server(member->loop(), inbox, session.file().settings.tick),
-          serving(directory::start_quiet_thread([this] { member->loop().run(server); })),
-          following(directory::start_quiet_thread([this](const std::stop_token& stop) {
-              std::mutex mutex;
-              std::unique_lock lock(mutex);
-              std::condition_variable_any sleeper;
-              while (!stop.stop_requested()) {
-                  follow_ledger();
-                  sleeper.wait_for(lock, stop, poll_interval, [] { return false; });
-              }
-          })) {}
+          server(member->loop(), inbox, checks, session.file().settings.tick),
+          serving(directory::start_quiet_thread([this] { member->loop().run(server); })) {
+        // So that a wrong symbol is refused at once, if the cluster is up.
+        check_names();
+        following = directory::start_quiet_thread([this](const std::stop_token& stop) {
+            std::mutex mutex;
+            std::unique_lock lock(mutex);
+            std::condition_variable_any sleeper;
+            while (!stop.stop_requested()) {
+                if (checks.done != 0) follow_ledger();
+                if (checks.done != checks.asked) check_names();
+                sleeper.wait_for(lock, stop, poll_interval, [] { return false; });
+            }
+        });
+    }
     ~Parts() { member->loop().stop(); }
 
-    // Nodes keep an earlier feed's volatilities, so those that start later must hear them too.
     void follow_ledger() {
-        const auto reply = session.look(
-            {.brief = 1, .with_marks = static_cast<std::uint16_t>(!has_inherited)}, look_timeout);
-        inbox.follow(session.reference());
-        if (reply && !std::exchange(has_inherited, true))
-            inbox.inherit(reply->message.volatilities);
+        if (const auto reply = session.look({.brief = 1}, look_timeout))
+            inbox.follow(session.reference(), reply->message.awaited);
+    }
+
+    // Nodes keep an earlier feed's volatilities, so those that start later must hear them too.
+    void check_names() {
+        const std::uint64_t asked = checks.asked;
+        const bool is_first = checks.done == 0;
+        auto anew = operate::Session::open(session.file(), founding);
+        if (!anew) return;
+        const auto reply = anew->look(
+            {.brief = 1, .with_marks = static_cast<std::uint16_t>(is_first)}, look_timeout);
+        if (!reply) return;
+        session = std::move(*anew);
+        inbox.confirm(session.reference(), reply->message.awaited);
+        inbox.inherit(reply->message.volatilities);
+        checks.done = asked;
     }
 
     operate::Session session;
-    bool has_inherited = false;
+    std::shared_ptr<const Reference> founding;
     std::unique_ptr<directory::Member> member;
     publish::Inbox inbox;
+    publish::NameChecks checks;
     publish::TickServer server;
     std::jthread serving;
     std::jthread following;

@@ -11,20 +11,85 @@ constexpr double price_max = 1e9;
 
 }  // namespace
 
-void Inbox::follow(std::shared_ptr<const Reference> reference) {
+void Inbox::follow(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited) {
     const std::lock_guard lock(mutex_);
-    reference_.swap(reference);
+    take(std::move(reference), std::move(awaited));
+}
+
+void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited) {
+    const std::lock_guard lock(mutex_);
+    const auto has_value = [&](const Quote& quote) {
+        return quote.price != market_price && reference_->is_listed(quote.underlying);
+    };
+    const auto symbol_of = [&](const Quote& quote) -> const std::string& {
+        return reference_->instrument(quote.underlying).symbol;
+    };
+    const auto has_moved = [&](const Quote& quote) {
+        return has_value(quote) && reference->find_instrument(symbol_of(quote)) != quote.underlying;
+    };
+    if (reference_ && (reference->instruments().size() < quotes_.size() ||
+                       reference->extent().turns < reference_->extent().turns ||
+                       std::ranges::any_of(quotes_, has_moved))) {
+        for (const Quote& quote : quotes_) {
+            if (!has_value(quote)) continue;
+            early_[symbol_of(quote)] = reference_->contract(quote.underlying).is_option()
+                                           ? Early{.volatility = to_double(quote.price)}
+                                           : Early{.price = quote.price};
+        }
+        reference_.reset();
+        quotes_.clear();
+        changed_.clear();
+        voids_rest_ = true;
+    }
+    take(std::move(reference), std::move(awaited));
+}
+
+void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited) {
+    awaited_ = std::move(awaited);
+    std::ranges::sort(awaited_, {}, &AwaitedPrice::underlying);
+    const auto before = std::exchange(reference_, std::move(reference));
     quotes_.resize(reference_->instruments().size());
-    if (!reference || reference->edition() == reference_->edition()) return;
+    if (!before) return take_early();
+    if (before->edition() == reference_->edition()) return;
     for (const Quote& quote : quotes_) {
         if (quote.price == market_price || !reference_->is_listed(quote.underlying)) continue;
         const Contract& contract = reference_->contract(quote.underlying);
         if (contract.superseded_price() != Price{}) set_price(quote.underlying, quote.price);
+        const Contract& old = before->contract(quote.underlying);
         if (contract.is_option() &&
-            contract.volatility != reference->contract(quote.underlying).volatility) {
+            (contract.volatility != old.volatility || was_misread(quote, old))) {
             set_volatility(quote.underlying, contract.volatility);
         }
     }
+}
+
+// The source had split the stock before the books did, so the price was read at the old strike.
+bool Inbox::was_misread(const Quote& option, const Contract& before) const {
+    const Contract& contract = reference_->contract(option.underlying);
+    const double ratio = in_delivered_units(before).strike / in_delivered_units(contract).strike;
+    if (option.implied_at == Price{} || ratio == 1) return false;
+    const Price price = reference_->contract(contract.underlying).opening_price;
+    return awaiting(contract.underlying, price_near(to_double(price) * ratio), price)
+        .is_met_by(option.implied_at);
+}
+
+// Options come last, as their prices need their underlyings'.
+void Inbox::take_early() {
+    const auto early = std::exchange(early_, {});
+    for (const bool is_option : {false, true}) {
+        for (const auto& [symbol, value] : early) {
+            const auto id = reference_->find_instrument(symbol);
+            if (!id || reference_->contract(*id).is_option() != is_option) continue;
+            if (value.price) take_price(symbol, *value.price);
+            if (value.volatility) take_volatility(symbol, *value.volatility);
+        }
+    }
+}
+
+// Null if there are more symbols than any cluster has.
+Inbox::Early* Inbox::early_for(std::string_view symbol) {
+    if (const auto found = early_.find(symbol); found != early_.end()) return &found->second;
+    return early_.size() < instruments_max ? &early_[std::string(symbol)] : nullptr;
 }
 
 void Inbox::inherit(std::span<const UnderlyingPrice> volatilities) {
@@ -54,6 +119,7 @@ void Inbox::set_price(InstrumentId id, Price price) {
     }
     quote.underlying = id;
     quote.price = price;
+    quote.implied_at = {};
     if (!std::exchange(quote.is_new, true)) changed_.push_back(index_of(id));
 }
 
@@ -62,31 +128,57 @@ bool Inbox::is_priced(InstrumentId id) const {
     return quote.underlying == id && quote.price != market_price;
 }
 
+// An option's strike is in the books' shares, and after a split the source may still quote others.
+bool Inbox::is_in_present_shares(InstrumentId underlying) const {
+    const auto found =
+        std::ranges::lower_bound(awaited_, underlying, {}, &AwaitedPrice::underlying);
+    return found == awaited_.end() || found->underlying != underlying ||
+           found->is_met_by(quotes_[index_of(underlying)].price);
+}
+
 FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
     const std::lock_guard lock(mutex_);
+    if (std::abs(to_double(price)) > price_max) return FeedResult::bad_price;
+    if (!reference_) {
+        Early* early = early_for(symbol);
+        if (early == nullptr) return FeedResult::unknown_symbol;
+        *early = {.price = price};
+        return FeedResult::taken;
+    }
+    return take_price(symbol, price, now);
+}
+
+FeedResult Inbox::take_price(std::string_view symbol, Price price, Instant alive_at) {
     const auto id = reference_->find_instrument(symbol);
     if (!id) return FeedResult::unknown_symbol;
     const Contract& contract = reference_->contract(*id);
     // Sources send 0 for "no quote", and that would put every holder in deficit.
-    if (std::abs(to_double(price)) > price_max ||
-        (price <= Price{} && contract.kind != InstrumentKind::future)) {
-        return FeedResult::bad_price;
-    }
-    const Quote& quote = quotes_[index_of(contract.underlying)];
+    if (price <= Price{} && contract.kind != InstrumentKind::future) return FeedResult::bad_price;
     if (contract.is_option()) {
-        if (!is_priced(contract.underlying)) return FeedResult::no_underlying_price;
-        const auto volatility = model::implied_volatility(contract, quote.price, price);
+        if (!is_priced(contract.underlying) || !is_in_present_shares(contract.underlying))
+            return FeedResult::no_underlying_price;
+        const Price underlying = quotes_[index_of(contract.underlying)].price;
+        const auto volatility = model::implied_volatility(contract, underlying, price);
         if (!volatility) return FeedResult::no_volatility_fits;
         set_volatility(*id, *volatility);
+        quotes_[index_of(*id)].implied_at = underlying;
         return FeedResult::taken;
     }
     set_price(*id, price);
-    alive_at_ = std::max(alive_at_, now);
+    alive_at_ = std::max(alive_at_, alive_at);
     return FeedResult::taken;
 }
 
 FeedResult Inbox::put_volatility(std::string_view symbol, double volatility) {
     const std::lock_guard lock(mutex_);
+    if (reference_) return take_volatility(symbol, volatility);
+    Early* early = early_for(symbol);
+    if (early == nullptr) return FeedResult::unknown_symbol;
+    early->volatility = volatility;
+    return FeedResult::taken;
+}
+
+FeedResult Inbox::take_volatility(std::string_view symbol, double volatility) {
     const auto id = reference_->find_instrument(symbol);
     if (!id) return FeedResult::unknown_symbol;
     Contract contract = reference_->contract(*id);
@@ -102,7 +194,7 @@ void Inbox::put_heartbeat(Instant now) {
     alive_at_ = std::max(alive_at_, now);
 }
 
-Instant Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
+Inbox::Taken Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
     ticks.clear();
     const std::lock_guard lock(mutex_);
     for (const std::uint32_t index : changed_) {
@@ -110,7 +202,7 @@ Instant Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
         quotes_[index].is_new = false;
     }
     changed_.clear();
-    return alive_at_;
+    return {alive_at_, std::exchange(voids_rest_, false)};
 }
 
 std::vector<std::string> Inbox::unpriced() const {

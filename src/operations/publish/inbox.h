@@ -2,6 +2,7 @@
 // replaces a waiting one, so no rate of calls can fill it.
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "headroom/feed.h"
@@ -12,9 +13,17 @@ namespace headroom::publish {
 
 class Inbox {
 public:
-    explicit Inbox(std::shared_ptr<const Reference> reference) { follow(std::move(reference)); }
-    // A volatility that an operator has set replaces the one that was published before.
-    void follow(std::shared_ptr<const Reference> reference);
+    // Without a reference, values are kept by their symbols until one comes.
+    explicit Inbox(std::shared_ptr<const Reference> reference = {}) {
+        if (reference) follow(std::move(reference));
+    }
+    // For a later state of the same reference data. A volatility that an operator has set replaces
+    // the one that was published before.
+    void follow(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited = {});
+    // For reference data that was learnt anew. After a restore, an id may stand for another symbol.
+    // Values then stay with their symbols, and all the ticks that were taken so far are void.
+    void confirm(std::shared_ptr<const Reference> reference,
+                 std::vector<AwaitedPrice> awaited = {});
     // The volatilities of an earlier feed. They stand until the caller gives others.
     void inherit(std::span<const UnderlyingPrice> volatilities);
 
@@ -22,8 +31,12 @@ public:
     FeedResult put_volatility(std::string_view symbol, double volatility);
     void put_heartbeat(Instant now);
 
-    // Replaces `ticks` with the new ones, and gives the instant as of which they are all there are.
-    Instant take_ticks(std::vector<prices::Tick>& ticks);
+    struct Taken {
+        Instant alive_at;         // As of then, these ticks are all there are.
+        bool voids_rest = false;  // See confirm().
+    };
+    // Replaces `ticks` with the new ones.
+    Taken take_ticks(std::vector<prices::Tick>& ticks);
     // The stocks and futures that trade, and have had no price.
     [[nodiscard]] std::vector<std::string> unpriced() const;
 
@@ -33,16 +46,31 @@ private:
     struct Quote {
         InstrumentId underlying{};  // Its place may since have gone to another.
         Price price = market_price;
-        Price outlived;  // A Contract::superseded_price() that the market has left behind.
+        Price outlived;    // A Contract::superseded_price() that the market has left behind.
+        Price implied_at;  // For a volatility that came as a price: its underlying's at the time.
         bool is_new = false;
     };
+    struct Early {
+        std::optional<Price> price;
+        std::optional<double> volatility;
+    };
 
+    void take(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited);
+    void take_early();
+    Early* early_for(std::string_view symbol);
+    FeedResult take_price(std::string_view symbol, Price price, Instant alive_at = {});
+    FeedResult take_volatility(std::string_view symbol, double volatility);
+    [[nodiscard]] bool is_in_present_shares(InstrumentId underlying) const;
+    [[nodiscard]] bool was_misread(const Quote& option, const Contract& before) const;
     [[nodiscard]] bool is_priced(InstrumentId id) const;
     void set_price(InstrumentId id, Price price);
     void set_volatility(InstrumentId id, double volatility);
 
     mutable std::mutex mutex_;
     std::shared_ptr<const Reference> reference_;
+    std::vector<AwaitedPrice> awaited_;  // Ascending.
+    std::map<std::string, Early, std::less<>> early_;
+    bool voids_rest_ = false;
     std::vector<Quote> quotes_;  // By index.
     std::vector<std::uint32_t> changed_;
     Instant alive_at_;

@@ -9,23 +9,41 @@ constexpr std::size_t symbols_named_max = 5;
 
 }  // namespace
 
-TickServer::TickServer(Host& host, Inbox& inbox, Duration tick)
-    : host_(host), inbox_(inbox), tick_(tick), tape_(host.random() | 1), publisher_(host, tape_) {}
+TickServer::TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick)
+    : host_(host), inbox_(inbox), checks_(checks), tick_(tick) {
+    begin_tape();
+}
+
+void TickServer::begin_tape() {
+    tape_ = prices::Tape(host_.random() | 1);
+    publisher_.emplace(host_, tape_);
+    is_whole_ = false;
+}
 
 // The silence is the caller's own, so a source that has stalled stops trading as a dead feed does.
 void TickServer::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
-        if (is_whole_)
-            publisher_.on_ping(now, from, ping, {std::min(now, publish_at_ - tick_), complete_at_});
+        Relay& relay = relays_[from];
+        if (relay.check == 0 || relay.follower != ping.follower)
+            relay = {ping.follower, ++checks_.asked};
+        if (is_whole_ && publisher_ && checked_ >= relay.check)
+            publisher_->on_ping(now, from, ping,
+                                {std::min(now, publish_at_ - tick_), complete_at_});
     });
 }
 
 Instant TickServer::on_tick(Instant now) {
     if (now < publish_at_) return publish_at_;
+    checked_ = checks_.done.load();
     if (!is_whole_ && now >= check_at_) check_whole(now);
-    complete_at_ = inbox_.take_ticks(ticks_);
+    const Inbox::Taken taken = inbox_.take_ticks(ticks_);
+    if (taken.voids_rest) {
+        host_.log(Severity::warning, "the cluster has other instruments now, as after a restore");
+        begin_tape();
+    }
+    complete_at_ = taken.alive_at;
     tape_.append(ticks_);
-    if (is_whole_) publisher_.publish(now, {now, complete_at_});
+    if (is_whole_ && publisher_) publisher_->publish(now, {now, complete_at_});
     return publish_at_ = now + tick_;
 }
 
@@ -34,10 +52,13 @@ Instant TickServer::on_tick(Instant now) {
 void TickServer::check_whole(Instant now) {
     check_at_ = now + prices::snapshot_interval;
     std::vector<std::string> unpriced = inbox_.unpriced();
-    is_whole_ = unpriced.empty();
+    is_whole_ = checked_ != 0 && unpriced.empty();
     if (warn_at_ == Instant{}) warn_at_ = now + first_warning;
     if (is_whole_ || now < warn_at_) return;
     warn_at_ = now + warning_interval;
+    if (checked_ == 0) {
+        return host_.log(Severity::warning, "nothing trades until shard 0 has told the symbols");
+    }
     const std::size_t count = unpriced.size();
     unpriced.resize(std::min(count, symbols_named_max));
     host_.log(

@@ -1,26 +1,44 @@
 // The node feed:0, for a firm's own prices.
 #pragma once
 
+#include <atomic>
+
 #include "prices/publisher.h"
 #include "publish/inbox.h"
 
 namespace headroom::publish {
 
+// A restore can give an id to another symbol, and it restarts every relay. So a relay that has just
+// started hears nothing until the names have been learnt anew, by another thread.
+struct NameChecks {
+    std::atomic<std::uint64_t> asked{1};
+    std::atomic<std::uint64_t> done{0};  // What had been asked when the latest one began.
+};
+
 class TickServer final : public Node {
 public:
-    TickServer(Host& host, Inbox& inbox, Duration tick);
+    TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick);
 
     void on_message(Instant now, NodeId from, Frame frame) override;
     Instant on_tick(Instant now) override;
 
 private:
+    struct Relay {
+        std::uint64_t follower = 0;  // As in its pings.
+        std::uint64_t check = 0;     // The one that it waits for.
+    };
+
+    void begin_tape();
     void check_whole(Instant now);
 
     Host& host_;
     Inbox& inbox_;
+    NameChecks& checks_;
     Duration tick_;
+    std::uint64_t checked_ = 0;  // The tape is as of this check.
+    std::map<NodeId, Relay> relays_;
     prices::Tape tape_;
-    prices::Publisher publisher_;
+    std::optional<prices::Publisher> publisher_;
     std::vector<prices::Tick> ticks_;
     Instant publish_at_;
     // All that the caller knew at this instant has been sent.
