@@ -144,6 +144,32 @@ TEST_F(Table, ErrorsNameTheFileLineColumnAndCause) {
     EXPECT_THAT(read("name,unit_price\n\"" + std::string(2 << 20, 'x')), HasSubstr("1 MiB"));
 }
 
+TEST_F(Table, ANumberThatRunsIntoTheNextColumnIsRefused) {
+    for (const char* bytes : {"name,unit_price,memo\nA,-1,500,\n", "name,unit_price,memo\nA,1,5\n",
+                              "name,unit_price,trader\nA,1,500.25,\nB,2,000,\n",
+                              "name,unit_price,Trade Notes\nA,2,fine\nB,(1,500)\n"}) {
+        EXPECT_THAT(read(bytes), HasSubstr("quote")) << bytes;
+    }
+    for (const char* bytes :
+         {"name,unit_price,order_id\nA,1,500\n", "name,unit_price,#memo\nA,1,500\n",
+          "name;unit_price;memo\nA;1;500\n", "name,unit_price,memo\nA,1,fine,\n"}) {
+        EXPECT_EQ(read(bytes), "A=1000000 ") << bytes;
+    }
+    EXPECT_EQ(read("name,unit_price,cost\nA,1,500,\nB,2,7.5,\n"), "A=1000000 B=2000000 ");
+}
+
+TEST_F(Table, ARowAboveTheHeaderIsRefusedWhicheverColumnsItFills) {
+    const auto error = [&](const std::string& above) {
+        const Reader reader(put("t.csv", above + "\nsymbol;kind;scan_range;strike\nZ;stock;1;\n"),
+                            {{"symbol"}, {"kind"}, {"scan_range"}, {"strike", false}});
+        return reader.ok() ? "" : reader.status().error();
+    };
+    for (const char* row : {"A;stock;50%;", "A;call;;100", "A;;0,5;", "A;b;c;d"})
+        EXPECT_THAT(error(row), HasSubstr("line 1: this row is above the header")) << row;
+    for (const char* title : {"Terms", "As of;2027-03-19", "2027", ";Rows:;12"})
+        EXPECT_EQ(error(title), "") << title;
+}
+
 TEST_F(Table, AnIntegerMustBeWholeAndInRange) {
     const auto integer = [&](const std::string& text) {
         Reader reader(put("t.csv", "n\n" + text), {{"n"}});

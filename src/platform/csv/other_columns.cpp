@@ -16,6 +16,8 @@ constexpr std::string_view remark_words =
     " num number office order owner phone pnl portfolio price ref reference region remark remarks"
     " ric row sector security sedol seq sequence source strategy symbol tag tags team text ticker"
     " title trader unused updated url user uuid value venue volume ";
+constexpr std::string_view text_words =
+    " comment comments desc description memo note notes remark remarks text ";
 constexpr std::string_view date_words = " as asof business date day of report trade valuation ";
 constexpr std::string_view currency_words = " ccy cur curr currency ";
 
@@ -39,6 +41,11 @@ std::vector<std::string> words_of(std::string_view name) {
         before = c;
     }
     return words;
+}
+
+bool is_free_text(std::string_view name) {
+    const std::vector<std::string> words = words_of(name);
+    return !name.starts_with('#') && !words.empty() && is_among(text_words, words.back());
 }
 
 OtherColumn classify(std::string_view name) {

@@ -19,6 +19,9 @@ enum class OtherColumn : std::uint8_t {
     unknown,     // Harmless if it is empty.
 };
 
+// A column of prose, in which a bare number is a surprise.
+bool is_free_text(std::string_view name);
+
 OtherColumn classify(std::string_view name);
 
 // "Scan Range", "scan-range" and "scanRange" all give "scan" and "range". Digits are left out.

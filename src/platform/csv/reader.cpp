@@ -10,6 +10,7 @@
 #include "base/parse.h"
 #include "csv/file.h"
 #include "csv/header.h"
+#include "csv/misplaced.h"
 #include "csv/number.h"
 #include "csv/other_columns.h"
 #include "csv/price.h"
@@ -34,12 +35,6 @@ std::string printable(std::string_view cause) {
     std::replace_if(
         text.begin(), text.end(), [](unsigned char c) { return c < ' ' || c == 127; }, '?');
     return text;
-}
-
-// An account called 1001.01 says nothing of how numbers are written.
-bool holds_names(const Column& column) {
-    return column.name == "account" || column.name == "desk" || column.name == "symbol" ||
-           column.name == "underlying" || column.name == "sector";
 }
 
 // Spreadsheets write 0.1 + 0.2 as 0.30000000000000004. A double is good for 15 digits, and a few
@@ -69,6 +64,8 @@ struct Reader::State {
     bool read_block();
     bool advance();
     void check_title_rows();
+    void check_padding();
+    void check_notes();
     void list_others();
     void check_row();
     void check_other(Other& other);
@@ -90,6 +87,7 @@ struct Reader::State {
     std::string block;
     Header header;
     std::vector<Other> others;
+    std::vector<std::size_t> notes;  // Fields of free text that follow one which may be a number.
     std::unique_ptr<Splitter> splitter;
     DecimalMark mark = DecimalMark::unknown;
     std::size_t next_row = 0;
@@ -112,6 +110,7 @@ void Reader::State::open() {
     mark = mark_of_first_rows(true);
     if (!is_strict) return;
     check_title_rows();
+    check_padding();
     list_others();
     if (const DecimalMark shown = mark_of_first_rows(false); shown != mark) {
         const bool agree = shown == DecimalMark::likely_point && mark == DecimalMark::point;
@@ -124,15 +123,46 @@ void Reader::State::check_title_rows() {
     Splitter above(header.separator, 1);
     above.split(std::string_view(block).substr(0, header.end), true);
     for (const Splitter::Row& each : above.rows()) {
-        bool is_whole = each.line < header.line;
-        bool has_number = false;
-        for (std::size_t column = 0; column < columns.size(); ++column) {
-            if (!columns[column].required) continue;
-            const std::string_view value = above.field(each, header.field_of[column]);
-            is_whole = is_whole && (!value.empty() || columns[column].name == "price");
-            has_number = has_number || plain_number(value, DecimalMark::point).has_value();
+        if (each.line < header.line && looks_like_data(above, each, header, columns))
+            fail(each.line, "this row is above the header; move it below");
+    }
+}
+
+// A row that an unquoted 1,000 has shifted is wider than the others. That shows nothing if they all
+// are, and a spare field at the end of each is common enough.
+void Reader::State::check_padding() {
+    const auto runs_on = [&](const Splitter::Row& each, std::size_t index) {
+        if (index == absent) return false;
+        const std::string_view after = splitter->field(each, index + 1);
+        const auto next = std::ranges::find(header.field_of, index + 1);
+        // Two whole numbers side by side are usual. A required one was not empty before the shift.
+        if (next != header.field_of.end() &&
+            (columns[next - header.field_of.begin()].required || after.size() < 3)) {
+            return false;
         }
-        if (is_whole && has_number) fail(each.line, "this row is above the header; move it below");
+        return may_be_one_number(splitter->field(each, index), after);
+    };
+    const auto is_spilled = [&](const Splitter::Row& each) {
+        return each.width > header.names.size() &&
+               std::ranges::any_of(header.field_of,
+                                   [&](std::size_t index) { return runs_on(each, index); });
+    };
+    const auto& rows = splitter->rows();
+    if (header.separator != ',' || rows.empty() || !std::ranges::all_of(rows, is_spilled)) return;
+    fail(rows[0].line, fmt::format("the row has {} fields, not {}; quote any number with a comma",
+                                   rows[0].width, header.names.size()));
+}
+
+// Where the note is left out altogether, even the width is right.
+void Reader::State::check_notes() {
+    for (const std::size_t note : notes) {
+        const std::string_view before = splitter->field(row, note - 1);
+        const std::string_view after = splitter->field(row, note);
+        if (!may_be_one_number(before, after)) continue;
+        fail(row.line, fmt::format("{},{} may be one number that has run into the column {}; quote "
+                                   "it, or name that column #{}",
+                                   before.substr(0, 64), after.substr(0, 64), header.names[note],
+                                   header.names[note]));
     }
 }
 
@@ -144,6 +174,12 @@ void Reader::State::list_others() {
                                   (kind == OtherColumn::row_number && index != 0);
         if (is_unchecked) kind = OtherColumn::unknown;
         if (kind != OtherColumn::remark) others.push_back({index, kind});
+        const auto before = std::ranges::find(header.field_of, index - 1);
+        if (index > 0 && header.separator == ',' && is_free_text(header.names[index]) &&
+            before != header.field_of.end() &&
+            !holds_names(columns[before - header.field_of.begin()])) {
+            notes.push_back(index);
+        }
     }
 }
 
@@ -202,6 +238,7 @@ void Reader::State::check_row() {
         if (is_utf8(field(column))) continue;
         fail_field(column, "this is not UTF-8 text; save the file as \"CSV UTF-8\"");
     }
+    check_notes();
     for (Other& other : others) check_other(other);
 }
 

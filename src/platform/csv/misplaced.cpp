@@ -1,0 +1,55 @@
+#include "csv/misplaced.h"
+
+#include "csv/number.h"
+
+namespace headroom::csv {
+namespace {
+
+// With two columns, a title and its date would pass for a row.
+constexpr std::size_t telling_columns_min = 3;
+
+bool is_number(std::string_view text) {
+    if (text.ends_with('%')) text.remove_suffix(1);
+    return plain_number(text, DecimalMark::point) || plain_number(text, DecimalMark::comma);
+}
+
+bool is_digits(std::string_view text) {
+    return !text.empty() && text.find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+}  // namespace
+
+bool holds_names(const Column& column) {
+    return column.name == "account" || column.name == "desk" || column.name == "symbol" ||
+           column.name == "underlying" || column.name == "sector";
+}
+
+// It names what a row must, and has either a number where one belongs or a value for every column.
+bool looks_like_data(const Splitter& splitter, const Splitter::Row& row, const Header& header,
+                     std::span<const Column> columns) {
+    bool has_number = false;
+    std::size_t read = 0;
+    std::size_t filled = 0;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+        const Column& column = columns[index];
+        if (header.field_of[index] == absent) continue;
+        const std::string_view value = splitter.field(row, header.field_of[index]);
+        const bool is_key = column.name == "account" || column.name == "symbol";
+        if (value.empty() && column.required && is_key) return false;
+        has_number = has_number || (!holds_names(column) && is_number(value));
+        ++read;
+        filled += value.empty() ? 0 : 1;
+    }
+    return (has_number && filled > 1) || (filled == read && read >= telling_columns_min);
+}
+
+bool may_be_one_number(std::string_view first, std::string_view second) {
+    first.remove_prefix(std::min(first.find_first_not_of("+-("), first.size()));
+    second = second.substr(0, second.find_last_not_of("-)%") + 1);
+    const std::size_t point = second.find('.');
+    if (!is_digits(first) || !is_digits(second.substr(0, point))) return false;
+    return point == std::string_view::npos ||
+           (point == 3 && first.size() <= 3 && is_digits(second.substr(point + 1)));
+}
+
+}  // namespace headroom::csv
