@@ -1,5 +1,7 @@
 #include <CLI/CLI.hpp>
+#include <cmath>
 
+#include "base/parse.h"
 #include "cli/command.h"
 #include "cli/version.h"
 #include "runtime/handshake.h"
@@ -28,6 +30,35 @@ void add_cluster_option(CLI::App& command, std::string& file) {
 
 namespace {
 
+// CLI11 reads 0100 as octal and 0x10 as hexadecimal, and most options would take an empty value,
+// which a script's unset variable gives, for none.
+void read_values_plainly(CLI::App& command) {
+    for (CLI::Option* option : command.get_options()) {
+        if (option->get_expected_max() == 0) continue;
+        const std::string type = option->get_type_name();
+        const auto check = [type](std::string& value) -> std::string {
+            if (value.empty()) return "it is empty";
+            const std::string_view digits = std::string_view(value).substr(value[0] == '+' ? 1 : 0);
+            if (type.starts_with("FLOAT") &&
+                !std::isfinite(parse_number<double>(digits).value_or(NAN))) {
+                return value + " is not a decimal number";
+            }
+            if (!type.starts_with("INT") && !type.starts_with("UINT")) return {};
+            if (const auto whole = parse_number<std::uint64_t>(digits)) {
+                value = std::to_string(*whole);
+            } else if (const auto negative = parse_number<std::int64_t>(value);
+                       negative && type[0] == 'I') {
+                value = std::to_string(*negative);
+            } else {
+                return value + " is not a whole decimal number in its range";
+            }
+            return {};
+        };
+        option->transform(CLI::Validator(check, ""));
+    }
+    for (CLI::App* below : command.get_subcommands({})) read_values_plainly(*below);
+}
+
 Result<int> run(int count, char** arguments) {
     CLI::App program("Pre-trade margin checks from escrowed headroom", "headroom");
     program.set_version_flag(
@@ -43,6 +74,7 @@ Result<int> run(int count, char** arguments) {
     add_revise_commands(commands);
     add_prices_command(commands);
     add_venue_commands(commands);
+    read_values_plainly(program);
     try {
         program.parse(count, arguments);
     } catch (const CLI::ParseError& error) {
