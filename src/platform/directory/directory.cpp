@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/ports.h"
+#include "directory/exit_gate.h"
 
 namespace headroom::directory {
 namespace {
@@ -59,6 +60,7 @@ void Listing::grow(Topology& topology) const {
 
 Result<Directory> Directory::open(const config::ClusterFile& file, std::uint32_t spread) {
     if (file.etcd_members == 0) return failure("the cluster has no etcd members");
+    const ExitGate gate;
     const auto tls = prepare_tls(file);
     if (!tls) return tl::unexpected(tls.error());
     std::vector<runtime::Address> members(file.etcd_members);

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "directory/exit_gate.h"
+
 namespace headroom::directory {
 namespace {
 
@@ -84,8 +86,10 @@ private:
 
     template <class Value, class Read>
     Result<Value> call(const std::string& method, const json& request, Read read) {
+        const ExitGate gate;
         const std::string member = members_.front().text();
         const auto reply = connection().Post("/v3/" + method, request.dump(), "application/json");
+        if (reply) ExitGate::cover_new_globals();
         std::string cause = reply ? reply->body : httplib::to_string(reply.error());
         try {
             if (reply && reply->status == 200) return read(json::parse(reply->body));
