@@ -164,6 +164,12 @@ TEST_F(Founding, FaultHooksBeyondLoopbackOrWithAVenueNeedLeaveFromTheEnvironment
     ClusterFile trading = file;
     trading.placements["exchange:0"].venue_file = "venue.toml";
     EXPECT_THAT(error_of(loop_options(trading, keeper)), HasSubstr("has a venue"));
+    for (const std::string host : {"127.0.0.1", "venue.example"}) {
+        must(replace_file(file.path.parent_path() / "venue.toml",
+                          "orders.address = '127.0.0.1:1'\ndrop_copy.address = '" + host + ":2'",
+                          Readers::owner));
+        EXPECT_EQ(loop_options(trading, keeper).has_value(), host == "127.0.0.1");
+    }
     file.placements["gateway:0"].host = "edge-0";
     EXPECT_THAT(error_of(loop_options(file, keeper)), HasSubstr("HEADROOM_FAULT_HOOKS=1"));
     setenv(fault_hooks_variable, "1", 1);

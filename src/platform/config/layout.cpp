@@ -230,17 +230,7 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     options.link_delay = file.link_delay;
     options.hop_min = file.round_trip_min / 2;
     if (!file.fault_hooks) return options;
-    const char* leave = std::getenv(fault_hooks_variable);
-    const bool has_venue = std::ranges::any_of(
-        file.placements, [](const auto& each) { return each.second.is_adapter(); });
-    if ((has_venue || !file.is_on_one_machine()) &&
-        (leave == nullptr || std::string_view(leave) != "1")) {
-        return failure(
-            "{}: testing.fault_hooks lets a file cut this node off or skew its clock, and this "
-            "cluster {}; remove the key or, for a test, set {}=1",
-            file.path.string(), has_venue ? "has a venue" : "is not all on loopback",
-            fault_hooks_variable);
-    }
+    if (auto allowed = check_fault_hooks(file); !allowed) return tl::unexpected(allowed.error());
     options.fault_file = file.fault_file(node_name(self));
     return options;
 }
