@@ -209,6 +209,8 @@ Result<int> run_archive(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_console(Session& session, Arguments& arguments) {
+    if (auto here = console::check_is_consoles_machine(session.file()); !here)
+        return tl::unexpected(here.error());
     const auto access = arguments.as_operator ? console::Access::operate : console::Access::read;
     const auto login = arguments.fields.find("login");
     const auto token = login == arguments.fields.end()

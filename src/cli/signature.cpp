@@ -12,7 +12,8 @@ std::string signature(const config::ClusterFile& file, const std::string& who) {
     const passwd* entry = getpwuid(getuid());
     std::string user = entry != nullptr ? entry->pw_name : fmt::format("user {}", getuid());
     if (who.empty()) return user;
-    return console::has_logins(file) ? who + " via " + user : who;
+    const bool cant_tell = file.consoles != 0 && !console::check_is_consoles_machine(file);
+    return cant_tell || console::has_logins(file) ? who + " via " + user : who;
 }
 
 }  // namespace headroom::cli

@@ -353,8 +353,29 @@ TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
     EXPECT_EQ(read("overview")["gateways"][1]["state"], "killed");
     EXPECT_EQ(post("revive", {{"scope", "gateway"}, {"target", 1}}).status, 403);
     EXPECT_EQ(call("/api/v1/overview", "bob" + ann.substr(3), "").status, 401);
+    const std::string orphan = json::parse(give(ann, "deposit", deposit).body)["id"];
     std::filesystem::remove(cluster_->file().secrets_folder() / "operators/ann.token");
     EXPECT_EQ(call("/api/v1/overview", ann, "").status, 401);
+    EXPECT_EQ(settle(bob, orphan, "approve"), 403);
+}
+
+TEST_F(Console, AnotherMachineMakesNoLoginAndSignsWhatIsTypedThere) {
+    start(25);
+    config::ClusterFile far = cluster_->file();
+    far.data_folder = folder_ / "far";
+    std::filesystem::create_directories(far.data_folder);
+    std::filesystem::copy(cluster_->file().secrets_folder(), far.secrets_folder());
+    must(config::save(far, folder_ / "far.toml"));
+    const auto run_far = [&](const char* arguments, const char* then) {
+        return std::system(fmt::format("'{}' {} --cluster '{}' {}", PROGRAM, arguments,
+                                       (folder_ / "far.toml").string(), then)
+                               .c_str());
+    };
+    EXPECT_EQ(run_far("console --login ann", "2>&1 | grep -q \"console's machine\""), 0);
+    EXPECT_FALSE(has_logins(far));
+    ASSERT_EQ(run_far("restrict BOLT --who bob --why test --timeout 30", ""), 0);
+    ASSERT_TRUE(eventually([&] { return !read("actions")["actions"].empty(); }));
+    EXPECT_THAT(read("actions")["actions"][0]["who"], testing::StartsWith("bob via "));
 }
 
 TEST_F(Console, TwoOperatorsLoadAStatementInABrowser) {

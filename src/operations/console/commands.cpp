@@ -28,6 +28,10 @@ Result<Query> fields_of(const HttpRequest& request) {
     return fields;
 }
 
+HttpResponse not_waiting() {
+    return error_response(404, "no such proposal waits to be approved or rejected");
+}
+
 }  // namespace
 
 HttpResponse session_error(const operate::Session& session, int status, const std::string& cause) {
@@ -126,23 +130,32 @@ HttpResponse Commands::settle(const std::string& path, const Caller& caller) {
     const std::size_t slash = std::min(path.find('/'), path.size());
     const std::string verb = path.substr(slash);
     auto proposal = proposal_named(path.substr(0, slash));
-    if (!proposal || (verb != "/approve" && verb != "/reject"))
-        return error_response(404, "no such proposal waits to be approved or rejected");
+    if (!proposal || (verb != "/approve" && verb != "/reject")) return not_waiting();
     if (caller.login.empty()) return error_response(403, "this needs your own login");
-    if (verb == "/reject") {
-        proposals_.remove(proposal->id);
-        return {200, state_json(proposal->id, "rejected", "rejected")};
-    }
+    if (verb == "/reject") return reject(proposal->id);
+    if (!has_login(file_, proposal->login))
+        return error_response(403, "the login that proposed this has been ended");
     if (caller.login == proposal->login)
         return error_response(403, "another operator must approve your proposal");
     auto session = operate::Session::open(file_, founding_);
     if (!session) return error_response(503, session.error());
+    if (!proposals_.begin_approval(proposal->id)) return not_waiting();
     proposal->request.seconded = true;
     proposal->request.fields["who"] += ", approved by " + caller.login;
     HttpResponse response =
         proposal->lines ? change(*session, *proposal) : act(*session, *proposal);
     if (response.status < 500) proposals_.remove(proposal->id);
+    if (response.status == 503) proposals_.withdraw_approval(proposal->id);
     return response;
+}
+
+HttpResponse Commands::reject(std::uint64_t id) {
+    const Proposals::Rejection rejection = proposals_.reject(id);
+    if (rejection == Proposals::Rejection::not_waiting) return not_waiting();
+    if (rejection == Proposals::Rejection::done)
+        return {200, state_json(id, "rejected", "rejected")};
+    return error_response(
+        409, "it has been approved, and may be in force; approve it again to learn whether it is");
 }
 
 HttpResponse Commands::answer(const operate::Receipt& receipt, std::span<const std::string> lines) {

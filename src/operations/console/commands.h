@@ -30,6 +30,7 @@ private:
     HttpResponse act(operate::Session& session, Proposal asked);
     HttpResponse change(operate::Session& session, Proposal asked);
     HttpResponse propose(Proposal proposal);
+    HttpResponse reject(std::uint64_t id);
     HttpResponse answer(const operate::Receipt& receipt, std::span<const std::string> lines = {});
 
     const config::ClusterFile& file_;

@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 #include <poll.h>
+#include <pthread.h>
 
 #include <boost/algorithm/string.hpp>
 #include <future>
@@ -18,6 +19,8 @@ namespace {
 constexpr Duration response_time_max = 5s;
 constexpr Duration linger_max = 200ms;
 constexpr Duration stop_check_every = 100ms;
+// The library's regular expressions take about 600 bytes of it for each character of a line.
+constexpr std::size_t stack_bytes_min = 16 << 20;
 
 bool wait_for(int socket, short event, Instant deadline) {
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime::now());
@@ -202,14 +205,29 @@ void settle_expectation(httplib::Request& in, bool is_upload) {
         in.set_header("Expect", "100-continue");
 }
 
+// A thread's stack is otherwise as the process's limits happen to be: 2 MiB if it has none.
+Result<> raise_thread_stacks() {
+    pthread_attr_t attributes;
+    int error = pthread_getattr_default_np(&attributes);
+    if (error == 0) {
+        std::size_t bytes = 0;
+        pthread_attr_getstacksize(&attributes, &bytes);
+        pthread_attr_setstacksize(&attributes, std::max(bytes, stack_bytes_min));
+        error = pthread_setattr_default_np(&attributes);
+        pthread_attr_destroy(&attributes);
+    }
+    if (error == 0) return {};
+    return failure("can't size the threads' stacks: {}", std::generic_category().message(error));
+}
+
 class ThreadedServer final : public HttpServer, private httplib::Server {
 public:
     ThreadedServer(Descriptor listener, HttpServer::Handler handler,
-                   std::optional<runtime::TlsContext> tls, MayUpload may_upload)
+                   std::optional<runtime::TlsContext> tls, TrustIn trust_in)
         : listener_(std::move(listener)),
           handler_(std::move(handler)),
           tls_(std::move(tls)),
-          may_upload_(std::move(may_upload)) {
+          trust_in_(std::move(trust_in)) {
         set_default_headers(
             {{"Cache-Control", "no-store"},
              {"X-Content-Type-Options", "nosniff"},
@@ -232,35 +250,67 @@ public:
     }
 
 private:
+    struct Connection {
+        enum class State : std::uint8_t { unknown, trusted, evicted };
+
+        explicit Connection(Descriptor socket) : socket(std::move(socket)) {}
+        bool become(State next) {
+            State before = State::unknown;
+            return state.compare_exchange_strong(before, next);
+        }
+
+        const Descriptor socket;
+        std::atomic<State> state{State::unknown};
+        std::future<void> served;  // It is last, so that the rest outlives the thread.
+    };
+
     void accept_until(const std::stop_token& stop) {
-        std::list<std::future<void>> open;
+        std::list<Connection> open;
         while (!stop.stop_requested()) {
-            if (!wait_for(listener_.get(), POLLIN, runtime::now() + stop_check_every)) continue;
+            const bool has_caller =
+                wait_for(listener_.get(), POLLIN, runtime::now() + stop_check_every);
+            open.remove_if([](const Connection& each) {
+                return each.served.wait_for(0s) == std::future_status::ready;
+            });
+            if (!has_caller) continue;
             Descriptor socket = runtime::accept_from(listener_.get());
-            open.remove_if(
-                [](auto& each) { return each.wait_for(0s) == std::future_status::ready; });
             if (!socket) {
                 std::this_thread::sleep_for(1ms);  // Out of descriptors, perhaps.
-            } else if (open.size() >= connections_max) {
+            } else if (open.size() >= connections_max && !evict_one(open)) {
                 if (needs_tls(socket)) continue;  // Its handshake would hold up this thread.
                 runtime::Stream plain(socket.get());
                 send_all(socket.get(), plain, refusal(503, "Service Unavailable"));
             } else {
-                open.push_back(std::async(std::launch::async, &ThreadedServer::serve, this,
-                                          std::move(socket)));
+                Connection& connection = open.emplace_back(std::move(socket));
+                connection.served = std::async(std::launch::async, [&] { serve(connection); });
             }
         }
+    }
+
+    // It waits for the thread, so that a flood can't pile those up.
+    static bool evict_one(std::list<Connection>& open) {
+        for (auto each = open.begin(); each != open.end(); ++each) {
+            if (!each->become(Connection::State::evicted)) continue;
+            shutdown(each->socket.get(), SHUT_RDWR);
+            open.erase(each);
+            return true;
+        }
+        return false;
     }
 
     [[nodiscard]] bool needs_tls(const Descriptor& socket) const {
         return tls_ && runtime::may_leave_machine(socket.get());
     }
 
+    [[nodiscard]] Trust trust_in(const httplib::Request& in) const {
+        return trust_in_ ? trust_in_(token_of(in)) : Trust::none;
+    }
     [[nodiscard]] bool is_upload(const httplib::Request& in) const {
-        return in.is_multipart_form_data() && may_upload_ && may_upload_(token_of(in));
+        return in.is_multipart_form_data() && trust_in(in) == Trust::may_upload;
     }
 
-    void serve(Descriptor socket) {
+    void serve(Connection& connection) {
+        const Descriptor& socket = connection.socket;
         BoundedStream stream(socket.get());
         if (needs_tls(socket) && !stream.start_tls(*tls_)) return linger(socket.get());
         bool closed = false;
@@ -268,6 +318,9 @@ private:
             // The library's Brotli runs at its slowest level, and no response is large.
             in.headers.erase("Accept-Encoding");
             in.ranges.clear();
+            // An evicted request gets no response, so it must have no effect.
+            if (trust_in(in) != Trust::none && !connection.become(Connection::State::trusted))
+                in.headers.erase("Authorization");
             const bool uploads = is_upload(in);
             if (uploads) stream.allow_upload();
             settle_expectation(in, uploads);
@@ -279,7 +332,7 @@ private:
     Descriptor listener_;
     HttpServer::Handler handler_;
     std::optional<runtime::TlsContext> tls_;
-    MayUpload may_upload_;
+    TrustIn trust_in_;
     std::jthread acceptor_;
 };
 
@@ -293,14 +346,15 @@ HttpResponse error_response(int status, std::string_view cause) {
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const runtime::Address& address,
                                                       Handler handler,
                                                       std::optional<runtime::TlsContext> tls,
-                                                      MayUpload may_upload) {
+                                                      TrustIn trust_in) {
+    if (auto raised = raise_thread_stacks(); !raised) return tl::unexpected(raised.error());
     auto listener = runtime::listen_on(address);
     if (!listener) return tl::unexpected(listener.error());
     if (!tls && runtime::may_leave_machine(listener->get())) {
         return failure("can't listen on {} without TLS", address.text());
     }
     return std::make_unique<ThreadedServer>(std::move(*listener), std::move(handler),
-                                            std::move(tls), std::move(may_upload));
+                                            std::move(tls), std::move(trust_in));
 }
 
 }  // namespace headroom::console

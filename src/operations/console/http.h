@@ -3,6 +3,7 @@
 // cpp-httplib parses and writes the messages. Its own listener is not used: that has a fixed pool
 // of threads and a timeout for each read, so a few clients that trickle bytes would stall them all.
 // Here each connection has its own thread, one request, and a deadline for the whole of it.
+// When there are too many, the oldest that has shown no operator's token makes way.
 #pragma once
 
 #include <functional>
@@ -53,13 +54,14 @@ class HttpServer {
 public:
     // Called on many threads at once.
     using Handler = std::function<HttpResponse(const HttpRequest&)>;
-    using MayUpload = std::function<bool(const std::string& token)>;
+    enum class Trust : std::uint8_t { none, keeps_connection, may_upload };
+    using TrustIn = std::function<Trust(const std::string& token)>;
 
     // Without `tls`, it serves only loopback.
     static Result<std::unique_ptr<HttpServer>> start(const runtime::Address& address,
                                                      Handler handler,
                                                      std::optional<runtime::TlsContext> tls = {},
-                                                     MayUpload may_upload = {});
+                                                     TrustIn trust_in = {});
     // Waits for the requests in hand.
     virtual ~HttpServer() = default;
 };

@@ -55,13 +55,16 @@ public:
 
     Result<> listen() {
         const auto handle = [this](const HttpRequest& request) { return route(request); };
-        const auto has_login = [this](const std::string& token) {
-            return !tokens_.caller_of(file_, token).login.empty();
+        const auto trust_in = [this](const std::string& token) {
+            using enum HttpServer::Trust;
+            const Caller caller = tokens_.caller_of(file_, token);
+            if (!caller.login.empty()) return may_upload;
+            return caller.access == Access::operate ? keeps_connection : none;
         };
         const runtime::Address address = file_.console_address();
         return config::serving_tls(file_, address)
             .and_then([&](auto tls) {
-                return HttpServer::start(address, handle, std::move(tls), has_login);
+                return HttpServer::start(address, handle, std::move(tls), trust_in);
             })
             .map([&](auto server) { server_ = std::move(server); });
     }

@@ -33,6 +33,28 @@ void Proposals::remove(std::uint64_t id) {
     std::erase_if(waiting_, [&](const Proposal& each) { return each.id == id; });
 }
 
+Proposals::Rejection Proposals::reject(std::uint64_t id) {
+    const auto lock = lock_unexpired();
+    const auto found = std::ranges::find(waiting_, id, &Proposal::id);
+    if (found == waiting_.end()) return Rejection::not_waiting;
+    if (found->approvals != 0) return Rejection::too_late;
+    waiting_.erase(found);
+    return Rejection::done;
+}
+
+bool Proposals::begin_approval(std::uint64_t id) {
+    const auto lock = lock_unexpired();
+    const auto found = std::ranges::find(waiting_, id, &Proposal::id);
+    if (found != waiting_.end()) ++found->approvals;
+    return found != waiting_.end();
+}
+
+void Proposals::withdraw_approval(std::uint64_t id) {
+    const auto lock = lock_unexpired();
+    const auto found = std::ranges::find(waiting_, id, &Proposal::id);
+    if (found != waiting_.end()) --found->approvals;
+}
+
 std::optional<Proposal> Proposals::find(std::uint64_t id) {
     const auto lock = lock_unexpired();
     const auto found = std::ranges::find(waiting_, id, &Proposal::id);

@@ -18,6 +18,7 @@ struct Proposal {
     // Only for a change of contracts or books.
     std::shared_ptr<const std::vector<std::string>> lines;
     std::shared_ptr<const Uploads> uploads;
+    std::uint32_t approvals = 0;  // Those that are under way, or that the ledger may have saved.
 };
 
 // For any thread.
@@ -29,6 +30,12 @@ public:
     // A repeat changes nothing, and an id can't be given to anything else.
     Result<> add(Proposal proposal);
     void remove(std::uint64_t id);
+    enum class Rejection : std::uint8_t { done, too_late, not_waiting };
+    Rejection reject(std::uint64_t id);
+    // From here on it can't be rejected. False if it no longer waits.
+    [[nodiscard]] bool begin_approval(std::uint64_t id);
+    // For an approval that is known to have changed nothing.
+    void withdraw_approval(std::uint64_t id);
     [[nodiscard]] std::optional<Proposal> find(std::uint64_t id);
     [[nodiscard]] std::vector<Proposal> list();  // Oldest first.
 

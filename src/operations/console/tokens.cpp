@@ -50,6 +50,18 @@ Result<std::string> token_of_login(const config::ClusterFile& file, const std::s
     });
 }
 
+bool has_login(const config::ClusterFile& file, std::string_view login) {
+    return is_login(login) && read_token(path_of(file, login));
+}
+
+Result<> check_is_consoles_machine(const config::ClusterFile& file) {
+    if (file.consoles == 0) return failure("{} sets consoles = 0", file.path.string());
+    std::error_code error;
+    if (std::filesystem::exists(file.lock_file("console:0"), error)) return {};
+    return failure("no console has run from {}; give this command on the console's machine, {}",
+                   file.data_folder.string(), file.host_of("console:0"));
+}
+
 // The folder outlasts the last login, so deleting them all gives the shared token nothing back.
 bool has_logins(const config::ClusterFile& file) {
     std::error_code error;

@@ -16,7 +16,10 @@ struct Caller {
 // These two create the token if it is missing.
 Result<std::string> token_for(const config::ClusterFile& file, Access access);
 Result<std::string> token_of_login(const config::ClusterFile& file, const std::string& login);
+bool has_login(const config::ClusterFile& file, std::string_view login);
 bool has_logins(const config::ClusterFile& file);
+// Tokens are files of the console's machine. Any other can neither make one nor know of the logins.
+Result<> check_is_consoles_machine(const config::ClusterFile& file);
 // The token is in the fragment, which a browser never sends.
 Result<std::string> sign_in_link(const config::ClusterFile& file, const std::string& token);
 Result<std::string> sign_in_link(const config::ClusterFile& file, Access access);
