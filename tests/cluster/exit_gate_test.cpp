@@ -22,6 +22,7 @@ void exit_beside_a_user() {
     std::thread([] {
         while (true) {
             const ExitGate gate;
+            if (!gate.is_open()) continue;
             is_in_use = true;
             std::this_thread::sleep_for(std::chrono::milliseconds(20));
             is_in_use = false;

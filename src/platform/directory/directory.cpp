@@ -61,6 +61,7 @@ void Listing::grow(Topology& topology) const {
 Result<Directory> Directory::open(const config::ClusterFile& file, std::uint32_t spread) {
     if (file.etcd_members == 0) return failure("the cluster has no etcd members");
     const ExitGate gate;
+    if (!gate.is_open()) return failure("the program is exiting");
     const auto tls = prepare_tls(file);
     if (!tls) return tl::unexpected(tls.error());
     std::vector<runtime::Address> members(file.etcd_members);

@@ -87,6 +87,7 @@ private:
     template <class Value, class Read>
     Result<Value> call(const std::string& method, const json& request, Read read) {
         const ExitGate gate;
+        if (!gate.is_open()) return failure("the program is exiting");
         const std::string member = members_.front().text();
         const auto reply = connection().Post("/v3/" + method, request.dump(), "application/json");
         if (reply) ExitGate::cover_new_globals();

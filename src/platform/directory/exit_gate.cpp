@@ -15,10 +15,8 @@ namespace {
 std::atomic<int> passing{0};
 std::atomic<pid_t> counted_in{0};  // A forked child has none of the threads that are counted.
 std::atomic<bool> is_shut{false};
-thread_local bool is_exiting = false;
 
 void shut() {
-    is_exiting = true;
     is_shut = true;
     while (passing != 0 && counted_in == getpid())
         std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -29,9 +27,10 @@ void shut() {
 // Exit handlers run in reverse, so this one must be registered after what it is to protect.
 ExitGate::ExitGate() {
     ++passing;
-    if (is_shut && !is_exiting) {
+    is_open_ = !is_shut;
+    if (!is_open_) {
         --passing;
-        while (true) pause();
+        return;
     }
     static std::once_flag once;
     std::call_once(once, [] {
@@ -41,7 +40,9 @@ ExitGate::ExitGate() {
     });
 }
 
-ExitGate::~ExitGate() { --passing; }
+ExitGate::~ExitGate() {
+    if (is_open_) --passing;
+}
 
 void ExitGate::cover_new_globals() {
     static std::once_flag once;

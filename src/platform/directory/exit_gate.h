@@ -4,8 +4,7 @@
 
 namespace headroom::directory {
 
-// Hold one around each use of those libraries. Once the program is exiting, another thread's
-// constructor never returns.
+// Hold one around each use of those libraries. Leave the use out unless it is open.
 class ExitGate {
 public:
     ExitGate();
@@ -13,8 +12,12 @@ public:
     ExitGate(const ExitGate&) = delete;
     ExitGate& operator=(const ExitGate&) = delete;
 
+    [[nodiscard]] bool is_open() const { return is_open_; }
     // Call it after a use that has run to its end, and so has made all the globals that it needs.
     static void cover_new_globals();
+
+private:
+    bool is_open_ = false;
 };
 
 }  // namespace headroom::directory
