@@ -43,10 +43,23 @@ int print(const std::string& text) {
     return 0;
 }
 
-bool is_plain_stop(const std::string& command, const Arguments& arguments) {
-    const auto scope = arguments.fields.find("scope");
-    return command == "close-day" ||
-           (command == "kill" && scope != arguments.fields.end() && scope->second != "account");
+// An edited reference file must not stand in the way of a stop. An account's id is taken from the
+// files if they are the cluster's, as the command then needs no shard but its own.
+Result<Session> connect(const std::string& command, const Arguments& arguments) {
+    const auto welcomed = [](Session session) {
+        return config::check_welcome(session.file(), session.client()).map([&] {
+            return std::move(session);
+        });
+    };
+    return config::load(arguments.cluster).and_then([&](const config::ClusterFile& file) {
+        const bool stops = command == "kill" || command == "close-day";
+        const auto scope = arguments.fields.find("scope");
+        if (!stops || (scope != arguments.fields.end() && scope->second == "account")) {
+            auto session = Session::open(file).and_then(welcomed);
+            if (session || !stops) return session;
+        }
+        return Session::open_without_reference(file).and_then(welcomed);
+    });
 }
 
 // Adds subcommands that talk to a cluster. They share one Arguments, as only one of them runs.
@@ -59,23 +72,18 @@ public:
     CLI::App& add(const std::string& name, const std::string& help, const Run& run,
                   CLI::App* parent = nullptr) {
         const auto action = [arguments = arguments_, run, name] {
-            return config::load(arguments->cluster)
-                .and_then([&](config::ClusterFile file) {
-                    // An edited reference file must not stand in the way of a stop that uses no id.
-                    if (is_plain_stop(name, *arguments)) file.reference_digests.emplace();
-                    return Session::open(file);
-                })
-                .and_then([&](Session session) {
-                    return config::check_welcome(session.file(), session.client()).and_then([&] {
-                        auto code = run(session, *arguments);
-                        if (session.losses() != 0) {
-                            fmt::print(stderr,
-                                       "warning: this leaves out old records that no keeper or "
-                                       "archiver has\n");
-                        }
-                        return code;
-                    });
-                });
+            return connect(name, *arguments).and_then([&](Session session) {
+                auto code = run(session, *arguments);
+                if (session.losses() != 0) {
+                    fmt::print(
+                        stderr,
+                        "warning: this leaves out old records that no keeper or archiver has{}\n",
+                        arguments->fields.contains("id")
+                            ? ", so an id that is only there counts as new"
+                            : "");
+                }
+                return code;
+            });
         };
         CLI::App& command = parent != nullptr ? commands_.add(*parent, name, help, action)
                                               : commands_.add(name, help, action);

@@ -139,17 +139,19 @@ Result<> Commands::check_additions(const Command& command, Reference& trial) con
         return failure("at most {} may be added while trading (additions_max)",
                        office_.settings.additions_max);
     }
-    if (valid && wire::encode(trial.since(founding)).size() > added_bytes_max) {
+    // Expiries add bytes too, and must not stand in the way of a change that lists nothing.
+    const bool adds = !command.accounts.empty() || !command.instruments.empty();
+    if (valid && adds && wire::encode(trial.since(founding)).size() > added_bytes_max) {
         return failure("all imports together may hold at most {} bytes, apart from positions",
                        added_bytes_max);
     }
     return valid;
 }
 
-// It looks only at what all shards have in common, so none refuses what shard 0 has taken.
+// No shard refuses what shard 0 has taken.
 Result<> Commands::check_revision(const Revision& revision) const {
     const Books& books = office_.books;
-    if (revision.needs_closed_day() && !books.standing().day_closed) {
+    if (office_.shard == 0 && revision.needs_closed_day() && !books.standing().day_closed) {
         return failure("the day is open; close it first");
     }
     for (const Reassignment& each : revision.reassignments) {
@@ -247,14 +249,16 @@ Result<> Commands::check_one(const Command& command) const {
 Result<> Commands::check(const CommandRequest& request) const {
     const Command& command = request.command;
     const CommandLog& log = office_.books.commands();
-    if (const auto meaning = log.find(command.id)) {
-        if (meaning == meaning_of(command)) return {};
+    // Shard 0 can't know the ids of what other shards have taken for their own accounts.
+    const bool is_copy = office_.shard != 0 && !names_one_account(command);
+    if (!is_copy && log.find(command.id)) {
         return failure("the id {:016x} belongs to another command", command.id);
     }
     if (request.unused_until < log.span.ids_from) {
         return failure("the id {:016x} is older than the last {} commands, and is not taken again",
                        command.id, command_ids_max);
     }
+    if (is_overtaken(request)) return failure("another change came first; give the command again");
     if (wire::encode(request).size() > journal::entry_bytes_max / 2) {
         return failure("one command may hold at most {} bytes", journal::entry_bytes_max / 2);
     }
@@ -274,11 +278,28 @@ Result<> Commands::check(const CommandRequest& request) const {
     return check_additions(command, trial);
 }
 
+bool Commands::is_overtaken(const CommandRequest& request) const {
+    const Reference& reference = office_.books.reference();
+    const auto is_outdated = [&](const Revision& each) {
+        return each.extent != reference.extent() || each.edition != reference.edition();
+    };
+    return std::ranges::any_of(request.command.revision, is_outdated) ||
+           office_.books.commands().has_rival(request.command, request.commands_seen);
+}
+
+// Only a revive ends a kill's cancels, and only one that is known to be later ends a stopgap.
+bool Commands::keeps_halt(const Command& command, Halt before) const {
+    if (command.kind == CommandKind::kill)
+        return before == Halt::stop_and_cancel && command.flag == 0;
+    return before != Halt::none && office_.books.commands().has_stopgap_outlasting(command);
+}
+
 bool Commands::is_in_force(const Command& command) const {
     if (command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit) {
         return budgets_.state(account_in(command)).safety.step == Step::in_force;
     }
-    const auto found = versions_.find(command.id);
+    auto found = versions_.find(command.id);
+    if (found == versions_.end() && is_stopgap(command)) found = versions_.find(~command.id);
     return (found == versions_.end() ? first_version_ : found->second) <=
            sessions_.confirmed_version();
 }
@@ -322,7 +343,12 @@ void Commands::carry_out(Instant now, Command command) {
         if (!revision.splits.empty()) settle_leftovers();
         for (const Reassignment& each : revision.reassignments) alert_dropped(each);
     }
+    const Halt before = is_halt(command) ? office_.books.halt_named_by(command) : Halt::none;
     office_.commit(command);
+    if (keeps_halt(command, before)) {
+        office_.commit(records::HaltKept{
+            {command.scope, before == Halt::stop_and_cancel, command.target, command.desk}});
+    }
     if (command.kind == CommandKind::restrict && command.flag == raw(Restriction::none)) {
         budgets_.believe(InstrumentId{command.target});
     }
@@ -336,11 +362,16 @@ void Commands::carry_out(Instant now, Command command) {
 void Commands::on_request(Instant now, NodeId from, const CommandRequest& request) {
     const Command& command = request.command;
     CommandReply reply{.shard = office_.shard, .id = command.id};
-    if (const Result<> valid = check(request); !valid) {
-        reply.error = valid.error();
-        return office_.send(from, reply);
-    }
-    if (!office_.books.commands().find(command.id)) {
+    if (!office_.books.commands().has(command)) {
+        if (const Result<> valid = check(request); !valid) {
+            reply.error = valid.error();
+            reply.is_overtaken = is_overtaken(request);
+            return office_.send(from, reply);
+        }
+        if (request.is_trial != 0) {
+            reply.state = CommandState::saved;
+            return office_.send(from, reply);
+        }
         // Nothing is appended in between, so these share one journal entry.
         for (const Command& first : request.before) carry_out(now, first);
         carry_out(now, command);

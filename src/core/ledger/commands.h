@@ -18,6 +18,8 @@ private:
     Result<> check_one(const Command& command) const;
     Result<> check_additions(const Command& command, Reference& trial) const;
     Result<> check_revision(const Revision& revision) const;
+    bool is_overtaken(const CommandRequest& request) const;
+    bool keeps_halt(const Command& command, Halt before) const;
     void alert_dropped(const Reassignment& reassignment) const;
     void settle_leftovers();
     void carry_out(Instant now, Command command);

@@ -66,7 +66,8 @@ void NightWatch::note_closes() {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
         if (contract.is_option() || record.closes.size() == closes_max) continue;
-        const Price price = is_awaited(id) ? office_.books.close_of(id) : market_.prices()[index];
+        const Price price =
+            office_.books.is_awaited(id) ? office_.books.close_of(id) : market_.prices()[index];
         record.closes.push_back({id, 0, price});
     }
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
@@ -78,7 +79,7 @@ bool NightWatch::doubts(InstrumentId stock, Price last, bool is_early) {
     const Price price = market_.prices()[index_of(stock)];
     if (std::min(last, price) <= Price{}) return false;
     if (!(is_early ? looks_like_split(last, price) : halves_or_doubles(last, price)) ||
-        is_awaited(stock) || is_near(office_.books.close_of(stock), price) ||
+        office_.books.is_awaited(stock) || is_near(office_.books.close_of(stock), price) ||
         !reference.is_listed(stock) || reference.contract(stock).retired != 0) {
         return false;
     }
@@ -99,11 +100,6 @@ bool NightWatch::settles_leftovers() {
     if (record.prices.empty()) return false;
     office_.commit(record);
     return true;
-}
-
-bool NightWatch::is_awaited(InstrumentId id) const {
-    return std::ranges::count(office_.books.standing().turnover.awaited, id,
-                              &AwaitedPrice::underlying) != 0;
 }
 
 }  // namespace headroom::ledger

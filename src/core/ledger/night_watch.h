@@ -29,7 +29,6 @@ private:
     void note_closes();
     bool doubts(InstrumentId stock, Price last, bool is_early);
     bool settles_leftovers();
-    [[nodiscard]] bool is_awaited(InstrumentId id) const;
 
     Office& office_;
     const prices::Client& market_;

@@ -4,6 +4,8 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::uint32_t additions_per_view = 4096;
+// An answer about accounts ends once it has so many, which take 6 MB.
+constexpr std::size_t positions_per_view = 1 << 18;
 constexpr Duration pass_time = 20ms;
 constexpr std::size_t slice_min = 128;
 // An allowance is shown as a move against all that the account has, in stocks with a scan range of
@@ -227,7 +229,13 @@ bool Views::advance(Instant now, Pass& pass) const {
 AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
     AccountView view{.shard = office_.shard};
     const std::int64_t wall_ns = office_.host.wall_ns();
+    const Reference& reference = office_.books.reference();
+    if (const auto id = reference.find_account(query.name))
+        view.named = {reference.full_id_at(*id)};
+    const std::map<AccountId, Night>& nights = office_.books.standing().nights;
+    std::size_t positions = 0;
     for (const AccountId id : query.accounts) {
+        if (positions >= positions_per_view) break;
         if (!office_.books.owns(id)) continue;
         AccountDetail detail{row_of(id, wall_ns), empty_holders(now),
                              office_.books.account(id).positions()};
@@ -242,6 +250,8 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
             const Room::ByRun& by_run = safety.room.by_run();
             detail.adopted_use = money_near(by_run.least_without_adopted - by_run.least);
         }
+        if (const auto night = nights.find(id); night != nights.end()) detail.night = night->second;
+        positions += detail.positions.size() + detail.adopted.size();
         add_to_holders(id, detail.holders);
         drop_vacant(detail.holders);
         view.accounts.push_back(std::move(detail));

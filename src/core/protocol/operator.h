@@ -39,6 +39,8 @@ struct Command {
     std::uint8_t flag = 0;
     std::uint32_t target = 0;
     std::string desk;
+    // Controls, a revision and an open_day have a digest here of what the operator gave, as their
+    // heads may not show it. For a kill or a revive, see is_stopgap().
     Money amount;
     Controls controls;
     std::vector<Account> accounts;
@@ -79,10 +81,35 @@ struct CommandSpan {
     std::uint64_t ids_from = 0;     // and the ids from here.
 };
 
+inline bool is_halt(const Command& command) {
+    return command.kind == CommandKind::kill || command.kind == CommandKind::revive;
+}
+
 inline bool names_one_account(const Command& command) {
-    const bool halts = command.kind == CommandKind::kill || command.kind == CommandKind::revive;
     return command.kind == CommandKind::transfer || command.kind == CommandKind::cap_limit ||
-           (halts && command.scope == Scope::account);
+           (is_halt(command) && command.scope == Scope::account);
+}
+
+inline bool sets_controls(const Command& command) {
+    return command.kind == CommandKind::set_controls ||
+           command.kind == CommandKind::set_own_controls;
+}
+
+inline bool has_same_subject(const Command& one, const Command& other) {
+    return one.scope == other.scope && one.target == other.target && one.desk == other.desk;
+}
+
+// A kill that reaches a shard ahead of shard 0's order, under the complement of its id. Until the
+// real one has followed, a revive may be the older of the two. So that ends the stopgap only if its
+// sender had seen it, and says so with an `amount` above the stopgap's `wall_ns`.
+inline bool is_stopgap(const Command& command) {
+    return command.kind == CommandKind::kill && command.amount != Money{};
+}
+
+inline Command stopgap_for(Command kill) {
+    kill.id = ~kill.id;
+    kill.amount = Money{1};
+    return kill;
 }
 
 // The `target` of a command about one account is its full id.
@@ -114,6 +141,11 @@ struct CommandRequest {
     // The sender knows that none of the shard's first so many commands had this id. A shard that
     // has forgotten later ids can't tell whether it is a repeat, and refuses it.
     std::uint64_t unused_until = 0;
+    // Controls or a cap rest on the state after so many of the shard's commands. They are refused
+    // if a later one has set the same.
+    std::uint64_t commands_seen = UINT64_MAX;
+    std::uint8_t is_trial =
+        0;  // It is only checked. Any state but `rejected` means that it passed.
 };
 
 enum class CommandState : std::uint8_t {
@@ -127,6 +159,7 @@ struct CommandReply {
     std::uint64_t id = 0;
     CommandState state = CommandState::rejected;
     std::string error;
+    std::uint8_t is_overtaken = 0;  // It is rejected as another came first. Work it out again.
 };
 
 struct AccountRow {
@@ -246,11 +279,17 @@ struct ShardView {
     std::uint8_t has_closes = 0;          // They are of the day that is now closed.
 };
 
-// Answered for each of the accounts that belongs to the shard.
+// Answered for each of the accounts that belongs to the shard, or for the first if they are large.
 struct AccountQuery {
     static constexpr MessageType type = 604;
     std::uint32_t shard = 0;
     std::vector<AccountId> accounts;
+    std::string name;  // Of an account on any shard, whose id is wanted.
+};
+// What an account has gained and lost since the day was closed.
+struct Night {
+    std::vector<Position> fills;  // Summed by instrument.
+    Money transfers;
 };
 // The open orders of ended gateways, in one instrument and side.
 struct AdoptedRow {
@@ -269,11 +308,13 @@ struct AccountDetail {
         run_prices;  // Of each position's underlying. Zero if the run did not see it.
     std::vector<AdoptedRow> adopted;
     Money adopted_use;  // Their part of `unabsorbed`.
+    Night night;
 };
 struct AccountView {
     static constexpr MessageType type = 605;
     std::uint32_t shard = 0;
     std::vector<AccountDetail> accounts;
+    std::vector<AccountId> named;  // The full id for the query's name, if there is such an account.
 };
 
 // Sent to a gateway. The counts cover its process's life.

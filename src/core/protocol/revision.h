@@ -66,7 +66,7 @@ struct Reassignment {
 // The parts take effect in this order.
 struct Revision {
     Extent extent;              // With `edition`, the reference data that it was worked out from.
-    std::uint32_t edition = 0;  // Each day and each change of contracts raises it by one.
+    std::uint32_t edition = 0;  // See makes_edition().
     std::uint8_t starts_day = 0;
     std::uint32_t days = 0;  // How many have passed. Options decay by them, and expire.
     Date date = Date::unknown;
@@ -85,12 +85,17 @@ struct Revision {
     std::vector<AccountId> closed;
     std::vector<AccountId> reopened;
     std::vector<Departed> departures;  // Only at the start of a day. They give their places back.
-    // Version 2 let an option on a future lapse unless it was a cent in the money. Its entries must
-    // still give the books that its checkpoints have.
-    std::uint8_t needs_a_cent = 0;
+    // Entries of version 2 must still give the books that its checkpoints have. It let an option on
+    // a future lapse unless it was a cent in the money, paid out departed holdings at their opening
+    // prices, and made no edition for a change of books alone.
+    std::uint8_t is_v2 = 0;
 
-    [[nodiscard]] bool makes_edition() const {
+    [[nodiscard]] bool changes_terms() const {
         return starts_day != 0 || !contracts.empty() || !restated.empty() || !reassignments.empty();
+    }
+    // A gateway takes no lease from a shard whose edition is behind another's.
+    [[nodiscard]] bool makes_edition() const {
+        return changes_terms() || (is_v2 == 0 && (!adjustments.empty() || !closed.empty()));
     }
     // An open order or a fill on its way would be in the old shares, or missing from a statement.
     [[nodiscard]] bool needs_closed_day() const {

@@ -138,6 +138,14 @@ struct EditionConfirmed {
 struct PriceArrived {
     InstrumentId underlying{};
 };
+struct PricesArrived {
+    std::vector<InstrumentId> underlyings;
+};
+
+// Follows a plain kill or a revive that must not weaken the kill before it, and puts that back.
+struct HaltKept {
+    HaltRow halt;
+};
 
 // A stock's price has jumped as if it had split, and nobody has said that it has.
 struct PriceDoubted {
@@ -182,7 +190,8 @@ using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
-                 PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted>;
+                 PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
+                 PricesArrived, HaltKept>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

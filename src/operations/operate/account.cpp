@@ -116,12 +116,16 @@ Result<AccountReport> value_account(Session& session, const std::string& name, D
 Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout) {
     auto report = value_account(session, name, timeout);
     if (!report) return report;
-    const std::vector<NodeId> gateways = session.file().nodes(Role::gateway);
+    std::vector<NodeId> gateways = session.file().nodes(Role::gateway);
     std::vector<NodeId> unleased = gateways;
     for (const HolderRow& holder : report->detail.holders) {
         if (holder.state != HolderState::leased) continue;
-        std::erase(unleased, NodeId{Role::gateway, gateway_of(holder.incarnation)});
+        const NodeId gateway{Role::gateway, gateway_of(holder.incarnation)};
+        std::erase(unleased, gateway);
+        // It may have been added since this process read the cluster file.
+        if (std::ranges::count(gateways, gateway) == 0) gateways.push_back(gateway);
     }
+    std::ranges::sort(gateways);
     Activity activity = activity_of(session, report->detail.row.account, gateways, unleased);
     // The figures have aged during the wait for a gateway that is gone.
     if (!activity.silent.empty()) {

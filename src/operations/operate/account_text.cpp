@@ -68,7 +68,7 @@ std::string activity_text(const AccountReport& report, const Reference& referenc
     const Activity& activity = report.activity;
     const auto order_text = [&](Side side, Quantity quantity, InstrumentId id, Price price) {
         return fmt::format("{} {} {} at {}", side_name(side), quantity, symbol_of(reference, id),
-                           client::decimal_of(price));
+                           price == market_price ? "market" : client::decimal_of(price));
     };
     std::string text;
     for (const auto& [gateway, order] : activity.orders) {

@@ -2,10 +2,13 @@
 
 #include "base/parse.h"
 #include "client/names.h"
+#include "config/files.h"
+#include "config/founding.h"
 #include "operate/fields.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
 #include "operate/words.h"
+#include "runtime/clock.h"
 
 namespace headroom::operate {
 namespace {
@@ -15,7 +18,8 @@ using Stage = ChangeReport::Stage;
 struct Change {
     std::string words;  // For the record. A repeat must have the same.
     std::function<Result<Plan>(Planner&)> plan;
-    std::string once_a_night;  // If set, no other change that night may have words that start so.
+    std::string once_a_night;   // If set, no other change that night may have words that start so.
+    Result<std::string> files;  // What stands for the contents of those that it reads.
 };
 
 struct Given {
@@ -61,12 +65,17 @@ Change load(Given& given) {
     }
     const config::Path folder = given.path("folder");
     return {"load the start of " + text,
-            [=](Planner& planner) { return planner.load(folder, date); }};
+            [=](Planner& planner) { return planner.load(folder, date); },
+            {},
+            config::digest_reference(folder).map([](const auto& each) { return each.of_all; })};
 }
 
 Change risk_terms(Given& given) {
+    const config::Path file = given.path("file");
     return {"set scan ranges and volatilities",
-            [file = given.path("file")](Planner& planner) { return planner.risk_terms(file); }};
+            [=](Planner& planner) { return planner.risk_terms(file); },
+            {},
+            config::read_file(file)};
 }
 
 Change split(Given& given) {
@@ -147,9 +156,10 @@ const std::map<std::string_view, Change (*)(Given&)> revisions{
     {"close-account", set_closed<true>},
     {"reopen-account", set_closed<false>}};
 
+// Call it after planning. Shard 0 rejects the plan if there has been any change since.
 Result<> check_once_a_night(const Session& session, const Change& change) {
     const Command* earlier = nullptr;
-    for (const Command* each : session.actions()) {
+    for (const Command* each : session.shared_actions()) {
         if (each->kind == CommandKind::open_day) earlier = nullptr;
         if (each->kind == CommandKind::revise && each->desk.starts_with(change.once_a_night)) {
             earlier = each;
@@ -178,13 +188,11 @@ public:
         command_.kind = CommandKind::revise;
         report_.what = command_.desk = change.words;
         const bool has_id = request_.fields.contains("id");
-        const auto known = given_.finish().and_then([&] {
-            return has_id || !change.once_a_night.empty() ? session_.refresh_every_shard(timeout_)
-                                                          : Result<>{};
-        });
-        if (!known) return tl::unexpected(known.error());
-        const auto is_same = [&](const Command* each) { return each->id == command_.id; };
-        if (std::ranges::none_of(session_.actions(), is_same)) {
+        const auto is_repeat = given_.finish().and_then(
+            [&] { return has_id ? session_.has_taken(command_.id, timeout_) : false; });
+        if (!is_repeat) return tl::unexpected(is_repeat.error());
+        command_.amount = digest_of_files(change);
+        if (!*is_repeat) {
             if (auto planned = plan(change); !planned) return tl::unexpected(planned.error());
         } else if (!applies_) {
             report_.stage = Stage::shown;
@@ -224,10 +232,22 @@ private:
         return is_alone && request_.action != "close-account" ? Stage::unseconded : Stage::sent;
     }
 
+    // The files of a repeat may be gone.
+    [[nodiscard]] Money digest_of_files(const Change& change) const {
+        if (change.files) return digest_of(*change.files);
+        for (const Command* each : session_.shared_actions()) {
+            if (each->id == command_.id) return each->amount;
+        }
+        return {};
+    }
+
     Result<> plan(const Change& change) {
+        if (!change.once_a_night.empty()) {
+            if (auto known = session_.refresh_every_shard(timeout_); !known) return known;
+        }
         Planner planner(session_, timeout_);
-        auto plan =
-            check_once_a_night(session_, change).and_then([&] { return change.plan(planner); });
+        auto plan = change.plan(planner);
+        if (auto once = check_once_a_night(session_, change); !once) return once;
         if (!plan) return tl::unexpected(plan.error());
         const bool is_needless = plan->differences.empty() && plan->revision.starts_day == 0;
         report_.lines = std::move(plan->differences);
@@ -236,9 +256,8 @@ private:
         report_.stage = is_needless ? Stage::needless : stage_of(!plan->objections.empty());
         if (report_.stage != Stage::sent) return {};
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
-        return planner.end_outdated_orders(plan->revision).map([&] {
-            command_.revision = {std::move(plan->revision)};
-        });
+        command_.revision = {std::move(plan->revision)};
+        return planner.end_outdated_orders(command_, plan->repriced);
     }
 
     // Of a command or a revision.
@@ -279,8 +298,11 @@ private:
 bool is_change(std::string_view action) { return action == "import" || revisions.contains(action); }
 
 Result<ChangeReport> perform_change(Session& session, const Request& request, Duration timeout) {
-    Errand errand(session, request, timeout);
-    return request.action == "import" ? errand.import() : errand.revise();
+    for (const Instant deadline = runtime::now() + timeout;;) {
+        Errand errand(session, request, timeout);
+        auto report = request.action == "import" ? errand.import() : errand.revise();
+        if (!report || !report->receipt.is_overtaken || runtime::now() >= deadline) return report;
+    }
 }
 
 }  // namespace headroom::operate

@@ -4,6 +4,7 @@ namespace headroom::operate {
 
 void History::add(Command head) {
     ids.insert(head.id);
+    if (!names_one_account(head)) shared_ids.insert(head.id);
     heads[head.number] = std::move(head);
 }
 
@@ -22,13 +23,22 @@ std::optional<std::vector<Command>> History::lacking_in(const History& other) co
          ++each) {
         const Command& head = each->second;
         if (names_one_account(head)) continue;
-        met = other.ids.contains(head.id);
+        met = other.shared_ids.contains(head.id);
         if (met) break;
         lacking.push_back(head);
     }
     if (!met && span.shared_from != 0) return std::nullopt;
     std::ranges::reverse(lacking);
     return lacking;
+}
+
+std::vector<Command> History::mistaken_in(const History& other) const {
+    std::vector<Command> mistaken;
+    for (const auto& [number, head] : heads) {
+        if (has_body(head) && other.ids.contains(head.id) && !other.shared_ids.contains(head.id))
+            mistaken.push_back(head);
+    }
+    return mistaken;
 }
 
 }  // namespace headroom::operate

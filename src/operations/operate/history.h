@@ -11,6 +11,8 @@ namespace headroom::operate {
 struct History {
     std::map<std::uint64_t, Command> heads;  // By number.
     std::set<std::uint64_t> ids;
+    std::set<std::uint64_t>
+        shared_ids;  // Of those for every shard. One of its own may have the same.
     // As the shard's, but its two first marks say from where on this has no gaps.
     CommandSpan span;
 
@@ -20,6 +22,9 @@ struct History {
     // The commands for every shard that come after the last one that `other` has, oldest first.
     // Empty if a gap may hide some of them.
     [[nodiscard]] std::optional<std::vector<Command>> lacking_in(const History& other) const;
+    // The imports and revisions that `other` lacks, while it has their ids for commands of its own.
+    // Earlier releases passed over those.
+    [[nodiscard]] std::vector<Command> mistaken_in(const History& other) const;
 };
 
 }  // namespace headroom::operate

@@ -4,6 +4,8 @@
 // Whoever makes a plan values the accounts before and after it, and objects to the rest.
 #pragma once
 
+#include <set>
+
 #include "protocol/operator.h"
 
 namespace headroom::operate {
@@ -13,6 +15,7 @@ struct Plan {
     std::vector<std::string> differences;  // For people, a line each.
     // Why it may be a mistake, likewise. With any, it is applied only if an operator confirms it.
     std::vector<std::string> objections;
+    std::set<InstrumentId> repriced;  // Underlyings that are stated far from their orders' prices.
 };
 
 // The underlyings' prices, by index.

@@ -82,7 +82,9 @@ Result<AccountId> Planner::account_named(const std::string& name) const {
 }
 
 Result<AccountDetail> Planner::book_of(AccountId id) {
-    return session_.details(session_.file().settings.topology.shard_of(id), {id}, timeout_)
+    const std::uint32_t shard = session_.file().settings.topology.shard_of(id);
+    return session_.catch_up(shard)
+        .and_then([&](std::size_t) { return session_.details(shard, {id}, timeout_); })
         .map([](std::vector<AccountDetail> all) { return std::move(all.front()); });
 }
 
@@ -182,7 +184,7 @@ Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> d
     if (is_today && (!planner.day_closed_ || planner.day_is_dated_)) return {};
     return planner.next_day(date).and_then([&](Plan plan) {
         open_day.revision = {std::move(plan.revision)};
-        return planner.end_outdated_orders(open_day.revision.front());
+        return planner.end_outdated_orders(open_day);
     });
 }
 

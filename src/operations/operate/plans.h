@@ -35,16 +35,17 @@ public:
     // For an import that has more accounts than there are unused places.
     Result<Revision> replace_closed(Revision import);
 
-    // In plans_rest.cpp. Call it just before the last plan is applied. It cancels the
-    // good-till-cancelled orders in instruments that the plan retires, splits or reprices.
-    Result<> end_outdated_orders(const Revision& revision);
+    // In plans_rest.cpp. Call it just before the command with the last plan is given. Unless
+    // that would be rejected, it cancels the good-till-cancelled orders in instruments that the
+    // plan retires, splits or reprices.
+    Result<> end_outdated_orders(const Command& command, std::set<InstrumentId> repriced = {});
 
 private:
     Result<Plan> begin();
     Result<> begin_day(Plan& plan, std::optional<Date> date);
     Result<> wait_for_rest(const std::vector<InstrumentId>& ending = {});
-    // Both give what is in the way, or nothing.
-    Result<std::string> unrest_in_shards();
+    Result<> wait_for_close(Instant deadline);
+    // What is in the way, or nothing.
     std::string unrest_at_exchanges(const std::vector<InstrumentId>& ending);
     // It waits until `has` is set in it, if that is given.
     Result<Market> market(bool Market::*has = nullptr);
@@ -67,7 +68,7 @@ private:
     std::vector<HaltRow> halts_;  // Of all but single accounts.
     bool day_closed_ = false;
     bool day_is_dated_ = false;
-    std::optional<Instant> all_closed_at_;  // Every shard had closed the day by then.
+    bool has_no_order_on_its_way_ = false;
 
     friend Result<> add_next_day(Session&, Command&, std::optional<Date>, Duration);
 };

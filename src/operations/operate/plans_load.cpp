@@ -13,7 +13,7 @@ constexpr std::size_t accounts_per_query = 64;
 std::set<std::string> split_tonight(const Session& session) {
     constexpr std::string_view verb = "split ";
     std::set<std::string> symbols;
-    for (const Command* each : session.actions()) {
+    for (const Command* each : session.shared_actions()) {
         if (each->kind == CommandKind::open_day) symbols.clear();
         if (each->kind != CommandKind::revise || !each->desk.starts_with(verb)) continue;
         const std::size_t ratio = each->desk.rfind(' ', each->desk.rfind(':'));
@@ -31,6 +31,7 @@ InstrumentId id_in(const Reference& to, const Reference& from, InstrumentId id) 
 Result<std::vector<AccountDetail>> Planner::books() {
     std::vector<AccountDetail> all(reference_->accounts().size());
     for (std::uint32_t shard = 0; shard < session_.shards(); ++shard) {
+        if (auto copied = session_.catch_up(shard); !copied) return tl::unexpected(copied.error());
         for (std::uint32_t id = shard; id < all.size();) {
             std::vector<AccountId> batch;
             for (; id < all.size() && batch.size() < accounts_per_query; id += session_.shards()) {

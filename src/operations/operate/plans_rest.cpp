@@ -1,7 +1,7 @@
 // Waits until a closed day's books stand still.
 //
-// A shard can tell when nothing is open, but not whether what is open is good till cancelled. Only
-// the exchanges know that, so they are asked once no approval can still be on its way to them.
+// A shard hears of small orders late, and nothing of what an adapter holds back. Only the exchanges
+// know, so every one of them is asked, once no approval can still be on its way to them.
 #include <thread>
 
 #include "operate/plans.h"
@@ -16,23 +16,40 @@ constexpr Duration exchange_patience = 1s;
 
 }  // namespace
 
-Result<std::string> Planner::unrest_in_shards() {
-    session_.repair();
-    std::string unrest;
-    bool all_closed = true;
-    for (std::uint32_t shard = 0; shard < session_.shards(); ++shard) {
-        const auto reply = session_.look({.shard = shard, .brief = 1, .with_market = 1}, timeout_);
+Result<> Planner::wait_for_close(Instant deadline) {
+    const auto is_closed = [&](std::uint32_t shard) {
+        const std::vector<const Command*> all = session_.shared_actions();
+        const auto close =
+            std::ranges::find(all.rbegin(), all.rend(), CommandKind::close_day, &Command::kind);
+        return session_.commands_lacking(shard) == 0 &&
+               (close == all.rend() || session_.is_in_force(shard, **close));
+    };
+    for (std::uint32_t shard = 0; shard < session_.shards();) {
+        session_.repair();
+        const auto reply = session_.look({.shard = shard, .brief = 1}, timeout_);
         if (!reply) return tl::unexpected(reply.error());
-        const bool closed = reply->message.day_closed != 0 && session_.commands_lacking(shard) == 0;
-        all_closed = all_closed && closed;
-        if (closed && reply->message.at_rest != 0) continue;
-        unrest = fmt::format(
-            "shard {} still has open orders or fills on their way, or doesn't hear an exchange",
-            shard);
+        if (reply->message.day_closed != 0 && is_closed(shard)) {
+            ++shard;
+            continue;
+        }
+        if (runtime::now() >= deadline)
+            return failure("the day is not yet closed on shard {}", shard);
+        std::this_thread::sleep_for(rest_asked_every);
     }
-    all_closed_at_ =
-        all_closed ? std::optional(all_closed_at_.value_or(runtime::now())) : std::nullopt;
-    return unrest;
+    // Nothing is approved now, and what was has arrived or expired by then.
+    const Settings& settings = session_.file().settings;
+    const Duration on_the_way_max = order_age_max(settings) + settings.answer_deadline;
+    const Instant arrived_by = runtime::now() + on_the_way_max;
+    const std::vector<NodeId> gateways = session_.file().nodes(Role::gateway);
+    while (runtime::now() < arrived_by) {
+        const auto views = session_.client().ask_each<GatewayView>(gateways, GatewayQuery{},
+                                                                   arrived_by - runtime::now());
+        const auto is_idle = [](const auto& each) { return each.second.open_orders == 0; };
+        if (std::ranges::count_if(views, is_idle) == std::ssize(gateways)) break;
+        std::this_thread::sleep_for(rest_asked_every);
+    }
+    has_no_order_on_its_way_ = true;
+    return {};
 }
 
 std::string Planner::unrest_at_exchanges(const std::vector<InstrumentId>& ending) {
@@ -56,28 +73,23 @@ std::string Planner::unrest_at_exchanges(const std::vector<InstrumentId>& ending
 
 Result<> Planner::wait_for_rest(const std::vector<InstrumentId>& ending) {
     if (!day_closed_) return failure("the day is open; close it first");
-    // A gateway that is cut off approves until its lease ends.
-    const Settings& settings = session_.file().settings;
-    const Duration on_the_way_max =
-        settings.lease_term + order_age_max(settings) + settings.answer_deadline;
-    for (const Instant deadline = runtime::now() + timeout_;;) {
-        auto unrest = unrest_in_shards();
-        if (!unrest) return tl::unexpected(unrest.error());
-        if (!unrest->empty() && all_closed_at_ &&
-            runtime::now() > *all_closed_at_ + on_the_way_max) {
-            unrest = unrest_at_exchanges(ending);
-        }
-        if (unrest->empty()) return {};
-        if (runtime::now() >= deadline) return tl::unexpected(*unrest);
+    const Instant deadline = runtime::now() + timeout_;
+    if (!has_no_order_on_its_way_) {
+        if (auto closed = wait_for_close(deadline); !closed) return closed;
+    }
+    while (true) {
+        const std::string unrest = unrest_at_exchanges(ending);
+        if (unrest.empty()) return {};
+        if (runtime::now() >= deadline) return tl::unexpected(unrest);
         std::this_thread::sleep_for(rest_asked_every);
     }
 }
 
-Result<> Planner::end_outdated_orders(const Revision& revision) {
+Result<> Planner::end_outdated_orders(const Command& command, std::set<InstrumentId> repriced) {
+    const Revision& revision = command.revision.front();
     if (!revision.needs_closed_day()) return {};
     const auto after = revise(*reference_, revision);
     if (!after) return tl::unexpected(after.error());
-    std::set<InstrumentId> repriced;
     for (const AwaitedPrice& each : revision.awaited) repriced.insert(each.underlying);
     std::vector<InstrumentId> ending;
     for (const InstrumentId id : reference_->ids_beyond({})) {
@@ -91,7 +103,13 @@ Result<> Planner::end_outdated_orders(const Revision& revision) {
         }
     }
     std::ranges::sort(ending);
-    return ending.empty() ? Result<>{} : wait_for_rest(ending);
+    if (ending.empty()) return {};
+    return session_.try_out(command, timeout_).and_then([&](bool passes) {
+        if (!passes) return Result<>{};  // It will be rejected when it is given.
+        return wait_for_rest(ending).map_error([](const std::string& cause) {
+            return cause + "; orders in what was to change may have been cancelled";
+        });
+    });
 }
 
 }  // namespace headroom::operate

@@ -10,7 +10,7 @@ namespace {
 // A day's close gives the last reports about an account a night to arrive.
 std::set<std::string> closed_since_last_close(const Session& session) {
     std::set<std::string> names;
-    for (const Command* each : session.actions()) {
+    for (const Command* each : session.shared_actions()) {
         if (each->kind == CommandKind::close_day) names.clear();
         if (const auto name = account_closed_by(*each)) names.insert(*name);
     }

@@ -8,6 +8,9 @@ namespace {
 // A feed's last trade and an official close differ by about this much on any night.
 constexpr double dividend_min = 0.001;
 
+// An order that rests from before such a move would trade far from the market.
+bool is_far(double price, double from) { return std::abs(price - from) > 0.2 * std::abs(from); }
+
 struct Holder {
     std::uint32_t account = 0;
     double lots = 0;
@@ -41,7 +44,11 @@ public:
         std::vector<InstrumentId> fallen;
         for (const InstrumentId id : firm_.reference.ids_beyond({})) {
             const Contract& contract = firm_.reference.contract(id);
-            if (contract.kind != InstrumentKind::stock || contract.retired != 0) continue;
+            if (contract.is_option() || contract.retired != 0) continue;
+            if (is_far(stated(id), believed(id)) &&
+                is_far(stated(id), to_double(contract.opening_price)))
+                plan_.repriced.insert(id);
+            if (contract.kind != InstrumentKind::stock) continue;
             if (std::min(stated(id), believed(id)) <= 0 || find_split(id)) continue;
             if (believed(id) > stated(id) * (1 + dividend_min)) fallen.push_back(id);
         }

@@ -1,5 +1,6 @@
 #include "operate/request.h"
 
+#include <boost/crc.hpp>
 #include <random>
 
 #include "base/parse.h"
@@ -30,13 +31,27 @@ std::uint64_t read_id(Fields& fields) {
     return id.value_or(0);
 }
 
-void read_halt(Fields& fields, const Reference& reference, Command& command) {
+// The field that names the account, if the request is for that one's shard alone.
+std::optional<std::string> account_field(const Request& request) {
+    const std::string& action = request.action;
+    if (action == "deposit" || action == "withdraw" || action == "cap") return "account";
+    const auto scope = request.fields.find("scope");
+    if (scope != request.fields.end() && scope->second == "account") return "target";
+    return std::nullopt;
+}
+
+std::string account_named_in(const Request& request) {
+    const auto field = account_field(request);
+    return field ? Fields(request.fields).text(*field) : std::string();
+}
+
+void read_halt(Fields& fields, Command& command) {
     const std::string scope = fields.text("scope");
     const auto* found = std::find(scope_names.begin(), scope_names.end(), scope);
     command.scope = static_cast<Scope>(found - scope_names.begin());
     if (command.scope > Scope::firm)
         return fields.fail("'scope' must be account, desk, gateway or firm");
-    if (command.scope == Scope::account) command.target = raw(fields.account("target", reference));
+    if (command.scope == Scope::account) fields.text("target");
     if (command.scope == Scope::desk) command.desk = fields.text("target");
     if (command.scope == Scope::gateway) command.target = fields.count("target", gateways_max - 1);
     if (command.kind == CommandKind::kill) command.flag = fields.flag("cancel");
@@ -56,11 +71,6 @@ void read_owner(Fields& fields, const Reference& reference, Command& command) {
     } else {
         command.kind = CommandKind::set_controls;
     }
-}
-
-bool sets_controls(const Command& command) {
-    return command.kind == CommandKind::set_controls ||
-           command.kind == CommandKind::set_own_controls;
 }
 
 Controls controls_before(const Command& command, const Session& session) {
@@ -96,6 +106,13 @@ Controls read_controls(Fields& fields, Controls controls) {
     return controls;
 }
 
+// It is the same for a repeat, whatever has become of the controls that it doesn't name.
+Money digest_of_controls(Fields fields) {
+    const Controls unnamed{-1, Money{-1}, -1, UINT32_MAX, UINT32_MAX, -1};
+    return digest_of(describe(read_controls(fields, unnamed)));
+}
+
+// It leaves out the id of the account that account_field() names.
 Result<Command> parse(const Request& request, const Session& session) {
     const Reference& reference = *session.reference();
     Fields fields(request.fields);
@@ -104,15 +121,15 @@ Result<Command> parse(const Request& request, const Session& session) {
     const std::string& action = request.action;
     if (action == "kill" || action == "revive") {
         command.kind = action == "kill" ? CommandKind::kill : CommandKind::revive;
-        read_halt(fields, reference, command);
+        read_halt(fields, command);
     } else if (action == "deposit" || action == "withdraw") {
         command.kind = CommandKind::transfer;
-        command.target = raw(fields.account("account", reference));
+        fields.text("account");
         command.amount = {fields.micros("amount", money_max.micros) *
                           (action == "deposit" ? 1 : -1)};
     } else if (action == "cap") {
         command.kind = CommandKind::cap_limit;
-        command.target = raw(fields.account("account", reference));
+        fields.text("account");
         const bool lifts = fields.take_if("amount", "none");
         command.amount = lifts ? money_max : Money{fields.micros("amount", money_max.micros)};
     } else if (action == "restrict" || action == "unrestrict") {
@@ -123,11 +140,15 @@ Result<Command> parse(const Request& request, const Session& session) {
                 raw(fields.flag("allow_closing") ? Restriction::opening : Restriction::all);
     } else if (action == "controls") {
         read_owner(fields, reference, command);
+        command.amount = digest_of_controls(fields);
         command.controls = read_controls(fields, controls_before(command, session));
     } else if (action == "close-day" || action == "open-day") {
         command.kind = action == "open-day" ? CommandKind::open_day : CommandKind::close_day;
-        if (action == "open-day" && fields.has("date") && !parse_date(fields.text("date")))
-            fields.fail("'date' must be written like 2027-03-19");
+        if (action == "open-day" && fields.has("date")) {
+            const std::string date = fields.text("date");
+            if (!parse_date(date)) fields.fail("'date' must be written like 2027-03-19");
+            command.amount = digest_of(date);
+        }
     } else {
         return failure("there is no action '{}'", action);
     }
@@ -140,23 +161,107 @@ std::optional<Date> date_in(const Request& request) {
 }
 
 // Empty if there is none, or if the shard does not say.
-std::string wider_stop(Session& session, const Command& undo) {
-    const bool for_one = names_one_account(undo);
-    const AccountId account = account_in(undo);
-    const std::uint32_t shard = for_one ? session.file().settings.topology.shard_of(account) : 0;
+std::string wider_stop(Session& session, const Command& undo, std::uint32_t shard) {
     const auto reply = session.look({.shard = shard, .brief = 1}, 1s);
     if (!reply) return {};
     if (reply->message.day_closed != 0) return "the close of the day";
     const Reference& reference = *session.reference();
+    const bool knows_desk = names_one_account(undo) && reference.is_current(AccountId{undo.target});
     for (const HaltRow& halt : reply->message.halts) {
-        if (halt.scope == Scope::firm ||
-            (for_one && halt.scope == Scope::desk && halt.desk == reference.account(account).desk))
+        const bool is_own = undo.kind == CommandKind::revive && halt.scope == undo.scope &&
+                            halt.target == undo.target && halt.desk == undo.desk;
+        if (is_own || halt.scope == Scope::firm ||
+            (knows_desk && halt.scope == Scope::desk &&
+             halt.desk == reference.account(account_in(undo)).desk))
             return "the kill of " + describe(halt, reference);
     }
     return {};
 }
 
+std::string wider_stop(Session& session, const Command& undo) {
+    if (names_one_account(undo)) {
+        if (!session.reference()->is_current(AccountId{undo.target}))
+            std::ignore = session.refresh(1s);
+        return wider_stop(session, undo,
+                          session.file().settings.topology.shard_of(account_in(undo)));
+    }
+    std::string stop;
+    for (std::uint32_t shard = 0; shard < session.shards() && stop.empty(); ++shard) {
+        stop = wider_stop(session, undo, shard);
+    }
+    return stop;
+}
+
+// One may have been added since this process read the cluster file.
+bool has_gateway(Session& session, std::uint32_t gateway) {
+    if (gateway < session.file().count(Role::gateway)) return true;
+    const auto file = config::load(session.file().path);
+    if (file && gateway < file->count(Role::gateway)) return true;
+    for (std::uint32_t shard = session.shards(); shard-- > 0;) {
+        const auto reply = session.look({.shard = shard}, 1s);
+        if (!reply) continue;
+        return std::ranges::any_of(reply->message.holders, [&](const HolderRow& each) {
+            return each.state == HolderState::leased && gateway_of(each.incarnation) == gateway;
+        });
+    }
+    return false;
+}
+
+// A repeat gets no revision, so that it cancels no order.
+Result<> plan_day(Session& session, const Request& request, Command& open_day, Duration timeout) {
+    const auto is_repeat =
+        request.fields.contains("id") ? session.has_taken(open_day.id, timeout) : false;
+    return is_repeat.and_then([&](bool repeats) {
+        return repeats ? Result<>{} : add_next_day(session, open_day, date_in(request), timeout);
+    });
+}
+
+Result<Receipt> give(Session& session, const Request& request, Command command, Duration timeout) {
+    std::uint64_t seen = sets_controls(command) ? session.commands_seen(0) : UINT64_MAX;
+    if (!request.seconded && session.file().second_operator) {
+        if (command.kind == CommandKind::cap_limit) {
+            const auto shard = session.file().settings.topology.shard_of(account_in(command));
+            const auto reply = session.look({.shard = shard, .brief = 1}, timeout);
+            if (!reply) return tl::unexpected(reply.error());
+            seen = reply->message.span.count;
+        }
+        const auto needs = needs_second_operator(session, request, command, timeout);
+        if (!needs) return tl::unexpected(needs.error());
+        if (*needs) return failure("{}", unseconded_refusal);
+    }
+    if (command.kind == CommandKind::open_day) {
+        const auto dated = plan_day(session, request, command, timeout);
+        if (!dated) return tl::unexpected(dated.error());
+    }
+    // A mistyped number would otherwise be reported as a gateway stopped.
+    if (command.kind == CommandKind::kill && command.scope == Scope::gateway &&
+        !has_gateway(session, command.target)) {
+        return failure("{} has no gateway {}", session.file().path.string(), command.target);
+    }
+    Receipt receipt = session.submit({.command = command, .commands_seen = seen}, timeout,
+                                     request.fields.contains("id"));
+    // The id may be that of a namesake who has left.
+    if (receipt.state == CommandState::rejected && names_one_account(command)) {
+        const auto holder = session.find_account(account_named_in(request), timeout);
+        if (holder && raw(*holder) != command.target) {
+            command.target = raw(*holder);
+            return give(session, request, std::move(command), timeout);
+        }
+    }
+    const bool undoes =
+        command.kind == CommandKind::revive || command.kind == CommandKind::open_day;
+    if (undoes && receipt.state == CommandState::in_force)
+        receipt.still_stopped_by = wider_stop(session, command);
+    return receipt;
+}
+
 }  // namespace
+
+Money digest_of(std::string_view text) {
+    boost::crc_32_type crc;
+    crc.process_bytes(text.data(), text.size());
+    return {crc.checksum()};
+}
 
 Command read_notes(Fields& fields) {
     std::string who = fields.text("who");
@@ -168,6 +273,19 @@ Command read_notes(Fields& fields) {
 // Shard 0 is asked only if need be, so that a kill works while it has no leader.
 Result<Command> command_of(Session& session, const Request& request, Duration timeout) {
     auto command = parse(request, session);
+    if (command && names_one_account(*command)) {
+        const std::string name = account_named_in(request);
+        const Reference& reference = *session.reference();
+        const auto known = reference.find_account(name);
+        const auto id = known ? reference.full_id_at(*known) : session.find_account(name, timeout);
+        // A proposal is described by the account's name.
+        if (id && !known && session.file().second_operator && command->kind != CommandKind::kill)
+            std::ignore = session.refresh(1s);
+        return id.map([&](AccountId found) {
+            command->target = raw(found);
+            return std::move(*command);
+        });
+    }
     if (command && !sets_controls(*command)) return command;
     return session.refresh(timeout).and_then([&] { return parse(request, session); });
 }
@@ -192,33 +310,12 @@ Result<bool> needs_second_operator(Session& session, const Request& request, con
 }
 
 Result<Receipt> perform(Session& session, const Request& request, Duration timeout) {
-    auto command = command_of(session, request, timeout);
-    if (!command) return tl::unexpected(command.error());
-    if (!request.seconded) {
-        const auto needs = needs_second_operator(session, request, *command, timeout);
-        if (!needs) return tl::unexpected(needs.error());
-        if (*needs) return failure("{}", unseconded_refusal);
+    for (const Instant deadline = runtime::now() + timeout;;) {
+        auto receipt = command_of(session, request, timeout).and_then([&](Command command) {
+            return give(session, request, std::move(command), timeout);
+        });
+        if (!receipt || !receipt->is_overtaken || runtime::now() >= deadline) return receipt;
     }
-    if (command->kind == CommandKind::open_day) {
-        const auto dated = add_next_day(session, *command, date_in(request), timeout);
-        if (!dated) return tl::unexpected(dated.error());
-    }
-    // A mistyped number would otherwise be reported as a gateway stopped.
-    if (command->kind == CommandKind::kill && command->scope == Scope::gateway &&
-        command->target >= session.file().count(Role::gateway)) {
-        return failure("{} has no gateway {}", session.file().path.string(), command->target);
-    }
-    Receipt receipt = session.submit({.command = *command}, timeout, request.fields.contains("id"));
-    // Shard 0 was not asked for the account's id, which may be that of a namesake who has left.
-    if (receipt.state == CommandState::rejected && names_one_account(*command) &&
-        session.refresh(timeout) && !session.reference()->is_current(AccountId{command->target})) {
-        return perform(session, request, timeout);
-    }
-    const bool undoes =
-        command->kind == CommandKind::revive || command->kind == CommandKind::open_day;
-    if (undoes && receipt.state == CommandState::in_force)
-        receipt.still_stopped_by = wider_stop(session, *command);
-    return receipt;
 }
 
 Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& files,

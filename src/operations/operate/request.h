@@ -20,6 +20,8 @@ struct Request {
 inline constexpr std::string_view unseconded_refusal =
     "this needs a second operator: propose it in the console";
 
+// For Command::amount.
+Money digest_of(std::string_view text);
 // A command with the fields that all have: who, why and perhaps id.
 Command read_notes(Fields& fields);
 // Fails, naming the field, on one that is missing, unfit or not the action's.

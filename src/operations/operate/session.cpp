@@ -48,11 +48,20 @@ Result<Session> Session::open(const config::ClusterFile& file,
     return Session(file, std::move(*client), std::move(founding));
 }
 
+Result<Session> Session::open_without_reference(config::ClusterFile file) {
+    file.reference_digests.emplace();
+    return open(file, std::make_shared<Reference>()).map([](Session session) {
+        session.has_reference_ = false;
+        return session;
+    });
+}
+
 Result<> Session::learn(ShardView& view) {
     lists_[view.shard].add(std::exchange(view.commands, {}), view.span);
     if (view.shard != 0) return {};
     controls_ = view.controls;
     own_controls_ = view.own_controls;
+    if (view.query.with_additions == 0) return {};
     const Additions additions = std::exchange(view.additions, {});
     const Edition edition = std::exchange(view.edition, {});
     const bool is_revised = edition.number > reference_->edition();
@@ -66,21 +75,26 @@ Result<> Session::learn(ShardView& view) {
     return {};
 }
 
-Result<runtime::Reply<ShardView>> Session::look(ShardQuery query, Duration timeout) {
+// Copying commands takes no more than this, so a kill never waits for a long list of imports.
+Result<runtime::Reply<ShardView>> Session::ask(ShardQuery query, Duration timeout) {
     query.with_commands = 1;
-    query.with_additions = query.shard == 0 ? 1 : 0;
+    query.first_command = lists_[query.shard].span.count;
+    query.known = reference_->extent();
+    query.edition = reference_->edition();
+    auto reply = client_.ask<ShardView>(file_.replicas(query.shard), query, timeout,
+                                        [&](const ShardView& view) { return view.query == query; });
+    cut_off_ = !reply;
+    if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
+    return learn(reply->message).map([&] { return std::move(*reply); });
+}
+
+Result<runtime::Reply<ShardView>> Session::look(ShardQuery query, Duration timeout) {
+    query.with_additions = query.shard == 0 && has_reference_ ? 1 : 0;
     while (true) {
-        query.first_command = lists_[query.shard].span.count;
-        query.known = reference_->extent();
-        query.edition = reference_->edition();
-        auto reply =
-            client_.ask<ShardView>(file_.replicas(query.shard), query, timeout,
-                                   [&](const ShardView& view) { return view.query == query; });
-        cut_off_ = !reply;
-        if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
-        if (auto learnt = learn(reply->message); !learnt) return tl::unexpected(learnt.error());
+        const Extent before = reference_->extent();
+        auto reply = ask(query, timeout);
         const Extent known = reference_->extent();
-        if (known == query.known || known == reply->message.extent) return std::move(*reply);
+        if (!reply || known == before || known == reply->message.extent) return reply;
     }
 }
 
@@ -99,7 +113,10 @@ Result<> Session::fill_gaps(std::uint32_t shard) {
                   [&] { return older.size() >= list.span.all_from; }, {archive::about_commands()});
     if (!read) return read;
     // Commands are numbered by counting them.
-    if (losses_ > losses) return failure("old commands of shard {} are in no archive", shard);
+    if (losses_ > losses) {
+        for (const Command& head : older) list.ids.insert(head.id);
+        return failure("old commands of shard {} are in no archive", shard);
+    }
     for (Command& head : older) list.add(std::move(head));
     list.span.all_from = list.span.shared_from = 0;
     return {};
@@ -119,6 +136,19 @@ Result<Command> Session::read_in_full(const Command& head) {
     if (!read) return tl::unexpected(read.error());
     if (!found) return failure("the journal of shard 0 lacks command {:016x}", head.id);
     return std::move(*found);
+}
+
+// An id that is only in a missing pack can't be told from a new one.
+Result<> Session::learn_ids(std::uint32_t shard, std::uint64_t id, Duration timeout) {
+    if (auto view = ask(brief_query(shard), timeout); !view) return tl::unexpected(view.error());
+    if (lists_[shard].span.ids_from == 0 || lists_[shard].ids.contains(id)) return {};
+    const std::size_t losses = losses_;
+    auto filled = fill_gaps(shard);
+    return losses_ == losses ? filled : Result<>{};
+}
+
+Result<bool> Session::has_taken(std::uint64_t id, Duration timeout) {
+    return learn_ids(0, id, timeout).map([&] { return lists_[0].ids.contains(id); });
 }
 
 Result<> Session::refresh(Duration timeout) {
@@ -188,14 +218,22 @@ Result<> Session::learn_every_name() {
 Result<std::vector<AccountDetail>> Session::details(std::uint32_t shard,
                                                     std::vector<AccountId> accounts,
                                                     Duration timeout) {
+    std::vector<AccountDetail> all;
     const auto is_answer = [&](const AccountView& view) {
-        return view.shard == shard && view.accounts.size() == accounts.size() &&
-               (accounts.empty() || view.accounts.front().row.account == accounts.front());
+        return view.shard == shard && !view.accounts.empty() &&
+               view.accounts.size() <= accounts.size() &&
+               std::equal(
+                   view.accounts.begin(), view.accounts.end(), accounts.begin(),
+                   [](const AccountDetail& each, AccountId id) { return each.row.account == id; });
     };
-    auto reply = client_.ask<AccountView>(file_.replicas(shard), AccountQuery{shard, accounts},
-                                          timeout, is_answer);
-    if (!reply) return failure("shard {} did not answer", shard);
-    return std::move(reply->message.accounts);
+    while (!accounts.empty()) {
+        auto reply = client_.ask<AccountView>(file_.replicas(shard), AccountQuery{shard, accounts},
+                                              timeout, is_answer);
+        if (!reply) return failure("shard {} did not answer", shard);
+        accounts.erase(accounts.begin(), accounts.begin() + std::ssize(reply->message.accounts));
+        std::ranges::move(reply->message.accounts, std::back_inserter(all));
+    }
+    return all;
 }
 
 std::optional<CommandReply> Session::send(const CommandRequest& request, Duration timeout) {
@@ -218,11 +256,58 @@ auto Session::attempt(std::uint32_t shard, const Ask& ask) {
 }
 
 Result<runtime::Reply<ShardView>> Session::try_to_look(std::uint32_t shard) {
-    return attempt(shard, [&](Duration timeout) { return look(brief_query(shard), timeout); });
+    return attempt(shard, [&](Duration timeout) { return ask(brief_query(shard), timeout); });
 }
 
 std::optional<CommandReply> Session::try_to_send(const CommandRequest& request) {
     return attempt(request.shard, [&](Duration timeout) { return send(request, timeout); });
+}
+
+// Only shard 0 is sure to have every import.
+Result<AccountId> Session::find_account(const std::string& name, Duration timeout) {
+    const Instant deadline = runtime::now() + timeout;
+    for (std::uint32_t shard = 0; shard != 0 || runtime::now() < deadline;
+         shard = (shard + 1) % shards()) {
+        const auto reply = attempt(shard, [&](Duration patience) {
+            return client_.ask<AccountView>(
+                file_.replicas(shard), AccountQuery{.shard = shard, .name = name}, patience,
+                [&](const AccountView& view) { return view.shard == shard; });
+        });
+        cut_off_ = !reply;
+        if (reply && !reply->message.named.empty()) return reply->message.named.front();
+        if (reply && shard == 0) return failure("there is no account '{}'", name);
+    }
+    cut_off_ = true;
+    return failure("shard 0 has no leader, and no other knows an account '{}'", name);
+}
+
+Result<bool> Session::try_out(Command command, Duration timeout) {
+    const auto reply =
+        send({.command = std::move(command), .unused_until = UINT64_MAX, .is_trial = 1}, timeout);
+    cut_off_ = !reply;
+    if (!reply) return failure("shard 0 has no leader; is the cluster up?");
+    if (reply->state != CommandState::rejected) return true;
+    if (reply->is_overtaken != 0) return false;
+    return failure("{}", reply->error);
+}
+
+bool Session::copy(std::uint32_t shard, Command command) {
+    const std::uint64_t id = command.id;
+    const auto reply = try_to_send(
+        {.shard = shard, .command = std::move(command), .unused_until = lists_[shard].span.count});
+    if (!reply || reply->state == CommandState::rejected) return false;
+    lists_[shard].shared_ids.insert(id);
+    return true;
+}
+
+// The shard has had later commands, which have said whether the day is open.
+void Session::copy_mistaken(std::uint32_t shard) {
+    for (const Command& head : lists_[0].mistaken_in(lists_[shard])) {
+        auto whole = read_in_full(head);
+        if (!whole) return;
+        if (whole->kind == CommandKind::open_day) whole->kind = CommandKind::revise;
+        copy(shard, std::move(*whole));
+    }
 }
 
 Result<std::size_t> Session::catch_up(std::uint32_t shard) {
@@ -236,12 +321,10 @@ Result<std::size_t> Session::catch_up(std::uint32_t shard) {
          lists_[0].lacking_in(lists_[shard]).value_or(std::vector<Command>{})) {
         auto whole = read_in_full(command);
         if (!whole) return tl::unexpected(whole.error());
-        const auto reply = try_to_send({.shard = shard,
-                                        .command = std::move(*whole),
-                                        .unused_until = lists_[shard].span.count});
-        if (!reply || reply->state == CommandState::rejected)
+        if (!copy(shard, std::move(*whole))) {
+            if (!lists_[shard].ids.contains(command.id)) copy_mistaken(shard);
             return failure("shard {} did not take command {:016x}", shard, command.id);
-        lists_[shard].ids.insert(command.id);
+        }
         ++copied;
     }
     return copied;
@@ -256,7 +339,7 @@ std::size_t Session::repair() {
 
 // Asking is repeating the command, which is in order only where the shard already has it.
 bool Session::is_in_force(std::uint32_t shard, const Command& command) {
-    if (!names_one_account(command) && !lists_[shard].ids.contains(command.id)) return false;
+    if (!names_one_account(command) && !lists_[shard].shared_ids.contains(command.id)) return false;
     const auto reply = try_to_send({shard, head_of(command, 0)});
     return reply && reply->state == CommandState::in_force;
 }
@@ -267,9 +350,9 @@ Result<std::uint64_t> Session::unused_until(const CommandRequest& request, Durat
     const History& list = lists_[request.shard];
     const bool kills = request.command.kind == CommandKind::kill;
     if (!kills) {
-        const auto learnt = look(brief_query(request.shard), timeout).and_then([&](const auto&) {
-            return may_be_old && list.span.ids_from != 0 ? fill_gaps(request.shard) : Result<>{};
-        });
+        const auto learnt = may_be_old
+                                ? learn_ids(request.shard, request.command.id, timeout)
+                                : ask(brief_query(request.shard), timeout).map([](const auto&) {});
         if (!learnt) return tl::unexpected(learnt.error());
     }
     if (list.ids.contains(request.command.id)) return 0;
@@ -277,9 +360,8 @@ Result<std::uint64_t> Session::unused_until(const CommandRequest& request, Durat
 }
 
 bool Session::stop_meanwhile(std::uint32_t shard, const Command& kill) {
-    CommandRequest stopgap{.shard = shard, .command = kill, .unused_until = UINT64_MAX};
-    stopgap.command.id = ~kill.id;
-    const auto reply = try_to_send(stopgap);
+    const auto reply =
+        try_to_send({.shard = shard, .command = stopgap_for(kill), .unused_until = UINT64_MAX});
     return reply && reply->state == CommandState::in_force;
 }
 
@@ -292,6 +374,16 @@ void Session::stop_laggards(const Command& kill) {
             return !lacking || std::ranges::any_of(*lacking, has_body);
         };
         if (lags() && try_to_look(shard) && lags()) stop_meanwhile(shard, kill);
+    }
+}
+
+void Session::name_stopgaps(Command& revive) {
+    for (std::uint32_t shard = 1; shard < shards(); ++shard) {
+        std::ignore = try_to_look(shard);
+        for (const auto& [number, head] : lists_[shard].heads) {
+            if (is_stopgap(head) && has_same_subject(head, revive))
+                revive.amount = std::max(revive.amount, Money{head.wall_ns + 1});
+        }
     }
 }
 
@@ -309,6 +401,7 @@ Receipt Session::decide(const CommandRequest& request, Duration timeout) {
     if (decision) {
         receipt.state = decision->state;
         receipt.error = decision->error;
+        receipt.is_overtaken = decision->is_overtaken != 0;
     }
     return receipt;
 }
@@ -330,6 +423,7 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     if (!unused)
         return {.id = command.id, .state = CommandState::rejected, .error = unused.error()};
     request.unused_until = *unused;
+    if (command.kind == CommandKind::revive && !for_one) name_stopgaps(request.command);
     Receipt receipt =
         decide(request, std::max(timeout - (runtime::now() - start), attempt_timeout));
     if (!receipt.state || receipt.state == CommandState::rejected) return receipt;
@@ -339,7 +433,9 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
         if (!for_one || shard == request.shard) waiting.push_back(shard);
     }
-    const auto is_copied = [&](const History& list) { return list.ids.contains(command.id); };
+    const auto is_copied = [&](const History& list) {
+        return list.shared_ids.contains(command.id);
+    };
     while (true) {
         if (!for_one && !std::all_of(lists_.begin(), lists_.end(), is_copied)) repair();
         std::erase_if(waiting, [&](std::uint32_t shard) { return is_in_force(shard, command); });
@@ -359,17 +455,30 @@ std::size_t Session::commands_lacking(std::uint32_t shard) const {
                                  [](const auto& each) { return !names_one_account(each.second); });
 }
 
+// Senders' clocks may differ, so they only merge the shards' lists, and reorder none.
 std::vector<const Command*> Session::actions() const {
-    std::vector<const Command*> all;
-    std::set<std::uint64_t> listed;
+    std::multimap<std::int64_t, const Command*> by_time;
+    std::set<std::uint64_t> shared;
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
+        std::int64_t time = INT64_MIN;
         for (const auto& [number, command] : lists_[shard].heads) {
-            const bool superseded = shard != 0 && lists_[0].ids.contains(~command.id);
-            if (!superseded && listed.insert(command.id).second) all.push_back(&command);
+            time = std::max(time, command.wall_ns);
+            const bool superseded = shard != 0 && lists_[0].shared_ids.contains(~command.id);
+            if (names_one_account(command) || (!superseded && shared.insert(command.id).second))
+                by_time.emplace(time, &command);
         }
     }
-    std::stable_sort(all.begin(), all.end(),
-                     [](const Command* a, const Command* b) { return a->wall_ns < b->wall_ns; });
+    std::vector<const Command*> all;
+    all.reserve(by_time.size());
+    for (const auto& [time, command] : by_time) all.push_back(command);
+    return all;
+}
+
+std::vector<const Command*> Session::shared_actions() const {
+    std::vector<const Command*> all;
+    for (const auto& [number, command] : lists_[0].heads) {
+        if (!names_one_account(command)) all.push_back(&command);
+    }
     return all;
 }
 

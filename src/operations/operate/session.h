@@ -7,9 +7,9 @@
 // and any of them finishes what one that died has left.
 //
 // A kill switch can't wait for shard 0. If that is silent, the others get a stopgap: the same kill
-// under the complement of its id. The real one still follows in order, so an older undo that is
-// copied after the stopgap can't have the last word. A shard that lags so far that shard 0's
-// journal must be read gets a stopgap too.
+// under the complement of its id. The real one still follows in order, and no older undo that is
+// copied meanwhile ends the stopgap. A shard that lags so far that shard 0's journal must be read
+// gets a stopgap too.
 #pragma once
 
 #include <set>
@@ -32,7 +32,8 @@ struct Receipt {
     std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
     Duration elapsed{};
     std::string still_stopped_by;    // After an undo: a wider stop that covers the same orders.
-    std::vector<std::string> notes;  // Of an import: the closed accounts that it replaces.
+    std::vector<std::string> notes;  // Such as the closed accounts that an import replaces.
+    bool is_overtaken = false;       // See CommandReply.
 };
 
 // One thread at a time.
@@ -41,6 +42,8 @@ public:
     // `founding` is what the cluster's reference files hold. Without it, they are read.
     static Result<Session> open(const config::ClusterFile& file,
                                 std::shared_ptr<const Reference> founding = {});
+    // For a stop, which must work whatever the reference files hold. Its reference() stays empty.
+    static Result<Session> open_without_reference(config::ClusterFile file);
 
     // Asks a shard's leader, and learns of its latest commands and of new reference data.
     Result<runtime::Reply<ShardView>> look(ShardQuery query, Duration timeout);
@@ -58,12 +61,22 @@ public:
     Result<> learn_every_name();
     Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
                                                Duration timeout);
+    // Its full id, from whichever shard answers.
+    Result<AccountId> find_account(const std::string& name, Duration timeout);
+    // Whether shard 0 has a command with this id.
+    Result<bool> has_taken(std::uint64_t id, Duration timeout);
+    // Fails if shard 0 would reject the command, but is only false if another has overtaken it.
+    Result<bool> try_out(Command command, Duration timeout);
 
     // Returns once the command is rejected or in force everywhere, or at the timeout.
     // `may_be_old` says that the id is the user's, and so may be that of any earlier command.
     Receipt submit(CommandRequest request, Duration timeout, bool may_be_old = false);
     // Copies to each shard that answers what it lacks of shard 0's list. Gives how many it copied.
     std::size_t repair();
+    // The same for one shard, whose books then have all that shard 0's had at the latest look.
+    Result<std::size_t> catch_up(std::uint32_t shard);
+    // For a command that the shard was seen to have.
+    bool is_in_force(std::uint32_t shard, const Command& command);
 
     [[nodiscard]] const config::ClusterFile& file() const { return file_; }
     [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
@@ -74,18 +87,25 @@ public:
     [[nodiscard]] std::size_t losses() const { return losses_; }
     void note_losses(std::size_t count) { losses_ += count; }
     runtime::Client& client() { return client_; }
-    // These five are as of the latest look at each shard.
+    // These are as of the latest look at each shard.
     [[nodiscard]] const std::shared_ptr<const Reference>& reference() const { return reference_; }
     [[nodiscard]] const Controls& controls() const { return controls_; }
     [[nodiscard]] const std::vector<OwnControls>& own_controls() const { return own_controls_; }
     [[nodiscard]] std::vector<const Command*> actions()
         const;  // Oldest first, until the next look.
+    // Those for every shard, in the order that shard 0 gave them.
+    [[nodiscard]] std::vector<const Command*> shared_actions() const;
+    [[nodiscard]] std::uint64_t commands_seen(std::uint32_t shard) const {
+        return lists_[shard].span.count;
+    }
     [[nodiscard]] std::size_t commands_lacking(std::uint32_t shard) const;
 
 private:
     Session(const config::ClusterFile& file, runtime::Client client,
             std::shared_ptr<const Reference> founding);
+    Result<runtime::Reply<ShardView>> ask(ShardQuery query, Duration timeout);
     Result<> learn(ShardView& view);
+    Result<> learn_ids(std::uint32_t shard, std::uint64_t id, Duration timeout);
     Result<> fill_gaps(std::uint32_t shard);
     Result<> read_departures(journal::Sieve sieve);
     Result<Command> read_in_full(const Command& head);
@@ -100,9 +120,10 @@ private:
     Result<runtime::Reply<ShardView>> try_to_look(std::uint32_t shard);
     std::optional<CommandReply> try_to_send(const CommandRequest& request);
     Receipt see_through(CommandRequest request, Duration timeout, bool may_be_old);
-    Result<std::size_t> catch_up(std::uint32_t shard);
+    bool copy(std::uint32_t shard, Command command);
+    void copy_mistaken(std::uint32_t shard);
+    void name_stopgaps(Command& revive);
     Receipt decide(const CommandRequest& request, Duration timeout);
-    bool is_in_force(std::uint32_t shard, const Command& command);
 
     config::ClusterFile file_;
     runtime::Client client_;
@@ -114,6 +135,7 @@ private:
     std::vector<Duration> patience_;
     Instant deadline_ = Instant::max();  // Of the command that is being submitted.
     bool cut_off_ = false;
+    bool has_reference_ = true;
     std::size_t losses_ = 0;
 };
 

@@ -242,12 +242,33 @@ private:
                                                     after.instrument(instrument).symbol, both.first,
                                                     both.second));
         }
+        check_night(account.name, book.night, adjustment, after);
         book.row.cash = cash;
         book.positions = std::move(account.positions);
         if (adjustment.cash != Money{} || !adjustment.positions.empty()) {
             plan_.revision.adjustments.push_back(std::move(adjustment));
         }
         return {};
+    }
+
+    // Only an operator can tell whether the files were cut before what has come since the close.
+    void check_night(const std::string& name, const Night& night, const Adjustment& adjustment,
+                     const Reference& after) {
+        for (const auto& [id, padding, lots] : night.fills) {
+            const bool differs =
+                std::ranges::binary_search(adjustment.positions, id, {}, &Position::instrument);
+            if (!after.is_listed(id) || !(differs || (lots == 0 && adjustment.cash != Money{})))
+                continue;
+            plan_.objections.push_back(fmt::format(
+                "{}: fills for {:+} {} were booked since the close, and the files differ; they are "
+                "wiped out unless the files have them",
+                name, lots, after.instrument(id).symbol));
+        }
+        const double moved = to_double(night.transfers);
+        if (std::abs(to_double(adjustment.cash) + moved) < std::abs(moved) / 2) {
+            plan_.objections.push_back(fmt::format(
+                "{}: the files would undo the {:+.2f} transferred since the close", name, moved));
+        }
     }
 
     void restate(AccountId id, const Account& account) {

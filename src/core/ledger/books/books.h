@@ -50,7 +50,7 @@ inline constexpr std::size_t reclaimed_max = 1 << 16;
 struct Turnover {
     std::uint8_t unconfirmed = 0;  // Some gateway may hold open orders at older contracts' charges.
     std::uint8_t day_is_dated = 0;
-    std::vector<AwaitedPrice> awaited;
+    std::vector<AwaitedPrice> awaited;  // By underlying, ascending.
 };
 
 // What a new leader needs to tell how far the orders of a gateway that it can't hear have risen.
@@ -79,6 +79,7 @@ struct Standing {
     Turnover turnover;
     std::vector<UnderlyingPrice> closes;  // As last noted, or as stated since.
     bool has_closes = false;              // They are of the day that is now closed.
+    std::map<AccountId, Night> nights;    // A statement may have been cut before these.
 };
 
 class Books {
@@ -110,7 +111,9 @@ public:
     void apply(const records::HeldFillsBooked& record);
     void apply(const records::EditionConfirmed& record);
     void apply(const records::PriceArrived& record);
+    void apply(const records::PricesArrived& record);
     void apply(const records::PriceDoubted& record);
+    void apply(const records::HaltKept& record);
     void apply(const records::ClosesNoted& record);
     void apply(const records::LeftoversSettled& record);
     void apply(const records::MarksNoted& record);
@@ -134,12 +137,15 @@ public:
     // The strictest of the account's own halt, its desk's and the firm's.
     [[nodiscard]] Halt halt_of(AccountId id) const;
     [[nodiscard]] Halt own_halt_of(AccountId id) const;  // As if the day were open.
+    // The one that this kill or revive would replace.
+    [[nodiscard]] Halt halt_named_by(const Command& command) const;
     // Its latest run says nothing about its present contracts and positions.
     [[nodiscard]] bool is_outdated(AccountId id) const {
         return account(id).run_completed < account(id).first_valid_run ||
                (!standing_.turnover.awaited.empty() && awaits_price(id));
     }
     [[nodiscard]] bool awaits_price(AccountId id) const;
+    [[nodiscard]] bool is_awaited(InstrumentId underlying) const;
     // The last close of an underlying, or the price that has been stated or settled at since.
     [[nodiscard]] Price close_of(InstrumentId id) const;
     // What settles the positions that late fills have left in retired instruments.
@@ -148,7 +154,7 @@ public:
     [[nodiscard]] bool is_past_settling(InstrumentId id) const;
     // Its underlying has split and not traded since, so a fill must be in the old shares.
     [[nodiscard]] bool is_just_split(InstrumentId id) const;
-    // By an operator, or until a price arrives.
+    // By an operator, or until a price arrives. An underlying stands for its options too.
     [[nodiscard]] std::vector<InstrumentId> restricted() const;
     [[nodiscard]] std::vector<InstrumentId> closable() const;
 
@@ -207,6 +213,8 @@ private:
     AccountBook& edit(AccountId id);
     void add_cash(AccountId id, WideMicros amount);
     void apply_standing(const Command& command);
+    void set_halt(Scope scope, std::uint32_t target, const std::string& desk, Halt halt);
+    void note_night_fill(AccountId id, InstrumentId instrument, Quantity lots);
     void apply_revision(const Revision& revision);
     void outdate(AccountId id, bool overnight);
     void adjust(AccountId id, InstrumentId instrument, Quantity lots, WideMicros cash);
@@ -215,11 +223,10 @@ private:
     void settle(AccountId id, const Revision& revision,
                 const std::function<std::optional<Price>(InstrumentId)>& price_for);
     void reassign(const Reassignment& reassignment);
-    void forget_departed(const Revision& revision);
+    void forget_departed(const Revision& revision, const std::map<InstrumentId, Price>& finals);
     void note_final_prices(const Revision& revision, const Reference& before);
     void await(const Revision& revision);
     void forget_splits_that_trade();
-    [[nodiscard]] bool holds_any_on(AccountId id, InstrumentId underlying) const;
     void book(std::uint32_t exchange, const DropEvent& event);
     void prefetch_for(std::span<const DropEvent> events) const;
     void book_trade(std::uint32_t exchange, const DropEvent& event);

@@ -43,6 +43,7 @@ struct Sequel {
     NotedVolatilities noted_volatilities;
     Pairs<InstrumentId, Price> final_prices;
     std::vector<InstrumentId> just_split;
+    Pairs<AccountId, Night> nights;
 };
 
 struct FillTotalsV2 {
@@ -114,7 +115,8 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                        .noted_marks = noted_marks_});
     wire::put(out, Sequel{reference_.restated_since(0), standing_.closes, standing_.has_closes,
                           noted_volatilities_, pairs_of(final_prices_),
-                          std::vector(just_split_.begin(), just_split_.end())});
+                          std::vector(just_split_.begin(), just_split_.end()),
+                          pairs_of(standing_.nights)});
     return true;
 }
 
@@ -130,7 +132,8 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     final_prices_ = {sequel.final_prices.begin(), sequel.final_prices.end()};
     just_split_ = {sequel.just_split.begin(), sequel.just_split.end()};
     if (is_v2) {
-        // It awaited a price only after a split.
+        // It awaited a price only after a split, and kept them in no order.
+        std::ranges::sort(rest.turnover.awaited, {}, &AwaitedPrice::underlying);
         for (const AwaitedPrice& each : rest.turnover.awaited) just_split_.insert(each.underlying);
     }
     unopened_ = {rest.unopened.begin(), rest.unopened.end()};
@@ -146,7 +149,8 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
                  .gateways = {rest.gateways.begin(), rest.gateways.end()},
                  .turnover = rest.turnover,
                  .closes = sequel.closes,
-                 .has_closes = sequel.has_closes != 0};
+                 .has_closes = sequel.has_closes != 0,
+                 .nights = {sequel.nights.begin(), sequel.nights.end()}};
     if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
     for (const Revised& each : rest.edition.contracts) {
         if (index_of(each.instrument) >= reference_.instruments().size()) return false;

@@ -20,6 +20,7 @@ void Books::apply(const Command& command) {
         add_cash(id, command.amount.micros);
         book.transfers_since_snapshot += command.amount;
         book.transfers_since_run += command.amount;
+        if (standing_.day_closed) standing_.nights[id].transfers += command.amount;
         traces_.push_back(make_trace(TraceKind::transfer_saved, id, command.amount.micros));
     } else if (command.kind == CommandKind::cap_limit) {
         edit(id).cap = command.amount;
@@ -37,11 +38,7 @@ void Books::apply_standing(const Command& command) {
     switch (command.kind) {
         case CommandKind::kill:
         case CommandKind::revive:
-            if (command.scope == Scope::desk) standing_.desks[command.desk] = halt_in(command);
-            if (command.scope == Scope::gateway) {
-                standing_.gateways[command.target] = halt_in(command);
-            }
-            if (command.scope == Scope::firm) standing_.firm = halt_in(command);
+            set_halt(command.scope, command.target, command.desk, halt_in(command));
             break;
         case CommandKind::restrict:
             std::erase(standing_.restricted, InstrumentId{command.target});
@@ -83,6 +80,7 @@ void Books::apply_standing(const Command& command) {
             if (std::exchange(standing_.day_closed, false)) ++standing_.day;
             standing_.turnover.day_is_dated = 0;
             standing_.has_closes = false;
+            standing_.nights.clear();
             forget_splits_that_trade();
             break;
         case CommandKind::revise:
@@ -90,6 +88,41 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::cap_limit:
             break;
     }
+}
+
+// An account's own is in its book.
+void Books::set_halt(Scope scope, std::uint32_t target, const std::string& desk, Halt halt) {
+    if (scope == Scope::desk) standing_.desks[desk] = halt;
+    if (scope == Scope::gateway) standing_.gateways[target] = halt;
+    if (scope == Scope::firm) standing_.firm = halt;
+}
+
+void Books::apply(const records::HaltKept& record) {
+    const auto& [scope, cancels, target, desk] = record.halt;
+    const Halt halt = cancels != 0 ? Halt::stop_and_cancel : Halt::stop;
+    if (scope == Scope::account) edit(without_generation(AccountId{target})).halt = halt;
+    set_halt(scope, target, desk, halt);
+}
+
+void Books::note_night_fill(AccountId id, InstrumentId instrument, Quantity lots) {
+    if (!standing_.day_closed) return;
+    std::vector<Position>& fills = standing_.nights[id].fills;
+    auto place = std::ranges::lower_bound(fills, instrument, {}, &Position::instrument);
+    if (place == fills.end() || place->instrument != instrument) {
+        place = fills.insert(place, {instrument});
+    }
+    place->quantity += lots;
+}
+
+Halt Books::halt_named_by(const Command& command) const {
+    const auto among = [](const auto& halts, const auto& key) {
+        const auto found = halts.find(key);
+        return found == halts.end() ? Halt::none : found->second;
+    };
+    if (command.scope == Scope::account) return account(account_in(command)).halt;
+    if (command.scope == Scope::desk) return among(standing_.desks, command.desk);
+    if (command.scope == Scope::gateway) return among(standing_.gateways, command.target);
+    return standing_.firm;
 }
 
 Halt Books::halt_of(AccountId id) const {

@@ -19,13 +19,28 @@ Quantity whole_part(long double lots) {
 // As clearing houses do: an option on a stock must be in the money by a cent, and one that is on a
 // future or pays cash by any amount.
 bool is_exercised(const Contract& option, double gain, const Revision& revision) {
-    const bool by_any = (option.on_future != 0 || option.pays_cash) && revision.needs_a_cent == 0;
+    const bool by_any = (option.on_future != 0 || option.pays_cash) && revision.is_v2 == 0;
     return gain >= (by_any ? 1e-6 : 0.01) - 1e-9;
 }
 
 std::optional<Price> settlement_of(const Revision& revision, const Contract& contract) {
     return contract.retired != 0 ? price_among(revision.settlements, contract.underlying)
                                  : std::nullopt;
+}
+
+// Ascending.
+std::vector<InstrumentId> underlyings_of(const std::vector<AwaitedPrice>& awaited) {
+    std::vector<InstrumentId> ids;
+    std::ranges::transform(awaited, std::back_inserter(ids), &AwaitedPrice::underlying);
+    std::ranges::sort(ids);
+    return ids;
+}
+
+template <class Among>
+bool holds_any_on(const AccountBook& book, const Reference& reference, const Among& is_among) {
+    return std::ranges::any_of(book.holdings, [&](const Holding& each) {
+        return each.quantity != 0 && is_among(reference.contract(each.instrument).underlying);
+    });
 }
 
 }  // namespace
@@ -100,13 +115,20 @@ void Books::reassign(const Reassignment& reassignment) {
         adjust(id, each.instrument, each.quantity, 0);
     }
     cash_beyond_.erase(id);
+    standing_.nights.erase(id);
     adjust(id, {}, 0, WideMicros{reassignment.cash.micros} - book.cash.micros);
     outdate(id, true);  // It gets an opening run, like any new account.
 }
 
 // The sender leaves out what is held. But a fill or a correction may have come since it looked, and
 // a shard can't refuse, nor keep a position that would become one in the place's next holder.
-void Books::forget_departed(const Revision& revision) {
+void Books::forget_departed(const Revision& revision, const std::map<InstrumentId, Price>& finals) {
+    const auto last_price_of = [&](InstrumentId id) {
+        const Contract& contract = reference_.contract(id);
+        if (revision.is_v2 != 0) return contract.opening_price;
+        const auto found = finals.find(id);
+        return found != finals.end() ? found->second : close_of(contract.underlying);
+    };
     const auto has_departed = [&](InstrumentId id) { return reference_.has_departed(id); };
     for (std::size_t place = 0; place < size(); ++place) {
         const AccountId id = account_at(place);
@@ -114,8 +136,7 @@ void Books::forget_departed(const Revision& revision) {
             continue;
         outdate(id, true);
         settle(id, revision, [&](InstrumentId held) {
-            return has_departed(held) ? std::optional(reference_.contract(held).opening_price)
-                                      : std::nullopt;
+            return has_departed(held) ? std::optional(last_price_of(held)) : std::nullopt;
         });
     }
     std::erase_if(standing_.restricted, has_departed);
@@ -139,6 +160,7 @@ void Books::await(const Revision& revision) {
         const Contract& contract = reference_.contract(id);
         if (!contract.is_option()) closes[id] = contract.opening_price;
     };
+    apply(records::PricesArrived{underlyings_of(revision.awaited)});
     for (const AwaitedPrice& each : revision.awaited) {
         apply(records::PriceDoubted{each});
         restate(each.underlying);
@@ -154,9 +176,7 @@ void Books::await(const Revision& revision) {
 
 void Books::forget_splits_that_trade() {
     if (standing_.day_closed) return;
-    std::erase_if(just_split_, [&](InstrumentId id) {
-        return std::ranges::count(standing_.turnover.awaited, id, &AwaitedPrice::underlying) == 0;
-    });
+    std::erase_if(just_split_, [&](InstrumentId id) { return !is_awaited(id); });
 }
 
 bool Books::is_just_split(InstrumentId id) const {
@@ -166,11 +186,11 @@ bool Books::is_just_split(InstrumentId id) const {
 
 // An option that expired before a split would deliver old shares, so it is left to an operator.
 void Books::note_final_prices(const Revision& revision, const Reference& before) {
+    const std::vector<InstrumentId> awaited = underlyings_of(revision.awaited);
     std::erase_if(final_prices_, [&](const auto& each) {
         if (!reference_.is_listed(each.first)) return true;
         const Contract& contract = reference_.contract(each.first);
-        return contract.retired == 0 || std::ranges::count(revision.awaited, contract.underlying,
-                                                           &AwaitedPrice::underlying) != 0;
+        return contract.retired == 0 || std::ranges::binary_search(awaited, contract.underlying);
     });
     if (revision.settlements.empty()) return;
     for (const InstrumentId id : before.ids_beyond({})) {
@@ -198,6 +218,8 @@ records::LeftoversSettled Books::leftovers_of(AccountId id) const {
 void Books::apply_revision(const Revision& revision) {
     auto revised = revise(reference_, revision);
     INVARIANT(revised.has_value());
+    const auto finals =
+        revision.departures.empty() ? std::map<InstrumentId, Price>{} : final_prices_;
     note_final_prices(revision, std::exchange(reference_, std::move(*revised)));
     const auto is_revised = [&](const auto& each) {
         return reference_.edition_of(each.instrument) > revision.edition;
@@ -221,7 +243,7 @@ void Books::apply_revision(const Revision& revision) {
         settle(account_at(place), revision,
                [&](InstrumentId id) { return settlement_of(revision, reference_.contract(id)); });
     }
-    if (!revision.departures.empty()) forget_departed(revision);
+    if (!revision.departures.empty()) forget_departed(revision, finals);
     for (const AccountId id : revision.closed) {
         if (owns(id)) edit(id).closed = 1;
     }
@@ -237,7 +259,7 @@ void Books::apply_revision(const Revision& revision) {
 
     if (revision.needs_closed_day() || !revision.awaited.empty()) await(revision);
     Turnover& turnover = standing_.turnover;
-    if (revision.makes_edition()) turnover.unconfirmed = 1;
+    if (revision.changes_terms()) turnover.unconfirmed = 1;
     if (revision.starts_day != 0) turnover.day_is_dated = 1;
 }
 
@@ -247,19 +269,30 @@ void Books::apply(const records::EditionConfirmed& record) {
 }
 
 void Books::apply(const records::PriceArrived& record) {
-    const auto is_it = [&](const AwaitedPrice& each) {
-        return each.underlying == record.underlying;
-    };
-    if (std::erase_if(standing_.turnover.awaited, is_it) == 0) return;
+    if (is_awaited(record.underlying)) apply(records::PricesArrived{{record.underlying}});
+}
+
+void Books::apply(const records::PricesArrived& record) {
+    std::set<InstrumentId> arrived;
+    for (const InstrumentId id : record.underlyings) {
+        if (is_awaited(id)) arrived.insert(id);
+    }
+    if (arrived.empty()) return;
+    const auto has_arrived = [&](InstrumentId id) { return arrived.contains(id); };
+    std::erase_if(standing_.turnover.awaited,
+                  [&](const AwaitedPrice& each) { return has_arrived(each.underlying); });
     forget_splits_that_trade();
     for (std::size_t place = 0; place < size(); ++place) {
-        if (holds_any_on(account_at(place), record.underlying)) outdate(account_at(place), true);
+        const AccountId id = account_at(place);
+        if (holds_any_on(account(id), reference_, has_arrived)) outdate(id, true);
     }
 }
 
 void Books::apply(const records::PriceDoubted& record) {
-    apply(records::PriceArrived{record.return_to.underlying});
-    standing_.turnover.awaited.push_back(record.return_to);
+    const InstrumentId id = record.return_to.underlying;
+    apply(records::PriceArrived{id});
+    std::vector<AwaitedPrice>& all = standing_.turnover.awaited;
+    all.insert(std::ranges::lower_bound(all, id, {}, &AwaitedPrice::underlying), record.return_to);
 }
 
 void Books::apply(const records::ClosesNoted& record) {
@@ -275,38 +308,28 @@ Price Books::close_of(InstrumentId id) const {
     return price_among(standing_.closes, id).value_or(reference_.contract(id).opening_price);
 }
 
-bool Books::holds_any_on(AccountId id, InstrumentId underlying) const {
-    return std::ranges::any_of(account(id).holdings, [&](const Holding& each) {
-        return each.quantity != 0 && reference_.contract(each.instrument).underlying == underlying;
-    });
+bool Books::is_awaited(InstrumentId underlying) const {
+    return std::ranges::binary_search(standing_.turnover.awaited, underlying, {},
+                                      &AwaitedPrice::underlying);
 }
 
 bool Books::awaits_price(AccountId id) const {
-    return std::ranges::any_of(standing_.turnover.awaited, [&](const AwaitedPrice& each) {
-        return holds_any_on(id, each.underlying);
-    });
+    return !standing_.turnover.awaited.empty() &&
+           holds_any_on(account(id), reference_,
+                        [&](InstrumentId each) { return is_awaited(each); });
 }
 
 std::vector<InstrumentId> Books::restricted() const {
     std::vector<InstrumentId> all = standing_.restricted;
-    for (const AwaitedPrice& each : standing_.turnover.awaited) {
-        for (std::uint32_t index = 0; index < reference_.extent().instruments; ++index) {
-            const InstrumentId id = reference_.id_at(index);
-            if (reference_.contract(id).underlying != each.underlying) continue;
-            if (reference_.is_listed(id)) all.push_back(id);
-        }
-    }
+    std::ranges::copy(underlyings_of(standing_.turnover.awaited), std::back_inserter(all));
     return all;
 }
 
 // Nothing may trade on a price from before a split, not even to close.
 std::vector<InstrumentId> Books::closable() const {
     std::vector<InstrumentId> all = standing_.closable;
-    for (const AwaitedPrice& each : standing_.turnover.awaited) {
-        std::erase_if(all, [&](InstrumentId id) {
-            return reference_.contract(id).underlying == each.underlying;
-        });
-    }
+    std::erase_if(all,
+                  [&](InstrumentId id) { return is_awaited(reference_.contract(id).underlying); });
     return all;
 }
 

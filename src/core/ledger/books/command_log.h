@@ -25,6 +25,12 @@ struct CommandLog {
     void add(const Command& command);
     // The meaning_of() the command with this id, if it is remembered.
     [[nodiscard]] std::optional<std::uint64_t> find(std::uint64_t id) const;
+    // It, or the kill for which it is a stopgap, is remembered.
+    [[nodiscard]] bool has(const Command& command) const;
+    // See is_stopgap().
+    [[nodiscard]] bool has_stopgap_outlasting(const Command& revive) const;
+    // Whether any from this number on has set the same cap or controls, or may have.
+    [[nodiscard]] bool has_rival(const Command& command, std::uint64_t number) const;
     // Oldest first.
     [[nodiscard]] std::vector<Command> kept_from(std::uint64_t number) const;
 };

@@ -27,7 +27,7 @@ Revision upgrade(const v2::Revision& old) {
             .closed = old.closed,
             .reopened = old.reopened,
             .departures = old.departures,
-            .needs_a_cent = 1};
+            .is_v2 = 1};
 }
 
 Command upgrade(const v2::Command& old) {

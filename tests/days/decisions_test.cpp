@@ -1,0 +1,249 @@
+// Repeats, races and refusals: each gives what one command after the other would.
+#include <future>
+
+#include "days/days.h"
+#include "operate/changes.h"
+#include "operate/plans.h"
+
+namespace headroom::operate {
+namespace {
+
+const Handling lasting{.time_in_force = TimeInForce::good_till_cancelled};
+
+class Decisions : public Days {
+protected:
+    using Days::Days;
+
+    static Command signed_as(std::uint64_t id, Command command) {
+        command.id = id;
+        command.who = "tester";
+        command.why = "a drill";
+        return command;
+    }
+    // What a tool leaves behind if it dies.
+    void give_only(std::uint32_t shard, const Command& command) {
+        const auto reply = cluster_->client().ask<CommandReply>(
+            cluster_->file().replicas(shard), CommandRequest{shard, command}, 30s,
+            [&](const CommandReply& each) { return each.id == command.id; });
+        ASSERT_TRUE(reply && reply->message.state != CommandState::rejected);
+    }
+    // Gives how many came into force.
+    int race(const std::vector<Request>& requests) {
+        while (rivals_.size() < requests.size())
+            rivals_.push_back(must(Session::open(cluster_->file())));
+        std::vector<std::future<bool>> runs;
+        for (Request request : requests) {
+            request.fields.insert({{"who", "tester"}, {"why", "a race"}});
+            runs.push_back(
+                std::async(std::launch::async, [request, &session = rivals_[runs.size()]] {
+                    const auto receipt =
+                        is_change(request.action)
+                            ? perform_change(session, request, 30s).map([](const auto& each) {
+                                  return each.receipt;
+                              })
+                            : perform(session, request, 30s);
+                    return receipt && receipt->state == CommandState::in_force;
+                }));
+        }
+        return static_cast<int>(std::ranges::count_if(runs, [](auto& each) { return each.get(); }));
+    }
+
+private:
+    std::vector<Session> rivals_;
+};
+
+TEST_F(Decisions, AnIdThatOneShardHasUsedHidesNothingAndMeansOneThing) {
+    act("close-day");
+    order("deposit A002 5 --id 7");
+    order("deposit A003 6 --id 7");
+    EXPECT_EQ(run("open-day --id 7 --why drill").exit_code, 0);
+    const std::string actions = run("actions").output;
+    for (const char* line : {"to A002", "to A003", "open the next"})
+        EXPECT_THAT(actions, HasSubstr(line));
+
+    order("controls --quantity-max 10000 --id a1");
+    order("controls --price-collar 0.5");
+    order("controls --quantity-max 10000 --id a1");
+    EXPECT_THAT(refusal("controls --quantity-max 100 --id a1"), HasSubstr("another command"));
+    write("terms.csv", "symbol,scan_range\nCHIP,0.3\n");
+    order("risk-terms terms.csv --id a2");
+    write("terms.csv", "symbol,scan_range\nCHIP,0.4\n");
+    EXPECT_THAT(refusal("risk-terms terms.csv --id a2"), HasSubstr("another command"));
+    EXPECT_EQ(reason({.account = "A002"}), "none");
+}
+
+TEST_F(Decisions, AShardThatWasPassedOverForItsOwnIdIsCaughtUp) {
+    act("close-day");
+    order("deposit A002 5 --id 7");
+    Command open = signed_as(7, {.kind = CommandKind::open_day});
+    must(add_next_day(*session_, open, {}, 30s));
+    for (const std::uint32_t shard : {0U, 2U}) give_only(shard, open);
+    for (const std::uint32_t shard : {0U, 1U, 2U})
+        give_only(shard, signed_as(8, {.kind = CommandKind::close_day}));
+    ASSERT_EQ(run("open-day --why drill").exit_code, 0);
+    EXPECT_EQ(reason({.account = "A002"}), "none");
+}
+
+TEST_F(Decisions, OperatorsWhoRaceNeitherUndoNorRepeatEachOther) {
+    for (int round = 1; round <= 10; ++round) {
+        const std::string most = std::to_string(1000 + round);
+        ASSERT_EQ(race({{"controls", {{"quantity_max", most}}},
+                        {"controls", {{"duplicates_max", most}}}}),
+                  2);
+        must(session_->refresh(30s));
+        ASSERT_EQ(session_->controls().quantity_max, 1000 + round);
+        ASSERT_EQ(session_->controls().duplicates_max, 1000 + round);
+    }
+    const Request correct{
+        "correct",
+        {{"account", "A002"}, {"symbol", "ACME-P100"}, {"quantity", "1"}, {"price", "4"}}};
+    EXPECT_EQ(race({correct, correct}), 2);
+    const Request exercise{"exercise",
+                           {{"account", "A002"}, {"symbol", "ACME-P100"}, {"quantity", "2"}}};
+    EXPECT_EQ(race({exercise, exercise}), 1);
+
+    act("close-day");
+    act("open-day");
+    act("close-day");
+    const Request split{
+        "split", {{"symbol", "BOLT"}, {"ratio", "2:1"}, {"price", "42"}, {"confirm", "true"}}};
+    EXPECT_EQ(race({split, split}), 1);
+    // Its sender's clock puts it before the day's start.
+    const Plan plan = must(Planner(*session_, 30s).split("ACME", 2, 1, price_near(100)));
+    const Command early = signed_as(1, {.kind = CommandKind::revise,
+                                        .desk = "split ACME 2:1 at 100",
+                                        .revision = {plan.revision}});
+    ASSERT_EQ(session_->submit({.command = early}, 30s).state, CommandState::in_force);
+    EXPECT_THAT(refusal("split ACME 2:1 --price 100 --confirm"), HasSubstr("has been done"));
+}
+
+struct TwoOperators : Decisions {
+    TwoOperators()
+        : Decisions(3, 1, [](config::ClusterFile& file) { file.second_operator = true; }) {}
+};
+
+TEST_F(TwoOperators, OfTwoRacingCapsTheLowerStands) {
+    for (int lower = 900'000; lower > 800'000; lower -= 5000) {
+        const auto cap = [](int amount) {
+            return Request{"cap", {{"account", "A005"}, {"amount", std::to_string(amount)}}};
+        };
+        ASSERT_GE(race({cap(lower), cap(lower + 1)}), 1);
+        ASSERT_EQ(to_double(account("A005").row.cap), lower);
+    }
+}
+
+TEST_F(Decisions, AShardThatLacksAMoveApprovesNothingOnItsOldBooks) {
+    ASSERT_EQ(reason({.account = "A002"}), "none");
+    const Plan plan = must(Planner(*session_, 30s).trade("A001", "A002", "BOLT", 1000, {}));
+    const Command move = signed_as(1, {.kind = CommandKind::revise, .revision = {plan.revision}});
+    give_only(0, move);
+    EXPECT_TRUE(eventually(
+        [&] {
+            return reason({.account = "A002", .quantity = 1, .patience = 0s}) == "lease_expired";
+        },
+        5s));
+    EXPECT_EQ(reason({.account = "A002", .patience = 200ms}), "lease_expired");
+    session_->repair();
+    EXPECT_EQ(reason({.account = "A002"}), "none");
+}
+
+struct FewPlaces : Decisions {
+    FewPlaces()
+        : Decisions(3, 1, [](config::ClusterFile& file) { file.settings.additions_max = 1; }) {}
+};
+
+TEST_F(FewPlaces, LastingOrdersEndOnlyWithAChangeThatTakesEffect) {
+    write("new.csv", std::string(option_header) + "LAST,CHIP,,call,100,,,500,2027-03-19,0.3\n");
+    act("close-day");
+    order("open-day --date 2027-03-18");
+    act("close-day");
+    order("open-day --id a1");
+    order("import --instruments new.csv");
+    for (const char* symbol : {"LAST", "CRUDE"}) {
+        ASSERT_EQ(reason({.symbol = symbol, .quantity = 1, .price = 0.01, .handling = lasting}),
+                  "none");
+    }
+    ASSERT_TRUE(open_orders_become(2));
+    act("close-day");
+    order("open-day --id a1");
+    ASSERT_EQ(exchanges().open_orders, 2);
+
+    std::filesystem::create_directory(folder_ / "files");
+    const std::string spare = "NEWCO,,industry,stock,1,20,0.1\n";
+    write("files/instruments.csv",
+          "symbol,underlying,sector,kind,multiplier,price,scan_range\nCRUDE,,energy,future,1000,40,"
+          "0.1\n" +
+              spare);
+    write("files/accounts.csv", "account,desk,kind,equity\nA005,futures,house,1000000\n");
+    write("files/positions.csv", "account,symbol,quantity\n");
+    const std::string load = "load files --date 2027-03-22 --apply --confirm";
+    EXPECT_THAT(refusal(load), HasSubstr("additions_max"));
+    ASSERT_EQ(exchanges().open_orders, 2);
+    edit("files/instruments.csv", spare, "");
+    order(load);
+    EXPECT_EQ(exchanges().open_orders, 0);
+}
+
+// A shard can't tell so small an order from none.
+TEST_F(Decisions, ASplitEndsTheLastingOrderOfAVeryLargeAccount) {
+    order("deposit A003 100000000000");
+    ASSERT_TRUE(eventually([&] { return to_double(account("A003").row.limit) > 1e10; }));
+    ASSERT_EQ(reason({.account = "A003", .quantity = 1, .handling = lasting}), "none");
+    ASSERT_TRUE(open_orders_become(1));
+    act("close-day");
+    order("split ACME 2:1 --price 100");
+    EXPECT_EQ(exchanges().open_orders, 0);
+}
+
+// With five ledger nodes, shard 0's three can be down while the other shards still have a leader.
+struct WithoutShardZero : Decisions {
+    WithoutShardZero() : Decisions(5) {}
+};
+
+TEST_F(WithoutShardZero, AKillNeedsNoMoreThanItStopsAndTakesEffectOnce) {
+    write("new.csv", "account,desk,kind,equity\nN1,new,client,50000\nN2,new,client,50000\n");
+    order("import --accounts new.csv");
+    const auto kill_of = [](std::uint64_t id, const char* desk) {
+        return CommandRequest{.command = signed_as(id, {.scope = Scope::desk, .desk = desk})};
+    };
+    ASSERT_EQ(session_->submit(kill_of(1, "options"), 30s).state, CommandState::in_force);
+    order("revive desk options");
+    give_only(0,
+              signed_as(2, {.kind = CommandKind::revive, .scope = Scope::desk, .desk = "futures"}));
+    const std::array replicas{"ledger:0", "ledger:1", "ledger:2"};
+    for (const char* node : replicas) must(cluster_->kill(node));
+    ASSERT_EQ(reason({"N2"}), "none");
+
+    order("kill account N2");
+    EXPECT_EQ(reason({"N2"}), "kill_switch");
+    for (const CommandRequest& kill : {kill_of(1, "options"), kill_of(3, "futures")}) {
+        ASSERT_TRUE(
+            eventually([&] { return session_->submit(kill, 600ms).shards_stopped.size() == 2; }));
+    }
+    EXPECT_EQ(reason({"A003"}), "none");
+
+    for (const char* node : replicas) must(cluster_->start(node));
+    std::size_t copied = 0;
+    ASSERT_TRUE(eventually([&] { return (copied += session_->repair()) >= 2; }));
+    EXPECT_EQ(must(session_->look({.shard = 1, .brief = 1}, 30s)).message.halts.size(), 1U);
+    order("revive desk futures");
+    EXPECT_EQ(reason({"A002"}), "none");
+}
+
+TEST_F(Decisions, AKillNeedsNoReferenceFilesAndFindsAnAddedGateway) {
+    config::ClusterFile older = cluster_->file();
+    older.settings.topology.gateways = 1;
+    Session session = must(Session::open(older));
+    const Request kill{"kill", {{"scope", "gateway"}, {"target", "1"}, {"who", "a"}, {"why", "b"}}};
+    EXPECT_EQ(must(perform(session, kill, 30s)).state, CommandState::in_force);
+
+    write("reference/accounts.csv", "account,desk,kind,equity\nA002,equities,client,1\n");
+    order("kill account A002");
+    EXPECT_EQ(reason({"A002"}), "kill_switch");
+    EXPECT_EQ(reason({"A001"}), "none");
+    order("kill firm");
+    EXPECT_EQ(reason({"A003"}), "kill_switch");
+}
+
+}  // namespace
+}  // namespace headroom::operate

@@ -1,0 +1,72 @@
+// Revisions in the books, with no cluster.
+#include <gtest/gtest.h>
+
+#include "ledger/books/books.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr AccountId account{0};
+constexpr InstrumentId acme{0};
+
+class Revised : public testing::Test {
+protected:
+    static Books new_books(std::uint32_t stocks, std::uint32_t options_each) {
+        Reference firm;
+        for (std::uint32_t id = 0; id < stocks; ++id) {
+            std::ignore =
+                firm.add(Instrument{fmt::format("S{}", id),
+                                    "tools",
+                                    {.scan_range = 0.1, .opening_price = price_near(100)}});
+        }
+        for (std::uint32_t id = 0; id < stocks * options_each; ++id) {
+            const Contract call{.underlying = InstrumentId{id % stocks},
+                                .kind = InstrumentKind::call,
+                                .scan_range = 0.1,
+                                .strike = 100,
+                                .volatility = 0.3};
+            std::ignore = firm.add(Instrument{fmt::format("C{}", id), "", call});
+        }
+        std::ignore = firm.add(Account{.name = "A", .desk = "D"});
+        return {Settings{.topology = {.shards = 1}}, 0, firm};
+    }
+    void apply(Revision revision) {
+        revision.extent = books.reference().extent();
+        revision.edition = books.reference().edition();
+        books.apply(Command{.kind = CommandKind::revise, .revision = {std::move(revision)}});
+    }
+
+    Books books = new_books(1, 0);
+};
+
+// Every update to a gateway and every answer to a tool has this list.
+TEST_F(Revised, StocksThatAwaitAPriceAreListedWithoutTheirOptions) {
+    books = new_books(200, 60);
+    Revision load;
+    for (std::uint32_t id = 200; id-- > 0;) {
+        load.awaited.push_back(awaiting(InstrumentId{id}, price_near(100), price_near(50)));
+    }
+    load.adjustments = {{account, {}, {{InstrumentId{200}, 0, 1}}}};
+    apply(load);
+    EXPECT_EQ(books.restricted().size(), 200U);
+    books.apply(records::PriceArrived{InstrumentId{7}});
+    EXPECT_TRUE(books.awaits_price(account));
+    books.apply(records::PriceArrived{acme});
+    EXPECT_FALSE(books.awaits_price(account));
+    EXPECT_EQ(books.restricted().size(), 198U);
+}
+
+TEST_F(Revised, ATradeThatComesAsItsStockDepartsIsPaidOutAtTheLastPrice) {
+    Contract delisted = books.reference().contract(acme);
+    delisted.retired = 1;
+    apply({.contracts = {{acme, 0, delisted}}, .settlements = {{acme, 0, price_near(0.5)}}});
+    apply({.starts_day = 1, .days = 1});
+    books.apply(records::Dropped{0, {{.price = price_near(0.5), .id = 1, .quantity = 1000}}});
+    ASSERT_EQ(books.account(account).position_in(acme), 1000);
+    apply({.starts_day = 1, .days = 1, .departures = {{acme, acme, "S0"}}});
+    EXPECT_TRUE(books.account(account).positions().empty());
+    EXPECT_EQ(books.account(account).cash, Money{});
+}
+
+}  // namespace
+}  // namespace headroom::ledger

@@ -1,0 +1,65 @@
+// What a shard makes of commands that meet a fault, or each other.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class Commanding : public Scenario {
+protected:
+    // The audit knows only the books as founded.
+    void TearDown() override {}
+
+    std::vector<HaltRow> halts_on(std::uint32_t shard) {
+        return cluster().tool().shard(shard).value_or(ShardView{}).halts;
+    }
+    Extent extent() { return cluster().tool().shard(0).value_or(ShardView{}).extent; }
+};
+
+TEST_F(Commanding, OnlyAReviveEndsTheCancelsOfAKill) {
+    start();
+    for (const Scope scope : {Scope::account, Scope::gateway, Scope::firm}) {
+        const Command kill{.scope = scope};
+        command({.scope = scope, .flag = 1});
+        command(kill);
+        EXPECT_EQ(halts_on(0), (std::vector<HaltRow>{{scope, 1}}));
+        command({.kind = CommandKind::revive, .scope = scope});
+        command(kill);
+        EXPECT_EQ(halts_on(0), (std::vector<HaltRow>{{scope, 0}}));
+        command({.kind = CommandKind::revive, .scope = scope});
+    }
+}
+
+TEST_F(Commanding, ARevivalEndsAStopgapOnlyIfItsSenderHadSeenIt) {
+    start();
+    command({.scope = Scope::firm, .amount = Money{1}, .wall_ns = 500});
+    command({.kind = CommandKind::revive, .scope = Scope::firm, .wall_ns = 900});
+    EXPECT_EQ(reason(0, order(roomy_too, 1)), Reason::kill_switch);
+    command({.kind = CommandKind::revive, .scope = Scope::firm, .amount = Money{501}});
+    EXPECT_TRUE(insist(0, order(roomy_too, 1), 1s));
+}
+
+// A place that has been given back or relabelled counts for more bytes than it did.
+TEST_F(Commanding, ADayOpensThoughTheImportsHaveOutgrownTheirLimit) {
+    blueprint.settings.topology.shards = 1;
+    blueprint.settings.additions_max = 9;
+    start();
+    const std::string root(3'500'000, 'R');
+    const InstrumentId first{extent().instruments};
+    for (int count = 0; count < 9; ++count) {
+        command({.kind = CommandKind::add_instruments,
+                 .target = extent().listings(),
+                 .instruments = {
+                     {fmt::format("C{}", count), root, blueprint.firm.contract(alfa_call)}}});
+    }
+    ASSERT_EQ(extent().instruments, raw(first) + 9);
+    command({.kind = CommandKind::revise,
+             .revision = {{.extent = extent(), .labels = {{first, "NEW", root}}}}});
+    ASSERT_EQ(extent().turns, 1U);
+    command({.kind = CommandKind::close_day});
+    command({.kind = CommandKind::open_day,
+             .revision = {{.extent = extent(), .starts_day = 1, .days = 1}}});
+    EXPECT_TRUE(insist(0, order(roomy, 1), 3s));
+}
+
+}  // namespace
+}  // namespace headroom::sim
