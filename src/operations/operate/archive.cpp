@@ -1,14 +1,15 @@
 #include "operate/archive.h"
 
-#include <charconv>
+#include <unistd.h>
+
 #include <thread>
 
 #include "archive/archiver.h"
 #include "client/names.h"
-#include "config/files.h"
 #include "journal/lineage.h"
 #include "lookup/aftermath.h"
 #include "operate/approvals.h"
+#include "operate/archive_folder.h"
 #include "operate/cancellers.h"
 #include "operate/journals.h"
 #include "operate/table.h"
@@ -64,6 +65,7 @@ void write_event(csv::Writer& out, const Reference& reference, const Record& rec
 
 Result<> write_records(Session& session, Incarnation writer, const std::vector<Record>& all,
                        Table& table) {
+    if (auto named = learn_new_names(session); !named) return named;
     Approvals approvals;
     Cancellers cancellers(session);
     for (const Record& record : all) {
@@ -90,33 +92,24 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
     return {};
 }
 
-journal::Index last_archived(const config::Path& folder, const std::string& prefix) {
-    journal::Index last = 0;
-    std::error_code ignored;
-    for (const auto& entry : std::filesystem::directory_iterator(folder, ignored)) {
-        const std::string name = entry.path().filename();
-        journal::Index index = 0;
-        if (name.starts_with(prefix))
-            std::from_chars(name.data() + prefix.size(), name.data() + name.size(), index);
-        last = std::max(last, index);
-    }
-    return last;
-}
-
-// Gives the number of new rows, and sets `last` to the last entry that the folder has.
-Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
-                                   const config::Path& folder, journal::Index& last) {
-    const std::string prefix = id_text(raw(journal)) + "-";
-    const config::Path unnamed = folder / (prefix + "new.csv.zst");
-    last = last_archived(folder, prefix);
+// Copies the first unbroken run of entries that can be read of `wanted`, which it shortens, to
+// nothing if there are no more. Gives the number of rows.
+Result<std::uint64_t> copy_stretch(Session& session, journal::JournalId journal,
+                                   const ArchiveFolder& folder, Stretch& wanted, Stretch& copied) {
     const Header header = joined({{"event", "reason"},
                                   order_columns(),
                                   {"short_sale"},
                                   handling_columns(),
                                   {"cancelled_by", "why"}});
+    const journal::Index first = wanted.first;
+    std::optional<journal::Index> resumes;
     std::vector<Record> batch;
-    const auto collect = [&](const journal::Entry& entry) {
-        last = entry.index;
+    const auto collect = [&](const journal::Entry& entry) -> Result<> {
+        if (entry.index > wanted.last || (copied.last != 0 && entry.index != copied.last + 1)) {
+            resumes = entry.index;
+            return {};
+        }
+        copied = {copied.last == 0 ? entry.index : copied.first, entry.index};
         return records::read_header(entry.bytes).and_then([&](const records::EntryHeader& head) {
             return records::visit_entry(entry.bytes, [&](const Record& record) {
                 batch.push_back(record);
@@ -124,25 +117,42 @@ Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
             });
         });
     };
-    auto rows = write_table(unnamed, header, [&](Table& table) {
-        return read_in_batches(
-            session, journal, last + 1, collect,
-            [&] { return batch.size() >= Approvals::batch_rows; },
-            [&] {
-                return write_records(session, journal::incarnation_of(journal),
-                                     std::exchange(batch, {}), table);
-            });
+    const auto is_full = [&] { return resumes || batch.size() >= Approvals::batch_rows; };
+    auto rows = write_table(folder.draft(journal), header, [&](Table& table) {
+        Result<> done;
+        for (bool has_more = true; done && has_more;) {
+            done = read_from(session, journal, std::max(first, copied.last + 1), collect, is_full);
+            has_more = !resumes && is_full();
+            if (!done || batch.empty()) continue;
+            done = write_records(session, journal::incarnation_of(journal),
+                                 std::exchange(batch, {}), table);
+        }
+        return done;
     });
     if (!rows) return rows;
-    if (auto synced = config::sync_path(unnamed); !synced) return tl::unexpected(synced.error());
-    std::error_code error;
+    wanted.first = resumes.value_or(wanted.last + 1);
     if (*rows == 0) {
-        remove(unnamed, error);
-    } else {
-        rename(unnamed, folder / fmt::format("{}{:012}.csv.zst", prefix, last), error);
+        unlink(folder.draft(journal).c_str());
+        return rows;
     }
-    if (error) return failure("{}: {}", unnamed.string(), error.message());
-    return config::sync_path(folder).map([&] { return *rows; });
+    return folder.keep_draft(journal, copied, copied.first == first).map([&] { return *rows; });
+}
+
+// Gives the number of new rows, and sets `last` to the last entry that the folder has.
+Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
+                                   const ArchiveFolder& folder, journal::Index& last) {
+    std::uint64_t total = 0;
+    for (Stretch wanted : folder.lacking(journal)) {
+        last = wanted.first - 1;
+        while (wanted.first <= wanted.last) {
+            Stretch copied;
+            auto rows = copy_stretch(session, journal, folder, wanted, copied);
+            if (!rows) return rows;
+            total += *rows;
+            last = std::max(last, copied.last);
+        }
+    }
+    return total;
 }
 
 // How many entries the archiver has yet to sync. It no longer lists a journal that is all gone.
@@ -197,14 +207,14 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
                                  Originals originals) {
     const bool has_archivers = session.file().settings.archivers != 0;
     const bool removes = originals == Originals::remove;
+    const auto opened = ArchiveFolder::open(folder);
+    if (!opened) return tl::unexpected(opened.error());
     if (removes && has_archivers) {
         if (auto trimmed = trim(session); !trimmed) return tl::unexpected(trimmed.error());
     }
-    const auto journals =
-        config::create_folder(folder)
-            .and_then([&] { return session.refresh_every_shard(ledger_patience); })
-            .and_then([&] { return session.learn_every_name(); })
-            .and_then([&] { return list_gateway_journals(session); });
+    const auto journals = session.refresh_every_shard(ledger_patience)
+                              .and_then([&] { return session.learn_every_name(); })
+                              .and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     std::uint64_t records = 0;
     for (const journal::JournalInfo& info : *journals) {
@@ -214,7 +224,7 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
         if (drops && reply->message.day_closed == 0)
             return failure("with no archiver, records can be deleted only while the day is closed");
         journal::Index last = 0;
-        auto rows = copy_journal(session, info.journal, folder, last);
+        auto rows = copy_journal(session, info.journal, *opened, last);
         if (!rows) return rows;
         records += *rows;
         if (!drops || last <= info.dropped) continue;

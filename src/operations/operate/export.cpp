@@ -78,26 +78,35 @@ Result<Strays> find_strays(Session& session, const std::vector<journal::JournalI
 
 Result<> write_approvals(Session& session, const std::vector<journal::JournalInfo>& journals,
                          Strays strays, Table& table) {
-    const auto write = [&](const Record& record, std::string_view source) {
-        if (strays.voided.contains(Strays::key_of(record.token))) source = "voided";
-        write_order(table.out, *session.reference(), record);
-        table.out.text(source).text(short_sale_name(record.short_sale));
-        write_handling(table.out, &record);
-        table.end_row();
+    std::vector<std::pair<Record, std::string_view>> batch;
+    const auto write = [&] {
+        return learn_new_names(session).map([&] {
+            for (auto [record, source] : std::exchange(batch, {})) {
+                if (strays.voided.contains(Strays::key_of(record.token))) source = "voided";
+                write_order(table.out, *session.reference(), record);
+                table.out.text(source).text(short_sale_name(record.short_sale));
+                write_handling(table.out, &record);
+                table.end_row();
+            }
+        });
     };
+    Result<> written;
     for (const journal::JournalInfo& each : journals) {
         const Incarnation writer = journal::incarnation_of(each.journal);
         auto read = read_gateway_records(session, writer, [&](const Record& record, auto header) {
-            if (record.kind != Kind::approval || record.token.incarnation != writer) return;
+            if (!written || record.kind != Kind::approval || record.token.incarnation != writer)
+                return;
             const Strays::Key key = Strays::key_of(record.token);
             strays.approvals.erase(key);
             const bool decided = key.second <= std::max(header.last_serial, strays.decided[writer]);
-            write(record, decided || strays.listed.contains(key) ? "journal" : "held");
+            batch.emplace_back(record, decided || strays.listed.contains(key) ? "journal" : "held");
+            if (batch.size() >= Approvals::batch_rows) written = write();
         });
         if (!read) return tl::unexpected(read.error());
+        if (!written) return written;
     }
-    for (const auto& [key, stray] : strays.approvals) write(stray.first, stray.second);
-    return {};
+    for (const auto& [key, stray] : strays.approvals) batch.push_back(stray);
+    return write();
 }
 
 struct Fill {
@@ -108,6 +117,7 @@ struct Fill {
 };
 
 Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& table) {
+    if (auto named = learn_new_names(session); !named) return named;
     Approvals approvals;
     for (const Fill& fill : fills) approvals.want(fill.event.token);
     if (auto found = approvals.search(session); !found) return found;

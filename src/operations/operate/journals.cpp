@@ -96,6 +96,13 @@ Result<> read_entries(Session& session, journal::JournalId journal,
         std::move(sieve));
 }
 
+Result<> learn_new_names(Session& session) {
+    const auto before = session.reference();
+    return session.refresh(ledger_patience).and_then([&] {
+        return session.reference() == before ? Result<>{} : session.learn_every_name();
+    });
+}
+
 Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last) {
     runtime::Loop& loop = session.client().loop();
     Alone dropper(journal::make_dropper(loop, session.file().settings, incarnation, last));

@@ -30,6 +30,10 @@ Result<records::EntryHeader> read_gateway_records(Session& session, Incarnation 
                                                   const RecordVisitor& visit,
                                                   journal::Sieve sieve = {});
 
+// Call it between reading records and naming them: they may be of an account that is newer than
+// the session's list.
+Result<> learn_new_names(Session& session);
+
 // For good, up to and including `last`.
 Result<> drop_entries(Session& session, Incarnation incarnation, journal::Index last);
 

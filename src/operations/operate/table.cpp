@@ -1,11 +1,36 @@
 #include "operate/table.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "base/system_failure.h"
 #include "client/names.h"
+#include "config/files.h"
 #include "lookup/aftermath.h"
 #include "operate/words.h"
 #include "protocol/labels.h"
 
 namespace headroom::operate {
+
+namespace {
+
+// The lock is on the file and not on its name, which its last holder may just have changed.
+Result<Descriptor> lock_draft(const config::Path& draft, const config::Path& file) {
+    Descriptor locked(open(draft.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+    if (!locked) return failure("{}: can't write it: {}", file.string(), last_error());
+    const bool is_taken = flock(locked.get(), LOCK_EX | LOCK_NB) != 0;
+    if (is_taken && errno != EWOULDBLOCK) return system_failure(file);
+    struct stat held {};
+    struct stat named {};
+    if (is_taken || fstat(locked.get(), &held) != 0 || stat(draft.c_str(), &named) != 0 ||
+        held.st_ino != named.st_ino) {
+        return failure("{}: another command is writing it", file.string());
+    }
+    return locked;
+}
+
+}  // namespace
 
 Header joined(std::initializer_list<Header> parts) {
     Header all;
@@ -18,9 +43,14 @@ Result<std::uint64_t> write_table(const config::Path& file, const Header& header
     std::error_code error;
     if (exists(file, error) && !is_regular_file(file, error))
         return failure("{}: it is not a regular file", file.string());
-    const config::Path partial = file.parent_path() / ("partial-" + file.filename().string());
+    const config::Path partial =
+        file.parent_path() / (std::string(partial_prefix) + file.filename().string());
+    const auto lock = lock_draft(partial, file);
+    if (!lock) return tl::unexpected(lock.error());
     Table table{csv::Writer(partial, header)};
-    Result<> written = fill(table).and_then([&] { return table.out.finish(); });
+    Result<> written = fill(table).and_then([&] { return table.out.finish(); }).and_then([&] {
+        return config::sync_path(partial);
+    });
     if (written) rename(partial, file, error);
     if (written && error) written = failure("{}: {}", file.string(), error.message());
     if (!written) remove(partial, error);

@@ -22,7 +22,11 @@ struct Table {
     }
 };
 
-// Gives the number of rows. The file appears only once it is whole.
+// What a file's name begins with until it is whole.
+inline constexpr std::string_view partial_prefix = "partial-";
+
+// Gives the number of rows. The file appears only once it is whole and synced. Fails if another
+// process is writing it.
 Result<std::uint64_t> write_table(const std::filesystem::path& file, const Header& header,
                                   const std::function<Result<>(Table&)>& fill);
 

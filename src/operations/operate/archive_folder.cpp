@@ -1,0 +1,102 @@
+#include "operate/archive_folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <charconv>
+
+#include "base/system_failure.h"
+#include "config/files.h"
+#include "operate/table.h"
+#include "operate/words.h"
+
+namespace headroom::operate {
+namespace {
+
+constexpr std::string_view draft_ending = "-new.csv.zst";
+constexpr std::string_view first_mark = "-from-";
+
+// Each new folder's name is synced too, since the originals may be deleted next.
+Result<> create_durably(const config::Path& folder) {
+    return config::is_present(folder).and_then([&](bool present) -> Result<> {
+        if (present) return {};
+        return create_durably(folder.parent_path())
+            .and_then([&] { return config::create_folder(folder); })
+            .and_then([&] { return config::sync_path(folder.parent_path()); });
+    });
+}
+
+// Takes a number off the front of the text, or gives zero.
+std::uint64_t take_number(std::string_view& text, int base) {
+    std::uint64_t number = 0;
+    const char* end = std::from_chars(text.data(), text.data() + text.size(), number, base).ptr;
+    text.remove_prefix(end - text.data());
+    return number;
+}
+
+bool take(std::string_view& text, std::string_view start) {
+    if (!text.starts_with(start)) return false;
+    text.remove_prefix(start.size());
+    return true;
+}
+
+bool is_draft(std::string_view name) {
+    take(name, partial_prefix);
+    return take_number(name, 16) != 0 && name == draft_ending;
+}
+
+}  // namespace
+
+Result<ArchiveFolder> ArchiveFolder::open(const config::Path& folder) {
+    if (auto made = create_durably(absolute(folder)); !made) return tl::unexpected(made.error());
+    ArchiveFolder opened;
+    opened.path_ = folder;
+    opened.lock_ = Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!opened.lock_ || flock(opened.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+        if (errno != EWOULDBLOCK) return system_failure(folder);
+        return failure("{}: another `archive` is writing to it", folder.string());
+    }
+    std::error_code error;
+    for (std::filesystem::directory_iterator at(folder, error), end; !error && at != end;
+         at.increment(error)) {
+        const std::string name = at->path().filename();
+        is_draft(name) ? void(unlink(at->path().c_str())) : opened.note(name);
+    }
+    if (error) return failure("{}: {}", folder.string(), error.message());
+    return config::sync_path(folder).map([&] { return std::move(opened); });
+}
+
+void ArchiveFolder::note(const std::string& name) {
+    std::string_view rest = name;
+    const journal::JournalId journal{take_number(rest, 16)};
+    const journal::Index last = take(rest, "-") ? take_number(rest, 10) : 0;
+    if (last != 0) files_[journal][last] = take(rest, first_mark) ? take_number(rest, 10) : 0;
+}
+
+std::vector<Stretch> ArchiveFolder::lacking(journal::JournalId journal) const {
+    std::vector<Stretch> stretches;
+    journal::Index next = 1;
+    if (const auto found = files_.find(journal); found != files_.end()) {
+        for (const auto& [last, first] : found->second) {
+            if (first > next) stretches.push_back({next, first - 1});
+            next = last + 1;
+        }
+    }
+    stretches.push_back({next, journal::index_max});
+    return stretches;
+}
+
+config::Path ArchiveFolder::draft(journal::JournalId journal) const {
+    return path_ / id_text(raw(journal)).append(draft_ending);
+}
+
+Result<> ArchiveFolder::keep_draft(journal::JournalId journal, Stretch entries,
+                                   bool follows) const {
+    const std::string first = follows ? "" : fmt::format("{}{:012}", first_mark, entries.first);
+    const config::Path file =
+        path_ / fmt::format("{}-{:012}{}.csv.zst", id_text(raw(journal)), entries.last, first);
+    if (std::rename(draft(journal).c_str(), file.c_str()) != 0) return system_failure(file);
+    return config::sync_path(path_);
+}
+
+}  // namespace headroom::operate

@@ -1,0 +1,43 @@
+// The folder that `headroom archive` fills, and which entries its files' names say that it has.
+//
+//   INCARNATION-LAST.csv.zst              the entries after those of the file before it
+//   INCARNATION-LAST-from-FIRST.csv.zst   those after a stretch that could not be read
+#pragma once
+
+#include <map>
+
+#include "base/descriptor.h"
+#include "config/cluster_file.h"
+#include "journal/lineage.h"
+#include "journal/placement.h"
+
+namespace headroom::operate {
+
+struct Stretch {
+    journal::Index first = 0;
+    journal::Index last = 0;
+
+    friend bool operator==(Stretch, Stretch) = default;
+};
+
+class ArchiveFolder {
+public:
+    // Makes it if need be, locks it, and removes what an interrupted run has left.
+    static Result<ArchiveFolder> open(const config::Path& folder);
+
+    // What it lacked when it was opened, in order. The last stretch ends at index_max.
+    [[nodiscard]] std::vector<Stretch> lacking(journal::JournalId journal) const;
+    [[nodiscard]] config::Path draft(journal::JournalId journal) const;
+    // Gives the draft its name for good. `follows` is whether nothing is lacking just before it.
+    Result<> keep_draft(journal::JournalId journal, Stretch entries, bool follows) const;
+
+private:
+    void note(const std::string& name);
+
+    config::Path path_;
+    Descriptor lock_;
+    // Each file's first entry, or zero if it follows on, by its last.
+    std::map<journal::JournalId, std::map<journal::Index, journal::Index>> files_;
+};
+
+}  // namespace headroom::operate

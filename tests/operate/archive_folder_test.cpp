@@ -1,0 +1,95 @@
+// Exports and archives that meet each other, missing packs, and new accounts.
+#include "operate/archive_folder.h"
+
+#include <future>
+
+#include "config/files.h"
+#include "csv/reader.h"
+#include "operate/floor.h"
+#include "operate/table.h"
+
+namespace headroom::operate {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+constexpr journal::JournalId some_journal{0xc0'0000'0000'1234};
+
+TEST(Tables, ASecondWriterOfOneFileIsRefusedAndHarmsNothing) {
+    const support::TemporaryFolder folder;
+    const auto fill = [&](Table& table) {
+        table.out.text("first");
+        table.end_row();
+        const auto second = write_table(folder / "t.csv", {"a"}, [](Table&) { return Result<>{}; });
+        EXPECT_THAT(error_of(second), HasSubstr("another command is writing it"));
+        return Result<>{};
+    };
+    EXPECT_EQ(write_table(folder / "t.csv", {"a"}, fill), 1);
+    EXPECT_EQ(must(config::read_file(folder / "t.csv")), "a\nfirst\n");
+}
+
+TEST(ArchiveFolders, HaveOneWriterWhoClearsUpAndKnowsWhatIsLacking) {
+    const support::TemporaryFolder root;
+    const config::Path path = root / "new" / "books";
+    {
+        const ArchiveFolder folder = must(ArchiveFolder::open(path));
+        EXPECT_THAT(error_of(ArchiveFolder::open(path)), HasSubstr("another `archive`"));
+        const auto draft = [&] { must(config::replace_file(folder.draft(some_journal), "", {})); };
+        draft();
+        must(folder.keep_draft(some_journal, {1, 10}, true));
+        draft();
+        must(folder.keep_draft(some_journal, {21, 30}, false));
+        draft();
+    }
+    const ArchiveFolder folder = must(ArchiveFolder::open(path));
+    EXPECT_FALSE(exists(folder.draft(some_journal)));
+    EXPECT_THAT(folder.lacking(some_journal),
+                ElementsAre(Stretch{11, 20}, Stretch{31, journal::index_max}));
+}
+
+// The account of each approval in these files.
+std::vector<std::string> approved_in(const config::Path& folder) {
+    std::vector<std::string> accounts;
+    for (const auto& file : fs::directory_iterator(folder)) {
+        csv::Reader reader(file, {{"event"}, {"account"}}, csv::Scrutiny::waived);
+        while (reader.next()) {
+            if (reader.text(0) == "approve") accounts.emplace_back(reader.text(1));
+        }
+        must(reader.status());
+    }
+    std::ranges::sort(accounts);
+    return accounts;
+}
+
+TEST_F(Floor, AnArchiveFolderGetsWhatWasOutOfReachAndNamesNewAccounts) {
+    const config::Path packs = cluster_->file().disk_folder("archiver:0");
+    wait_until_saved(send({"A001"}));
+    wait_until_saved(send({"A001"}));
+    ASSERT_EQ(run("trim").exit_code, 0);
+    wait_until_saved(send({"A002"}));
+    must(cluster_->kill("archiver:0"));
+    fs::rename(packs, folder_ / "away");
+    must(cluster_->start("archiver:0"));
+    EXPECT_THAT(run("archive books").output, HasSubstr("warning"));
+    EXPECT_THAT(approved_in(folder_ / "books"), testing::Contains("A002"));
+
+    // The export waits for the archiver, with the names that it has learnt.
+    must(cluster_->kill("archiver:0"));
+    auto exported = std::async([&] { return run("export approvals all.csv"); });
+    ASSERT_TRUE(eventually([&] { return exists(folder_ / "partial-all.csv"); }));
+    write("a.csv", "account,desk,kind,equity\nNEW,equities,client,50000\n");
+    EXPECT_EQ(run("import --accounts a.csv --why new --timeout 30").exit_code, 0);
+    wait_until_saved(send({"NEW"}));
+    fs::copy(folder_ / "away", packs,
+             fs::copy_options::recursive | fs::copy_options::skip_existing);
+    must(cluster_->start("archiver:0"));
+    ASSERT_EQ(exported.get().exit_code, 0);
+    EXPECT_THAT(must(config::read_file(folder_ / "all.csv")), HasSubstr(",NEW,"));
+
+    ASSERT_EQ(run("archive books").exit_code, 0);
+    EXPECT_THAT(approved_in(folder_ / "books"), ElementsAre("A001", "A001", "A002", "NEW"));
+}
+
+}  // namespace
+}  // namespace headroom::operate
