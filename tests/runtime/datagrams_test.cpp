@@ -1,6 +1,7 @@
 #include "runtime/datagrams.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include "protocol/loan.h"
 #include "rig.h"
@@ -59,6 +60,18 @@ TEST_F(Couriers, OneWithoutTheSecretIsDropped) {
     }
     asker->send(left_id, LoanAsk{.number = 2});
     EXPECT_EQ(next_number<LoanAsk>(*lender), 2U);
+}
+
+TEST_F(Couriers, NothingCanBeReadOnTheWay) {
+    const Descriptor listener = support::must(bind_datagrams({}));
+    ledgers->set(left_id, bound_address(listener.get()));
+    const LoanAsk ask{.number = 0x0123'4567'89ab'cdef};
+    open(asker_id)->send(left_id, ask);
+    pollfd arrival{listener.get(), POLLIN};
+    ASSERT_EQ(poll(&arrival, 1, 30'000), 1);
+    Buffer seen(2000);
+    ASSERT_GT(recv(listener.get(), seen.data(), seen.size(), 0), 0);
+    EXPECT_TRUE(std::ranges::search(seen, wire::encode(ask.number)).empty());
 }
 
 // Once the lender attends, a datagram to a port where nobody listens can arrive only through

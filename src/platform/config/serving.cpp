@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <set>
+
 #include "config/files.h"
 #include "config/secrets.h"
 #include "config/x509.h"
@@ -39,6 +41,21 @@ std::uint64_t random_serial() {
     std::uint64_t serial = 0;
     randombytes_buf(&serial, sizeof serial);
     return serial >> 1 | 1;
+}
+
+// A constraint binds only the kinds of name that it lists, so each kind has one that no site has.
+std::string name_constraints(const ClusterFile& file) {
+    std::set<std::string> hosts;
+    for (const std::string& name : file.process_names()) hosts.insert(file.host_of(name));
+    std::set<std::string> names{"DNS:invalid", "IP:0.0.0.0"};
+    for (const std::string& host : hosts) {
+        names.insert({alternative_name(host), alternative_name(runtime::numeric_host({host}))});
+    }
+    std::string text = "critical";
+    for (const std::string& name : names) {
+        text += ",permitted;" + name + (name.starts_with("IP:") ? "/255.255.255.255" : "");
+    }
+    return text;
 }
 
 runtime::TlsCertificate issue_for(const Secret& secret, const runtime::Address& address) {
@@ -93,13 +110,17 @@ Result<> prepare_authority(const ClusterFile& file) {
     if (!secret) return tl::unexpected(secret.error());
     const KeyHolder authority = authority_of(*secret);
     const Path path = authority_path(file);
-    if (is_signed_by(read_file(path, pem_bytes_max).value_or(""), authority)) return {};
+    const std::string names = name_constraints(file);
+    const std::string old = read_file(path, pem_bytes_max).value_or("");
+    if (is_signed_by(old, authority) && has_extension(old, NID_name_constraints, names)) return {};
     // It never expires: it is withdrawn by changing the secret.
     const std::string pem =
         issue_certificate(authority, authority,
                           {.serial = random_serial(),
                            .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                           {NID_key_usage, "critical,keyCertSign"},
+                                          {NID_ext_key_usage, "serverAuth"},
+                                          {NID_name_constraints, names},
                                           {NID_subject_key_identifier, authority_id(*secret)}}});
     if (pem.empty()) return failure("OpenSSL could not make {}", path.string());
     return replace_file(path, pem, Readers::everyone);

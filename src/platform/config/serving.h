@@ -11,7 +11,8 @@ namespace headroom::config {
 
 // The certificate that clients are to trust.
 Path authority_path(const ClusterFile& file);
-// Writes it if it is missing or is another secret's. A cluster on loopback has no need of it.
+// It vouches only for the cluster's hosts, and is written again when those or the secret change. A
+// cluster on loopback has no need of it.
 Result<> prepare_authority(const ClusterFile& file);
 
 // For what listens on `address`. Empty on loopback. A client with one of `keys` needs no authority.

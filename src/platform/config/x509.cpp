@@ -28,6 +28,11 @@ std::string pem_of(Write write) {
     return {data, static_cast<std::size_t>(size)};
 }
 
+Certificate read_certificate(const std::string& pem) {
+    const Text text(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+    return {PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free};
+}
+
 }  // namespace
 
 KeyHolder ed25519_holder(std::string name, const runtime::Secret& seed) {
@@ -77,10 +82,21 @@ std::string private_key_of(const KeyHolder& holder) {
     });
 }
 
+bool has_extension(const std::string& certificate, int id, const std::string& value) {
+    const Certificate read = read_certificate(certificate);
+    X509_EXTENSION* held =
+        read ? X509_get_ext(read.get(), X509_get_ext_by_NID(read.get(), id, -1)) : nullptr;
+    X509_EXTENSION* wanted = X509V3_EXT_conf_nid(nullptr, nullptr, id, value.c_str());
+    const bool is_same =
+        held != nullptr && wanted != nullptr &&
+        ASN1_STRING_cmp(X509_EXTENSION_get_data(held), X509_EXTENSION_get_data(wanted)) == 0;
+    X509_EXTENSION_free(wanted);
+    ERR_clear_error();
+    return is_same;
+}
+
 bool is_signed_by(const std::string& certificate, const KeyHolder& issuer) {
-    const Text text(BIO_new_mem_buf(certificate.data(), static_cast<int>(certificate.size())),
-                    BIO_free);
-    const Certificate read(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+    const Certificate read = read_certificate(certificate);
     const bool is_signed = read && issuer.key && X509_verify(read.get(), issuer.key.get()) == 1;
     ERR_clear_error();
     return is_signed;

@@ -32,6 +32,8 @@ std::string issue_certificate(const KeyHolder& subject, const KeyHolder& issuer,
 std::string private_key_of(const KeyHolder& holder);
 
 bool is_signed_by(const std::string& certificate, const KeyHolder& issuer);
+// Whether the certificate has this extension, with just this value.
+bool has_extension(const std::string& certificate, int id, const std::string& value);
 // "IP:10.0.0.5" or "DNS:edge-0", for NID_subject_alt_name.
 std::string alternative_name(const std::string& host);
 

@@ -36,6 +36,8 @@ public:
           held_(held_max, Arrival{}) {
         held_.clear();  // It was filled so that its pages are mapped.
         crypto_kdf_derive_from_key(key_.data(), key_.size(), 0, "hr-dgram", options.secret.data());
+        crypto_kdf_derive_from_key(cipher_key_.data(), cipher_key_.size(), 1, "hr-dgram",
+                                   options.secret.data());
         if (!shares_memory_ || self_.role == Role::ledger) return;
         own_boxes_.emplace(std::ranges::count_if(
             options.addresses, [](const auto& each) { return each.first.role == Role::ledger; }));
@@ -124,7 +126,18 @@ private:
         return datagram;
     }
 
-    void transmit(const sockaddr_in& address, const Datagram& datagram) {
+    // Encrypts or decrypts all but the signature, which is the nonce: it is secret-keyed, and
+    // differs whenever the rest does. That is the SIV construction, and needs no counter.
+    void toggle_cipher(Datagram& datagram) const {
+        std::array<std::uint8_t, crypto_stream_xchacha20_NONCEBYTES> nonce{};
+        std::ranges::copy(datagram.signature, nonce.begin());
+        auto* rest = reinterpret_cast<std::uint8_t*>(&datagram) + sizeof(Signature);
+        crypto_stream_xchacha20_xor(rest, rest, sizeof datagram - sizeof(Signature), nonce.data(),
+                                    cipher_key_.data());
+    }
+
+    void transmit(const sockaddr_in& address, Datagram datagram) {
+        toggle_cipher(datagram);
         sendto(socket_.get(), &datagram, sizeof datagram, 0,
                reinterpret_cast<const sockaddr*>(&address), sizeof address);
     }
@@ -142,6 +155,7 @@ private:
                 recvfrom(socket_.get(), &datagram, sizeof datagram, MSG_TRUNC,
                          reinterpret_cast<sockaddr*>(&arrival.source.emplace()), &source_size);
             if (size != sizeof datagram) return size >= 0;
+            toggle_cipher(datagram);
         }
         if (!is_genuine(datagram)) return true;
         faults_.refresh(seen);
@@ -159,6 +173,7 @@ private:
     FaultInjector faults_;
     const std::shared_ptr<const LedgerAddresses> ledgers_;
     std::array<std::uint8_t, crypto_shorthash_siphashx24_KEYBYTES> key_{};
+    std::array<std::uint8_t, crypto_stream_xchacha20_KEYBYTES> cipher_key_{};
     boost::circular_buffer<Arrival> held_;
     Arrival last_;
     Instant socket_heard_until_;
