@@ -14,7 +14,7 @@ endfunction()
 
 set(cluster_file /var/lib/headroom/cluster.toml)
 set(boot_target multi-user.target)
-set(unit_order "Wants=network-online.target\nAfter=network-online.target")
+set(unit_order "Wants=network-online.target\nAfter=network-online.target remote-fs.target")
 set(unit_account "User=headroom\nStateDirectory=headroom\nStateDirectoryMode=0750\nProtectSystem=full\nProtectHome=yes")
 install_units(system lib/systemd/system)
 

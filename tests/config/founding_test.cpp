@@ -139,6 +139,13 @@ TEST_F(Founding, AFileWithFaultsStillLeadsToItsClusterUnlessTheyHideWhichThatIs)
     EXPECT_FALSE(load_despite_faults(file.path, warning));
 }
 
+TEST_F(Founding, ByDefaultTheArchiveHasTwoCopiesBesideDifferentKeepers) {
+    const ClusterFile file =
+        loaded("cluster.host = 'a'\ncluster.base_port = 7000\nnodes.'keeper:1'.host = 'b'");
+    ASSERT_EQ(file.count(Role::archiver), 2);
+    EXPECT_NE(file.host_of("archiver:0"), file.host_of("archiver:1"));
+}
+
 TEST_F(Founding, RemembersItsPortsAndItsSecret) {
     ClusterFile file = loaded();
     EXPECT_THAT(error_of(loop_options(file, {})), HasSubstr("never been started"));
