@@ -55,6 +55,7 @@ class ManyDays : public Days {
 protected:
     ManyDays()
         : Days(3, 1, [](config::ClusterFile& file) {
+              file.ticks_per_s = config::ClusterFile{}.ticks_per_s;
               file.settings.additions_max = places;
               file.settings.trim_after = {};
               file.small_files = true;

@@ -33,7 +33,6 @@ TEST_F(Floor, AnAccountThatHasFilledUpReadsAsFullBeforeAndAfterItsRun) {
     EXPECT_NEAR(usage_of(row), 0.87, 0.07);
     EXPECT_EQ(row.room, row.capacity);
     EXPECT_EQ(row.limit, row.equity - row.margin);
-    // The feed wanders a little.
     EXPECT_NEAR(to_double(foreseen.then.margin), to_double(row.margin), 4000);
     EXPECT_NEAR(to_double(foreseen.now.margin), to_double(before.margin), 500);
     EXPECT_THAT(run("account A012").output, ContainsRegex("room +[0-9,.]+  what is left; [89]"));

@@ -99,6 +99,11 @@ class Release4b40c14(unittest.TestCase):
                        for name in ("RESTING1", "RESTING2", "UNSAVED")
                        for each in self.cluster.account(name)["holders"])
 
+    def exact_figures(self, name):
+        """A new leader has only bounds until every gateway has reported what it has free."""
+        account = self.cluster.account(name)
+        return account if account["exposure"] == account["exposure_min"] else None
+
     def assert_rows_kept(self, then, now):
         """A later release may add columns."""
         self.assertCountEqual([{key: row[key] for key in then[0]} for row in now], then)
@@ -108,7 +113,7 @@ class Release4b40c14(unittest.TestCase):
 
     def check_books(self):
         for name, then in self.facts["accounts"].items():
-            now = self.cluster.account(name)
+            now = wait_for(f"the exact exposure of {name}", lambda: self.exact_figures(name))
             self.assertEqual((now["desk"], now["cash"]), (then["desk"], then["cash"]), name)
             self.assertEqual("killed" in now["flags"], "killed" in then["flags"], name)
             self.assertAlmostEqual(now["limit"], then["limit"], 4, name)

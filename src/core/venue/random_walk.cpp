@@ -10,7 +10,7 @@ public:
     RandomWalk(const Reference& reference, std::uint64_t seed, std::uint32_t ticks_per_s)
         : random_(seed), gap_(std::max(Duration{1s} / std::max(ticks_per_s, 1U), 1ns)) {
         for (const Instrument& each : reference.instruments()) {
-            if (each.contract.is_option()) continue;
+            if (each.contract.is_option() || ticks_per_s == 0) continue;
             names_.push_back({each.contract.underlying, to_double(each.contract.opening_price)});
         }
     }

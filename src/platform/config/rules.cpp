@@ -50,7 +50,7 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     rules.within("desk.alarm_at", file.alarm_at, 0, 1);
     rules.within("desk.warn_at", file.warn_at, 0, file.alarm_at);
     rules.within("risk.slots", file.risk_slots, 1, 1024);
-    rules.within("feed.ticks_per_s", file.ticks_per_s, 1, 10'000'000);
+    rules.within("feed.ticks_per_s", file.ticks_per_s, 0, 10'000'000);
 }
 
 void check_model(Rules& rules, const ClusterFile& file) {
