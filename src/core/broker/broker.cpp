@@ -101,6 +101,11 @@ private:
     venue::Orders& orders() override { return orders_; }
     [[nodiscard]] const venue::Orders& orders() const override { return orders_; }
 
+    [[nodiscard]] std::string doubt() const override {
+        const std::string held = held_.doubt();
+        return held.empty() ? orders_.doubt() : held;
+    }
+
     bool learn(const Learned& news) {
         securities_.clear();
         if (!reference_.add(news.additions)) return false;

@@ -133,6 +133,12 @@ void HeldReports::stop(Held& held, const std::vector<AccountId>& accounts) {
     }
 }
 
+std::string HeldReports::doubt() const {
+    if (held_.empty()) return {};
+    return fmt::format("has {} unbooked, which `headroom venue list` shows; {}", held_.size(),
+                       text_of(held_.begin()->second));
+}
+
 std::size_t HeldReports::dismiss(const VenueCommand& command) {
     const std::size_t before = held_.size();
     for (auto next = held_.begin(); next != held_.end();) {

@@ -30,6 +30,8 @@ public:
     void on_tick(Instant now);
     [[nodiscard]] bool has_work() const { return !due_.empty() || untried_ != 0; }
 
+    // See Counter::doubt().
+    [[nodiscard]] std::string doubt() const;
     // Gives how many.
     std::size_t dismiss(const VenueCommand& command);
     void list(VenueAnswer& answer) const;

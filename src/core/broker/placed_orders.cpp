@@ -87,23 +87,59 @@ void PlacedOrders::cancel_for(Instant now, Slot slot, Login& asker, const Token&
     cancel(now, slot);
 }
 
+void PlacedOrders::answer_mass_cancel(Login& asker, const Token& token,
+                                      std::span<const Slot> slots) {
+    if (slots.empty() || follows_v1_) return Orders::answer_mass_cancel(asker, token, slots);
+    for (const Slot slot : slots) ticket_in(slot).askers.push_back({asker.place, token});
+    mass_cancels_[token].open += static_cast<std::int32_t>(slots.size());
+}
+
+void PlacedOrders::count_for_mass_cancel(const Asker& asker, bool is_cancelled) {
+    MassCancelWait& wait = mass_cancels_.at(asker.token);
+    wait.cancelled += is_cancelled ? 1 : 0;
+    if (--wait.open > 0) return;
+    report(logins_[asker.login], {asker.token, {}, wait.cancelled, ReportKind::mass_cancelled});
+    mass_cancels_.erase(asker.token);
+}
+
+std::uint64_t PlacedOrders::cancels_waiting() const {
+    return tickets_.count_awaited([](const Ticket& each) { return each.wants_cancel; }) +
+           orphans_.size();
+}
+
+std::string PlacedOrders::doubt() const {
+    if (state_ != State::up) return "is not in step with its venue, which may have trades for it";
+    const std::size_t count = tickets_.count_awaited(
+        [](const Ticket& each) { return each.is_open() || each.lacks_fills(); });
+    if (count == 0) return {};
+    return fmt::format(
+        "waits for its venue's word or trades on {} orders; see `headroom venue list`", count);
+}
+
 void PlacedOrders::want_cancel(Instant now, Ticket& ticket) {
     if (!std::exchange(ticket.wants_cancel, true)) send_cancel(now, ticket);
 }
 
-// A cancel must name the order as the venue has it, so it waits for the answer to an amend.
+// A cancel should name the order as the venue has it, so an amend gets until the ticket is due.
 void PlacedOrders::send_cancel(Instant now, Ticket& ticket) {
-    if (ticket.is_amending() || ticket.has_ended) return;
+    if (ticket.has_ended) return;
     tickets_.await(now, ticket);
-    if (state_ != State::down) send(Ask::cancel, ticket, ticket.terms, ++ticket.last_version);
+    if (state_ != State::down && !ticket.is_amending()) cancel_by_each_name(ticket);
+}
+
+// Venues differ in which name they take while they hold an amend.
+void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
+    send(Ask::cancel, ticket, ticket.terms, ++ticket.last_version);
+    if (ticket.is_amending()) send(Ask::cancel, ticket, ticket.amend, ++ticket.last_version);
 }
 
 void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version) {
     const OrderRequest& order = terms.request;
     const bool replaces = ask == Ask::amend || ask == Ask::cancel;
+    const std::uint64_t replaced = ask == Ask::cancel ? terms.version : ticket.terms.version;
     outlet_.send({.ask = ask,
                   .id = Tickets::id_of(ticket, version),
-                  .replaces = replaces ? Tickets::id_of(ticket, ticket.terms.version) : "",
+                  .replaces = replaces ? Tickets::id_of(ticket, replaced) : "",
                   .venue_id = ticket.venue_id,
                   .account = reference_.account(order.account).name,
                   .security = security_of(reference_, order.instrument),
@@ -162,9 +198,7 @@ void PlacedOrders::on_tick(Instant now) {
             continue;
         }
         const Terms& latest = ticket->is_amending() ? ticket->amend : ticket->terms;
-        if (ticket->wants_cancel && !ticket->is_amending() && !ticket->has_ended) {
-            send(Ask::cancel, *ticket, latest, ++ticket->last_version);
-        }
+        if (ticket->wants_cancel && !ticket->has_ended) cancel_by_each_name(*ticket);
         send(Ask::status, *ticket, latest, latest.version);
     }
 }
@@ -217,8 +251,10 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     if (event.news == News::rumour) {
         if (ticket.is_open() && !tickets_.is_awaited(ticket)) tickets_.await(now, ticket);
     } else if (event.news == News::unknown) {
-        // The first may have overtaken the order, or the fill that ended it.
-        if (version == ticket.terms.version && std::exchange(ticket.was_unknown, true)) {
+        // The first may have overtaken the order, or the fill that ended it. And under an amend
+        // the venue may know the order by its other name.
+        if (version == ticket.terms.version && !ticket.is_amending() &&
+            std::exchange(ticket.was_unknown, true)) {
             on_rejected(now, ticket, version);
         }
     } else if (event.news == News::rejected) {
@@ -337,13 +373,18 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     const Slot slot = slot_of(ticket);
     const OpenOrder& order = book_[slot];
     const std::int32_t left = order.open_quantity();
-    for (const Asker& asker : std::exchange(ticket.askers, {})) {
+    const std::vector<Asker> askers = std::exchange(ticket.askers, {});
+    for (const Asker& asker : askers) {
+        if (mass_cancels_.contains(asker.token)) continue;
         report(logins_[asker.login],
                {asker.token, order.price, left,
                 left > 0 ? ReportKind::cancelled : ReportKind::cancel_rejected});
     }
     if (left > 0) {
         release(now, order, stage == Stage::rejected ? EventKind::rejected : EventKind::cancelled);
+    }
+    for (const Asker& asker : askers) {
+        if (mass_cancels_.contains(asker.token)) count_for_mass_cancel(asker, left > 0);
     }
     numbers_.erase(slot);
     remove(slot);
@@ -430,9 +471,7 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
     if (ticket == nullptr) return orphans_.end(id);
     if (!tickets_.is_awaited(*ticket)) return false;
     // If the venue has it after all, this ends it there too.
-    if (ticket->is_open() && state_ != State::down) {
-        send(Ask::cancel, *ticket, ticket->terms, ++ticket->last_version);
-    }
+    if (ticket->is_open() && state_ != State::down) cancel_by_each_name(*ticket);
     if (ticket->stage == Stage::sent) finish(now, *ticket, Stage::rejected);
     on_ended(now, *ticket);
     // The operator has booked the missing fills by hand, or knows that there were none.
@@ -472,13 +511,19 @@ venue::Slot PlacedOrders::slot_of(const Ticket& ticket) {
 }
 
 PlacedOrders::Kept PlacedOrders::keep() const {
-    return {tickets_.save(), {closing_.begin(), closing_.end()}, state_, orphans_.save()};
+    return {tickets_.save(),
+            {closing_.begin(), closing_.end()},
+            state_,
+            orphans_.save(),
+            {mass_cancels_.begin(), mass_cancels_.end()}};
 }
 
 bool PlacedOrders::take_back(Instant now, Kept kept, bool is_v1) {
     tickets_.restore(now, std::move(kept.tickets));
     closing_ = {kept.closing.begin(), kept.closing.end()};
     state_ = kept.state;
+    mass_cancels_ = {kept.mass_cancels.begin(), kept.mass_cancels.end()};
+    follows_v1_ = is_v1;
     orphans_.restore(std::move(kept.orphans));
     for (auto& [number, ticket] : tickets_.all()) {
         if (ticket.login >= logins_.size()) return false;

@@ -15,11 +15,17 @@ std::uint32_t hash_contract(const Reference& reference, InstrumentId id);
 
 class PlacedOrders final : public venue::Orders {
 public:
+    // It is among the askers of each of its orders.
+    struct MassCancelWait {
+        std::int32_t open = 0;
+        std::int32_t cancelled = 0;
+    };
     struct Kept {
         Tickets::Saved tickets;
         std::vector<std::uint32_t> closing;
         adapter::State state = adapter::State::down;
         std::vector<Orphans::Orphan> orphans;
+        std::vector<std::pair<Token, MassCancelWait>> mass_cancels;
     };
     struct Surroundings {
         Host& host;
@@ -64,6 +70,9 @@ public:
 
     bool may_close(const venue::Login& login) override;
     [[nodiscard]] std::uint64_t loose_ends() const override { return strays_ + orphans_.size(); }
+    [[nodiscard]] std::uint64_t cancels_waiting() const override;
+    // See Counter::doubt().
+    [[nodiscard]] std::string doubt() const;
 
     [[nodiscard]] Kept keep() const;
     // After the orders themselves. False if they don't fit.
@@ -80,6 +89,8 @@ private:
                bool fits) override;
     void cancel(Instant now, Slot slot) override;
     void cancel_for(Instant now, Slot slot, venue::Login& asker, const Token& token) override;
+    void answer_mass_cancel(venue::Login& asker, const Token& token,
+                            std::span<const Slot> slots) override;
 
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
     void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);
@@ -92,8 +103,10 @@ private:
     Token token_of(const Ticket& ticket);
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
     void finish(Instant now, Ticket& ticket, Stage stage);
+    void count_for_mass_cancel(const Asker& asker, bool is_cancelled);
     void want_cancel(Instant now, Ticket& ticket);
     void send_cancel(Instant now, Ticket& ticket);
+    void cancel_by_each_name(Ticket& ticket);
     void send(adapter::Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version);
     void alert(const Ticket& ticket, std::string_view what);
     Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_.at(slot)); }
@@ -109,7 +122,9 @@ private:
     boost::unordered_flat_map<Slot, std::uint64_t> numbers_;
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
+    std::map<Token, MassCancelWait> mass_cancels_;
     std::uint64_t strays_ = 0;
+    bool follows_v1_ = false;
     adapter::State state_ = adapter::State::down;
 };
 

@@ -122,6 +122,12 @@ public:
         return waits_.contains(ticket.number);
     }
 
+    template <class Test>
+    [[nodiscard]] std::size_t count_awaited(Test&& test) const {
+        return std::ranges::count_if(
+            waits_, [&](const auto& each) { return test(tickets_.at(each.first)); });
+    }
+
     [[nodiscard]] Saved save() const;
     void restore(Instant now, Saved saved);
 

@@ -2,7 +2,8 @@
 //
 // Those inputs must have the effects that they had then: the ledgers have numbered the events that
 // they put on the drop copies. So until the next checkpoint, which follows the replay at once, a
-// correction leaves its order alone, held reports are retried all at once, and nothing is stopped.
+// correction leaves its order alone, held reports are retried all at once, nothing is stopped,
+// and a mass cancel is answered at once.
 #pragma once
 
 #include "broker/saved.h"

@@ -38,6 +38,8 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     const Books& books = office_.books;
     if (exchange >= streams_.size()) return;
     Stream& stream = streams_[exchange];
+    stream.clock = batch.clock;
+    stream.clock_read_at = now;
     const std::uint64_t position = books.cursor(exchange).position;
     const auto fresh = fresh_part(position, batch.first, batch.events);
     // A gap that stays open, or repeats that go on, show that our confirmations don't arrive. Their
@@ -165,6 +167,17 @@ void DropCopies::choose_route(Instant now, Stream& stream) const {
     }
 }
 
+// The exchange's clock may run slower than ours, by as much as leases allow for.
+ExchangeRoute DropCopies::route_of(Instant now, const Stream& stream) const {
+    ExchangeRoute route;
+    if (stream.via != node_) route.standby = stream.via;
+    if (!stream.clock_read_at) return route;
+    const Settings& settings = office_.settings;
+    const double rate = 1 - 2 * seconds_in(settings.lease_margin) / seconds_in(settings.lease_term);
+    route.clock = stream.clock + std::chrono::floor<Duration>((now - *stream.clock_read_at) * rate);
+    return route;
+}
+
 std::size_t DropCopies::exchanges_heard(Instant now) const {
     return std::count_if(streams_.begin(), streams_.end(), [&](const Stream& stream) {
         return now - stream.heard_at <= silence_max;
@@ -185,6 +198,7 @@ bool DropCopies::is_stranded(Instant now) const {
 void DropCopies::confirm(Instant now) {
     for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
         Stream& stream = streams_[exchange];
+        office_.routes[exchange] = route_of(now, stream);
         const std::uint64_t position = office_.books.cursor(exchange).position;
         const Duration interval =
             position == stream.confirmed ? confirm_interval_max : confirm_interval_min;

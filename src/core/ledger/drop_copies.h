@@ -34,9 +34,12 @@ private:
         Instant via_since;
         std::uint32_t routes_failed = 0;
         bool has_gap = false;
+        Instant clock;  // The exchange's, in the batch that came at `clock_read_at`.
+        std::optional<Instant> clock_read_at;
     };
 
     void choose_route(Instant now, Stream& stream) const;
+    [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;
     void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events);
     void prepare(DropEvent& event);
     void alert_unbooked(const DropEvent& fill) const;

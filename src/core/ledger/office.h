@@ -5,6 +5,7 @@
 
 #include "journal/journal.h"
 #include "ledger/books/books.h"
+#include "ledger/failover/detour.h"
 
 namespace headroom::ledger {
 
@@ -17,6 +18,7 @@ public:
           shard(shard),
           epoch(epoch),
           books(books),
+          routes(settings.topology.exchanges),
           books_(books),
           replica_(replica) {}
 
@@ -46,11 +48,24 @@ public:
         wire::put(batch.bytes, message);
         batch.messages.push_back({to, Message::type, start, batch.bytes.size() - start});
     }
+    // Also by the exchange's detour, if it has one. Whatever goes this way must be safe to repeat.
     template <class Message>
-    void send_to_exchanges(const Message& message) {
-        for (std::uint32_t index = 0; index < settings.topology.exchanges; ++index) {
-            send({Role::exchange, index}, message);
+    void tell_exchange(std::uint32_t index, const Message& message) {
+        send({Role::exchange, index}, message);
+        if (const auto standby = routes[index].standby) {
+            send({Role::ledger, *standby},
+                 DetouredRequest{index, Message::type, wire::encode(message)});
         }
+    }
+    // These two are for cancels. See DatedCancel.
+    template <class Cancel>
+    void send_to_exchange(std::uint32_t index, const Cancel& cancel) {
+        tell_exchange(index, DatedCancel{routes[index].clock, Cancel::type, wire::encode(cancel)});
+    }
+    template <class Cancel>
+    void send_to_exchanges(const Cancel& cancel) {
+        for (std::uint32_t index = 0; index < routes.size(); ++index)
+            send_to_exchange(index, cancel);
     }
     void trace(const Trace& event) { open_batch().traces.push_back(event); }
     // Sends what has been waiting for entries that are now saved.
@@ -64,6 +79,7 @@ public:
     const std::uint32_t shard;
     const std::uint64_t epoch;
     const Books& books;
+    std::vector<ExchangeRoute> routes;  // DropCopies keeps them current.
 
 private:
     struct Queued {

@@ -244,6 +244,7 @@ struct DropBatch {
     std::uint32_t shard = 0;
     std::uint64_t first = 0;
     std::vector<DropEvent> events;
+    Instant clock;  // The exchange's, by which the leader dates its cancels.
 };
 
 // Closes the login for good, even one never seen, and answers once in this shard's drop copy. Its
@@ -261,6 +262,14 @@ struct CloseLogin {
 struct SumLogin {
     static constexpr MessageType type = 408;
     CloseLogin close;
+};
+
+// The login's lease has run out, but the leader can't tell whose fault that is, as when the last
+// gateway dies. If the exchange doesn't hear it either, its orders that have `cancel_on_disconnect`
+// are cancelled. It stays open.
+struct LoginSilent {
+    static constexpr MessageType type = 434;
+    Incarnation login{};
 };
 
 // Cancels an account's open orders, newest first, until they free `charge`, sparing those with no
@@ -292,6 +301,17 @@ struct TrimReduceOnly {
     std::vector<Closable> limits;
 };
 
+// Carries one of the three cancels above, which may be held up for any time and come in bursts. It
+// touches no order that arrived after `decided`, so its sender repeats it for as long as its cause
+// stands. A DeficitCancel is dropped if its sender can't have known what the last one freed.
+struct DatedCancel {
+    static constexpr MessageType type = 433;
+    Instant decided =
+        Instant::max();  // On the exchange's clock, and never too late if it is known.
+    MessageType cancel_type = 0;
+    Buffer cancel;
+};
+
 // From a tool that is about to change books or contracts on a closed day, while good-till-cancelled
 // orders rest. Those in `ending`, which are to expire or be split, are cancelled. It is repeated.
 struct RestQuery {
@@ -303,7 +323,9 @@ struct RestAnswer {
     static constexpr MessageType type = 418;
     std::uint64_t id = 0;
     // Open orders, other than those that stay, and drop copy events that no ledger has yet saved.
+    // An adapter adds one while its venue may have a trade that is not booked.
     std::uint64_t unsettled = 0;
+    std::string cause;  // Why that is not zero, in words that follow the node's name.
 };
 
 }  // namespace headroom

@@ -1,6 +1,7 @@
 // The open orders of one exchange, in slots that never move, chained by account.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -44,7 +45,7 @@ class Book {
 public:
     explicit Book(std::size_t accounts) : newest_(accounts, no_slot) {}
 
-    Slot add(const OpenOrder& order);
+    Slot add(const OpenOrder& order, Instant arrived);
     // The slot's order is then blank, until the slot is used again.
     void remove(Slot slot);
 
@@ -61,6 +62,10 @@ public:
     }
     [[nodiscard]] Slot newest(AccountId account) const { return newest_[raw(account)]; }
     [[nodiscard]] Slot older(Slot slot) const { return entries_[slot].older; }
+    // It isn't saved: a restored order is older than any cancel.
+    [[nodiscard]] Instant arrived(Slot slot) const { return entries_[slot].arrived; }
+    // Newest first. Only the first call for an account passes over all its orders.
+    std::vector<Slot> slots_in(AccountId account, InstrumentId instrument);
     [[nodiscard]] std::size_t accounts() const { return newest_.size(); }
     [[nodiscard]] std::size_t size() const { return entries_.size(); }
     // Each account's orders, oldest first.
@@ -72,10 +77,18 @@ private:
         OpenOrder order;
         Slot older = no_slot;
         Slot newer = no_slot;
+        Instant arrived;
+    };
+    // An account's slots, oldest first. Those that have been emptied or used again stay in it, so
+    // it is dropped once it has doubled.
+    struct Index {
+        boost::unordered_flat_map<InstrumentId, std::vector<Slot>> slots;
+        std::size_t additions_left = 1024;
     };
 
     Slab<Entry> entries_;
     std::vector<Slot> newest_;
+    boost::unordered_flat_map<AccountId, Index> indexes_;
 };
 
 }  // namespace headroom::venue

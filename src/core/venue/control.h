@@ -67,10 +67,11 @@ struct ExchangeView {
     std::uint64_t id = 0;
     std::uint64_t orders = 0;  // All that it ever got.
     std::uint64_t open_orders = 0;
-    std::uint64_t fills = 0;           // Busts included, repeats not.
-    std::uint64_t drop_backlog = 0;    // Drop copy events that no ledger has yet saved.
-    std::uint64_t report_backlog = 0;  // Reports that open logins have not yet confirmed.
-    std::vector<NetFill> net_fills;    // Sorted.
+    std::uint64_t fills = 0;            // Busts included, repeats not.
+    std::uint64_t drop_backlog = 0;     // Drop copy events that no ledger has yet saved.
+    std::uint64_t report_backlog = 0;   // Reports that open logins have not yet confirmed.
+    std::vector<NetFill> net_fills;     // Sorted.
+    std::uint64_t cancels_waiting = 0;  // Orders whose cancel a real venue has yet to confirm.
 };
 
 // Later ticks of a moved underlying are scaled by the same factor, so the move lasts.

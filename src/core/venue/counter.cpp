@@ -4,6 +4,8 @@ namespace headroom::venue {
 namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
+// By then a gateway has heard that an order has ended, and has told its ledger.
+constexpr Duration release_known_after = 50ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
 // Two lists come first: the amends, since version 2, and the handlings, since version 3.
 constexpr std::uint32_t saved_version = 3;
@@ -41,17 +43,10 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     });
     host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request, false); });
     host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
-    host_.dispatch<MassCancel>(frame, [&](const auto& request) { on_cancel(now, request); });
-    host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
-        orders().cancel_account(now, request.cancel, CancelCause::deficit, request.spared);
-    });
-    host_.dispatch<TrimReduceOnly>(frame, [&](const TrimReduceOnly& trim) {
-        for (const Closable& limit : trim.limits) orders().trim_reduce_only(now, limit);
-    });
-    host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
-        const std::uint64_t kept = orders().keep_lasting(now, query.ending);
-        host_.send(from, RestAnswer{query.id, orders().open_orders() - kept + drop_backlog()});
-    });
+    host_.dispatch<LoginSilent>(frame, [&](const auto& silent) { on_silent(now, silent.login); });
+    host_.dispatch<DatedCancel>(frame, [&](const auto& dated) { on_dated(now, dated); });
+    host_.dispatch<RestQuery>(frame, [&](const auto& query) { on_rest_query(now, from, query); });
+    on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
 }
 
 void Counter::flush(Instant now) {
@@ -123,6 +118,8 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
     if (!login.session) return say_closed(from, login);
     Session& session = *login.session;
     session.peer = from;
+    session.heard_at = now;
+    session.is_presumed_lost = false;
     session.reports.confirm(now, batch.reports_wanted);
     if (!batch.requests.empty() || now - session.answered_at >= heartbeat_interval) {
         session.owes_answer = true;
@@ -141,9 +138,10 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
 void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
     if (request.shard >= settings_.topology.shards) return host_.reject_frame();
     Login& login = logins_.named(request.login);
-    if (login.answered(request.shard) || !orders().may_close(login)) return;
+    if (login.answered(request.shard)) return;
+    if (login.session) orders().cancel_on_disconnect(now, login);
+    if (!orders().may_close(login)) return;
     if (login.session) {
-        orders().cancel_on_disconnect(now, login);
         observer_.on_event(now,
                            {.token = {.incarnation = login.id}, .kind = EventKind::login_closed});
         say_closed(login.session->peer, login);
@@ -163,29 +161,70 @@ void Counter::say_closed(NodeId to, const Login& login) {
     host_.send(to, ReportBatch{login.id, 1, login.requests_wanted});
 }
 
-void Counter::on_cancel(Instant now, const MassCancel& request) {
-    for (const AccountCancel& account : request.accounts) {
-        orders().cancel_account(now, account, CancelCause::kill_switch);
+void Counter::on_silent(Instant now, Incarnation id) {
+    const Login* login = logins_.find(id);
+    if (login == nullptr || !login->session) return;
+    Session& session = *login->session;
+    if (session.is_presumed_lost || now - session.heard_at < order_age_max(settings_)) return;
+    session.is_presumed_lost = true;
+    orders().cancel_on_disconnect(now, *login);
+}
+
+void Counter::on_dated(Instant now, const DatedCancel& dated) {
+    const Frame frame{dated.cancel_type, dated.cancel};
+    const Instant decided = std::min(dated.decided, now);
+    bool is_repeat = false;
+    host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
+        is_repeat =
+            decided < orders().deficit_eased_at(request.cancel.account) + release_known_after;
+    });
+    if (!is_repeat) on_cancel(now, decided, frame);
+}
+
+void Counter::on_cancel(Instant now, Instant decided, Frame frame) {
+    host_.dispatch<MassCancel>(frame, [&](const MassCancel& request) {
+        for (const AccountCancel& account : request.accounts) {
+            orders().cancel_account(now, decided, account, CancelCause::kill_switch);
+        }
+        for (const std::uint32_t gateway : request.gateways) cancel_gateway(now, decided, gateway);
+    });
+    host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
+        orders().cancel_account(now, decided, request.cancel, CancelCause::deficit, request.spared);
+    });
+    host_.dispatch<TrimReduceOnly>(frame, [&](const TrimReduceOnly& trim) {
+        for (const Closable& limit : trim.limits) orders().trim_reduce_only(now, decided, limit);
+    });
+}
+
+void Counter::on_rest_query(Instant now, NodeId from, const RestQuery& query) {
+    const std::uint64_t kept = orders().keep_lasting(now, query.ending);
+    RestAnswer answer{query.id, orders().open_orders() - kept + drop_backlog(), doubt()};
+    if (!answer.cause.empty()) {
+        ++answer.unsettled;
+    } else if (answer.unsettled != 0) {
+        answer.cause = "still has open orders or fills on their way";
     }
-    for (const std::uint32_t gateway : request.gateways) cancel_gateway(now, gateway);
+    host_.send(from, answer);
 }
 
 // Of every gateway, if none is given.
-void Counter::cancel_gateway(Instant now, std::optional<std::uint32_t> gateway) {
+void Counter::cancel_gateway(Instant now, Instant decided, std::optional<std::uint32_t> gateway) {
     for (std::uint32_t place = 0; place < logins_.size(); ++place) {
         const Login& login = logins_[place];
         if (gateway && gateway != gateway_of(login.id)) continue;
-        orders().cancel_login(now, login,
+        orders().cancel_login(now, decided, login,
                               gateway ? CancelCause::kill_switch : CancelCause::exchange_control);
     }
 }
 
 void Counter::on_control(Instant now, NodeId from, const ExchangeControl& control) {
-    if (control.action == ExchangeAction::cancel_all) cancel_gateway(now, std::nullopt);
+    if (control.action == ExchangeAction::cancel_all)
+        cancel_gateway(now, Instant::max(), std::nullopt);
     ExchangeView view{
         control.id,     orders().orders_received(),   orders().open_orders(), clearing_.fills(),
         drop_backlog(), logins_.unconfirmed_reports()};
     if (control.with_net_fills != 0) view.net_fills = clearing_.net_fills();
+    view.cancels_waiting = orders().cancels_waiting();
     host_.send(from, view);
 }
 

@@ -21,6 +21,9 @@ protected:
     virtual Orders& orders() = 0;
     [[nodiscard]] virtual const Orders& orders() const = 0;
 
+    // Why a trade may have been made that is not booked, in words that follow the node's name.
+    [[nodiscard]] virtual std::string doubt() const { return {}; }
+
     void flush(Instant now);
     // Whatever is unconfirmed may be waiting for its turn, or to be sent again.
     [[nodiscard]] bool has_backlog() const;
@@ -39,8 +42,11 @@ private:
                    std::span<const PlacedLabels> labels = {});
     void on_close(Instant now, const CloseLogin& request, bool with_sums);
     void say_closed(NodeId to, const Login& login);
-    void on_cancel(Instant now, const MassCancel& request);
-    void cancel_gateway(Instant now, std::optional<std::uint32_t> gateway);
+    void on_silent(Instant now, Incarnation id);
+    void on_dated(Instant now, const DatedCancel& dated);
+    void on_cancel(Instant now, Instant decided, Frame frame);
+    void on_rest_query(Instant now, NodeId from, const RestQuery& query);
+    void cancel_gateway(Instant now, Instant decided, std::optional<std::uint32_t> gateway);
 };
 
 }  // namespace headroom::venue

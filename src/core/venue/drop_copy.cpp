@@ -24,6 +24,7 @@ void DropCopy::flush(Instant now, Host& host) {
     for (;;) {
         batch_.first = stream_.take_batch(now, batch_.events);
         if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
+        batch_.clock = now;
         host.send(*leader_, batch_);
         sent_at_ = now;
     }

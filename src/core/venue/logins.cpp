@@ -85,7 +85,10 @@ std::vector<RecentOrders::Amends> Logins::save_amends() const {
 void Logins::restore(Instant now, const Saved& saved, const RecentOrders::Amends& amends) {
     Login& login = named(saved.id);
     login.requests_wanted = saved.requests_wanted;
-    if (login.session) login.session->reports = {saved.first_report, saved.reports};
+    if (login.session) {
+        login.session->reports = {saved.first_report, saved.reports};
+        login.session->heard_at = now;
+    }
     if (login.recent) login.recent->restore(now, saved.recent, amends);
     for (std::uint32_t shard = 0; shard < shards_; ++shard) {
         if (saved.shards_answered >> shard & 1) close(login, shard);

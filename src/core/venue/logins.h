@@ -18,6 +18,8 @@ struct Session {
     StreamSender<Report> reports;
     bool owes_answer = true;
     Instant answered_at;
+    Instant heard_at;
+    bool is_presumed_lost = false;  // Since then. See LoginSilent.
 };
 
 // Its three large parts are freed as they lose their use. The rest stays, to keep it closed.

@@ -48,19 +48,19 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
     if (!is_acceptable(now, login, request, handling))
         return answer(now, login, request, EventKind::rejected);
     answer(now, login, request, EventKind::accepted);
-    const Slot slot = add({.serial = request.serial,
-                           .alias = request.serial,
-                           .unit_charge = request.unit_charge,
-                           .price = request.price,
-                           .login = login.place,
-                           .account = request.account,
-                           .instrument = request.instrument,
-                           .quantity = request.quantity,
-                           .side = request.side,
-                           .is_market = (request.flags & OrderRequest::market) != 0,
-                           .short_sale = request.short_sale,
-                           .reduce_only = (request.flags & OrderRequest::reduce_only) != 0,
-                           .is_handled = !handling.is_plain()});
+    const Slot slot = add(now, {.serial = request.serial,
+                                .alias = request.serial,
+                                .unit_charge = request.unit_charge,
+                                .price = request.price,
+                                .login = login.place,
+                                .account = request.account,
+                                .instrument = request.instrument,
+                                .quantity = request.quantity,
+                                .side = request.side,
+                                .is_market = (request.flags & OrderRequest::market) != 0,
+                                .short_sale = request.short_sale,
+                                .reduce_only = (request.flags & OrderRequest::reduce_only) != 0,
+                                .is_handled = !handling.is_plain()});
     if (!handling.is_plain()) {
         const bool waits =
             handling.is_stop() || handling.time_in_force == TimeInForce::at_the_close;
@@ -105,15 +105,11 @@ void Orders::apply_amend(Slot slot, const OrderRequest& request, const Handling&
 }
 
 void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& request) {
-    std::int32_t count = 0;
-    for (const Slot slot : slots_beyond(request.account, {}, false)) {
-        if (request.instrument != any_instrument && request.instrument != book_[slot].instrument) {
-            continue;
-        }
-        cancel_because(now, slot, CancelCause::mass_request, &asker);
-        ++count;
-    }
-    report(asker, {{asker.id, request.serial}, {}, count, ReportKind::mass_cancelled});
+    const std::vector<Slot> slots = request.instrument == any_instrument
+                                        ? slots_beyond(request.account, Instant::max(), {}, false)
+                                        : book_.slots_in(request.account, request.instrument);
+    for (const Slot slot : slots) cancel_because(now, slot, CancelCause::mass_request, &asker);
+    answer_mass_cancel(asker, {asker.id, request.serial}, slots);
 }
 
 void Orders::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request) {
@@ -165,6 +161,7 @@ void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
     const std::uint16_t asker = rejects ? 0 : order.asker;
     DropEvent event = drop_event(order, DropKind::released);
     event.set_cause(cause, asker);
+    if (cause == CancelCause::deficit) deficits_eased_[order.account] = now;
     observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
                              event.quantity, kind, order.side});
     Login& login = logins_[order.login];
@@ -177,8 +174,8 @@ void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
     }
 }
 
-Slot Orders::add(const OpenOrder& order) {
-    const Slot slot = book_.add(order);
+Slot Orders::add(Instant arrived, const OpenOrder& order) {
+    const Slot slot = book_.add(order, arrived);
     Login& login = logins_[order.login];
     if (!login.slots) login.slots = std::make_unique<SerialMap>(topology_.exchanges);
     login.slots->add(order.serial, slot);
@@ -199,7 +196,8 @@ void Orders::remove(Slot slot) {
 }
 
 // Each of `limits` is used up by the orders that are within it, oldest first.
-std::vector<Slot> Orders::slots_beyond(AccountId account, std::span<const Closable> limits,
+std::vector<Slot> Orders::slots_beyond(AccountId account, Instant arrived_max,
+                                       std::span<const Closable> limits,
                                        bool only_reduce_only) const {
     std::vector<Slot> slots;
     if (raw(account) >= book_.accounts()) return slots;
@@ -209,6 +207,7 @@ std::vector<Slot> Orders::slots_beyond(AccountId account, std::span<const Closab
         return left.find({account, book_[slot].instrument, book_[slot].side});
     };
     for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
+        if (book_.arrived(slot) > arrived_max) continue;
         if (!only_reduce_only || (book_[slot].reduce_only != 0 && limit_of(slot) != left.end())) {
             slots.push_back(slot);
         }
@@ -227,11 +226,11 @@ std::vector<Slot> Orders::slots_beyond(AccountId account, std::span<const Closab
     return slots;
 }
 
-void Orders::cancel_account(Instant now, const AccountCancel& request, CancelCause cause,
-                            std::span<const Closable> spared) {
+void Orders::cancel_account(Instant now, Instant decided, const AccountCancel& request,
+                            CancelCause cause, std::span<const Closable> spared) {
     const bool all = request.charge >= money_max;
     Money wanted = request.charge;
-    for (const Slot slot : slots_beyond(request.account, spared, false)) {
+    for (const Slot slot : slots_beyond(request.account, decided, spared, false)) {
         if (wanted <= Money{}) break;
         const OpenOrder& order = book_[slot];
         if (!all && order.unit_charge <= Money{}) continue;
@@ -246,6 +245,11 @@ void Orders::cancel_account(Instant now, const AccountCancel& request, CancelCau
             cancel_because(now, slot, CancelCause::date_passed);
         }
     }
+}
+
+Instant Orders::deficit_eased_at(AccountId account) const {
+    const auto found = deficits_eased_.find(account);
+    return found == deficits_eased_.end() ? Instant::min() : found->second;
 }
 
 void Orders::cancel_on_disconnect(Instant now, const Login& login) {
@@ -273,14 +277,16 @@ std::uint64_t Orders::keep_lasting(Instant now, std::span<const InstrumentId> en
     return kept;
 }
 
-void Orders::trim_reduce_only(Instant now, const Closable& limit) {
-    for (const Slot slot : slots_beyond(limit.key.account, {&limit, 1}, true)) {
+void Orders::trim_reduce_only(Instant now, Instant decided, const Closable& limit) {
+    for (const Slot slot : slots_beyond(limit.key.account, decided, {&limit, 1}, true)) {
         cancel_because(now, slot, CancelCause::position_closed);
     }
 }
 
-void Orders::cancel_login(Instant now, const Login& login, CancelCause cause) {
-    for (const Slot slot : slots_of(login)) cancel_because(now, slot, cause);
+void Orders::cancel_login(Instant now, Instant decided, const Login& login, CancelCause cause) {
+    for (const Slot slot : slots_of(login)) {
+        if (book_.arrived(slot) <= decided) cancel_because(now, slot, cause);
+    }
 }
 
 // The shards ask at about the same time, and one pass over millions of orders sorts them for all.
@@ -409,7 +415,7 @@ bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> h
     for (OpenOrder order : saved.orders) {
         if (order.login >= logins_.size() || raw(order.account) >= book_.accounts()) return false;
         order.due = now + order.due.time_since_epoch();
-        const Slot slot = add(order);
+        const Slot slot = add(Instant::min(), order);
         on_restored(slot);
         if (order.is_handled == 0) continue;
         if (handlings.empty()) return false;

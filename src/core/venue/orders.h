@@ -23,10 +23,13 @@ public:
     // The login must be open.
     void on_request(Instant now, Login& login, const OrderRequest& request,
                     const Handling& handling, std::string_view labels = {});
-    void cancel_account(Instant now, const AccountCancel& request, CancelCause cause,
-                        std::span<const Closable> spared = {});
-    void trim_reduce_only(Instant now, const Closable& limit);
-    void cancel_login(Instant now, const Login& login, CancelCause cause);
+    // These three leave the orders that arrived after `decided`.
+    void cancel_account(Instant now, Instant decided, const AccountCancel& request,
+                        CancelCause cause, std::span<const Closable> spared = {});
+    void trim_reduce_only(Instant now, Instant decided, const Closable& limit);
+    void cancel_login(Instant now, Instant decided, const Login& login, CancelCause cause);
+    // When a cancel for the account's deficit last ended an order.
+    [[nodiscard]] Instant deficit_eased_at(AccountId account) const;
     void cancel_on_disconnect(Instant now, const Login& login);
     // Of the orders that outlive a day, cancels those in `ending` and counts the others.
     std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
@@ -49,6 +52,7 @@ public:
     virtual bool may_close(const Login& /*login*/) { return true; }
     // What may still trade, though it is no longer in the book.
     [[nodiscard]] virtual std::uint64_t loose_ends() const = 0;
+    [[nodiscard]] virtual std::uint64_t cancels_waiting() const { return 0; }
 
 protected:
     [[nodiscard]] virtual bool can_take(const Login& login, const OrderRequest& request,
@@ -61,6 +65,11 @@ protected:
                        const Handling& handling, bool fits) = 0;
     virtual void cancel(Instant now, Slot slot) = 0;
     virtual void cancel_for(Instant now, Slot slot, Login& asker, const Token& token) = 0;
+    // The slots' orders have been told to cancel. `token` must be answered once they have ended.
+    virtual void answer_mass_cancel(Login& asker, const Token& token, std::span<const Slot> slots) {
+        report(asker,
+               {token, {}, static_cast<std::int32_t>(slots.size()), ReportKind::mass_cancelled});
+    }
     virtual void close_for_the_day(Instant now, Slot slot) { cancel(now, slot); }
     virtual void on_restored(Slot /*slot*/) {}
 
@@ -101,7 +110,7 @@ private:
     void on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request);
     [[nodiscard]] bool is_acceptable(Instant now, const Login& login, const OrderRequest& request,
                                      const Handling& handling) const;
-    Slot add(const OpenOrder& order);
+    Slot add(Instant arrived, const OpenOrder& order);
     void note_cause(Slot slot, CancelCause cause, const Login* asker = nullptr);
     void cancel_because(Instant now, Slot slot, CancelCause cause, const Login* asker = nullptr);
     // Oldest first. The visitor must leave the orders open.
@@ -114,7 +123,7 @@ private:
     }
     [[nodiscard]] std::vector<Slot> slots_of(const Login& login) const;
     // Newest first.
-    [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account,
+    [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account, Instant arrived_max,
                                                  std::span<const Closable> limits,
                                                  bool only_reduce_only) const;
     Listing take_listing(const Login& login, std::uint32_t shard);
@@ -127,6 +136,7 @@ private:
     ExchangeObserver& observer_;
     std::vector<Listing> listings_;
     std::vector<Listing> unasked_;  // Of closed logins, for shards that have yet to ask.
+    std::map<AccountId, Instant> deficits_eased_;
     std::uint64_t orders_received_ = 0;
 };
 

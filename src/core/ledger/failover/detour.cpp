@@ -11,6 +11,11 @@ void Detour::on_message(NodeId from, Frame frame) {
         host_.send({Role::exchange, detoured.exchange}, detoured.confirm);
         host_.send(from, DetourTaken{detoured.confirm.shard});
     });
+    host_.dispatch<DetouredRequest>(frame, [&](const DetouredRequest& detoured) {
+        if (detoured.exchange >= exchanges_) return host_.reject_frame();
+        host_.send_frame({Role::exchange, detoured.exchange},
+                         {detoured.request_type, detoured.request});
+    });
     host_.dispatch<DropBatch>(frame, [&](DropBatch& batch) {
         const auto leader = leaders_.find(batch.shard);
         if (leader == leaders_.end()) return;

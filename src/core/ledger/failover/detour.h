@@ -1,4 +1,4 @@
-// Carries a drop copy through a standby, for a leader that can't reach an exchange itself.
+// Carries a drop copy and cancels through a standby, for a leader that can't reach an exchange.
 //
 // Handing over the lead would do too, but a leader can't tell its own broken link from a dead
 // exchange, and the lead would then go round for as long as the exchange is down. A detour costs
@@ -6,11 +6,24 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "protocol/exchange.h"
 #include "protocol/settings.h"
 
 namespace headroom::ledger {
+
+struct ExchangeRoute {
+    std::optional<std::uint32_t> standby;  // The ledger node of its detour.
+    Instant clock = Instant::max();        // Once it has been heard, its clock shows at least this.
+};
+
+struct DetouredRequest {
+    static constexpr MessageType type = 435;
+    std::uint32_t exchange = 0;
+    MessageType request_type = 0;
+    Buffer request;
+};
 
 struct DetouredConfirm {
     static constexpr MessageType type = 410;

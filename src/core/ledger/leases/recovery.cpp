@@ -40,6 +40,22 @@ void Recovery::on_tick(Instant now, bool can_judge) {
             give_up(seat, "its lease has run out");
         }
     }
+    report_silences(now);
+}
+
+// Its budget must wait until it can be given up and sealed, but its clients' orders must not.
+void Recovery::report_silences(Instant now) {
+    if (now - silences_reported_at_ < ask_again_after) return;
+    silences_reported_at_ = now;
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        const Holder& holder = office_.books.holders()[seat];
+        const bool has_lapsed =
+            holder.stage == Stage::live && now >= sessions_.all()[seat].lease_until;
+        if (!has_lapsed && holder.stage != Stage::given_up) continue;
+        for (std::uint32_t exchange = 0; exchange < office_.routes.size(); ++exchange) {
+            office_.tell_exchange(exchange, LoginSilent{holder.incarnation});
+        }
+    }
 }
 
 void Recovery::advance(Instant now, const Holder& holder) {
@@ -63,8 +79,8 @@ void Recovery::advance(Instant now, const Holder& holder) {
         const CloseLogin close{.shard = office_.shard,
                                .login = holder.incarnation,
                                .saved_serial = holder.saved_serial};
-        office_.send({Role::exchange, exchange}, SumLogin{close});
-        office_.send({Role::exchange, exchange}, close);
+        office_.tell_exchange(exchange, SumLogin{close});
+        office_.tell_exchange(exchange, close);
     }
 }
 

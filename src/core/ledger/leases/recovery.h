@@ -28,11 +28,13 @@ private:
     };
 
     void give_up(Seat seat, std::string_view why);
+    void report_silences(Instant now);
     void advance(Instant now, const Holder& holder);
 
     Office& office_;
     Sessions& sessions_;
     std::map<Incarnation, Case> cases_;
+    Instant silences_reported_at_;
 };
 
 }  // namespace headroom::ledger

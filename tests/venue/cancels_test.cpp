@@ -1,0 +1,107 @@
+// Cancels that come late, in bursts, or in thousands.
+#include "venue/exchange_fixture.h"
+
+namespace headroom::venue {
+namespace {
+
+class Cancels : public ExchangeTest {
+protected:
+    template <class Cancel>
+    void cancel_as_of(Instant decided, const Cancel& cancel) {
+        tell(ledger, DatedCancel{decided, Cancel::type, wire::encode(cancel)});
+        run_for(5ms);
+    }
+    void place(OrderRequest one, const Handling& handling = {}) {
+        const std::uint64_t first = requests_sent_++;
+        tell(gateway, OrderBatch{login, reports_.size(), first, {one}, {{first, handling}}});
+        run_for(5ms);
+    }
+};
+
+TEST_F(Cancels, ALateOneSparesTheOrdersThatCameAfterItWasDecided) {
+    std::uint64_t serial = 0;
+    const auto expect_spared = [&](const auto& cancel) {
+        OrderRequest closing = order(++serial, 10);
+        closing.flags = OrderRequest::reduce_only;
+        place(closing);
+        const Instant decided = now_ - 1ms;
+        closing.serial = ++serial;
+        place(closing);
+        cancel_as_of(decided, cancel);
+        EXPECT_EQ(new_reports(), Lines{fmt::format("cancelled {} x10", serial - 1)});
+        run_for(100ms);
+        cancel_as_of(now_, cancel);
+        EXPECT_EQ(new_reports(), Lines{fmt::format("cancelled {} x10", serial)});
+    };
+    expect_spared(MassCancel{{{.charge = money_max}}});
+    expect_spared(MassCancel{{{.day_closes = 1, .charge = money_max}}});
+    expect_spared(MassCancel{.gateways = {gateway.index}});
+    expect_spared(TrimReduceOnly{{Closable{}}});
+    expect_spared(DeficitCancel{{.charge = Money{1000}}});
+}
+
+TEST_F(Cancels, RepeatsOfOneForADeficitCountOnce) {
+    for (const std::uint64_t serial : {1, 2, 3, 4}) place(order(serial, 10));
+    const Instant paused = std::exchange(now_, now_ + 2s);
+    const DeficitCancel cancel{{.charge = Money{100}}};
+    for (const Duration later : {0ms, 100ms, 1900ms}) cancel_as_of(paused + later, cancel);
+    cancel_as_of(Instant::max(), cancel);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 4 x10"});
+    run_for(100ms);
+    cancel_as_of(now_, cancel);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 3 x10"});
+}
+
+TEST_F(Cancels, OnDisconnectNeedsTheLoginSilentHereToo) {
+    place(order(1, 10));
+    place(order(2, 10), {.cancel_on_disconnect = true});
+    tell(ledger, LoginSilent{login});
+    run_for(settings_.lease_term);
+    EXPECT_EQ(control().open_orders, 2);
+    tell(ledger, LoginSilent{login});
+    place(order(3, 10));
+    EXPECT_EQ(new_reports(), Lines{"cancelled 2 x10"});
+    EXPECT_EQ(control().open_orders, 2);
+}
+
+TEST_F(Cancels, BySymbolFindOrdersInSlotsThatWereUsedAgain) {
+    const auto in = [](std::uint32_t instrument, OrderRequest request) {
+        request.instrument = InstrumentId{instrument};
+        return request;
+    };
+    const auto pull = [&](std::uint64_t serial, std::uint32_t instrument) {
+        return in(instrument, {.serial = serial, .kind = RequestKind::mass_cancel});
+    };
+    request({in(0, order(1, 1)), in(1, order(2, 1)), in(1, order(3, 1)), pull(4, 0), cancel(3),
+             in(1, order(5, 1)), in(0, order(6, 1)), cancel(2), in(0, order(7, 1)), pull(8, 1)});
+    run_for(5ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancelled 1 x1", "mass_cancelled 4 x1", "cancelled 3 x1",
+                                    "cancelled 2 x1", "cancelled 5 x1", "mass_cancelled 8 x1"}));
+    EXPECT_EQ(control().open_orders, 2);
+}
+
+// With a pass over the account for each symbol, the second would take hundreds of times as long.
+TEST_F(Cancels, BySymbolCostAboutWhatTheirOrdersDid) {
+    constexpr std::uint32_t symbols = 5000;
+    std::vector<OrderRequest> orders;
+    std::vector<OrderRequest> pulls;
+    for (std::uint32_t index = 0; index < 20 * symbols; ++index) {
+        orders.emplace_back(order(index + 1, 1)).instrument = InstrumentId{index % symbols};
+    }
+    for (std::uint32_t index = 0; index < symbols; ++index) {
+        pulls.push_back({.serial = orders.size() + index + 1,
+                         .instrument = InstrumentId{index},
+                         .kind = RequestKind::mass_cancel});
+    }
+    const auto processor_time_of = [&](const std::vector<OrderRequest>& requests) {
+        const std::clock_t began = std::clock();
+        request(requests);
+        return std::clock() - began;
+    };
+    const std::clock_t placing = processor_time_of(orders);
+    EXPECT_LT(processor_time_of(pulls), 30 * placing);
+    EXPECT_EQ(control().open_orders, 0);
+}
+
+}  // namespace
+}  // namespace headroom::venue
