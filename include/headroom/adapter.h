@@ -91,11 +91,15 @@ struct Event {
     // a trade that contradicts what is known is held. `trade` may begin with `venue_id` and "/".
     bool is_verbatim = false;
     Part part = Part::whole;
-    std::string replaces;     // The id that was in force before `id`.
-    Quantity filled = 0;      // For a trade: all that the order has filled with it.
-    std::int32_t day = 0;     // Of a trade, such as 20270319.
-    std::int64_t time_s = 0;  // Of a trade, since 1970.
-    std::string cause;        // Why it is unreadable.
+    std::string replaces;        // The id that was in force before `id`.
+    Quantity filled = 0;         // For a trade: all that the order has filled with it.
+    std::int32_t day = 0;        // Of a trade, such as 20270319.
+    std::int64_t time_s = 0;     // Of a trade, since 1970.
+    std::string cause;           // Why it is unreadable.
+    bool may_be_repeat = false;  // The venue says so of this trade, and gives no time.
+    // For `accepted`: it answers an amend or a status request, or restates the order. Any other may
+    // be older than a bust that has come by another way.
+    bool is_latest = false;
 };
 
 enum class State : std::uint8_t {
@@ -117,11 +121,19 @@ public:
     virtual void poll() = 0;
 };
 
+// Whether it also has the trades in the instruments of the cluster's other adapters.
+enum class DropCopy : std::uint8_t {
+    unstated,  // Such a trade is held, unless it is of another adapter's order.
+    shared,    // Their drop copies have them too, and each books those in its own instruments.
+    own,       // No other drop copy has its trades.
+};
+
 struct Options {
     std::string cluster_file;
     std::uint32_t index = 0;  // Of its exchange node.
     // SIGTERM and SIGINT end run(). Make the adapter before any thread, as those inherit this.
     bool stops_on_signals = true;
+    DropCopy drop_copy = DropCopy::unstated;
 };
 
 // Any call throws std::runtime_error, with the cause, if the books can't be read or kept.

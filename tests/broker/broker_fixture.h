@@ -62,6 +62,7 @@ protected:
     void send(adapter::Request request, std::uint32_t /*expires*/) override {
         constexpr std::array asks{"order", "amend", "cancel", "status"};
         books_ = request.id.substr(0, 7);
+        last_quantity_ = request.quantity;
         const std::string replaces =
             request.replaces.empty() ? "" : " " + request.replaces.substr(7);
         requests_.push_back(asks.at(raw(request.ask)) + (" " + request.id.substr(7)) + replaces);
@@ -71,6 +72,7 @@ protected:
     Reference listed_;
     std::string books_;
     Lines requests_;
+    Quantity last_quantity_ = 0;
     int losses_ = 0;
 };
 

@@ -184,5 +184,24 @@ TEST_F(BrokerTest, ItSeesThatALedgerIsAheadOfItsBooks) {
     EXPECT_EQ(losses_, 1);
 }
 
+TEST_F(BrokerTest, TheVenuesResendsDoNotMakeOldBooksLookWhole) {
+    tell(self, Restarted{});
+    tell(self, Reported{{.quantity = 5, .trade = "a", .account = "A", .security = {"S"}}});
+    const Buffer books = exchange_->save(now_);
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    ASSERT_TRUE(exchange_->restore(now_, books));
+    tell(self, Restarted{});
+    tell(venue::ledger, DropConfirm{0, 1, 1});
+    EXPECT_EQ(losses_, 1);
+}
+
+TEST_F(BrokerTest, EmptyBooksDoNotPassForOnesThatHaveSentAnOrder) {
+    link(InUse{});
+    step();
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
+    EXPECT_EQ(losses_, 1);
+}
+
 }  // namespace
 }  // namespace headroom::broker

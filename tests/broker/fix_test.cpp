@@ -46,6 +46,22 @@ TEST(Translate, ACollarIsRoundedInwardsAndALimitNotAtAll) {
     EXPECT_THAT(sent(Side::buy, 10.09, false), HasSubstr("|44=10.09|"));
 }
 
+TEST(Translate, ARoundedCollarStillReachesTheMarketAndTheStop) {
+    const auto limit_of = [](const adapter::Request& request) {
+        const auto fields = message_for(request, price_near(0.01), 0).fields;
+        return std::ranges::find(fields, 44, &fix::Field::tag)->value;
+    };
+    adapter::Request request{.price = price_near(0.007575), .is_market = true};
+    EXPECT_EQ(limit_of(request), "0.0075");
+    request.side = Side::sell;
+    request.price = price_near(0.452133);
+    EXPECT_EQ(limit_of(request), "0.4522");
+    request.security.kind = adapter::SecurityKind::put;
+    EXPECT_EQ(limit_of(request), "0.46");
+    request.handling.stop_price = price_near(0.455);
+    EXPECT_EQ(limit_of(request), "0.455");
+}
+
 TEST(Translate, AnOptionGoesAndComesByItsTerms) {
     Reference reference;
     reference.set_date(parse_date("2027-03-01").value());
@@ -80,6 +96,7 @@ TEST(Translate, AFutureGoesAndComesByItsRootAndMonth) {
     for (const auto& [symbol, fields] : {std::pair{"ESH0", "55=ES|200=203003|"},
                                          {"ESZ9", "55=ES|200=202912|"},
                                          {"CLF31", "55=CL|200=203101|"},
+                                         {"STOXX50", "55=STOXX50|"},
                                          {"CRUDE", "55=CRUDE|"}}) {
         const InstrumentId id = must(
             reference.add({symbol, "all", {.kind = InstrumentKind::future, .scan_range = 0.1}}));

@@ -1,6 +1,8 @@
 // FIX 4.4's order state matrices and their kin, from a venue's words to the drop copy.
 #include "broker/broker_fixture.h"
 #include "broker/control.h"
+#include "broker/tickets.h"
+#include "broker/trades.h"
 #include "fix_venue/reports.h"
 
 namespace headroom::broker {
@@ -390,6 +392,126 @@ TEST_F(Matrices, TwoSessionsInAnyOrderGiveTheVenuesPosition) {
             told += report.kind == ReportKind::busted ? -report.quantity : report.quantity;
     }
     EXPECT_EQ(told, traded);
+}
+
+TEST_F(Matrices, AnAmendDoesNotBringBustedLotsBack) {
+    says("17=a|150=F|39=1|32=8|31=100|14=8|151=2");
+    says("19=a|150=H|39=0|14=0|151=2");
+    ask(amend(2, 1, 10));
+    EXPECT_EQ(last_quantity_, 2);
+    says("11=@1-1|150=5|39=0|14=0|151=2");
+    EXPECT_FALSE(is_stopped());
+    says("11=@1-1|150=D|39=0|14=0|151=10");
+    EXPECT_TRUE(is_stopped());
+    EXPECT_EQ(new_requests(), (Lines{"amend 1-1 1", "cancel 1-2 1-1"}));
+}
+
+TEST_F(Matrices, AResentFillDoesNotEndAnOrderThatItsBustHasReopened) {
+    link(StateChanged{State::down});
+    for (const bool is_copy : {true, false}) {
+        is_copy_ = is_copy;
+        says("17=a|150=F|39=2|32=10|31=100|14=10|151=0");
+        says("17=b|19=a|150=H|39=0|14=0|151=10");
+    }
+    EXPECT_TRUE(is_stopped());
+    link(StateChanged{State::up});
+    EXPECT_THAT(new_requests(), Contains("cancel 1-1 1"));
+    says("11=@1-1|150=4|39=4|14=0");
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, ABustWithTheIdOfATradeIsNoRepeatOfIt) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    says("17=b|150=F|39=2|32=6|31=100|14=10");
+    for (int copy = 0; copy < 2; ++copy) says("17=b|19=b|150=H|39=4|14=4");
+    EXPECT_EQ(position(), 4);
+    says("17=b|19=a|150=H|39=4|14=0");
+    expect_held("the name of an earlier trade");
+}
+
+TEST_F(Matrices, AnOutsideOrderWithANameLikeOursIsLeftAlone) {
+    for (const std::string name : {"MANUAL-17", "TRADER-1", "BROKER-5"}) {
+        says("11=" + name + "|37=U|150=I|39=0|151=500");
+    }
+    EXPECT_EQ(new_requests(), Lines{});
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, APriceOfZeroIsHeld) {
+    says("17=a|150=F|39=1|32=4|31=0|14=4|151=6");
+    EXPECT_EQ(position(), 0);
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    EXPECT_EQ(position(), 4);
+    says("17=b|19=a|150=G|39=1|32=4|31=0|14=4|151=6");
+    expect_held("its price is not above zero");
+    says("11=|37=W|150=F|39=2|32=5|31=-1");
+    expect_held("its price is not above zero");
+    EXPECT_EQ(position(), 4);
+}
+
+TEST_F(Matrices, WhatMayRepeatAForgottenTradeIsHeld) {
+    Event trade{.quantity = 1,
+                .price = price_near(100),
+                .account = "A",
+                .security = {"S"},
+                .is_verbatim = true};
+    constexpr Quantity count = Trades::remembered + 1;
+    for (Quantity number = 0; number < count; ++number) {
+        trade.trade = std::to_string(number);
+        trade.time_s = 1000 + number;
+        tell(self, Reported{trade});
+    }
+    trade.trade = "0";
+    for (const std::int64_t time_s : {1000, 0}) {
+        trade.time_s = time_s;
+        trade.may_be_repeat = time_s == 0;
+        tell(self, Reported{trade});
+        EXPECT_EQ(position(), count);
+    }
+    trade.trade = "new";
+    trade.time_s = 1000 + count;
+    tell(self, Reported{trade});
+    EXPECT_EQ(position(), count + 1);
+}
+
+// The call is instrument 1, whose orders go to exchange 1.
+TEST_F(Matrices, ATradeInAnotherAdaptersInstrumentIsNotBookedTwice) {
+    link(Siblings{0b10});
+    const std::string theirs = "11=" + RequestName::draw_books(1);
+    says(theirs + "-7|37=X|55=S C90|150=F|39=2|32=3|31=10");
+    says(theirs + "-8|37=Y|55=S C90|150=I|39=0|151=3");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(new_requests(), Lines{});
+    outside("17=a|55=S C90|32=5");
+    expect_held("exchange:1 trades its instrument");
+    outside("17=a|55=S C90|32=5");
+    link(Siblings{0b10, adapter::DropCopy::shared});
+    outside("55=S C90|32=6");
+    outside("32=2");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(position(1), 0);
+    EXPECT_EQ(position(0), 2);
+    link(Siblings{0b10, adapter::DropCopy::own});
+    outside("55=S C90|32=7");
+    EXPECT_EQ(position(1), 7);
+}
+
+TEST_F(Matrices, AnAdapterThatMayHaveMissedASplitSendsNoOrderAndHoldsOptionsByStrike) {
+    open_day("2027-03-01");
+    const std::string call = "167=OPT|201=1|202=90|541=20270301|32=1";
+    link(ReferenceHeard{.is_current = false});
+    ask(order(2, 1));
+    outside(call);
+    EXPECT_EQ(new_requests(), Lines{"order 2"});
+    EXPECT_EQ(position(1), 1);
+    tell({Role::tool, 1}, RestQuery{});
+    ask(order(3, 1));
+    outside(call);
+    EXPECT_EQ(new_reports(), Lines{"rejected 3 x1"});
+    EXPECT_EQ(position(1), 1);
+    link(ReferenceHeard{});
+    EXPECT_EQ(position(1), 2);
+    EXPECT_FALSE(is_stopped());
 }
 
 TEST_F(Matrices, HeldTradesAreBookedAFewAtATime) {

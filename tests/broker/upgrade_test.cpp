@@ -24,12 +24,13 @@ TEST_F(BrokerTest, TheFirstBooksOpenWithTheSameFillsUnderTheSameNumbers) {
     Reference founding;
     must(founding.add({"ACME", "tech", {.scan_range = 0.12, .opening_price = price_near(100)}}));
     must(founding.add(Account{"A", "d"}));
-    const auto books =
-        must(adapter::DurableExchange::open(*this, now_, folder / "books", [&](Host& host) {
-            return make_broker(host, settings, self, founding, *this);
+    const auto books = must(adapter::DurableExchange::open(
+        *this, now_, settings, folder / "books", [&](Host& host, const Settings& then) {
+            return make_broker(host, then, self, founding, *this);
         }));
     const auto send = [&]<class Message>(NodeId from, const Message& message) {
         books->on_message(now_, from, {Message::type, wire::encode(message)});
+        books->on_tick(now_);
         return tool_got_;
     };
     const auto view = [&] {

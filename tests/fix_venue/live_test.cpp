@@ -1,6 +1,8 @@
 // The adapter against QuickFIX, which also validates every message that it gets.
 #include <random>
 
+#include "broker/tickets.h"
+#include "config/identity.h"
 #include "config/x509.h"
 #include "fix_venue/rig.h"
 
@@ -169,9 +171,20 @@ TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
     }
 }
 
+TEST_F(VenueTest, ItRefusesTheFolderOfAnotherCluster) {
+    must(live.nodes->stop("exchange:0"));
+    const auto folder = live.nodes->file().disk_folder({Role::exchange, 0});
+    std::filesystem::remove_all(folder);
+    must(config::claim_folder(folder, 7));
+    must(live.nodes->start("exchange:0"));
+    Result<> children;
+    wait([&] { return !(children = live.nodes->check_children()); });
+    EXPECT_THAT(support::error_of(children), HasSubstr(config::cluster_text(7)));
+}
+
 TEST_F(VenueTest, AnOrderThatTheBooksLackIsFoundAtTheStartAndCancelled) {
     must(live.nodes->stop("exchange:0"));
-    venue("rest 5 11=BACKUP-7|1=A002|55=BOLT|54=1|44=42");
+    venue("rest 5 11=" + broker::RequestName::draw_books(1) + "-7|1=A002|55=BOLT|54=1|44=42");
     EXPECT_EQ(venue("open"), "1");
     must(live.nodes->start("exchange:0"));
     EXPECT_TRUE(venue_says("open", "0"));

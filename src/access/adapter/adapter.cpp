@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration poll_interval_max = 10ms;
 constexpr Duration reference_interval = 100ms;
+constexpr Duration reference_silence_max = 500ms;
 
 config::ClusterFile load_for(const Options& options) {
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
@@ -33,16 +34,20 @@ config::ClusterFile load_for(const Options& options) {
     return file;
 }
 
-// Losing these to a power cut costs nothing: they are repeated, and number nothing.
-bool is_routine(Frame frame) {
-    static const std::size_t heartbeat_bytes = wire::encode(OrderBatch{}).size();
-    return frame.type == DropConfirm::type || frame.type == broker::Bookmarked::type ||
-           (frame.type == OrderBatch::type && frame.body.size() == heartbeat_bytes);
+// A bit for each other exchange node that is an adapter.
+std::uint32_t siblings_of(const config::ClusterFile& file, NodeId self) {
+    std::uint32_t bits = 0;
+    for (const NodeId node : file.nodes(Role::exchange)) {
+        const auto found = file.placements.find(node_name(node));
+        if (node == self || found == file.placements.end()) continue;
+        bits |= std::uint32_t{found->second.is_adapter()} << node.index;
+    }
+    return bits;
 }
 
 }  // namespace
 
-class Adapter::Parts final : public Node, private Host, private broker::Outlet {
+class Adapter::Parts final : public Node, private broker::Outlet {
 public:
     Parts(const Options& options, config::ClusterFile file)
         : signals_(options.stops_on_signals ? runtime::catch_stop_signals() : Descriptor{}),
@@ -52,16 +57,21 @@ public:
           founding_(or_throw(config::founding_reference(file_))),
           member_(or_throw(directory::Member::join(file_, self_))) {
         if (!watched_) throw std::runtime_error("no event loop: " + last_error());
-        if (const auto cause = config::read_file(refusal_path())) throw std::runtime_error(*cause);
-        or_throw(config::create_folder(path_.parent_path()));
-        books_ = or_throw(DurableExchange::open(*this, runtime::now(), path_, [this](Host& host) {
-            auto made = broker::make_broker(host, file_.settings, self_, founding_, *this);
+        or_throw(config::claim_folder(path_.parent_path(), or_throw(config::cluster_id(file_))));
+        if (or_throw(config::is_present(refusal_path()))) {
+            throw std::runtime_error(or_throw(config::read_file(refusal_path())));
+        }
+        const auto make = [this](Host& host, const Settings& settings) {
+            auto made = broker::make_broker(host, settings, self_, founding_, *this);
             broker_ = made.get();
             return made;
-        }));
+        };
+        books_ =
+            or_throw(DurableExchange::open(loop(), runtime::now(), file_.settings, path_, make));
         requests_.clear();  // The replay's. They may have been sent, so they are only asked about.
         tell(broker::StateChanged{State::down});
         tell(broker::Restarted{});
+        tell(broker::Siblings{siblings_of(file_, self_), options.drop_copy});
         if (signals_) loop().watch(signals_.get(), [this] { loop().stop(); });
         loop().watch(watched_.get(), [] {});
         loop().log(Severity::info, "listening on " + file_.address(self_).text());
@@ -90,13 +100,11 @@ public:
 
     template <class Message>
     void tell(const Message& message) {
-        take(runtime::now(), self_, {Message::type, wire::encode(message)});
+        has_news_ = true;
+        books_->on_message(runtime::now(), self_, {Message::type, wire::encode(message)});
     }
 
-    void save() {
-        books_->sync();
-        must_save_ = false;
-    }
+    void save() { books_->sync(); }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         const auto on_ping = [&](ExchangePing ping) {
@@ -104,40 +112,42 @@ public:
         };
         const auto on_view = [&](const ShardView& view) {
             const Reference& known = broker_->reference();
-            if (view.extent == known.extent() && view.edition.number <= known.edition()) return;
-            if (view.query == reference_query())
+            const auto is_known = [&] {
+                return view.extent == known.extent() && view.edition.number <= known.edition();
+            };
+            if (!is_known() && view.query == reference_query()) {
                 tell(broker::Learned{view.additions, view.edition, view.restated});
+            }
+            if (!is_known()) return;
+            reference_heard_at_ = now;
+            hear_of_reference({.is_current = true, .day_closed = view.day_closed != 0});
         };
-        if (!dispatch<ExchangePing>(frame, on_ping) && !dispatch<ShardView>(frame, on_view)) {
-            take(now, from, frame);
+        if (!loop().dispatch<ExchangePing>(frame, on_ping) &&
+            !loop().dispatch<ShardView>(frame, on_view)) {
+            books_->on_message(now, from, frame);
         }
     }
 
     Instant on_tick(Instant now) override {
         link_->poll();
-        const Instant next = books_->on_tick(runtime::now());
-        if (must_save_ || !requests_.empty()) save();
-        for (const auto& [to, type, body] : std::exchange(frames_, {})) {
-            loop().send_frame(to, {type, body});
+        if (now - reference_heard_at_ > reference_silence_max) {
+            hear_of_reference({.day_closed = broker_->reference_heard().day_closed});
         }
+        if (!requests_.empty() && !std::exchange(has_sent_, true)) tell(broker::InUse{});
+        const Instant next = books_->on_tick(runtime::now());
+        if (!requests_.empty()) save();
+        has_news_ = false;
         for (const auto& [request, expires] : std::exchange(requests_, {})) pass(request, expires);
         if (now >= reference_due_) {
             reference_due_ = now + reference_interval;
             for (const NodeId ledger : file_.replicas(0)) loop().send(ledger, reference_query());
         }
-        return must_save_ || !requests_.empty() ? now : std::min(next, now + poll_interval_max);
+        return has_news_ || !requests_.empty() ? now : std::min(next, now + poll_interval_max);
     }
 
 private:
-    struct HeldFrame {
-        NodeId to;
-        MessageType type = 0;
-        Buffer body;
-    };
-
-    void take(Instant now, NodeId from, Frame frame) {
-        must_save_ = must_save_ || !is_routine(frame);
-        books_->on_message(now, from, frame);
+    void hear_of_reference(broker::ReferenceHeard heard) {
+        if (heard != broker_->reference_heard()) tell(heard);
     }
 
     [[nodiscard]] ShardQuery reference_query() const {
@@ -164,22 +174,14 @@ private:
     // The venue's resends may by now have made the books look whole, so the refusal is kept.
     void on_books_lost(std::uint32_t shard) override {
         const std::string cause = fmt::format(
-            "{} is new or out of date: shard {} has booked fills that it lacks, and would take its "
-            "next ones for repeats; put the node's latest disk back",
+            "{} is new or out of date: shard {} has heard of orders or fills that it lacks; put "
+            "the "
+            "node's latest disk back, or see \"Lost books\" in docs/venues.md",
             path_.string(), shard);
         or_throw(config::replace_file(refusal_path(), cause, config::Readers::owner));
         throw std::runtime_error(cause);
     }
     [[nodiscard]] config::Path refusal_path() const { return path_.parent_path() / "refused"; }
-
-    void send_frame(NodeId to, Frame frame) override {
-        frames_.push_back({to, frame.type, {frame.body.begin(), frame.body.end()}});
-    }
-    void reject_frame() override { loop().reject_frame(); }
-    std::uint64_t random() override { return loop().random(); }
-    std::int64_t wall_ns() override { return loop().wall_ns(); }
-    void log(Severity severity, std::string_view text) override { loop().log(severity, text); }
-    void trace(const Trace& event) override { loop().trace(event); }
 
     Descriptor signals_;
     Descriptor watched_{epoll_create1(EPOLL_CLOEXEC)};
@@ -192,9 +194,10 @@ private:
     broker::Broker* broker_ = nullptr;  // Each checkpoint makes a new one.
     Link* link_ = nullptr;
     State state_ = State::down;
-    std::vector<HeldFrame> frames_;
     std::vector<std::pair<Request, std::uint32_t>> requests_;
-    bool must_save_ = false;
+    bool has_news_ = false;
+    bool has_sent_ = false;
+    Instant reference_heard_at_;
     Instant reference_due_;
 };
 

@@ -1,26 +1,15 @@
 #include "adapter/durable_exchange.h"
 
-#include <fcntl.h>
-
 #include <random>
 
-#include "base/descriptor.h"
-#include "base/system_failure.h"
-#include "config/files.h"
+#include "adapter/books_file.h"
+#include "base/or_throw.h"
+#include "broker/broker.h"
 
 namespace headroom::adapter {
 namespace {
 
-constexpr std::uint64_t file_version = 1;
 constexpr std::size_t input_bytes_max = 32 << 20;
-constexpr std::size_t unwritten_bytes_max = 64 << 10;
-
-struct Checkpoint {
-    std::uint64_t version = file_version;
-    Instant taken;
-    std::uint64_t seed = 0;
-    Buffer books;
-};
 
 struct InputHeader {
     Instant now;
@@ -30,72 +19,119 @@ struct InputHeader {
     std::uint16_t is_tick = 0;
 };
 
+// By name, so that a later release may have others.
+using NamedSettings = std::vector<std::pair<std::string, Buffer>>;
+
+template <class Visitor>
+void visit_changeable(Settings& settings, Visitor&& visit) {
+    visit("gateways", settings.topology.gateways);
+    visit("price_relays", settings.topology.price_relays);
+    visit_settings(settings, visit);
+}
+
+Buffer encode_settings(Settings settings) {
+    NamedSettings named;
+    visit_changeable(settings, [&](std::string_view key, const auto& field) {
+        named.emplace_back(key, wire::encode(field));
+    });
+    return wire::encode(named);
+}
+
+Settings overlay(Settings settings, Bytes stored) {
+    const NamedSettings named = wire::decode<NamedSettings>(stored).value_or(NamedSettings{});
+    visit_changeable(settings, [&]<class Field>(std::string_view key, Field& field) {
+        for (const auto& [name, value] : named) {
+            if (name == key) field = wire::decode<Field>(value).value_or(field);
+        }
+    });
+    return settings;
+}
+
+// Losing these to a power cut costs nothing, unless they cause news: they are repeated.
+bool is_routine(NodeId from, Frame frame) {
+    static const std::size_t heartbeat_bytes = wire::encode(OrderBatch{}).size();
+    return from.role == Role::prices || frame.type == ExchangePing::type ||
+           frame.type == DropConfirm::type || frame.type == broker::Bookmarked::type ||
+           (frame.type == OrderBatch::type && frame.body.size() == heartbeat_bytes);
+}
+
+// Time alone may cause these.
+bool is_news(Frame frame) {
+    static const std::size_t no_drops_bytes = wire::encode(DropBatch{}).size();
+    static const std::size_t no_reports_bytes = wire::encode(ReportBatch{}).size();
+    return (frame.type == DropBatch::type && frame.body.size() > no_drops_bytes) ||
+           (frame.type == ReportBatch::type && frame.body.size() > no_reports_bytes);
+}
+
 class LoggedExchange final : public DurableExchange, private Host {
 public:
-    LoggedExchange(Host& host, std::filesystem::path path, Factory factory)
-        : host_(host), path_(std::move(path)), factory_(std::move(factory)) {}
+    LoggedExchange(Host& host, const Settings& settings, std::filesystem::path path,
+                   Factory factory)
+        : host_(host), settings_(settings), path_(std::move(path)), factory_(std::move(factory)) {}
 
     Result<> recover(Instant now) {
-        if (!std::filesystem::exists(path_)) return begin(now, factory_(*this)->save(now));
-        const auto contents = config::read_file(path_);
+        const auto contents = BooksFile::read(path_);
         if (!contents) return tl::unexpected(contents.error());
-        Bytes rest(reinterpret_cast<const std::uint8_t*>(contents->data()), contents->size());
-        Checkpoint start;
-        if (!wire::take(rest, start) || start.version != file_version) {
-            return failure("{}: is damaged, or from another version", path_.string());
-        }
+        if (!*contents) return begin(now, factory_(*this, settings_)->save(now));
+        const Checkpoint& start = (*contents)->checkpoint;
         if (auto loaded = load(start); !loaded) return loaded;
-        return begin(now, exchange_->save(replay(start.taken, rest)));
+        return begin(now, exchange_->save(replay(start.taken, (*contents)->inputs)));
     }
 
     Result<> checkpoint(Instant now) override { return begin(now, exchange_->save(now)); }
 
     void sync() override {
         write_inputs();
-        if (fdatasync(file_.get()) != 0) {
-            throw std::runtime_error(path_.string() + ": " + last_error());
-        }
+        if (std::exchange(is_synced_, true)) return;
+        or_throw(file_.sync());
     }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         wire::put(unwritten_, InputHeader{now, from, static_cast<std::uint32_t>(frame.body.size()),
                                           frame.type});
         wire::put_bytes(unwritten_, frame.body.data(), frame.body.size());
+        must_sync_ = must_sync_ || !is_routine(from, frame);
         exchange_->on_message(now, from, frame);
     }
 
     Instant on_tick(Instant now) override {
         // A checkpoint stops the exchange, and gains nothing while its inputs are still open
         // orders.
-        const std::size_t books_bytes = std::max(checkpoint_bytes_, exchange_->saved_bytes_min());
-        if (input_bytes_ > std::max(input_bytes_max, 2 * books_bytes)) {
-            if (auto taken = checkpoint(now); !taken) throw std::runtime_error(taken.error());
+        const std::size_t books_bytes =
+            std::max(file_.checkpoint_bytes(), exchange_->saved_bytes_min());
+        if (file_.input_bytes() > std::max(input_bytes_max, 2 * books_bytes)) {
+            or_throw(checkpoint(now));
         }
         wire::put(unwritten_, InputHeader{.now = now, .is_tick = 1});
-        if (unwritten_.size() > unwritten_bytes_max) write_inputs();
-        return exchange_->on_tick(now);
+        const Instant next = exchange_->on_tick(now);
+        std::exchange(must_sync_, false) ? sync() : write_inputs();
+        for (const auto& [to, type, body] : std::exchange(frames_, {})) {
+            host_.send_frame(to, {type, body});
+        }
+        return next;
     }
 
 private:
+    struct HeldFrame {
+        NodeId to;
+        MessageType type = 0;
+        Buffer body;
+    };
+
     // The live exchange restarts from the checkpoint too, or its unsaved details would make it
     // differ from a replay.
     Result<> begin(Instant now, Buffer books) {
-        const Checkpoint start{file_version, now, host_.random(), std::move(books)};
-        const Buffer bytes = wire::encode(start);
-        const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-        if (auto saved = config::replace_file(path_, text, config::Readers::owner); !saved)
-            return saved;
-        file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-        if (!file_) return system_failure(path_);
+        const Checkpoint start{now, host_.random(), std::move(books), encode_settings(settings_)};
+        auto file = BooksFile::begin(path_, start);
+        if (!file) return tl::unexpected(file.error());
+        file_ = std::move(*file);
         unwritten_.clear();
-        input_bytes_ = 0;
-        checkpoint_bytes_ = bytes.size();
         return load(start);
     }
 
     Result<> load(const Checkpoint& start) {
         random_.seed(start.seed);
-        exchange_ = factory_(*this);
+        exchange_ = factory_(*this, overlay(settings_, start.settings));
         return exchange_->restore(start.taken, start.books)
             .map_error([&](const std::string& error) {
                 return fmt::format("{}: {}", path_.string(), error);
@@ -120,19 +156,16 @@ private:
     }
 
     void write_inputs() {
-        for (Bytes rest = unwritten_; !rest.empty();) {
-            const ssize_t count = write(file_.get(), rest.data(), rest.size());
-            if (count < 0) throw std::runtime_error(path_.string() + ": " + last_error());
-            rest = rest.subspan(count);
-        }
-        input_bytes_ += unwritten_.size();
+        if (unwritten_.empty()) return;
+        or_throw(file_.append(unwritten_));
         unwritten_.clear();
+        is_synced_ = false;
     }
 
     void send_frame(NodeId to, Frame frame) override {
         if (replaying_) return;
-        write_inputs();
-        host_.send_frame(to, frame);
+        must_sync_ = must_sync_ || is_news(frame);
+        frames_.push_back({to, frame.type, {frame.body.begin(), frame.body.end()}});
     }
     void reject_frame() override {
         if (!replaying_) host_.reject_frame();
@@ -147,23 +180,26 @@ private:
     std::int64_t wall_ns() override { return host_.wall_ns(); }
 
     Host& host_;
+    Settings settings_;
     std::filesystem::path path_;
     Factory factory_;
     std::unique_ptr<venue::Exchange> exchange_;
     std::mt19937_64 random_;
-    Descriptor file_;
+    BooksFile file_;
     Buffer unwritten_;
-    std::size_t input_bytes_ = 0;
-    std::size_t checkpoint_bytes_ = 0;
+    std::vector<HeldFrame> frames_;
+    bool must_sync_ = false;
+    bool is_synced_ = true;
     bool replaying_ = false;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<DurableExchange>> DurableExchange::open(Host& host, Instant now,
+                                                               const Settings& settings,
                                                                const std::filesystem::path& path,
                                                                Factory factory) {
-    auto exchange = std::make_unique<LoggedExchange>(host, path, std::move(factory));
+    auto exchange = std::make_unique<LoggedExchange>(host, settings, path, std::move(factory));
     if (auto recovered = exchange->recover(now); !recovered)
         return tl::unexpected(recovered.error());
     return exchange;

@@ -1,9 +1,10 @@
-// Lets an exchange node outlive its process.
+// Lets an exchange node outlive its process, and its machine's power.
 //
-// It stands for the outside world, and ledgers rely on its numbered fills: one that came back empty
-// would reuse numbers, and its new fills would be dropped as repeats. It is deterministic, so its
-// file is a checkpoint followed by every input since, each written before anything that it caused
-// is sent. Inputs survive a killed process, and a power cut too once they are synced.
+// It stands for the outside world, and ledgers rely on its numbered fills: one that came back with
+// less would reuse numbers, and its new fills would be dropped as repeats. It is deterministic, so
+// its file is a checkpoint followed by every input since. Nothing is sent before the inputs that
+// caused it are synced. All that one turn of the loop brings shares one sync, at the end of its
+// tick.
 #pragma once
 
 #include <filesystem>
@@ -15,12 +16,16 @@ namespace headroom::adapter {
 
 class DurableExchange : public Node {
 public:
-    using Factory = std::function<std::unique_ptr<venue::Exchange>(Host& host)>;
+    // A replay gets the settings that its inputs were taken under.
+    using Factory =
+        std::function<std::unique_ptr<venue::Exchange>(Host& host, const Settings& settings)>;
 
     // The node's calls throw std::runtime_error if the file can't be written.
     static Result<std::unique_ptr<DurableExchange>> open(Host& host, Instant now,
+                                                         const Settings& settings,
                                                          const std::filesystem::path& path,
                                                          Factory factory);
+    // For whatever its owner sends by other ways.
     virtual void sync() = 0;
     // Replaces the inputs with a synced checkpoint.
     virtual Result<> checkpoint(Instant now) = 0;

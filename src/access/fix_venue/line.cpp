@@ -1,6 +1,9 @@
 #include "fix_venue/line.h"
 
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <thread>
 
@@ -8,9 +11,13 @@
 
 namespace headroom::fix_venue {
 
+// Through a cut the kernel would go on trying, and deliver an order seconds later, even if this
+// process is paused or dead. It counts from its first retransmission.
+constexpr unsigned delivery_patience_ms = 400;
+
 // The future of std::async would wait for a slow name server when the call is given up.
-Line::Line(adapter::Adapter& adapter, const SessionSettings& settings)
-    : adapter_(adapter), settings_(settings) {
+Line::Line(const SessionSettings& settings, std::function<void(int)> watch)
+    : settings_(settings), watch_(std::move(watch)) {
     std::packaged_task resolve([address = settings.address] { return runtime::resolve(address); });
     resolving_ = resolve.get_future();
     std::thread(std::move(resolve)).detach();
@@ -32,7 +39,12 @@ Result<bool> Line::connect() {
     getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     errno = error;
     if (error != 0) return failure("{}", last_error());
-    adapter_.watch(socket_.get());
+    if (!settings_.is_drop_copy &&
+        setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &delivery_patience_ms,
+                   sizeof delivery_patience_ms) != 0) {
+        return failure("{}", last_error());
+    }
+    watch_(socket_.get());
     stream_ = runtime::Stream(socket_.get());
     if (settings_.tls) stream_.start_tls(*settings_.tls, settings_.address.host);
     return is_connected_ = true;
@@ -55,6 +67,11 @@ Result<> Line::write(runtime::ByteQueue& output) {
     if (count < 0) return last_failure();
     output.consume(count);
     return {};
+}
+
+bool Line::has_undelivered() const {
+    int count = 0;
+    return is_connected_ && ioctl(socket_.get(), SIOCOUTQ, &count) == 0 && count > 0;
 }
 
 void Line::abandon_unsent() {

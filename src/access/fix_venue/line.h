@@ -1,10 +1,10 @@
 // One call to a venue, from looking up its name to hanging up. Nothing blocks.
 #pragma once
 
+#include <functional>
 #include <future>
 
 #include "fix_venue/venue_file.h"
-#include "headroom/adapter.h"
 #include "runtime/socket.h"
 #include "runtime/stream.h"
 
@@ -12,7 +12,8 @@ namespace headroom::fix_venue {
 
 class Line {
 public:
-    Line(adapter::Adapter& adapter, const SessionSettings& settings);
+    // `watch` is given the socket, once that is connected.
+    Line(const SessionSettings& settings, std::function<void(int)> watch);
 
     // True once it can carry messages.
     Result<bool> connect();
@@ -20,14 +21,16 @@ public:
     Result<> read(runtime::ByteQueue& input);
     // Takes what it has sent from the front of `output`.
     Result<> write(runtime::ByteQueue& output);
+    // The kernel holds bytes that the venue has not acknowledged.
+    [[nodiscard]] bool has_undelivered() const;
     // What this machine has yet to deliver will never be.
     void abandon_unsent();
 
 private:
     [[nodiscard]] tl::unexpected<std::string> last_failure() const;
 
-    adapter::Adapter& adapter_;
     const SessionSettings& settings_;
+    std::function<void(int)> watch_;
     std::future<Result<sockaddr_in>> resolving_;
     Descriptor socket_;
     runtime::Stream stream_;

@@ -43,8 +43,9 @@ public:
     FixLink(adapter::Adapter& adapter, const VenueFile& file, Places places)
         : adapter_(adapter),
           price_step_(file.price_step),
-          orders_(adapter, file.orders, places.orders, *this),
-          drop_copy_(adapter, file.drop_copy, places.drop_copy, *this) {
+          whole_symbols_(file.whole_symbols),
+          orders_(file.orders, places.orders, *this),
+          drop_copy_(file.drop_copy, places.drop_copy, *this) {
         // These books may be a backup's. The venue's list shows the orders that they lack.
         constexpr int mass_status_req_id = 584;
         constexpr int mass_status_req_type = 585;
@@ -56,7 +57,12 @@ public:
     }
 
     void send(const adapter::Request& request) override {
-        orders_.send(message_for(request, price_step_, runtime::wall_ns() / 1000),
+        adapter::Request named = request;
+        if (request.security.kind == adapter::SecurityKind::future &&
+            std::ranges::count(whole_symbols_, request.security.symbol) != 0) {
+            named.security.expiry.clear();
+        }
+        orders_.send(message_for(named, price_step_, wall_us()),
                      request.ask <= adapter::Ask::amend);
         tell_state();
     }
@@ -64,7 +70,9 @@ public:
     void poll() override {
         orders_.poll();
         drop_copy_.poll();
-        if (orders_.take_suspicion()) adapter_.suspect_loss();
+        for (Session* session : {&orders_, &drop_copy_}) {
+            if (session->take_suspicion()) adapter_.suspect_loss();
+        }
         mark_places();
         tell_state();
     }
@@ -89,7 +97,7 @@ private:
     // Without the drop copy, a position could change unseen.
     void tell_state() {
         State state = orders_.is_in_step() ? State::cancels_only : State::down;
-        if (orders_.is_prompt() && drop_copy_.is_in_step()) state = State::up;
+        if (orders_.is_prompt() && drop_copy_.is_prompt()) state = State::up;
         adapter_.set_state(state);
     }
 
@@ -102,6 +110,10 @@ private:
         mark_places();
         adapter_.save();
     }
+
+    void watch(int descriptor) override { adapter_.watch(descriptor); }
+    void log(Level level, std::string_view text) override { adapter_.log(level, text); }
+    std::int64_t wall_us() override { return runtime::wall_ns() / 1000; }
 
     // Trades count from whichever session has them first. An order's state is taken from one only,
     // so that an old one can't follow a newer. The other's is only a reason to ask.
@@ -137,6 +149,7 @@ private:
 
     adapter::Adapter& adapter_;
     Price price_step_;
+    std::vector<std::string> whole_symbols_;
     Session orders_;
     Session drop_copy_;
     Instant quiet_until_;

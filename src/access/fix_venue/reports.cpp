@@ -152,6 +152,14 @@ Event trade_in(const fix::Incoming& message, News news) {
     if (is_timed)
         trade.time_s =
             fix::parse_timestamp(message.field(tag::transact_time)).value_or(0) / 1'000'000;
+    trade.may_be_repeat = !is_timed;
+    // Some venues give a bust or correction the ExecID of its trade.
+    if (trade.trade == trade.undoes) {
+        trade.trade += news == News::bust
+                           ? "/bust"
+                           : fmt::format("/{}x{}", quantity_in(message, tag::last_qty).value_or(0),
+                                         micros_in(message, tag::last_px).value_or(0));
+    }
     if (const Result<> read = read_trade(message, trade); !read) {
         trade.news = News::unreadable;
         trade.cause = read.error();
@@ -196,6 +204,7 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     const auto news = state_in(message, type, traded == News::bust || traded == News::correction);
     if (!news) return events;
     Event state = order_in(message, *news);
+    state.is_latest = is_among(type, "5DI");
     if (traded) state.undoes = events.front().undoes;
     const bool is_whole =
         message.field(tag::cum_qty).empty() && message.field(tag::ord_status) == "2";

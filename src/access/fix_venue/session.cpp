@@ -13,23 +13,21 @@ constexpr Duration logon_patience = 10s;
 constexpr Duration pause_min = 250ms;
 constexpr Duration pause_max = 5s;
 constexpr Duration answer_patience = 500ms;
+// A silent drop copy must be told from a cut one well within a fill's 2 s.
+constexpr Duration probe_after = 750ms;
 constexpr Duration write_patience = 100ms;
 // An outgoing number must be on disk before it is used. Setting many aside saves a sync for each,
 // and costs one gap fill after a crash.
 constexpr int numbers_set_aside = 256;
 
-std::int64_t wall_us() { return runtime::wall_ns() / 1000; }
-std::int64_t wall_s() { return wall_us() / 1'000'000; }
-
 }  // namespace
 
-Session::Session(adapter::Adapter& adapter, SessionSettings settings, Place place,
-                 Listener& listener)
-    : adapter_(adapter),
-      settings_(std::move(settings)),
+Session::Session(SessionSettings settings, Place place, Listener& listener)
+    : settings_(std::move(settings)),
       listener_(listener),
       place_(place),
-      engine_(settings_.sender, settings_.target, numbers_, *this, wall_us) {
+      engine_(settings_.sender, settings_.target, numbers_, *this,
+              [&listener] { return listener.wall_us(); }) {
     numbers_.next_incoming = place.next_incoming;
     numbers_.next_outgoing = place.unused_from;
 }
@@ -45,7 +43,8 @@ void Session::poll() {
     }
     if (line_ && !is_logged_on_ && now - dial_at_ > logon_patience) on_disconnect("no answer");
     if (order_unsent_since_ < now - write_patience) on_disconnect("it has stopped reading");
-    if (is_logged_on_ && is_reset_due() && engine_.is_logged_on()) {
+    if (is_in_step_ && is_reset_due() && engine_.is_logged_on()) {
+        may_reset_ = left_in_step_ = true;
         engine_.log_out("the daily reset");
         is_in_step_ = false;
     }
@@ -58,21 +57,23 @@ void Session::poll() {
 
 bool Session::is_reset_due() const {
     const auto next = std::ranges::upper_bound(settings_.resets_s, place_.logon_s);
-    return next != settings_.resets_s.end() && *next <= wall_s();
+    return next != settings_.resets_s.end() && *next <= listener_.wall_us() / 1'000'000;
 }
 
 void Session::dial(Instant now) {
     if (now < dial_at_) return;
     if (!line_) {
-        line_.emplace(adapter_, settings_);
+        line_.emplace(settings_, [this](int descriptor) { listener_.watch(descriptor); });
         dial_at_ = now;
     }
     const auto connected = line_->connect();
     if (!connected) return on_disconnect(connected.error());
     if (!*connected) return;
     has_called_ = true;
-    const bool resets = settings_.reset_on_logon || is_reset_due();
+    const bool may_reset = std::exchange(may_reset_, false) || place_.logon_s == 0;
+    const bool resets = settings_.reset_on_logon || (may_reset && is_reset_due());
     if (resets) {
+        before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
         saved_unused_from_ = 0;
         sent_.clear();
@@ -99,27 +100,76 @@ void Session::read(Instant now) {
 void Session::receive(Instant now, fix::Incoming message) {
     unanswered_since_ = Instant::max();
     is_slow_ = false;
-    const std::string& type = message.field(tag::msg_type);
-    // A gap fill should cover only heartbeats and the like, but nothing proves that it does.
-    if (type == "4" || message.field(tag::reset_seq_num_flag) == "Y") suspects_loss_ = true;
+    heard_at_ = now;
+    if (!is_logged_on_) note_answer_to_logon(message);
+    note_skipped(message);
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
-    place_.logon_s = wall_s();
     test_at_ = now;
+}
+
+void Session::note_answer_to_logon(const fix::Incoming& message) {
+    const bool is_logon = message.field(tag::msg_type) == "A";
+    const bool is_reset = before_reset_ || message.field(tag::reset_seq_num_flag) == "Y";
+    const bool is_behind = fix::number_in(message, tag::msg_seq_num) < numbers_.next_incoming;
+    if (!is_logon || (is_behind && !is_reset)) {
+        // The venue may have started the day's numbers by itself.
+        may_reset_ = !before_reset_ && is_reset_due();
+        return;
+    }
+    if (is_reset) {
+        suspects_loss_ = true;
+        if (place_.logon_s != 0 && !std::exchange(left_in_step_, false)) {
+            suspect_loss("its numbers were reset before it was in step");
+        }
+    }
+    if (is_reset || !is_reset_due()) place_.logon_s = listener_.wall_us() / 1'000'000;
+    if (std::exchange(before_reset_, std::nullopt)) saved_unused_from_ = 0;
+    left_in_step_ = false;
+}
+
+// A gap fill should cover only heartbeats and the like, but nothing proves that it does.
+void Session::note_skipped(const fix::Incoming& message) {
+    const int next = numbers_.next_incoming;
+    const int sequence = fix::number_in(message, tag::msg_seq_num);
+    if (message.field(tag::msg_type) != "4") {
+        if (sequence > next && gap_ends_at_ <= next) gap_ends_at_ = sequence;
+        return;
+    }
+    suspects_loss_ = true;
+    const int after = fix::number_in(message, tag::new_seq_no);
+    const bool is_gap_fill = message.field(tag::gap_fill_flag) == "Y";
+    const bool was_seen = is_gap_fill && sequence == gap_ends_at_ && after == sequence + 1;
+    if (after > next && !was_seen && (!is_gap_fill || sequence >= next)) {
+        suspect_loss(fmt::format("the venue has skipped its messages {} to {}",
+                                 is_gap_fill ? sequence : next, after - 1));
+    }
+}
+
+// The venue can be asked about our own orders, but only the drop copy tells of other trades.
+void Session::suspect_loss(std::string_view what) {
+    if (!settings_.is_drop_copy || std::exchange(has_alerted_, true)) return;
+    listener_.log(adapter::Level::alert,
+                  fmt::format("{}: {}; a trade from outside may be lost, so compare the positions "
+                              "with the venue's",
+                              name(), what));
 }
 
 void Session::test(Instant now) {
     if (!engine_.is_logged_on()) return;
     is_slow_ = unanswered_since_ < now - answer_patience;
-    if (is_prompt() || now < test_at_) return;
+    const bool probes = settings_.is_drop_copy && now - heard_at_ > probe_after;
+    if ((is_prompt() && !probes) || now < test_at_) return;
     test_at_ = now + answer_patience;
+    if (probes) unanswered_since_ = std::min(unanswered_since_, now);
     engine_.send({'1', {{tag::test_req_id, std::to_string(round_)}}});
 }
 
 void Session::on_session(const fix::Incoming& message) {
     const std::string& type = message.field(tag::msg_type);
     if (type == "3") return listener_.on_message(*this, message);
+    if (type == "0") has_alerted_ = false;
     if (type == "2") {
         is_in_step_ = false;
         ++round_;
@@ -135,7 +185,7 @@ void Session::on_session(const fix::Incoming& message) {
         is_in_step_ = true;
         pause_ = {};
         last_complaint_.clear();
-        adapter_.log(adapter::Level::info, name() + ": in step with " + settings_.address.text());
+        listener_.log(adapter::Level::info, name() + ": in step with " + settings_.address.text());
     }
 }
 
@@ -189,7 +239,7 @@ void Session::on_disconnect(std::string cause) {
 
 void Session::hang_up(Instant now) {
     engine_.disconnect({});
-    if (order_unsent_since_ != Instant::max()) {
+    if (order_unsent_since_ != Instant::max() || line_->has_undelivered()) {
         line_->abandon_unsent();
     } else if (has_called_) {
         flush();  // It may hold a Logout.
@@ -197,9 +247,16 @@ void Session::hang_up(Instant now) {
     const std::string complaint =
         fmt::format("{}: no session with {}: {}", name(), settings_.address.text(), *broken_);
     if (std::exchange(last_complaint_, complaint) != complaint && !is_stopping_) {
-        adapter_.log(adapter::Level::alert, complaint);
+        listener_.log(adapter::Level::alert, complaint);
+    }
+    if (before_reset_) {
+        place_ = *std::exchange(before_reset_, std::nullopt);
+        numbers_.next_incoming = place_.next_incoming;
+        numbers_.next_outgoing = place_.unused_from;
+        saved_unused_from_ = 0;
     }
     line_.reset();
+    gap_ends_at_ = 0;
     broken_.reset();
     framer_ = {};
     input_ = {};
@@ -208,7 +265,7 @@ void Session::hang_up(Instant now) {
     ++round_;
     unanswered_since_ = order_unsent_since_ = Instant::max();
     pause_ = std::clamp(2 * pause_, pause_min, pause_max);
-    dial_at_ = now + pause_;
+    dial_at_ = now + (may_reset_ ? pause_min : pause_);
 }
 
 void Session::log_out() {

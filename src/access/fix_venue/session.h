@@ -4,6 +4,9 @@
 // fill. So it stores only its numbers. A gap fill may also cover what was sent just before it, and
 // the session is *in step* only once a later TestRequest has been answered. By then the venue has
 // resent all that it kept, and has read all of ours that it ever will.
+//
+// A reset of the numbers throws away what the venue has kept. So the session gets in step before
+// its daily reset, and keeps the old numbers until the venue has agreed to the new.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -31,9 +34,12 @@ public:
         virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
         // Its place() must be on disk before this returns.
         virtual void save_places() = 0;
+        virtual void watch(int descriptor) = 0;
+        virtual void log(adapter::Level level, std::string_view text) = 0;
+        virtual std::int64_t wall_us() = 0;
     };
 
-    Session(adapter::Adapter& adapter, SessionSettings settings, Place place, Listener& listener);
+    Session(SessionSettings settings, Place place, Listener& listener);
 
     void poll();
     // The place() as of the last poll() must be on disk. An order that can't be written at once is
@@ -48,9 +54,9 @@ public:
     void close();
 
     [[nodiscard]] const std::string& name() const { return settings_.name; }
-    [[nodiscard]] Place place() const { return place_; }
+    [[nodiscard]] Place place() const { return before_reset_.value_or(place_); }
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
-    // It is in step, and has not left a request without a word for long.
+    // It is in step, and has not left a request or a probe without a word for long.
     [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_; }
     // The recent request whose number the message refers to, or a blank one.
     [[nodiscard]] const Sent& refused_by(const fix::Incoming& message) const;
@@ -61,6 +67,9 @@ private:
     void dial(Instant now);
     void read(Instant now);
     void receive(Instant now, fix::Incoming message);
+    void note_answer_to_logon(const fix::Incoming& message);
+    void note_skipped(const fix::Incoming& message);
+    void suspect_loss(std::string_view what);
     void test(Instant now);
     void flush();
     void hang_up(Instant now);
@@ -71,10 +80,10 @@ private:
     bool on_application(const fix::Incoming& message) override;
     void on_session(const fix::Incoming& message) override;
 
-    adapter::Adapter& adapter_;
     const SessionSettings settings_;
     Listener& listener_;
     Place place_;
+    std::optional<Place> before_reset_;  // While a Logon that asks for one is unanswered.
     int saved_unused_from_ = 0;
     fix::Numbering numbers_;
     fix::Engine engine_;
@@ -87,6 +96,10 @@ private:
     boost::circular_buffer<Sent> sent_{16'384};
     std::optional<fix::Outgoing> first_question_;
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
+    int gap_ends_at_ = 0;                       // The number that showed the latest gap.
+    bool may_reset_ = false;     // The last call got in step, or its old numbers were refused.
+    bool left_in_step_ = false;  // For its daily reset.
+    bool has_alerted_ = false;   // Of a loss, since the venue last answered a TestRequest.
     bool has_called_ = false;
     bool is_logged_on_ = false;
     bool is_in_step_ = false;
@@ -97,6 +110,7 @@ private:
     Instant dial_at_;
     Duration pause_{};
     Instant test_at_;
+    Instant heard_at_;
     Instant unanswered_since_ = Instant::max();
     Instant order_unsent_since_ = Instant::max();
 };

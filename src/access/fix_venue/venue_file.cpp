@@ -32,6 +32,18 @@ public:
         return value;
     }
 
+    std::vector<std::string> texts(std::string_view key) {
+        const toml::node* node = find(key, false);
+        std::vector<std::string> values;
+        require(node == nullptr || node->is_array(), key, "a list of texts in quotes");
+        if (node == nullptr || !node->is_array()) return values;
+        for (const toml::node& each : *node->as_array()) {
+            require(each.is_string(), key, "a list of texts in quotes");
+            values.push_back(each.value_or(std::string()));
+        }
+        return values;
+    }
+
     template <class Value>
     Value value(std::string_view key, Value fallback, std::string_view wanted) {
         const toml::node* node = find(key, false);
@@ -197,6 +209,12 @@ Result<VenueFile> load_venue_file(const std::filesystem::path& path) {
     const double step = top.value("price_step", to_double(file.price_step), steps);
     top.require(step >= 1e-6 && step <= 1e6, "price_step", steps);
     file.asks_for_open_orders = top.value("ask_for_open_orders", true, "true or false");
+    file.drop_copy.is_drop_copy = true;
+    const bool shares = top.value("shares_drop_copy", false, "true or false");
+    if (document->contains("shares_drop_copy")) {
+        file.sharing = shares ? adapter::DropCopy::shared : adapter::DropCopy::own;
+    }
+    file.whole_symbols = top.texts("whole_symbols");
     top.refuse_others();
     return status.map([&] {
         file.price_step = price_near(step);

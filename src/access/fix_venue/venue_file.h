@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "headroom/adapter.h"
 #include "runtime/address.h"
 #include "runtime/tls.h"
 
@@ -20,6 +21,7 @@ struct SessionSettings {
     std::string password;
     std::chrono::seconds heartbeat{30};
     bool reset_on_logon = false;
+    bool is_drop_copy = false;
     std::vector<std::int64_t> resets_s;  // Since 1970, for each day from a week ago on.
 };
 
@@ -28,6 +30,8 @@ struct VenueFile {
     SessionSettings drop_copy;
     Price price_step{10'000};  // A market order's collar is rounded inwards to a multiple of it.
     bool asks_for_open_orders = true;
+    adapter::DropCopy sharing = adapter::DropCopy::unstated;
+    std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
 };
 
 // It holds passwords, so it is refused if other users have access to it. It sets TZ for a

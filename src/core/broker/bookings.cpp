@@ -19,10 +19,10 @@ std::uint32_t hash_of(const Values&... values) {
     return static_cast<std::uint32_t>(Trades::key_of(text)) | 1U;
 }
 
-// One copy of a bust may have the terms, and the other not.
+// One copy of a bust may have the terms, and the other not. So may one of a trade have the price.
 std::uint32_t terms_in(const Event& event) {
     const bool has_terms = event.news == News::fill || event.news == News::correction;
-    return has_terms ? hash_terms(event.quantity, event.price) : 0;
+    return has_terms && event.price != Price{} ? hash_terms(event.quantity, event.price) : 0;
 }
 
 // Some venues give an order a new name with each amend, or another on the drop copy.
@@ -81,6 +81,11 @@ std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
 Result<> Bookings::book(Instant now, const Arrival& arrival) {
     const Event& event = arrival.event;
     const Tickets::Named order = orders_.find(event);
+    if (order.ticket == nullptr) {
+        const Result<bool> is_theirs = is_for_sibling(event);
+        if (!is_theirs && !is_dismissed(arrival)) return tl::unexpected(is_theirs.error());
+        if (is_theirs.value_or(true)) return {};
+    }
     const bool is_summary = event.part == Part::summary && order.ticket == nullptr;
     if (is_summary && has_leg(arrival)) return {};
     bool is_unclear = false;
@@ -93,6 +98,9 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     if (is_unclear)
         return failure("it has the name of an earlier trade, and may or may not be that");
     if (event.news == News::unreadable) return tl::unexpected(event.cause);
+    if (may_be_forgotten(arrival)) {
+        return failure("it may be a repeat of a trade before the last {}", Trades::remembered);
+    }
     if (is_summary) return failure("it sums up a spread, none of whose legs is booked");
     if (event.quantity < 0 || event.quantity > order_quantity_max) {
         return failure("its quantity is out of range");
@@ -109,6 +117,8 @@ Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
     const std::uint32_t terms = terms_in(event);
     bool agrees = terms == 0 || trade.first_terms == 0 || terms == trade.first_terms;
     if (trade.is_dismissed != 0) return agrees ? Likeness::same : Likeness::other;
+    const bool undoes = event.news == News::bust || event.news == News::correction;
+    if (event.news != News::unreadable && undoes != (trade.fill_back != 0)) agrees = false;
     if (trade.origin != Origin::ours && event.news != News::unreadable) {
         const bool is_elsewhere =
             securities_.find(event.security, trade.instrument).value_or(trade.instrument) !=
@@ -127,6 +137,57 @@ Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
     return agrees ? Likeness::unclear : Likeness::other;
 }
 
+// A broker's drop copy often has all of the firm's trades, whichever session made them.
+Result<bool> Bookings::is_for_sibling(const Event& event) {
+    const auto sibling = orders_.sibling_of(event);
+    if (!sibling) return false;
+    const adapter::DropCopy sharing = circumstances_.siblings.drop_copy;
+    if (sharing == adapter::DropCopy::own) return false;
+    if (sharing == adapter::DropCopy::shared || RequestName::is_signed(event.id) ||
+        RequestName::is_signed(event.replaces)) {
+        return true;
+    }
+    return failure(
+        "exchange:{} trades its instrument, and may have booked it too (say so with "
+        "shares_drop_copy)",
+        *sibling);
+}
+
+bool Bookings::is_dismissed(const Arrival& arrival) {
+    return std::ranges::any_of(
+        trades_.named(Trades::key_of(arrival.event.trade)), [&](auto number) {
+            return trades_[number].is_dismissed != 0 &&
+                   compare(trades_[number], arrival, nullptr) == Likeness::same;
+        });
+}
+
+bool Bookings::may_be_forgotten(const Arrival& arrival) const {
+    const Event& event = arrival.event;
+    const Trade* oldest = trades_.horizon();
+    if (oldest == nullptr || follows_v1_) return false;
+    if (event.time_s != 0 && oldest->time_s != 0) return event.time_s <= oldest->time_s;
+    if (event.day != 0 && oldest->day != 0) return event.may_be_repeat && event.day <= oldest->day;
+    return event.may_be_repeat && arrival.business_date == oldest->business_date;
+}
+
+// Venues put a zero for a price that isn't known yet. A derivative may really have that price, as a
+// spread's leg or at an order's own limit, and a future a lower one.
+Result<> Bookings::check_price(const Event& event, InstrumentId instrument,
+                               const Ticket* ticket) const {
+    if (follows_v1_ || !event.is_verbatim || event.price > Price{} || event.quantity == 0 ||
+        !reference_.is_listed(instrument)) {
+        return {};
+    }
+    const InstrumentKind kind = reference_.contract(instrument).kind;
+    const bool is_meant =
+        event.part == Part::leg || (ticket != nullptr && ticket->terms.request.price == Price{});
+    if (event.price < Price{} ? kind == InstrumentKind::future
+                              : kind != InstrumentKind::stock && is_meant) {
+        return {};
+    }
+    return failure("its price is not above zero");
+}
+
 bool Bookings::has_leg(const Arrival& summary) {
     const auto legs = trades_.named(0, key_of_legs(summary.event), 1);
     return !legs.empty() && !is_of_another_day(trades_[legs.front()], summary.event) &&
@@ -140,6 +201,7 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
     trade.quantity = static_cast<std::int32_t>(event.quantity);
     if (order.ticket == nullptr) {
         if (auto read = read_terms(event, trade); !read) return read;
+        if (auto checked = check_price(event, trade.instrument, nullptr); !checked) return checked;
         const InstrumentId underlying = reference_.contract(trade.instrument).underlying;
         if (!follows_v1_ && reference_.edition_of(underlying) > arrival.edition) {
             return failure("its underlying has been split, loaded or revised since it came");
@@ -148,6 +210,9 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
     } else {
         const Ticket& ticket = *order.ticket;
         if (auto checked = orders_.check_terms(event, ticket); !checked) return checked;
+        if (auto checked = check_price(event, ticket.terms.request.instrument, &ticket); !checked) {
+            return checked;
+        }
         if (!follows_v1_ && has_outlived_its_shares(ticket, reference_)) {
             return failure("its instrument has been split or loaded since its order ended");
         }
@@ -210,6 +275,9 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     Trade& fill = trades_[*found];
     const auto after = after_undoing(fill, event);
     if (!after) return tl::unexpected(after.error());
+    if (event.news == News::correction) {
+        if (auto checked = check_price(event, after->instrument, named); !checked) return checked;
+    }
     const bool is_ours = fill.origin == Origin::ours || named != nullptr;
     const std::uint64_t ticket = named != nullptr ? named->number : fill.ticket;
     post(now, fill, true);
@@ -287,6 +355,9 @@ Result<Trade> Bookings::after_undoing(const Trade& fill, const Event& event) {
 Result<> Bookings::read_terms(const Event& event, Trade& trade) {
     const auto account = reference_.find_account(event.account);
     if (!account) return failure("its account is not imported");
+    if (event.security.strike != Price{} && circumstances_.heard.may_miss_a_split()) {
+        return failure("shard 0 isn't heard, and may have changed the strikes");
+    }
     const auto instrument = securities_.find(event.security);
     if (!instrument) return failure("its instrument is not imported, or not named in full");
     trade.account = *account;

@@ -17,8 +17,12 @@ struct Arrival {
 class Bookings {
 public:
     Bookings(const Reference& reference, SecurityIndex& securities, PlacedOrders& orders,
-             venue::Clearing& clearing)
-        : reference_(reference), securities_(securities), orders_(orders), clearing_(clearing) {}
+             venue::Clearing& clearing, const Circumstances& circumstances)
+        : reference_(reference),
+          securities_(securities),
+          orders_(orders),
+          clearing_(clearing),
+          circumstances_(circumstances) {}
 
     // A repeat succeeds too.
     Result<> book(Instant now, const Arrival& arrival);
@@ -39,6 +43,11 @@ private:
 
     Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
     bool has_leg(const Arrival& summary);
+    Result<bool> is_for_sibling(const adapter::Event& event);
+    bool is_dismissed(const Arrival& arrival);
+    [[nodiscard]] bool may_be_forgotten(const Arrival& arrival) const;
+    [[nodiscard]] Result<> check_price(const adapter::Event& event, InstrumentId instrument,
+                                       const Ticket* ticket) const;
     Result<> book_fill(Instant now, const Arrival& arrival, Tickets::Named order);
     Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);
     Result<> undo(Instant now, const Arrival& arrival, const Ticket* named);
@@ -52,6 +61,7 @@ private:
     SecurityIndex& securities_;
     PlacedOrders& orders_;
     venue::Clearing& clearing_;
+    const Circumstances& circumstances_;
     Trades trades_;
     bool follows_v1_ = false;
 };

@@ -17,22 +17,28 @@ public:
           securities_(reference_),
           stops_(settings.topology, clearing_),
           orders_(settings, logins_, clearing_, observer_,
-                  {host, reference_, securities_, stops_, outlet}),
-          bookings_(reference_, securities_, orders_, clearing_),
+                  {host, reference_, securities_, stops_, outlet, circumstances_}),
+          bookings_(reference_, securities_, orders_, clearing_, circumstances_),
           held_(host, bookings_, stops_) {
         clearing_.name_holders_by(reference_);
+        note_ends();
     }
 
     [[nodiscard]] const Reference& reference() const override { return reference_; }
     [[nodiscard]] const std::string& bookmark() const override { return bookmark_; }
+    [[nodiscard]] ReferenceHeard reference_heard() const override { return circumstances_.heard; }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (follows_v1_) replay_v1(now, frame);
         if (from == self_) return on_link(now, frame);
         host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
-            const auto end = ends_at_start_.extract(confirm.shard);
-            if (end && confirm.saved > end.mapped()) outlet_.on_books_lost(confirm.shard);
+            const auto end = unchecked_ends_.find(confirm.shard);
+            if (end == unchecked_ends_.end()) return;
+            if (confirm.saved > end->second) return outlet_.on_books_lost(confirm.shard);
+            unchecked_ends_.erase(end);
         });
+        // Only a closed day is asked about, and shard 0's word of that may never come.
+        if (frame.type == RestQuery::type) circumstances_.heard.day_closed = true;
         host_.dispatch<venue::ExchangeControl>(frame, [&](const venue::ExchangeControl& control) {
             if (control.action > venue::ExchangeAction::cancel_all) return host_.reject_frame();
             on_control(now, from, control);
@@ -62,7 +68,9 @@ public:
                                stops_.save(),
                                {reference_.since(founded_with_), reference_.revised_since(0),
                                 reference_.restated_since(0)},
-                               bookmark_});
+                               bookmark_,
+                               circumstances_,
+                               {unchecked_ends_.begin(), unchecked_ends_.end()}});
         return bytes;
     }
 
@@ -87,9 +95,8 @@ public:
             !orders_.take_back(now, std::move(saved->orders), follows_v1_)) {
             return failure("the adapter's books are damaged");
         }
-        for (std::uint32_t shard = 0; shard < settings_.topology.shards; ++shard) {
-            ends_at_start_[shard] = clearing_.drop_copy(shard).end();
-        }
+        unchecked_ends_ = {saved->unchecked_ends.begin(), saved->unchecked_ends.end()};
+        circumstances_ = saved->circumstances;
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
         held_.restore(std::move(saved->held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
@@ -102,8 +109,18 @@ private:
     [[nodiscard]] const venue::Orders& orders() const override { return orders_; }
 
     [[nodiscard]] std::string doubt() const override {
+        if (!circumstances_.heard.is_current) {
+            return "doesn't hear shard 0, and would miss a change of its instruments";
+        }
         const std::string held = held_.doubt();
         return held.empty() ? orders_.doubt() : held;
+    }
+
+    // An end from an earlier start stays: the venue's resends may since have filled the lack.
+    void note_ends() {
+        for (std::uint32_t shard = 0; shard < settings_.topology.shards; ++shard) {
+            unchecked_ends_.emplace(shard, clearing_.drop_copy(shard).end());
+        }
     }
 
     bool learn(const Learned& news) {
@@ -118,7 +135,18 @@ private:
         host_.dispatch<StateChanged>(frame,
                                      [&](auto changed) { orders_.set_state(changed.state); });
         host_.dispatch<LossSuspected>(frame, [&](auto) { orders_.ask_about_all(now); });
-        host_.dispatch<Restarted>(frame, [&](auto) { orders_.on_restart(now); });
+        host_.dispatch<Restarted>(frame, [&](auto) { note_ends(), orders_.on_restart(now); });
+        host_.dispatch<InUse>(frame, [&](auto) {
+            venue::DropCopy& first = clearing_.drop_copy(0);
+            if (first.end() == 0) first.push({.kind = DropKind::cleared});  // It has no effect.
+        });
+        host_.dispatch<Siblings>(frame,
+                                 [&](Siblings now_are) { circumstances_.siblings = now_are; });
+        host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
+            if (std::exchange(circumstances_.heard, heard).may_miss_a_split()) {
+                held_.on_reference_changed(now);
+            }
+        });
         host_.dispatch<Bookmarked>(frame, [&](const auto& set) { bookmark_ = set.bookmark; });
         host_.dispatch<Reported>(frame, [&](const Reported& reported) { on(now, reported); });
         host_.dispatch<Learned>(frame, [&](const Learned& news) { on(now, news); });
@@ -174,6 +202,7 @@ private:
     Extent founded_with_;
     Reference reference_;
     Outlet& outlet_;
+    Circumstances circumstances_;
     SecurityIndex securities_;
     Stops stops_;
     PlacedOrders orders_;
@@ -182,8 +211,8 @@ private:
     std::string bookmark_;
     VenueAnswer last_answer_;
     bool follows_v1_ = false;
-    // Of the drop copies whose shards have yet to confirm, and so have been sent nothing since.
-    std::map<std::uint32_t, std::uint64_t> ends_at_start_;
+    // Of the drop copies whose shards have not confirmed since a start, as they were then.
+    std::map<std::uint32_t, std::uint64_t> unchecked_ends_;
 };
 
 }  // namespace

@@ -29,6 +29,27 @@ struct Bookmarked {
 struct Restarted {
     static constexpr MessageType type = 474;
 };
+// Whether shard 0 has just confirmed that the reference data is its own, and what it last said of
+// the day. Contracts change while that is closed.
+struct ReferenceHeard {
+    static constexpr MessageType type = 479;
+    bool is_current = true;
+    bool day_closed = false;
+
+    [[nodiscard]] bool may_miss_a_split() const { return !is_current && day_closed; }
+    friend bool operator==(ReferenceHeard, ReferenceHeard) = default;
+};
+// A request is about to leave. A ledger must hear of these books, or empty ones would pass for
+// them.
+struct InUse {
+    static constexpr MessageType type = 480;
+};
+struct Siblings {
+    static constexpr MessageType type = 481;
+    std::uint32_t adapters = 0;  // A bit for each other exchange node that is one.
+    adapter::DropCopy drop_copy = adapter::DropCopy::unstated;
+    std::uint8_t padding[3]{};
+};
 // Imports and revisions.
 struct Learned {
     static constexpr MessageType type = 475;
@@ -50,6 +71,7 @@ public:
     using Counter::Counter;
     [[nodiscard]] virtual const Reference& reference() const = 0;
     [[nodiscard]] virtual const std::string& bookmark() const = 0;
+    [[nodiscard]] virtual ReferenceHeard reference_heard() const = 0;
 };
 
 std::unique_ptr<Broker> make_broker(Host& host, const Settings& settings, NodeId self,

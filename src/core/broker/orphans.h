@@ -21,7 +21,7 @@ public:
         : host_(host), reference_(reference), stops_(stops), outlet_(outlet) {}
 
     // For news of an order that has no ticket.
-    void on_event(const adapter::Event& event);
+    void on_event(const adapter::Event& event, bool is_an_adapters);
     // Only while cancels can be sent.
     void on_tick(Instant now);
     // False if it has no such order.

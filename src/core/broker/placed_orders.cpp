@@ -14,10 +14,11 @@ using venue::Login;
 using venue::OpenOrder;
 
 // A price that is no whole number of millionths may come back rounded the other way.
-bool is_within(const adapter::Event& event, const OrderRequest& terms) {
+bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity undone) {
     const std::int64_t beyond =
         signed_quantity(terms.side, event.price.micros - terms.price.micros);
-    return event.quantity + event.open <= terms.quantity && (event.price == Price{} || beyond <= 1);
+    return event.quantity + event.open <= terms.quantity - undone &&
+           (event.price == Price{} || beyond <= 1);
 }
 
 std::string_view doubt_about(const Ticket& ticket) {
@@ -41,14 +42,16 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
       securities_(around.securities),
       stops_(around.stops),
       outlet_(around.outlet),
+      circumstances_(around.circumstances),
       orphans_(host_, reference_, stops_, outlet_) {}
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& /*handling*/) const {
     const Extent known = reference_.extent();
-    return state_ == State::up && !closing_.contains(login.place) &&
-           !stops_.refuses(request.account) && raw(request.account) < known.accounts &&
-           is_for_holder(request) && reference_.is_listed(request.instrument);
+    return state_ == State::up && !circumstances_.heard.may_miss_a_split() &&
+           !closing_.contains(login.place) && !stops_.refuses(request.account) &&
+           raw(request.account) < known.accounts && is_for_holder(request) &&
+           reference_.is_listed(request.instrument);
 }
 
 bool PlacedOrders::is_for_holder(const OrderRequest& request) const {
@@ -60,7 +63,7 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling) {
     const Ticket& ticket = tickets_.add(
         {.login = book_[slot].login, .terms = {request, handling}, .labels = std::string(labels_)},
-        host_.random());
+        host_.random(), follows_v1_);
     numbers_[slot] = ticket.number;
     tickets_.await(now, ticket);
     send(Ask::order, ticket, ticket.terms, 0);
@@ -107,6 +110,12 @@ std::uint64_t PlacedOrders::cancels_waiting() const {
            orphans_.size();
 }
 
+std::uint64_t PlacedOrders::day_orders() const {
+    return Orders::day_orders() - tickets_.count_awaited([](const Ticket& each) {
+        return each.is_open() && each.wants_cancel && !each.terms.handling.outlives_the_day();
+    });
+}
+
 std::string PlacedOrders::doubt() const {
     if (state_ != State::up) return "is not in step with its venue, which may have trades for it";
     const std::size_t count = tickets_.count_awaited(
@@ -145,7 +154,7 @@ void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::
                   .security = security_of(reference_, order.instrument),
                   .side = order.side,
                   .short_sale = order.short_sale,
-                  .quantity = order.quantity,
+                  .quantity = order.quantity - (ask == Ask::amend ? ticket.undone : 0),
                   .price = order.price,
                   .is_market = (order.flags & OrderRequest::market) != 0,
                   .handling = terms.handling,
@@ -214,12 +223,20 @@ Tickets::Named PlacedOrders::find(const adapter::Event& event) {
     if (named = tickets_.find(event.replaces); named.ticket != nullptr) return named;
     // An order from outside may have the venue's name of one of ours from another day.
     Ticket* ticket =
-        RequestName::parse(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
+        tickets_.is_an_adapters(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
     if (ticket == nullptr || !check_terms(event, *ticket)) return {};
     const OrderRequest& terms = ticket->terms.request;
     const bool is_ours = (event.account.empty() || reference_.find_account(event.account)) &&
                          securities_.find(event.security, terms.instrument) == terms.instrument;
     return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
+}
+
+std::optional<std::uint32_t> PlacedOrders::sibling_of(const adapter::Event& event) {
+    const std::uint32_t siblings = circumstances_.siblings.adapters;
+    const auto id = siblings != 0 ? securities_.find(event.security) : std::nullopt;
+    if (!id) return std::nullopt;
+    const std::uint32_t home = exchange_of(topology_, *id, reference_.contract(*id));
+    return (siblings >> home & 1) != 0 ? std::optional(home) : std::nullopt;
 }
 
 // A venue may put the firm's own account in a report, and name a derivative by its root alone.
@@ -244,7 +261,10 @@ Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ti
 
 void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     const auto [found, version] = find(event);
-    if (found == nullptr) return orphans_.on_event(event);
+    if (found == nullptr) {
+        if (event.news == News::accepted && sibling_of(event)) return;
+        return orphans_.on_event(event, tickets_.is_an_adapters(event.id));
+    }
     Ticket& ticket = *found;
     ticket.last_version = std::max(ticket.last_version, version);
     const bool lasts = ticket.terms.handling.outlives_the_day();
@@ -262,7 +282,10 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
         ticket.reported = event.quantity;
         ticket.has_ended = ticket.is_open();
-        if (ticket.stage == Stage::stray) on_ended(now, ticket);
+        // An end with more filled than stands may be from before the bust that reopened it.
+        if (ticket.stage == Stage::stray && (follows_v1_ || !ticket.lacks_fills())) {
+            on_ended(now, ticket);
+        }
     } else {
         // The drop copy may have been ahead of this. Only an answer or a bust lowers the count.
         const bool may_lower = ticket.is_overdue || !event.undoes.empty();
@@ -292,12 +315,14 @@ void PlacedOrders::on_accepted(Instant now, Ticket& ticket, std::uint64_t versio
 }
 
 void PlacedOrders::check_charge(Instant now, Ticket& ticket, const adapter::Event& event) {
+    // Undone lots are out of the venue's count, but no longer charged.
+    const Quantity undone = event.is_latest ? ticket.undone : 0;
     if (ticket.is_open()) {
-        if (ticket.is_uncharged || is_within(event, ticket.terms.request)) return;
-        if (ticket.is_amending() && is_within(event, ticket.amend.request)) return;
+        if (ticket.is_uncharged || is_within(event, ticket.terms.request, undone)) return;
+        if (ticket.is_amending() && is_within(event, ticket.amend.request, undone)) return;
         give_up(now, ticket, "has been restated to more lots or a worse price");
     } else if (ticket.stage != Stage::stray && event.open > 0 &&
-               event.quantity + event.open > ticket.filled) {
+               event.quantity + event.open > ticket.filled - undone) {
         give_up(now, ticket, "is open again after its end");
     }
 }
@@ -421,6 +446,7 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
                              .account = terms.account,
                              .instrument = terms.instrument,
                              .quantity = has_token ? covered : fill.quantity - covered,
+                             .connection = has_token && order != nullptr && order->reduce_only != 0,
                              .side = terms.side,
                              .short_sale = terms.short_sale};
         if (part.quantity > 0) clearing_.on_fill(now, part);

@@ -2,6 +2,7 @@
 // it is sent until the venue has said that it is over.
 #pragma once
 
+#include "broker/circumstances.h"
 #include "broker/orphans.h"
 #include "broker/security_index.h"
 #include "broker/tickets.h"
@@ -33,6 +34,7 @@ public:
         SecurityIndex& securities;
         Stops& stops;
         Outlet& outlet;
+        const Circumstances& circumstances;
     };
 
     PlacedOrders(const Settings& settings, venue::Logins& logins, venue::Clearing& clearing,
@@ -47,6 +49,8 @@ public:
 
     // The order that the event is about, if it has one.
     Tickets::Named find(const adapter::Event& event);
+    // The other adapter that takes the orders in the event's instrument, if one does.
+    std::optional<std::uint32_t> sibling_of(const adapter::Event& event);
     [[nodiscard]] std::uint64_t last_ticket() const { return tickets_.last_number(); }
     // Fails if the event names another side, or another account or instrument that is known.
     Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
@@ -71,6 +75,7 @@ public:
     bool may_close(const venue::Login& login) override;
     [[nodiscard]] std::uint64_t loose_ends() const override { return strays_ + orphans_.size(); }
     [[nodiscard]] std::uint64_t cancels_waiting() const override;
+    [[nodiscard]] std::uint64_t day_orders() const override;
     // See Counter::doubt().
     [[nodiscard]] std::string doubt() const;
 
@@ -117,6 +122,7 @@ private:
     SecurityIndex& securities_;
     Stops& stops_;
     Outlet& outlet_;
+    const Circumstances& circumstances_;
     Tickets tickets_;
     Orphans orphans_;
     boost::unordered_flat_map<Slot, std::uint64_t> numbers_;

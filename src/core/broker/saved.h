@@ -17,6 +17,8 @@ struct Saved {
     std::vector<AccountId> stopped;
     Learned reference;
     std::string bookmark;
+    Circumstances circumstances;
+    std::vector<std::pair<std::uint32_t, std::uint64_t>> unchecked_ends;
 };
 
 }  // namespace headroom::broker

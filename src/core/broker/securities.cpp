@@ -4,6 +4,11 @@ namespace headroom::broker {
 
 namespace {
 
+constexpr int years_max = 10;
+constexpr int undated_year = 2027;
+
+int year_of(Date date) { return int{std::chrono::year_month_day{day_of(date)}.year()}; }
+
 // The instruments file gives a future no maturity, so that is read from a symbol such as ESH27.
 void add_maturity(adapter::Security& future, Date today) {
     constexpr std::string_view months = "FGHJKMNQUVXZ";
@@ -17,9 +22,12 @@ void add_maturity(adapter::Security& future, Date today) {
     int year = parse_number<int>(symbol.substr(letter + 1)).value_or(0);
     if (digits == 2) year += 2000;
     if (digits == 1) {
-        const int last_year = int{std::chrono::year_month_day{day_of(today)}.year()} - 1;
+        const int last_year = year_of(today) - 1;
         year = last_year + (year + 10 - last_year % 10) % 10;
     }
+    // Nothing is listed so far ahead, or still trades so long after: DAX40 is a name.
+    const int this_year = today == Date::unknown ? undated_year : year_of(today);
+    if (digits == 2 && (year < this_year - years_max || year > this_year + years_max)) return;
     future.underlying = symbol.substr(0, letter);
     future.expiry = fmt::format("{:04}-{:02}", year, month + 1);
 }

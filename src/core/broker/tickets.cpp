@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/parse.h"
+#include "broker/trades.h"
 
 namespace headroom::broker {
 namespace {
@@ -11,6 +12,16 @@ constexpr Duration wait_min = 1s;
 constexpr Duration wait_max = 32s;
 constexpr std::string_view letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
 constexpr std::size_t books_letters = 6;
+constexpr std::size_t drawn_letters = 4;
+
+std::string lengthened(std::string text, std::size_t size, std::uint64_t number) {
+    for (; text.size() < size; number /= letters.size()) text += letters[number % letters.size()];
+    return text;
+}
+
+std::string with_signature(std::string_view drawn) {
+    return lengthened(std::string(drawn), books_letters, Trades::key_of(drawn));
+}
 
 }  // namespace
 
@@ -25,14 +36,29 @@ std::optional<RequestName> RequestName::parse(std::string_view id) {
     return RequestName{id.substr(0, books_letters), *number, *version};
 }
 
+std::string RequestName::draw_books(std::uint64_t random) {
+    return with_signature(lengthened({}, drawn_letters, random));
+}
+
+bool RequestName::is_signed(std::string_view id) {
+    return parse(id) && id.starts_with(with_signature(id.substr(0, drawn_letters)));
+}
+
+// Version 1 kept one BOOKS for good, which the oldest ticket has for as long as any does.
+bool Tickets::is_an_adapters(std::string_view id) const {
+    const auto name = RequestName::parse(id);
+    return RequestName::is_signed(id) ||
+           (name && !tickets_.empty() && tickets_.begin()->second.books == name->books);
+}
+
 std::string RequestName::text() const {
     if (version == 0) return fmt::format("{}-{}", books, number);
     return fmt::format("{}-{}-{}", books, number, version);
 }
 
-Ticket& Tickets::add(Ticket ticket, std::uint64_t random) {
-    for (; books_.size() < books_letters; random /= letters.size()) {
-        books_ += letters[random % letters.size()];
+Ticket& Tickets::add(Ticket ticket, std::uint64_t random, bool is_v1) {
+    if (books_.empty()) {
+        books_ = is_v1 ? lengthened({}, books_letters, random) : RequestName::draw_books(random);
     }
     ticket.number = ++last_number_;
     ticket.books = books_;

@@ -2,6 +2,7 @@
 //
 // The first request about an order is named BOOKS-NUMBER, and later ones BOOKS-NUMBER-VERSION.
 // BOOKS is drawn anew at each start, as books that are new or from a backup repeat their numbers.
+// Its last two letters follow from the first four, which tells it from a name such as MANUAL-17.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -77,6 +78,9 @@ struct RequestName {
 
     // Empty if no adapter would give it.
     static std::optional<RequestName> parse(std::string_view id);
+    static std::string draw_books(std::uint64_t random);
+    // Whether its BOOKS is one that draw_books() gives. Those of version 1 are not.
+    static bool is_signed(std::string_view id);
     [[nodiscard]] std::string text() const;
 };
 
@@ -97,7 +101,9 @@ public:
         std::uint64_t version = 0;
     };
 
-    Ticket& add(Ticket ticket, std::uint64_t random);
+    Ticket& add(Ticket ticket, std::uint64_t random, bool is_v1);
+    // Whether an adapter gave this name, though perhaps after these books were backed up.
+    [[nodiscard]] bool is_an_adapters(std::string_view id) const;
     void rename_books() { books_.clear(); }
     [[nodiscard]] std::uint64_t last_number() const { return last_number_; }
     Ticket* find(std::uint64_t number);

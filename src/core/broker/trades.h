@@ -53,6 +53,10 @@ public:
     // Of the fill that this trade is, or undoes. Zero if that is forgotten.
     [[nodiscard]] Number fill_of(Number number) const;
     [[nodiscard]] Number next() const { return first_ + entries_.size(); }
+    // The oldest, if any before it may have been forgotten.
+    [[nodiscard]] const Trade* horizon() const {
+        return entries_.size() < remembered ? nullptr : &entries_.front().trade;
+    }
     void add(const Trade& trade);
     void dismiss_all_of(const std::set<AccountId>& accounts);
     [[nodiscard]] std::vector<Trade> save() const;

@@ -184,7 +184,8 @@ struct DropEvent {
     AccountId account{};
     InstrumentId instrument{};
     std::int32_t quantity = 0;
-    std::uint32_t connection = 0;  // For an unsaved order.
+    // For an unsaved order. A fill or a release has 1 here if its order was reduce-only.
+    std::uint32_t connection = 0;
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
     std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
@@ -325,7 +326,8 @@ struct RestAnswer {
     // Open orders, other than those that stay, and drop copy events that no ledger has yet saved.
     // An adapter adds one while its venue may have a trade that is not booked.
     std::uint64_t unsettled = 0;
-    std::string cause;  // Why that is not zero, in words that follow the node's name.
+    std::string cause;             // Why that is not zero, in words that follow the node's name.
+    std::uint64_t day_orders = 0;  // Open ones that end with the day, and have no cancel standing.
 };
 
 }  // namespace headroom

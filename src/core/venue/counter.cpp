@@ -45,6 +45,12 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
     host_.dispatch<LoginSilent>(frame, [&](const auto& silent) { on_silent(now, silent.login); });
     host_.dispatch<DatedCancel>(frame, [&](const auto& dated) { on_dated(now, dated); });
+    host_.dispatch<OrdersQuery>(frame, [&](const OrdersQuery& query) {
+        host_.send(from, OrdersAnswer{query, orders().resting_of(now, query.account)});
+    });
+    host_.dispatch<CancelForDeficit>(frame, [&](const CancelForDeficit& cancel) {
+        for (const Token& token : cancel.tokens) orders().cancel_for_deficit(now, token);
+    });
     host_.dispatch<RestQuery>(frame, [&](const auto& query) { on_rest_query(now, from, query); });
     on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
 }
@@ -198,7 +204,8 @@ void Counter::on_cancel(Instant now, Instant decided, Frame frame) {
 
 void Counter::on_rest_query(Instant now, NodeId from, const RestQuery& query) {
     const std::uint64_t kept = orders().keep_lasting(now, query.ending);
-    RestAnswer answer{query.id, orders().open_orders() - kept + drop_backlog(), doubt()};
+    RestAnswer answer{query.id, orders().open_orders() - kept + drop_backlog(), doubt(),
+                      orders().day_orders()};
     if (!answer.cause.empty()) {
         ++answer.unsettled;
     } else if (answer.unsettled != 0) {

@@ -18,10 +18,10 @@ bool can_amend(const OpenOrder& order, const OrderRequest& amend) {
 
 Orders::Orders(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
                ExchangeObserver& observer)
-    : logins_(logins),
+    : topology_(settings.topology),
+      logins_(logins),
       clearing_(clearing),
       book_(accounts),
-      topology_(settings.topology),
       remember_for_(3 * settings.unsaved_age_max),
       lease_term_(settings.lease_term),
       observer_(observer) {}
@@ -277,6 +277,12 @@ std::uint64_t Orders::keep_lasting(Instant now, std::span<const InstrumentId> en
     return kept;
 }
 
+std::uint64_t Orders::day_orders() const {
+    return open_orders() - std::ranges::count_if(handlings_.all(), [](const auto& each) {
+               return each.second.handling.outlives_the_day();
+           });
+}
+
 void Orders::trim_reduce_only(Instant now, Instant decided, const Closable& limit) {
     for (const Slot slot : slots_beyond(limit.key.account, decided, {&limit, 1}, true)) {
         cancel_because(now, slot, CancelCause::position_closed);
@@ -390,6 +396,7 @@ DropEvent Orders::drop_event(const OpenOrder& order, DropKind kind) const {
             .account = order.account,
             .instrument = order.instrument,
             .quantity = order.open_quantity(),
+            .connection = kind != DropKind::resting && order.reduce_only != 0,
             .kind = kind,
             .side = order.side,
             .short_sale = order.short_sale};

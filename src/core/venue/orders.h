@@ -2,6 +2,7 @@
 // subclass decides what becomes of each: a script, or a real venue.
 #pragma once
 
+#include "protocol/deficit.h"
 #include "venue/book.h"
 #include "venue/clearing.h"
 #include "venue/handlings.h"
@@ -30,6 +31,9 @@ public:
     void cancel_login(Instant now, Instant decided, const Login& login, CancelCause cause);
     // When a cancel for the account's deficit last ended an order.
     [[nodiscard]] Instant deficit_eased_at(AccountId account) const;
+    // These two are in orders_deficit.cpp.
+    [[nodiscard]] std::vector<RestingOrder> resting_of(Instant now, AccountId account) const;
+    void cancel_for_deficit(Instant now, const Token& token);
     void cancel_on_disconnect(Instant now, const Login& login);
     // Of the orders that outlive a day, cancels those in `ending` and counts the others.
     std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
@@ -42,6 +46,8 @@ public:
 
     [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
     [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
+    // See RestAnswer.
+    [[nodiscard]] virtual std::uint64_t day_orders() const;
     [[nodiscard]] Saved save(Instant now) const;
     // For those of `saved` that have one, in the same order.
     [[nodiscard]] std::vector<Handled> save_handlings(const Saved& saved) const;
@@ -89,6 +95,7 @@ protected:
     }
     [[nodiscard]] DropEvent drop_event(const OpenOrder& order, DropKind kind) const;
 
+    Topology topology_;
     Logins& logins_;
     Clearing& clearing_;
     Book book_;
@@ -130,7 +137,6 @@ private:
     template <class Push>
     void list_part(const Listing& listing, std::size_t end, Push&& push) const;
 
-    Topology topology_;
     Duration remember_for_;
     Duration lease_term_;
     ExchangeObserver& observer_;

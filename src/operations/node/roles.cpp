@@ -1,14 +1,11 @@
 #include "node/roles.h"
 
-#include <sys/eventfd.h>
 #include <sys/resource.h>
 
-#include "adapter/durable_exchange.h"
 #include "archive/archiver.h"
 #include "config/founding.h"
 #include "console/node.h"
 #include "directory/member.h"
-#include "disk/file_disk.h"
 #include "journal/keeper.h"
 #include "journal/log.h"
 #include "ledger/node.h"
@@ -16,6 +13,8 @@
 #include "node/leader_cores.h"
 #include "node/lender_thread.h"
 #include "node/model_program.h"
+#include "node/node_disk.h"
+#include "node/venue_role.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
 #include "runtime/clock.h"
@@ -34,20 +33,6 @@ struct Stage {
 
     [[nodiscard]] std::uint32_t index() const { return loop.self().index; }
     [[nodiscard]] Result<Reference> reference() const { return config::founding_reference(file); }
-
-    [[nodiscard]] Result<std::unique_ptr<disk::FileDisk>> open_disk(
-        std::uint64_t reserve_bytes = 0) const {
-        auto disk = disk::open_file_disk(
-            file.disk_folder(loop.self()), [&host = loop] { return host.disk_delay(); },
-            reserve_bytes);
-        if (!disk) return disk;
-        const int descriptor = (*disk)->wake_descriptor();
-        loop.watch(descriptor, [descriptor] {
-            eventfd_t count = 0;
-            eventfd_read(descriptor, &count);
-        });
-        return disk;
-    }
 };
 
 Result<> run_keeper(const Stage& stage) {
@@ -64,11 +49,12 @@ Result<> run_keeper(const Stage& stage) {
     constexpr std::uint64_t reserve_bytes = 64 << 20;
     journal::KeeperSizes sizes;
     if (stage.file.small_files) sizes.segment_bytes = 256 << 10;
-    return stage.open_disk(reserve_bytes).map([&](const auto& disk) {
+    const auto run = [&](journal::Disk& disk) {
         stage.loop.run(
-            *journal::make_keeper(stage.loop, *disk, stage.settings, stage.index(), sizes),
+            *journal::make_keeper(stage.loop, disk, stage.settings, stage.index(), sizes),
             stage.settings.centre_gather());
-    });
+    };
+    return with_disk(stage.file, stage.loop, run, reserve_bytes);
 }
 
 Result<> run_ledger(const Stage& stage) {
@@ -90,8 +76,8 @@ Result<> run_ledger(const Stage& stage) {
     ledger::Lender lender(stage.settings, reference->accounts().size(), stage.index(),
                           !cpus.empty());
     const std::jthread lending = start_lender(lender, **datagrams, cpus);
-    return stage.open_disk().map([&](const auto& disk) {
-        const auto ledger = ledger::make_node(stage.loop, *disk, stage.settings, *reference,
+    return with_disk(stage.file, stage.loop, [&](journal::Disk& disk) {
+        const auto ledger = ledger::make_node(stage.loop, disk, stage.settings, *reference,
                                               stage.index(), policies, sizes, &lender);
         OnLeaderCores node(stage.loop, *ledger, stage.file.cpus_of("leader"));
         stage.loop.run(node, stage.settings.centre_gather());
@@ -105,8 +91,8 @@ Result<> run_archiver(const Stage& stage) {
     if (stage.file.cpus_of(node_name(stage.loop.self())).empty()) {
         setpriority(PRIO_PROCESS, 0, least_priority);
     }
-    return stage.open_disk().map([&](const auto& disk) {
-        stage.loop.run(*archive::make_archiver(stage.loop, *disk, stage.settings, stage.index()));
+    return with_disk(stage.file, stage.loop, [&](journal::Disk& disk) {
+        stage.loop.run(*archive::make_archiver(stage.loop, disk, stage.settings, stage.index()));
     });
 }
 
@@ -133,14 +119,7 @@ Result<> run_feed(const Stage& stage) {
 }
 
 Result<> run_exchange(const Stage& stage) {
-    const auto reference = stage.reference();
-    if (!reference) return tl::unexpected(reference.error());
-    const auto exchange = adapter::DurableExchange::open(
-        stage.loop, runtime::now(), stage.file.disk_folder(stage.loop.self()) / "books",
-        [&](Host& host) { return venue::make_exchange(host, stage.settings, *reference); });
-    if (!exchange) return tl::unexpected(exchange.error());
-    stage.loop.run(**exchange, stage.settings.centre_gather());
-    return (*exchange)->checkpoint(runtime::now());
+    return run_simulated_exchange(stage.file, stage.loop, stage.settings);
 }
 
 Result<> run_console(const Stage& stage) {

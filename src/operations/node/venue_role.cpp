@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 
+#include "adapter/durable_exchange.h"
 #include "base/system_failure.h"
+#include "config/founding.h"
 #include "fix_venue/link.h"
+#include "runtime/clock.h"
 
 namespace headroom::node {
 
@@ -24,9 +27,30 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
         return failure("can't run its command: {}", last_error());
     }
     return fix_venue::load_venue_file(folder / placement.venue_file).map([&](const auto& venue) {
-        adapter::Adapter adapter({file.path, self.index});
+        adapter::Adapter adapter(
+            {.cluster_file = file.path, .index = self.index, .drop_copy = venue.sharing});
         fix_venue::run_link(adapter, venue);
     });
+}
+
+Result<> run_simulated_exchange(const config::ClusterFile& file, runtime::Loop& loop,
+                                const Settings& settings) {
+    const auto reference = config::founding_reference(file);
+    if (!reference) return tl::unexpected(reference.error());
+    const config::Path folder = file.disk_folder(loop.self());
+    const auto make = [&](Host& host, const Settings& in_force) {
+        return venue::make_exchange(host, in_force, *reference);
+    };
+    return config::cluster_id(file)
+        .and_then([&](config::ClusterId cluster) { return config::claim_folder(folder, cluster); })
+        .and_then([&] {
+            return adapter::DurableExchange::open(loop, runtime::now(), settings, folder / "books",
+                                                  make);
+        })
+        .and_then([&](const auto& exchange) {
+            loop.run(*exchange, settings.centre_gather());
+            return exchange->checkpoint(runtime::now());
+        });
 }
 
 }  // namespace headroom::node

@@ -158,6 +158,12 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
                   .bid_min = std::min(low, high),
                   .bid_max = std::max(low, high)};
     if (is_sum || event.kind == DropKind::resting) return book.add_resting(lot);
+    if (is_listed && !seat && event.connection != 0) {
+        // An adopted reduce-only order takes its right to close with it.
+        const ClosingKey key{event.account, event.instrument, event.side};
+        const Quantity ended = std::min<Quantity>(book.stake_of(key, {}).held(), event.quantity);
+        if (ended > 0) book.closing_stake(key, {}).granted -= ended;
+    }
     if (is_listed) book.end_resting(lot);
     if (event.kind == DropKind::fill) book_trade(exchange, event);
 }
@@ -166,6 +172,7 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
     AccountBook& book = edit(event.account);
     const Quantity quantity = signed_quantity(event.side, event.quantity);
     book.holding(event.instrument).quantity += quantity;
+    note_night_fill(event.account, event.instrument, quantity);
     const double multiplier = reference_.contract(event.instrument).multiplier;
     const WideMicros cost = cost_of(quantity, event.price, multiplier);
     add_cash(event.account, -cost);

@@ -1,5 +1,7 @@
 #include "ledger/failover/detour.h"
 
+#include "protocol/deficit.h"
+
 namespace headroom::ledger {
 
 void Detour::on_message(NodeId from, Frame frame) {
@@ -15,6 +17,11 @@ void Detour::on_message(NodeId from, Frame frame) {
         if (detoured.exchange >= exchanges_) return host_.reject_frame();
         host_.send_frame({Role::exchange, detoured.exchange},
                          {detoured.request_type, detoured.request});
+    });
+    host_.dispatch<OrdersAnswer>(frame, [&](const OrdersAnswer& answer) {
+        const auto leader = leaders_.find(answer.query.shard);
+        if (leader != leaders_.end() && from.role == Role::exchange)
+            host_.send(leader->second, answer);
     });
     host_.dispatch<DropBatch>(frame, [&](DropBatch& batch) {
         const auto leader = leaders_.find(batch.shard);
