@@ -182,6 +182,10 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
 
 Result<std::uint64_t> export_positions(Session& session, const config::Path& file) {
     if (auto fresh = session.refresh(ledger_patience); !fresh) return tl::unexpected(fresh.error());
+    // A shard that lacked half of a move would show the same shares twice.
+    for (std::uint32_t shard = 1; shard < session.shards(); ++shard) {
+        if (auto copied = session.catch_up(shard); !copied) return tl::unexpected(copied.error());
+    }
     const Reference& reference = *session.reference();
     return write_table(file, {"account", "symbol", "quantity"}, [&](Table& table) -> Result<> {
         for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
