@@ -134,6 +134,29 @@ TEST_F(LoopTest, ReplacesAConnectionThatHangs) {
     EXPECT_THAT(right.numbers(), testing::Not(testing::Contains(1)));
 }
 
+TEST_F(LoopTest, WhatIsSentLateInACutArrivesWithoutBeingRepeated) {
+    LoopOptions over_tcp = options(left_id);
+    over_tcp.dial_nearby = false;
+    Peer left(over_tcp), right(options(right_id));
+    ASSERT_TRUE(left.reach(right));
+    if (!lose_packets(right_port, [](int) { return true; })) {
+        GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+    }
+    const std::size_t before = own_descriptors().size();
+    left.send(right_id, {1});
+    ASSERT_TRUE(support::eventually([&] { return own_descriptors().size() > before; }))
+        << "it dials";
+    left.send(right_id, {2});
+    settle(left);
+    // The old connection stays cut, as if TCP's next try were far off.
+    lose_packets(right_port, [](int socket) {
+        int listens = 0;
+        socklen_t size = sizeof listens;
+        return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) == 0 && listens == 0;
+    });
+    EXPECT_TRUE(support::eventually([&] { return std::ranges::count(right.numbers(), 2) == 1; }));
+}
+
 TEST_F(LoopTest, LearnsAnAddressWhileRunning) {
     LoopOptions alone = options(left_id);
     alone.addresses.erase(right_id);

@@ -19,6 +19,7 @@ constexpr std::size_t spares_max = 3;
 constexpr int accepts_per_turn_max = 32;
 constexpr std::size_t full_turn_bytes = 512 << 10;
 constexpr std::size_t ration_bytes = 16 << 10;
+constexpr std::size_t in_doubt_bytes_max = 1 << 20;
 
 std::uint64_t key_of(NodeId node) { return std::bit_cast<std::uint64_t>(node); }
 
@@ -87,6 +88,10 @@ void Network::send(NodeId to, Frame frame) {
     }
     if (peer.route == nullptr && queue.empty()) peer.waiting_since = now();
     append_frame(queue, frame, ++sequence_, hop_.stamp());
+    if (peer.in_doubt && frame.body.size() < in_doubt_bytes_max) {
+        if (peer.in_doubt->size() > in_doubt_bytes_max) peer.in_doubt.emplace();
+        append_frame(*peer.in_doubt, frame, sequence_, hop_.stamp());
+    }
     if (!std::exchange(peer.has_output, true)) with_output_.push_back(&peer);
 }
 
@@ -217,6 +222,7 @@ void Network::on_open(Peer& peer, Connection& connection) {
     if (restarted) {
         peer.process = connection.peer_process();
         peer.sequence_seen = 0;
+        peer.in_doubt.reset();
     }
     const auto useless = those(peer.connections, [&](const Connection& other) {
         return &other != &connection && other.state() == State::open &&
@@ -243,6 +249,12 @@ void Network::on_closed(Peer& peer, Connection& connection) {
         const auto others = in_state(peer.connections, State::open);
         peer.route = others.empty() ? nullptr : others.back();
         if (others.empty()) hangups_.push_back(peer.id);
+        // A lease may not outlast the wait for its next renewal. The receiver drops repeats.
+        if (peer.route != nullptr && peer.in_doubt) {
+            peer.route->output().append(peer.in_doubt->bytes());
+            if (!std::exchange(peer.has_output, true)) with_output_.push_back(&peer);
+        }
+        peer.in_doubt.reset();
     }
     if (peer.connections.empty()) peer.waiting = {};
 }
@@ -282,6 +294,9 @@ void Network::sweep(Instant now) {
             peer.waiting = {};
         const bool stalled =
             peer.route != nullptr && peer.sent_since_heard && peer.route->stalled();
+        if (!stalled) peer.in_doubt.reset();
+        if (stalled && !peer.in_doubt) peer.in_doubt.emplace();
+        if (stalled) peer.dial_after = {};
         if (stalled || !peer.waiting.empty()) dial(now, peer);
     }
     boost::unordered::erase_if(peers_, [](const auto& entry) {

@@ -48,6 +48,8 @@ private:
         Connection* route = nullptr;
         ByteQueue waiting;  // For a route.
         Instant waiting_since;
+        // While the route is stalled: the latest frames, to be sent again on its replacement.
+        std::optional<ByteQueue> in_doubt;
         Instant dial_after;
         std::optional<Instant> sought_since;  // The first call since one got through.
         std::string refusal;
