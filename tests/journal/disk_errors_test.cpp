@@ -1,4 +1,5 @@
 // Disk errors that pass, on every disk at once, as when the nodes share one.
+#include "journal/messages.h"
 #include "journal/site.h"
 
 namespace headroom::journal {
@@ -108,6 +109,24 @@ TEST_F(Checkpointed, AFailedReadIsRepeated) {
     world.start(ledger(1));
     world.run_for(1s);
     EXPECT_NE(site.ledger_node(1)->shard(0).digest(), 0);
+}
+
+TEST_F(Checkpointed, OneThatIsAheadOfTheKeepersForAMomentRaisesNoAlert) {
+    // As if the keepers' answers were from before the checkpoint.
+    const Duration until = world.now() + 1s;
+    world.on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (frame.type != Vote::type || world.now() >= until) return true;
+        Vote vote = wire::decode<Vote>(frame.body).value_or(Vote{});
+        if (vote.state.saved <= 1) return true;
+        vote.state.saved = 1;
+        vote.state.lineage.truncate(1);
+        world.host(from).send(to, vote);
+        return false;
+    };
+    for (std::uint32_t index = 0; index < 3; ++index) world.start(ledger(index));
+    world.run_for(5s);
+    EXPECT_TRUE(site.leader(0));
+    EXPECT_FALSE(site.logged("Refusing to lead"));
 }
 
 TEST_F(Checkpointed, AnotherClustersIsIgnored) {

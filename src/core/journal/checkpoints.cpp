@@ -31,7 +31,7 @@ Bytes Checkpoints::state() const {
     return record_ ? record().subspan(sizeof(RecordHeader)) : Bytes{};
 }
 
-bool Checkpoints::draft(Index index, const StateMachine& state, std::size_t bytes_expected) {
+bool Checkpoints::draft(Index index, const Replayer& state, std::size_t bytes_expected) {
     if (!drafting()) {
         // Growing would copy it all at once. Pages that are never written cost nothing.
         if (draft_.capacity() <= record().size() * 5 / 4)
@@ -105,6 +105,13 @@ void Checkpoints::finish_reading(Instant now) {
 
 void Checkpoints::search() {
     if (stage_ == Stage::idle) stage_ = Stage::starting;
+}
+
+void Checkpoints::widen_search(const Topology& topology, std::uint32_t node) {
+    peers_.clear();
+    for (std::uint32_t peer = 0; peer < topology.ledgers; ++peer) {
+        if (peer != node) peers_.push_back({Role::ledger, peer});
+    }
 }
 
 void Checkpoints::on_tick(Instant now) {

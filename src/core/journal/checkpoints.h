@@ -16,9 +16,13 @@ public:
 
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
+    // In place of on_tick, for one that only serves what is on its disk.
+    void finish_reading(Instant now);
 
     // Looks for a newer checkpoint on the peers. A new object is already doing so.
     void search();
+    // From now on it asks every ledger, as one may have had the shard before more were added.
+    void widen_search(const Topology& topology, std::uint32_t node);
     [[nodiscard]] bool searching() const { return stage_ != Stage::idle; }
 
     [[nodiscard]] Index index() const { return index_; }
@@ -35,7 +39,7 @@ public:
 
     // A checkpoint is tens of megabytes, and the same thread may be leading another shard. So it is
     // drafted one part at a time, while the state stands still. True once it is whole and kept.
-    bool draft(Index index, const StateMachine& state, std::size_t bytes_expected);
+    bool draft(Index index, const Replayer& state, std::size_t bytes_expected);
     [[nodiscard]] bool drafting() const { return parts_drafted_ != 0; }
     void drop_draft();
 
@@ -45,7 +49,6 @@ private:
     void answer(NodeId from, const CheckpointQuery& query);
     void on_part(Instant now, NodeId from, const CheckpointPart& part);
     void pull(Instant now);
-    void finish_reading(Instant now);
     bool adopt(Bytes record);
     void keep(Buffer record);
     [[nodiscard]] Bytes record() const { return record_ ? Bytes(*record_) : Bytes{}; }

@@ -39,6 +39,10 @@ public:
     [[nodiscard]] bool has_sifted() const { return sifted_; }
     void note_dropped(Index dropped) { recaller_.note_dropped(dropped); }
     [[nodiscard]] bool is_behind_keepers() const { return recaller_.is_dropped(wanted_); }
+    // It waits for an entry that is neither kept nor archived.
+    [[nodiscard]] bool is_stranded() const {
+        return ready_.empty() && recaller_.end_of_loss(wanted_).has_value();
+    }
 
     // Besides the entries that a keeper knows to be saved, takes those of this lineage.
     void accept(Lineage lineage);

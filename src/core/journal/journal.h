@@ -48,18 +48,25 @@ public:
 std::unique_ptr<Sealer> make_sealer(Host& host, const Settings& settings, Incarnation incarnation);
 
 // The deterministic state that a shard's journal describes.
-class StateMachine {
+class Replayer {
 public:
-    virtual ~StateMachine() = default;
+    virtual ~Replayer() = default;
     // A saved entry that this node did not append in its present term. Never an empty one.
     virtual void apply(Instant now, Index index, Bytes entry) = 0;
     // Adds one small part of a checkpoint, counting from zero, and says whether it was the last.
     // Called only while following, with nothing unsaved and nothing applied between the parts.
     [[nodiscard]] virtual bool checkpoint_part(std::size_t part, Buffer& out) const = 0;
-    // Its thread has urgent work, so checkpoints are better left to the other standby.
-    [[nodiscard]] virtual bool is_busy() const { return false; }
     // Replaces the state with a checkpoint's or, given no bytes, with the empty state.
     virtual void restore(Instant now, Bytes checkpoint) = 0;
+};
+
+// One that can lead too.
+class StateMachine : public Replayer {
+public:
+    // Its thread has urgent work, so checkpoints are better left to the other standby.
+    [[nodiscard]] virtual bool is_busy() const { return false; }
+    // A second state, from which a leader that has no standby takes its checkpoints.
+    [[nodiscard]] virtual std::unique_ptr<Replayer> make_replayer() const { return nullptr; }
     // The leader seems to be gone. Does a small part of what taking office needs, and says whether
     // all is done. Entries may still follow, and on_elected comes only straight after a yes.
     [[nodiscard]] virtual bool prepare(Instant /*now*/) { return true; }

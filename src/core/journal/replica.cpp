@@ -19,6 +19,8 @@ namespace {
 // In leader timeouts: how long each rank of a new cluster waits for the one before it to start.
 constexpr int founding_patience = 10;
 constexpr Duration search_interval = 10s;
+constexpr Duration stranded_search_interval = 1s;
+constexpr Duration alert_after = 3s;  // What lasts less is a late message, or a search under way.
 constexpr Index warm_lag_entries = 200;
 constexpr Duration resigned_for = 5s;
 constexpr std::uint64_t busy_checkpoint_factor = 4;
@@ -29,6 +31,20 @@ std::uint32_t rank_of(const Topology& topology, std::uint32_t node, std::uint32_
     return rank.value_or(0);
 }
 
+// A condition that deserves one alert, if it lasts.
+class Spell {
+public:
+    bool begins_to_last(Instant now) {
+        if (!since_) since_ = now;
+        return now - *since_ >= alert_after && !std::exchange(told_, true);
+    }
+    void end() { since_.reset(); }
+
+private:
+    std::optional<Instant> since_;
+    bool told_ = false;
+};
+
 class ShardReplica final : public Replica {
 public:
     ShardReplica(Host& host, Disk& disk, const Settings& settings, std::uint32_t node,
@@ -37,6 +53,7 @@ public:
           settings_(settings),
           sizes_(sizes),
           journal_(journal_of_shard(shard)),
+          node_(node),
           rank_(rank_of(settings.topology, node, shard)),
           state_(state),
           checkpoints_(host, disk, settings.topology, node, shard),
@@ -57,10 +74,12 @@ public:
         }
         if (takeover_) run_takeover(now);
         if (leading_) invite_standby(now);
+        if (leading_ && second_state_) checkpoint_alone(now);
         if (leading_ || checkpoints_.searching()) return;
         if (!cursor_ || checkpoints_.index() > applied_) restore(now);
         if (is_leaderless()) checkpoints_.drop_draft();
         if (!checkpoints_.drafting()) follow(now);
+        watch_for_loss(now);
         if (!takeover_) watch_leader(now);
         if (may_lead_soon() && state_.prepare(now) && takeover_ && takeover_->won()) {
             lead_if_caught_up(now);
@@ -123,9 +142,41 @@ private:
         ballot_.reset();
     }
 
+    // The state that is the journal up to `applied_`.
+    Replayer& follower() { return second_state_ ? *second_state_ : state_; }
+
+    // A leader's own state holds unsaved entries, and can't stand still for a draft.
+    void checkpoint_alone(Instant now) {
+        if (!cursor_) restore(now);
+        if (!checkpoints_.drafting()) follow(now);
+        draft_if_due();
+    }
+
+    void draft_if_due() {
+        if ((checkpoints_.drafting() || checkpoint_due()) &&
+            checkpoints_.draft(applied_, follower(), 4 * sizes_.checkpoint_every_bytes)) {
+            bytes_since_checkpoint_ = 0;
+        }
+    }
+
+    void watch_for_loss(Instant now) {
+        if (!cursor_->is_stranded()) return stranded_.end();
+        if (stranded_.begins_to_last(now)) {
+            host_.log(
+                Severity::alert,
+                fmt::format("Shard {} needs entry {}, which is in no archive, and no ledger has "
+                            "a later checkpoint: put the old packs back, and restart the archivers",
+                            raw(journal_), applied_ + 1));
+        }
+        if (now < wide_search_at_) return;
+        wide_search_at_ = now + stranded_search_interval;
+        checkpoints_.widen_search(settings_.topology, node_);
+        checkpoints_.search();
+    }
+
     void restore(Instant now) {
         checkpoints_.drop_draft();
-        state_.restore(now, checkpoints_.state());
+        follower().restore(now, checkpoints_.state());
         applied_ = checkpoints_.index();
         bytes_since_checkpoint_ = 0;
         cursor_.emplace(host_, settings_.topology, journal_, applied_ + 1,
@@ -133,6 +184,7 @@ private:
     }
 
     [[nodiscard]] bool is_leaderless() const {
+        if (leading_) return false;
         return takeover_ || (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
     }
 
@@ -149,8 +201,7 @@ private:
             const auto item = cursor_->next();
             if (!item) break;
             applied_ = item->stamp.index;
-            applied_at_ = now;
-            if (!item->bytes.empty()) state_.apply(now, applied_, item->bytes);
+            if (!item->bytes.empty()) follower().apply(now, applied_, item->bytes);
             bytes += item->bytes.size() + sizeof(RecordHeader);
             bytes_since_checkpoint_ += item->bytes.size() + sizeof(RecordHeader);
         }
@@ -171,6 +222,7 @@ private:
         if (std::exchange(promised_, promised) < promised) {
             bids_from_ = now + 2 * settings_.leader_heartbeat;
         }
+        if (applied_ <= saved) ahead_.end();
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
             if (now >= bids_from_ && !ahead_of_keepers(now) &&
                 (promised != 0 || had_time_to_found(now))) {
@@ -179,9 +231,8 @@ private:
         } else if (is_far_behind(saved) && now >= search_at_) {
             search_at_ = now + search_interval;
             checkpoints_.search();
-        } else if ((checkpoints_.drafting() || checkpoint_due()) && !is_leaderless() &&
-                   checkpoints_.draft(applied_, state_, 4 * sizes_.checkpoint_every_bytes)) {
-            bytes_since_checkpoint_ = 0;
+        } else if (!is_leaderless()) {
+            draft_if_due();
         }
     }
 
@@ -193,9 +244,12 @@ private:
     bool ahead_of_keepers(Instant now) {
         const auto best = ballot_->best_of_quorum([](const Vote&) { return true; });
         const Index last = ballot_->votes()[*best].state.lineage.last;
-        if (applied_ <= last) return false;
-        // The votes may only be older than the last entry that was read.
-        if (now - applied_at_ > settings_.leader_timeout && !std::exchange(alerted_, true)) {
+        if (applied_ <= last) {
+            ahead_.end();
+            return false;
+        }
+        // The votes may only be older than the last entry that was read, or than a checkpoint.
+        if (ahead_.begins_to_last(now)) {
             host_.log(Severity::alert,
                       fmt::format("Refusing to lead shard {}: this node has applied {} entries, "
                                   "but the keepers hold only {}",
@@ -244,6 +298,10 @@ private:
         if (applied_ != lineage.last) return;
         leading_ = true;
         cursor_.reset();
+        // Without a checkpoint, the keepers could never drop this journal.
+        if (settings_.topology.replicas() == 1 && settings_.archivers != 0) {
+            second_state_ = state_.make_replayer();
+        }
         // Counting terms gives a small number that ascends as the epochs do.
         const std::uint64_t term = lineage.terms.size();
         host_.log(Severity::info,
@@ -256,6 +314,8 @@ private:
         if (leading_) {
             applied_ = takeover_->saved();
             leading_ = false;
+            cursor_.reset();
+            second_state_.reset();
             uninvited_ = 0;
             // Cut off from the keepers too, it can't bid until it is back, and is then as fit as
             // any.
@@ -274,8 +334,10 @@ private:
     Settings settings_;
     ReplicaSizes sizes_;
     JournalId journal_;
+    std::uint32_t node_;
     std::uint32_t rank_;
     StateMachine& state_;
+    std::unique_ptr<Replayer> second_state_;  // Only while it leads with no standby.
     Checkpoints checkpoints_;
     Unrest unrest_;
     std::optional<Cursor> cursor_;  // Present while the state is the journal up to `applied_`.
@@ -284,17 +346,18 @@ private:
     Index applied_ = 0;
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant started_at_;
-    Instant applied_at_;
     Epoch promised_ = 0;
     Instant bids_from_;
     Instant bid_at_;
     Succession succession_ = Succession::after_silence;
     Instant search_at_;
+    Instant wide_search_at_;
     Instant resigned_until_;
     Instant invite_at_;
     std::uint32_t uninvited_ = 0;
     bool leading_ = false;
-    bool alerted_ = false;
+    Spell ahead_;
+    Spell stranded_;
 };
 
 }  // namespace
