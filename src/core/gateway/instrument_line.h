@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <bit>
 
 #include "model/lot.h"
 
@@ -45,6 +46,15 @@ public:
         own.kind = kind_.load(relaxed);
         return own;
     }
+    // The last price of its underlying that had lasted, and about the last such volatility.
+    void believe(model::Mark mark) {
+        believed_price_ = mark.underlying;
+        believed_volatility_ = std::bit_cast<std::uint32_t>(mark.volatility * 1.004F) >> 16;
+    }
+    [[nodiscard]] model::Mark believed() const {
+        const std::uint32_t upper_half = believed_volatility_.load(relaxed);
+        return {believed_price_.load(relaxed), std::bit_cast<float>(upper_half << 16)};
+    }
     [[nodiscard]] double multiplier() const { return multiplier_.load(relaxed); }
     [[nodiscard]] bool is_option() const { return kind_.load(relaxed) >= InstrumentKind::call; }
     [[nodiscard]] bool is_for(InstrumentId id) const {
@@ -55,6 +65,7 @@ private:
     static constexpr auto relaxed = std::memory_order_relaxed;
 
     std::atomic<InstrumentKind> kind_{};
+    std::atomic<std::uint16_t> believed_volatility_{0x7fc0};  // Both are NaN until they are set.
     std::atomic<float> scan_range_{0};
     std::atomic<double> multiplier_{0};
     std::atomic<float> floor_{0};
@@ -62,6 +73,7 @@ private:
     std::atomic<float> strike_{0};
     std::atomic<float> root_years_{0};
     std::atomic<float> part_{1};
+    std::atomic<float> believed_price_{NAN};
 };
 static_assert(sizeof(InstrumentLine) == 64);
 

@@ -1,6 +1,7 @@
 #include "ledger/limits/runs.h"
 
 #include "ledger/limits/outcomes.h"
+#include "ledger/prices/doubted_gains.h"
 #include "model/own.h"
 
 namespace headroom::ledger {
@@ -16,7 +17,7 @@ constexpr Duration own_run_age_min = 200ms;
 constexpr double first_run_cost_s = 0.3;
 // While any run is overdue, one job in so many goes to the oldest, so that no account starves.
 constexpr std::uint64_t overdue_one_in = 4;
-// A run may take in a doubtful gain of this part of equity, or a book of many names would starve.
+// A run may make doubtful room of this part of equity, or a book of many names would starve.
 constexpr double doubtful_gain_part_max = 0.01;
 constexpr Duration doubt_rest = 250ms;
 constexpr std::size_t doubts_per_call = 16;
@@ -142,14 +143,9 @@ std::optional<double> Runs::priority_of(Instant now, AccountId id, const RunCand
 bool Runs::waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market) {
     const Books& books = office_.books;
     const AccountBook& book = books.account(id);
-    const Beliefs& beliefs = budgets_.marks().beliefs;
-    const Basis basis{books.reference(), book};
-    const auto [equity, gain] = book.run_completed == 0 || books.is_outdated(id)
-                                    ? beliefs.worth_anew(basis, market)
-                                    : Beliefs::Worth{to_double(book.outcome.equity),
-                                                     beliefs.gain_on_run(basis, market) +
-                                                         beliefs.gain_on_fills(basis, market)};
-    if (gain <= doubtful_gain_part_max * std::abs(equity)) return false;
+    const auto [gain, worth] = run_in_doubt({books.reference(), book}, budgets_.marks(), market,
+                                            book.run_completed != 0 && !books.is_outdated(id));
+    if (gain <= doubtful_gain_part_max * worth) return false;
     doubted_until_.resize(books.size());
     doubted_until_[books.place_of(id)] = now + doubt_rest;
     if (now >= warn_at_) {

@@ -5,23 +5,18 @@
 namespace headroom::ledger {
 namespace {
 
-// In scan ranges, or in the scenarios' shocks of a volatility.
-constexpr double doubted_beyond = 2;
-constexpr double stays_within = 1;
+using model::Band;
+using model::doubted_beyond;
+using model::stays_within;
 
-constexpr std::size_t aged_at_once = 256;
-constexpr Duration age_interval = 4ms;
-
-double figure_of(const Contract& contract, Price tick) {
-    return contract.is_option() ? model::volatility_of(contract, tick) : to_double(tick);
-}
+constexpr int market_names_min = 3;
+constexpr int jump = 2;  // As a leaning.
 
 }  // namespace
 
-Beliefs::Band Beliefs::Band::around(const Contract& contract, double centre, double ranges) {
-    const double range = contract.is_option() ? model::volatility_shock * centre
-                                              : model::scan_size(contract, centre);
-    return {static_cast<float>(centre), float_above(ranges * range + 1e-6 * std::abs(centre))};
+Beliefs::Quote Beliefs::Quote::of(InstrumentId id, const Contract& contract,
+                                  std::span<const Price> ticks) {
+    return {model::at_tick(contract, ticks[index_of(id)]), ticks[index_of(contract.underlying)]};
 }
 
 double Beliefs::Quote::lot_value() const {
@@ -35,76 +30,128 @@ bool Beliefs::Quote::is_near(const Quote& other, const Reference& reference) con
                                          .has(contract.volatility));
 }
 
-void Beliefs::add(InstrumentId id, const Contract& contract) {
-    const std::size_t index = index_of(id);
-    bands_.resize(std::max(bands_.size(), index + 1));
-    stays_.resize(bands_.size());
-    bands_[index] =
-        Band::around(contract, figure_of(contract, opening_tick(contract)), doubted_beyond);
-    stays_[index] = {};
+void Beliefs::add(InstrumentId id, const Contract& contract, Slot slot) {
+    figures_.add(id, contract);
+    watched_.resize(figures_.size());
+    leanings_.resize(std::max<std::size_t>(leanings_.size(), slot + 1));
+    Watched& watched = watched_[index_of(id)];
+    if (watched.slot) set_leaning(*watched.slot, 0);
+    ticked_ -= watched.has_ticked ? 1 : 0;
+    watched = {contract.is_option() ? std::nullopt : std::optional(slot)};
+}
+
+void Beliefs::set_leaning(Slot slot, int ranges) {
+    const int before = std::exchange(leanings_[slot], ranges);
+    fallen_ += int{ranges < 0} - int{before < 0};
+    risen_ += int{ranges > 0} - int{before > 0};
+    jumped_ += int{std::abs(ranges) == jump} - int{std::abs(before) == jump};
+}
+
+void Beliefs::follow(std::uint32_t index, Price tick) {
+    const std::optional<Slot> slot = watched_[index].slot;
+    if (!slot) return;
+    const Band& seen = figures_[index].seen;
+    const double move = to_double(tick) - seen.centre;
+    const int ranges =
+        int{std::abs(move) > seen.reach / doubted_beyond} + int{std::abs(move) > seen.reach};
+    set_leaning(*slot, move < 0 ? -ranges : ranges);
+}
+
+void Beliefs::on_tick(InstrumentId id, Price tick) {
+    Watched& watched = watched_[index_of(id)];
+    if (watched.slot && !std::exchange(watched.has_ticked, true)) ++ticked_;
+    if (figures_.has_seen(index_of(id)) && !figures_[index_of(id)].seen.has(to_double(tick))) {
+        watched.has_jumped = true;
+    }
+    follow(index_of(id), tick);
 }
 
 void Beliefs::age(Instant now, Duration wait, const Reference& reference,
                   std::span<const Price> ticks, bool are_fresh) {
-    if (now < age_at_) return;
-    age_at_ = now + age_interval;
-    for (std::size_t left = std::min(aged_at_once, stays_.size()); left > 0; --left) {
-        const auto index = static_cast<std::uint32_t>(next_++ % stays_.size());
-        const Contract& contract = reference.contract(reference.id_at(index));
-        const double figure = figure_of(contract, ticks[index]);
-        Stay& stay = stays_[index];
-        if (!are_fresh || stay.since > now || !stay.band.has(figure)) {
-            stay = {Band::around(contract, figure, stays_within), now};
-        } else if (now - stay.since >= wait) {
-            bands_[index] = Band::around(contract, figure, doubted_beyond);
-        }
+    for (const std::uint32_t index : figures_.age(now, wait, reference, ticks, are_fresh)) {
+        follow(index, ticks[index]);
     }
 }
 
 void Beliefs::confirm(InstrumentId id, const Reference& reference, std::span<const Price> ticks) {
-    for (std::uint32_t index = 0; index < bands_.size(); ++index) {
+    for (std::uint32_t index = 0; index < figures_.size(); ++index) {
         const Contract& contract = reference.contract(reference.id_at(index));
         if (index != index_of(id) && contract.underlying != id) continue;
-        bands_[index] = Band::around(contract, figure_of(contract, ticks[index]), doubted_beyond);
+        figures_.confirm(index, contract, ticks[index]);
+        follow(index, ticks[index]);
     }
 }
 
-Beliefs::Quote Beliefs::quote_of(InstrumentId id, const Contract& contract,
-                                 std::span<const Price> ticks) {
-    return {model::at_tick(contract, ticks[index_of(id)]), ticks[index_of(contract.underlying)]};
+bool Beliefs::is_market_wide(double move) const {
+    const int names = move < 0 ? fallen_ : risen_;
+    return names >= market_names_min && 2 * names >= ticked_;
 }
 
-bool Beliefs::doubts_any(InstrumentId id, const Contract& contract,
-                         std::span<const Price> ticks) const {
-    if (doubts(contract.underlying, ticks[index_of(contract.underlying)])) return true;
-    return contract.is_option() && ticks[index_of(id)] > Price{} && doubts(id, ticks[index_of(id)]);
+// A run that was already near the doubted figure has left nothing to wait for. One that is far from
+// all that this leader has seen is from before a jump that it has missed.
+bool Beliefs::doubts_move(InstrumentId id, const Contract& contract, double from, double to) const {
+    if (Band::around(contract, from, stays_within).has(to)) return false;
+    const std::uint32_t index = index_of(id);
+    return figures_[index].doubts(to) ||
+           (!figures_.has_lasted(index) && !watched_[index].has_jumped &&
+            !Band::around(contract, from, doubted_beyond).has(to));
+}
+
+Beliefs::Quote Beliefs::as_run(const Basis& basis, const Holding& holding, Quote now) const {
+    const Contract& listed = basis.reference.contract(holding.instrument);
+    const Price price = basis.price_of(holding, listed);
+    if (doubts_move(listed.underlying, basis.reference.contract(listed.underlying),
+                    to_double(price), to_double(now.price))) {
+        now.price = price;
+    }
+    const double volatility = basis.as_run(holding, listed).volatility;
+    if (listed.is_option() && now.contract.volatility != volatility &&
+        doubts_move(holding.instrument, listed, volatility, now.contract.volatility)) {
+        now.contract.volatility = volatility;
+    }
+    return now;
+}
+
+Beliefs::Quote Beliefs::before_jump(InstrumentId id, Quote now) const {
+    Contract& contract = now.contract;
+    if (const Band& seen = figures_[index_of(contract.underlying)].seen;
+        !seen.has(to_double(now.price))) {
+        now.price = price_near(seen.centre);
+    }
+    if (const Band& seen = figures_[index_of(id)].seen;
+        contract.is_option() && !seen.has(contract.volatility)) {
+        contract.volatility = seen.centre;
+    }
+    return now;
 }
 
 Beliefs::Quote Beliefs::believed(InstrumentId id, Quote quote) const {
+    const auto put_back = [&](InstrumentId of, double figure) -> std::optional<double> {
+        const auto& belief = figures_[index_of(of)];
+        if (!belief.doubts(figure)) return std::nullopt;
+        return belief.seen.has(figure) ? belief.stated.centre : belief.seen.centre;
+    };
     Contract& contract = quote.contract;
-    if (doubts(contract.underlying, quote.price)) {
-        quote.price = price_near(bands_[index_of(contract.underlying)].centre);
+    if (const auto price = put_back(contract.underlying, to_double(quote.price))) {
+        quote.price = price_near(*price);
     }
-    if (const Band& band = bands_[index_of(id)];
-        contract.is_option() && !band.has(contract.volatility)) {
-        contract.volatility = band.centre;
+    if (contract.is_option()) {
+        contract.volatility = put_back(id, contract.volatility).value_or(contract.volatility);
     }
     return quote;
 }
 
-// A run that was already near the doubted price has left nothing to wait for.
-double Beliefs::gain_on_run(const Basis& basis, std::span<const Price> ticks) const {
-    double gain = 0;
-    for (const Holding& holding : basis.book.holdings) {
-        const Contract& contract = basis.reference.contract(holding.instrument);
-        const auto lots = static_cast<double>(basis.lots_of(holding));
-        if (lots == 0 || !doubts_any(holding.instrument, contract, ticks)) continue;
-        const Quote now = quote_of(holding.instrument, contract, ticks);
-        const Quote then{basis.as_run(holding, contract), basis.price_of(holding, contract)};
-        if (now.is_near(then, basis.reference)) continue;
-        gain += lots * (now.lot_value() - then.lot_value());
-    }
-    return std::max(gain, 0.0);
+// The last run's lots may be from before a split. Its prices may be too, but then the contracts
+// have the new ones, which are an operator's word.
+Beliefs::Quote Beliefs::anew(const Basis& basis, const Holding& holding, const Quote& now) const {
+    const Contract& contract = basis.reference.contract(holding.instrument);
+    const Quote stated{contract, basis.reference.contract(contract.underlying).opening_price};
+    const Quote before = believed(holding.instrument, now);
+    if (before.is_at(now) || now.is_near(stated, basis.reference)) return now;
+    const Quote then = basis.lots_of(holding) == 0
+                           ? before
+                           : Quote{basis.as_run(holding, contract), holding.run_price};
+    return now.is_near(then, basis.reference) ? now : then;
 }
 
 // Lots that were traded at the doubted price have gained nothing by it. The books don't say which
@@ -113,45 +160,35 @@ double Beliefs::gain_on_fills(const Basis& basis, std::span<const Price> ticks) 
     const auto each_fill = [&](auto visit) {
         for (const Holding& holding : basis.book.holdings) {
             const auto lots = static_cast<double>(holding.quantity - basis.lots_of(holding));
-            if (lots != 0)
-                visit(holding.instrument, basis.reference.contract(holding.instrument), lots);
+            if (lots == 0) continue;
+            const InstrumentId id = holding.instrument;
+            visit(id, Quote::of(id, basis.reference.contract(id), ticks), lots);
         }
     };
     double by_jumps = 0;
-    each_fill([&](InstrumentId id, const Contract& contract, double lots) {
-        if (!doubts_any(id, contract, ticks)) return;
-        const Quote now = quote_of(id, contract, ticks);
-        by_jumps += lots * (now.lot_value() - believed(id, now).lot_value());
+    each_fill([&](InstrumentId id, const Quote& now, double lots) {
+        const Quote before = believed(id, now);
+        if (!before.is_at(now)) by_jumps += lots * (now.lot_value() - before.lot_value());
     });
     if (!(by_jumps > 0)) return 0;
     double in_all = basis.proceeds();
-    each_fill([&](InstrumentId id, const Contract& contract, double lots) {
-        in_all += lots * quote_of(id, contract, ticks).lot_value();
+    each_fill([&](InstrumentId /*id*/, const Quote& now, double lots) {
+        in_all += lots * now.lot_value();
     });
     return std::clamp(in_all, 0.0, by_jumps);
 }
 
-// The last run's lots may be from before a split. Its prices may be too, but then the contracts
-// have the new ones, which are an operator's word.
-Beliefs::Worth Beliefs::worth_anew(const Basis& basis, std::span<const Price> ticks) const {
-    double equity = to_double(basis.book.cash);
+double Beliefs::gain_by_slopes(std::span<const Slopes::Block> blocks, const float* prices) const {
     double gain = 0;
-    for (const Holding& holding : basis.book.holdings) {
-        if (holding.quantity == 0) continue;
-        const InstrumentId id = holding.instrument;
-        const Contract& contract = basis.reference.contract(id);
-        const auto lots = static_cast<double>(holding.quantity);
-        const Quote now = quote_of(id, contract, ticks);
-        equity += lots * now.lot_value();
-        const Quote stated{contract, basis.reference.contract(contract.underlying).opening_price};
-        if (!doubts_any(id, contract, ticks) || now.is_near(stated, basis.reference)) continue;
-        const Quote then = basis.lots_of(holding) == 0
-                               ? believed(id, now)
-                               : Quote{basis.as_run(holding, contract), holding.run_price};
-        if (now.is_near(then, basis.reference)) continue;
-        gain += lots * (now.lot_value() - then.lot_value());
+    for (const Slopes::Block& block : blocks) {
+        for (std::size_t lane = 0; lane < Slopes::width; ++lane) {
+            const int leaning = leanings_[block.slots[lane]];
+            if (std::abs(leaning) != jump || is_market_wide(leaning)) continue;
+            const double move = prices[block.slots[lane]] - block.prices[lane];
+            gain -= std::min(0.0, move < 0 ? -move * block.falls[lane] : move * block.rises[lane]);
+        }
     }
-    return {equity - gain, std::max(gain, 0.0)};
+    return gain;
 }
 
 }  // namespace headroom::ledger

@@ -24,7 +24,7 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
         const Price tick = ticks_[index_of(id)] = market[index_of(id)];
-        beliefs.add(id, contract);
+        beliefs.add(id, contract, underlyings_.slot_of(id));
         stated_[index_of(id)] = contract.volatility;
         is_restated_[index_of(id)] = false;
         if (contract.is_option()) {
@@ -77,6 +77,7 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
             continue;
         }
         ticks_[index] = market[index];
+        beliefs.on_tick(id, market[index]);
         jumps_ += beliefs.doubts(id, market[index]) ? 1 : 0;
     }
     volatility_changes_ += change;

@@ -39,6 +39,11 @@ double VolatilityNotes::inherit() {
     return office_.books.noted_volatilities().change + (marks_.volatility_changes() - noted_at_);
 }
 
+double VolatilityNotes::stretch_with(double by_prices, double since) const {
+    return by_prices +
+           marks_.volatility_stretch_since(std::min(since, marks_.volatility_changes()));
+}
+
 void VolatilityNotes::note(double since, bool is_exact) {
     const double tolerance =
         office_.settings.price_threshold / threshold_scan_range * model::volatility_shock;

@@ -17,6 +17,9 @@ public:
 
     // Call it first. It gives the change since the orders that the last leader allowed for.
     [[nodiscard]] double inherit();
+    // The stretch of orders that prices have stretched by `by_prices`, with what volatilities have
+    // done since Marks::volatility_changes() was `since`. What inherit() gave is before its call.
+    [[nodiscard]] double stretch_with(double by_prices, double since) const;
     // No order is marked from before Marks::volatility_changes() was `since`.
     void note(double since, bool is_exact);
 

@@ -1,0 +1,72 @@
+#include "model/lasting.h"
+
+namespace headroom::model {
+namespace {
+
+constexpr std::size_t aged_at_once = 256;
+constexpr Duration age_interval = 4ms;
+
+Band stated_band(const Contract& contract) {
+    return Band::around(contract, figure_of(contract, opening_tick(contract)), doubted_beyond);
+}
+
+}  // namespace
+
+Band Band::around(const Contract& contract, double centre, double ranges) {
+    const double range =
+        contract.is_option() ? volatility_shock * centre : scan_size(contract, centre);
+    return {static_cast<float>(centre), float_above(ranges * range + 1e-6 * std::abs(centre))};
+}
+
+void LastingFigures::add(InstrumentId id, const Contract& contract) {
+    const std::size_t index = index_of(id);
+    beliefs_.resize(std::max(beliefs_.size(), index + 1));
+    stays_.resize(beliefs_.size());
+    const Band stated = stated_band(contract);
+    beliefs_[index] = {stated, stated};
+    stays_[index] = {.stated = stated.centre};
+}
+
+void LastingFigures::revise(InstrumentId id, const Contract& contract, Price tick) {
+    if (stays_[index_of(id)].stated == stated_band(contract).centre) return;
+    add(id, contract);
+    Stay& stay = stays_[index_of(id)];
+    stay.band = Band::around(contract, figure_of(contract, tick), 0);
+    stay.stage = Stage::restated;
+}
+
+std::span<const std::uint32_t> LastingFigures::age(Instant now, Duration wait,
+                                                   const Reference& reference,
+                                                   std::span<const Price> ticks, bool are_fresh) {
+    aged_.clear();
+    if (now < age_at_) return aged_;
+    age_at_ = now + age_interval;
+    for (std::size_t left = std::min(aged_at_once, stays_.size()); left > 0; --left) {
+        const auto index = aged_.emplace_back(static_cast<std::uint32_t>(next_++ % stays_.size()));
+        const Contract& contract = reference.contract(reference.id_at(index));
+        const double figure = figure_of(contract, ticks[index]);
+        Stay& stay = stays_[index];
+        if (stay.stage == Stage::restated) {
+            if (stay.band.has(figure)) continue;
+            stay.stage = Stage::seen;
+        } else if (stay.stage == Stage::unseen && are_fresh) {
+            beliefs_[index].seen = Band::around(contract, figure, doubted_beyond);
+            stay.stage = Stage::seen;
+        }
+        if (!are_fresh || stay.since > now || !stay.band.has(figure)) {
+            stay.band = Band::around(contract, figure, stays_within);
+            stay.since = now;
+        } else if (now - stay.since >= wait) {
+            confirm(index, contract, ticks[index]);
+        }
+    }
+    return aged_;
+}
+
+void LastingFigures::confirm(std::uint32_t index, const Contract& contract, Price tick) {
+    const Band band = Band::around(contract, figure_of(contract, tick), doubted_beyond);
+    beliefs_[index] = {band, band};
+    stays_[index].stage = Stage::lasted;
+}
+
+}  // namespace headroom::model

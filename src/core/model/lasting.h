@@ -1,0 +1,79 @@
+// Which prices and volatilities may be bad prints: those far from the last that had lasted.
+//
+// Each node works this out for itself, and nothing is journalled. Until it has seen a figure last,
+// it has two to go by, and either may be wrong: the contract's own, and the first that it saw.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/underlyings.h"
+
+namespace headroom::model {
+
+// In scan ranges, or in the scenarios' shocks of a volatility.
+inline constexpr double doubted_beyond = 2;
+inline constexpr double stays_within = 1;
+
+// An underlying's price, or an option's volatility.
+inline double figure_of(const Contract& contract, Price tick) {
+    return contract.is_option() ? volatility_of(contract, tick) : to_double(tick);
+}
+
+struct Band {
+    float centre = 0;
+    float reach = 0;
+
+    // So many times as far as the widest scenarios go.
+    [[nodiscard]] static Band around(const Contract& contract, double centre, double ranges);
+    [[nodiscard]] bool has(double value) const { return std::abs(value - centre) <= reach; }
+};
+
+// `ticks` are by index.
+class LastingFigures {
+public:
+    // They are the same once a figure has lasted.
+    struct Belief {
+        Band stated;
+        Band seen;
+
+        [[nodiscard]] bool doubts(double figure) const {
+            return !stated.has(figure) || !seen.has(figure);
+        }
+    };
+
+    void add(InstrumentId id, const Contract& contract);
+    // If an operator has stated a new figure, as at a split, the tick from before never lasts.
+    void revise(InstrumentId id, const Contract& contract, Price tick);
+    // Looks at the next few instruments, and gives their indexes. A stale figure doesn't last.
+    std::span<const std::uint32_t> age(Instant now, Duration wait, const Reference& reference,
+                                       std::span<const Price> ticks, bool are_fresh);
+    void confirm(std::uint32_t index, const Contract& contract, Price tick);
+
+    [[nodiscard]] std::size_t size() const { return beliefs_.size(); }
+    [[nodiscard]] const Belief& operator[](std::uint32_t index) const { return beliefs_[index]; }
+    [[nodiscard]] bool has_seen(std::uint32_t index) const {
+        return stays_[index].stage != Stage::unseen;
+    }
+    [[nodiscard]] bool has_lasted(std::uint32_t index) const {
+        return stays_[index].stage == Stage::lasted;
+    }
+
+private:
+    enum class Stage : std::uint8_t { unseen, seen, restated, lasted };
+    // Where a figure has been of late.
+    struct Stay {
+        Band band;
+        Instant since = Instant::max();
+        float stated = 0;
+        Stage stage = Stage::unseen;
+    };
+
+    std::vector<Belief> beliefs_;  // These two are by index.
+    std::vector<Stay> stays_;
+    std::vector<std::uint32_t> aged_;
+    std::size_t next_ = 0;
+    Instant age_at_;
+};
+
+}  // namespace headroom::model
