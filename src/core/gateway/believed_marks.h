@@ -36,9 +36,12 @@ inline float loss_if_misprinted(const InstrumentLine& line, model::Mark mark, co
 // `ticks` are by index.
 class BelievedMarks {
 public:
-    BelievedMarks(Board& board, const Settings& settings)
-        : board_(board), wait_(settings.gain_wait) {}
+    explicit BelievedMarks(Board& board) : board_(board) {}
 
+    void begin(const Settings& settings, const Reference& reference) {
+        wait_ = settings.gain_wait;
+        extend(reference);
+    }
     // Call it before the Board has the instruments that are new.
     void extend(const Reference& reference);
     void revise(const Reference& reference, std::span<const InstrumentId> instruments,
@@ -50,7 +53,7 @@ private:
     void publish(std::uint32_t index, const Contract& contract);
 
     Board& board_;
-    const Duration wait_;
+    Duration wait_{};
     model::LastingFigures figures_;
     Extent known_;
 };
