@@ -331,6 +331,13 @@ TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
     EXPECT_EQ(read("accounts/A001")["cash"], cash);
     EXPECT_EQ(settle(bob, id, "approve"), 200);
     EXPECT_EQ(settle(bob, id, "approve"), 404);
+    json repeat = deposit;
+    repeat["id"] = id;
+    EXPECT_EQ(give(ann, "deposit", repeat).status, 200);
+    for (const char* other : {"A002", "A004"}) {
+        repeat["account"] = other;
+        EXPECT_EQ(give(ann, "deposit", repeat).status, 400) << other;
+    }
     EXPECT_EQ(read("accounts/A001")["cash"], cash + 5000);
     EXPECT_EQ(read("actions")["actions"][0]["who"],
               "ann (signed in from 127.0.0.1), approved by bob");

@@ -78,7 +78,9 @@ protected:
         Plan plan{.revision = {ours().extent(), ours().edition(), 1,
                                static_cast<std::uint32_t>(monday - ours().date()), monday}};
         const Market market(ours(), feed_);
-        must(plan_load(plan, {ours(), details, market, split_, killed_}, read(files, monday)));
+        const bool is_dated = books_->standing().turnover.day_is_dated != 0;
+        must(plan_load(plan, {ours(), details, market, split_, killed_, true, is_dated},
+                       read(files, monday)));
         books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
         return plan;
     }
@@ -160,6 +162,94 @@ TEST_F(Night, ADividendCountsOnceWhileTheSourceRepeatsItsClose) {
     EXPECT_EQ(published(100.25), 90);
     EXPECT_EQ(published(91), 91);
     EXPECT_EQ(published(100), 100);
+}
+
+TEST_F(Night, ADividendOutlastsCorrectedFiles) {
+    found({});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    inbox.put_price({}, "ACME", price_near(100));
+    for (const char* price : {"95", "95.01"}) {
+        load({fmt::format("ACME,,tech,stock,1,{},0.12\n", price)});
+        EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100)) << price;
+        inbox.follow(std::make_shared<Reference>(ours()));
+        feed_.prices[0] = ours().contract({}).opening_price;
+    }
+    inbox.put_price({}, "ACME", price_near(100));
+    std::vector<prices::Tick> ticks;
+    inbox.take_ticks(ticks);
+    EXPECT_EQ(ticks.at(0).price, price_near(95.01));
+}
+
+TEST_F(Night, ADividendOutlastsAHoliday) {
+    found({});
+    load({"ACME,,tech,stock,1,95,0.12\n"});
+    Revision tuesday{ours().extent(), ours().edition(), 1, 1, monday + 1};
+    keep_superseded_prices(tuesday, ours());
+    EXPECT_EQ(must(revise(ours(), tuesday)).contract({}).superseded_price(), price_near(100));
+}
+
+TEST_F(Night, ARestartedFeedReplacesNoPriceOnceTheStockHasTraded) {
+    found({});
+    load({"ACME,,tech,stock,1,95,0.12\n"});
+    for (const auto& [heard, published] : {std::pair{100.0, 95.0}, {95, 95}, {100.5, 100.6}}) {
+        publish::Inbox inbox(std::make_shared<Reference>(ours()));
+        inbox.put_price({}, "ACME", price_near(100.6));
+        inbox.inherit_outlived(std::array{price_near(heard)});
+        std::vector<prices::Tick> ticks;
+        inbox.take_ticks(ticks);
+        EXPECT_EQ(ticks.at(0).price, price_near(published)) << heard;
+    }
+}
+
+TEST_F(Night, ARiseAfterTheCloseIsNoDividend) {
+    found({.positions = "A,ACME,-2000\n"});
+    feed_.has_closes = 1;
+    feed_.prices[0] = price_near(120);
+    EXPECT_THAT(load({.accounts = "A,d,client,62000\n", .positions = "A,ACME,-2000\n"}).objections,
+                ElementsAre(HasSubstr("A: equity")));
+    EXPECT_EQ(ours().contract({}).superseded_price(), Price{});
+}
+
+TEST_F(Night, ASmallSplitIsNotUndoneSilently) {
+    for (const auto& [price, lots, objections] :
+         {std::tuple{110, 909, 1}, {102, 980, 1}, {101, 1000, 0}}) {
+        found({});
+        split_ = {"ACME"};
+        const Plan plan = load({.instruments = fmt::format("ACME,,tech,stock,1,{},0.12\n", price),
+                                .positions = fmt::format("A,ACME,{}\n", lots)});
+        EXPECT_THAT(plan.objections,
+                    testing::Contains(HasSubstr("undo tonight's")).Times(objections))
+            << price;
+    }
+}
+
+TEST_F(Night, WhatTheFilesLeaveOutExpiresAtTheClose) {
+    const std::string bolt = "BOLT,,tech,stock,1,40,0.12\n";
+    found({acme + bolt + "C,ACME,,call,100,,,95,2027-03-19,0.3\n",
+           "A,d,client,100000\nB,d,client,1\n", "A,C,-20\n"});
+    feed_.has_closes = 1;
+    feed_.prices[0] = price_near(92);
+    load({bolt, "B,d,client,1\n", ""});
+    EXPECT_EQ(lots("ACME"), -2000);
+}
+
+TEST_F(Night, ANewAccountsExpiredOptionIsSettledThoughItWasNeverListed) {
+    found({});
+    load({acme + "C,ACME,,call,100,,,80,2027-03-19,0.3\n", "NEW,d,client,100000\n", "NEW,C,-50\n"});
+    const AccountId id{1};
+    books_->apply(records::AccountOpened{id, {}, books_->opening_of(id).positions});
+    books_->apply(books_->leftovers_of(id));
+    EXPECT_EQ(books_->account(id).position_in(id_of("ACME")), -5000);
+}
+
+TEST_F(Night, OptionsWithOtherRootsAreOtherContracts) {
+    const auto call = [](const char* root) {
+        return fmt::format("{}-C,ACME,,call,100,,,100,2027-04-16,0.3,,{}\n", root, root);
+    };
+    found({acme + call("ACMEW"), "A,d,client,100000\nB,d,client,1\n", "A,ACMEW-C,7\n"});
+    load({acme + call("ACME"), "B,d,client,1\n", "B,ACME-C,2\n"});
+    EXPECT_EQ(lots("ACMEW-C"), 7);
+    EXPECT_EQ(ours().root_of(id_of("ACME-C")), "ACME");
 }
 
 TEST_F(Night, AnOptionsMarkGivesTheCashAndTheVolatility) {

@@ -35,6 +35,7 @@ bool NightWatch::on_tick(Instant now) {
     if (standing.day_closed && !standing.has_closes && standing.turnover.day_is_dated == 0) {
         note_closes();
     }
+    mend_closes();
     return has_changed;
 }
 
@@ -45,6 +46,8 @@ void NightWatch::list_stocks(bool is_fresh) {
     const Standing& standing = office_.books.standing();
     erase_if(watched_, [&](const auto& each) { return !reference.is_listed(each.first); });
     const bool awaits_closes = standing.day_closed && !standing.has_closes;
+    // An earlier release noted none.
+    const bool knows_closes = standing.day == 1 || !standing.closes.empty();
     for (std::uint32_t index = 0; index < reference.extent().instruments; ++index) {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
@@ -53,7 +56,8 @@ void NightWatch::list_stocks(bool is_fresh) {
         if (!standing.day_closed && !price_among(standing.closes, id)) continue;
         const Price price = market_.prices()[index];
         const bool is_heard = is_fresh || price != contract.opening_price;
-        const Watched first{is_heard && awaits_closes ? price : office_.books.close_of(id)};
+        const Price last = knows_closes ? office_.books.close_of(id) : Price{};
+        const Watched first{is_heard && awaits_closes ? price : last};
         watched_.try_emplace(id, first).first->second.moves_left = early_moves;
     }
     seen_.reset();
@@ -66,12 +70,26 @@ void NightWatch::note_closes() {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
         if (contract.is_option() || record.closes.size() == closes_max) continue;
-        const Price price =
-            office_.books.is_awaited(id) ? office_.books.close_of(id) : market_.prices()[index];
-        record.closes.push_back({id, 0, price});
+        record.closes.push_back({id, 0, market_.prices()[index]});
     }
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
     office_.commit(record);
+}
+
+// A close that was noted in doubt stands if an operator confirms it, but not if the price returns.
+void NightWatch::mend_closes() {
+    const Standing& standing = office_.books.standing();
+    if (standing.day_closed && !standing.has_closes) return;
+    records::ClosesNoted record;
+    for (const AwaitedPrice& each : standing.turnover.awaited) {
+        const Price price = market_.prices()[index_of(each.underlying)];
+        const auto close = price_among(standing.closes, each.underlying);
+        if (!each.is_met_by(price) || !close || each.is_met_by(*close)) continue;
+        if (record.closes.empty()) record.closes = standing.closes;
+        std::ranges::lower_bound(record.closes, each.underlying, {}, &UnderlyingPrice::underlying)
+            ->price = price;
+    }
+    if (!record.closes.empty()) office_.commit(record);
 }
 
 bool NightWatch::doubts(InstrumentId stock, Price last, bool is_early) {

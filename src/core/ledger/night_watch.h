@@ -27,6 +27,7 @@ private:
 
     void list_stocks(bool is_fresh);
     void note_closes();
+    void mend_closes();
     bool doubts(InstrumentId stock, Price last, bool is_early);
     bool settles_leftovers();
 

@@ -65,7 +65,7 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
 }
 
 HttpResponse Commands::act(operate::Session& session, Proposal asked) {
-    const operate::Request& request = asked.request;
+    operate::Request& request = asked.request;
     if (file_.second_operator && !request.seconded) {
         const auto command = command_of(session, request, command_timeout);
         if (!command) return session_error(session, 400, command.error());
@@ -74,7 +74,14 @@ HttpResponse Commands::act(operate::Session& session, Proposal asked) {
         asked.id = command->id;
         asked.what = operate::describe(*command, *session.reference());
         if (request.fields.contains("date")) asked.what += " as " + request.fields.at("date");
-        if (*needs) return propose(std::move(asked));
+        // The ledger takes an id once, so a repeat of what it has needs no second approval.
+        const auto is_repeat =
+            *needs && request.fields.contains("id")
+                ? session.has_taken(asked.id, command_timeout, session.deciding_shard(*command))
+                : false;
+        if (!is_repeat) return error_response(503, is_repeat.error());
+        if (*needs && !*is_repeat) return propose(std::move(asked));
+        request.seconded = *is_repeat;
     }
     const auto receipt = perform(session, request, command_timeout);
     return receipt ? answer(*receipt) : session_error(session, 400, receipt.error());
@@ -141,6 +148,7 @@ HttpResponse Commands::settle(const std::string& path, const Caller& caller) {
     if (!session) return error_response(503, session.error());
     if (!proposals_.begin_approval(proposal->id)) return not_waiting();
     proposal->request.seconded = true;
+    proposal->request.lines_seen = proposal->lines;
     proposal->request.fields["who"] += ", approved by " + caller.login;
     HttpResponse response =
         proposal->lines ? change(*session, *proposal) : act(*session, *proposal);

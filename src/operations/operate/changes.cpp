@@ -169,6 +169,22 @@ Result<> check_once_a_night(const Session& session, const Change& change) {
     return failure("'{}' has been done since the day was closed", earlier->desk);
 }
 
+// A confirmation covers only the checks that were shown. Their amounts move with prices.
+bool were_seen(std::span<const std::string> lines, const Request& request) {
+    if (!request.lines_seen) return true;
+    const auto gist_of = [](std::string line) {
+        const auto is_amount = [](char c) { return c == '.' || c == '-' || std::isdigit(c) != 0; };
+        const auto subject_end = std::ranges::find(line, ':');
+        line.erase(std::remove_if(subject_end, line.end(), is_amount), line.end());
+        return line;
+    };
+    std::set<std::string> seen;
+    for (const std::string& line : *request.lines_seen) seen.insert(gist_of(line));
+    return std::ranges::all_of(lines, [&](const std::string& line) {
+        return !line.starts_with("CHECK ") || seen.contains(gist_of(line));
+    });
+}
+
 // One change on its way to the ledger.
 class Errand {
 public:
@@ -253,6 +269,7 @@ private:
         report_.lines = std::move(plan->differences);
         if (report_.lines.empty()) report_.lines = {"no differences"};
         for (const std::string& line : plan->objections) report_.lines.push_back("CHECK " + line);
+        confirms_ = confirms_ && were_seen(report_.lines, request_);
         report_.stage = is_needless ? Stage::needless : stage_of(!plan->objections.empty());
         if (report_.stage != Stage::sent) return {};
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";

@@ -87,7 +87,9 @@ private:
             const auto [first, end] = left.equal_range(key_of(in_delivered_units(*option)));
             if (std::distance(first, end) != 1) continue;
             const bool is_another_series =
-                option->has_own_root && !ours_.contract(first->second).has_own_root;
+                statement_.with_root.contains(stated_.instrument(id).symbol) &&
+                (option->has_own_root != ours_.contract(first->second).has_own_root ||
+                 (option->has_own_root && stated_.root_of(id) != ours_.root_of(first->second)));
             if (!is_another_series) pair(id, first->second);
         }
     }

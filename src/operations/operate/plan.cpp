@@ -28,7 +28,13 @@ Market::Market(const Reference& reference, const ShardView& view)
         if (heard[index] == openings[index]) believed[index] = closes[index];
     }
     for (const AwaitedPrice& each : view.awaited) {
-        believed.at(index_of(each.underlying)) = closes.at(index_of(each.underlying));
+        const Price close = closes.at(index_of(each.underlying));
+        believed[index_of(each.underlying)] = close;
+        if (each.is_met_by(close) || close <= Price{}) continue;
+        doubted_closes.insert(each.underlying);
+        // The border is the geometric mean of the prices on the two sides of the step.
+        believed[index_of(each.underlying)] =
+            price_near(std::pow(to_double(each.border), 2) / to_double(close));
     }
 }
 
@@ -79,6 +85,29 @@ void expire(Plan& plan, const Reference& before, const Reference& after,
     for (const InstrumentId id : underlyings) {
         plan.revision.settlements.push_back({.underlying = id, .price = prices[index_of(id)]});
     }
+}
+
+void keep_superseded_prices(Revision& revision, const Reference& reference) {
+    std::set<InstrumentId> revised;
+    for (const Revised& each : revision.contracts) revised.insert(each.instrument);
+    for (const InstrumentId id : reference.ids_beyond({})) {
+        const Contract& contract = reference.contract(id);
+        if (revision.days != 0 && contract.superseded_price() != Price{} && contract.retired == 0 &&
+            !revised.contains(id)) {
+            revision.contracts.push_back({.instrument = id, .contract = contract});
+        }
+    }
+}
+
+Result<> check_settlements(const Plan& plan, const Reference& reference, const Market& market) {
+    for (const auto& [id, padding, price] : plan.revision.settlements) {
+        if (!market.doubted_closes.contains(id) || price != market.closes[index_of(id)]) continue;
+        return failure(
+            "options on '{}' expire, but it closed at {} as if it had split; enter the `split`, "
+            "or `unrestrict` it if the move is real",
+            reference.instrument(id).symbol, client::decimal_of(price.micros));
+    }
+    return {};
 }
 
 std::string unused_root(const Reference& reference, InstrumentId stock) {

@@ -26,6 +26,8 @@ struct Market {
     std::vector<Price> heard;   // The feed's last, which may be stale or for other shares.
     std::vector<Price> closes;  // At the last close, or as a load or a split has stated them since.
     std::vector<Price> believed;  // The first if it fits the books, or else the second.
+    // Stocks whose close came after a step that may have been a split, and is not confirmed.
+    std::set<InstrumentId> doubted_closes;
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
 };
@@ -38,6 +40,7 @@ struct Firm {
     std::set<std::string> split_tonight;  // Symbols.
     std::set<std::string> killed_desks;
     bool has_own_feed = true;
+    bool day_is_dated = false;  // No day has been opened since the last load.
 };
 
 // Adds the line that tells how a contract changes, and the change itself, if there is any.
@@ -47,6 +50,12 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
 // Settles what is retired only `after`, and all that is retired on `underlyings`, at these prices.
 void expire(Plan& plan, const Reference& before, const Reference& after,
             std::span<const Price> prices, std::set<InstrumentId> underlyings = {});
+
+// A dividend's price goes on replacing the feed's until a day has been traded, whatever its date.
+void keep_superseded_prices(Revision& revision, const Reference& reference);
+
+// Fails if the plan settles anything at a close that is in doubt.
+Result<> check_settlements(const Plan& plan, const Reference& reference, const Market& market);
 
 // The first of ACME1, ACME2 and so on that none of the stock's options has.
 std::string unused_root(const Reference& reference, InstrumentId stock);

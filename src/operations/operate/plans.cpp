@@ -140,8 +140,10 @@ void Planner::free_places(Plan& plan, const Reference& stated) {
 Result<Plan> Planner::next_day(std::optional<Date> date) {
     auto plan = begin();
     if (!plan) return plan;
-    const auto after =
-        begin_day(*plan, date).and_then([&] { return revise(*reference_, plan->revision); });
+    const auto after = begin_day(*plan, date).and_then([&] {
+        if (day_is_dated_) keep_superseded_prices(plan->revision, *reference_);
+        return revise(*reference_, plan->revision);
+    });
     if (!after) return tl::unexpected(after.error());
     free_places(*plan, {});
     const auto expires = [&](const Revised& each) {
@@ -152,10 +154,11 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
     }
     return wait_for_rest()
         .and_then([&] { return market(day_is_dated_ ? nullptr : &Market::has_closes); })
-        .map([&](const Market& prices) {
+        .and_then([&](const Market& prices) {
             expire(*plan, *reference_, *after, prices.closes);
-            return std::move(*plan);
-        });
+            return check_settlements(*plan, *reference_, prices);
+        })
+        .map([&] { return std::move(*plan); });
 }
 
 // The feed hears of a load within a poll. One that is off hears of it before its first price.
@@ -287,7 +290,9 @@ Result<Plan> Planner::split(const std::string& symbol, std::uint32_t after, std:
     // After a load, the books are in the shares that its price is for.
     const Price booked = prices->closes[index_of(*stock)];
     const Price believed = prices->believed[index_of(*stock)];
-    if (!is_near(last_price, booked) && (day_is_dated_ || !is_near(last_price, believed))) {
+    const bool is_loaded = day_is_dated_ && awaiting(*stock, last_price, price).is_met_by(booked);
+    if (is_loaded ||
+        (!is_near(last_price, booked) && (day_is_dated_ || !is_near(last_price, believed)))) {
         plan->objections.push_back(
             fmt::format("{}: the books have it at {}, not {}; do they have the new shares already?",
                         symbol, client::decimal_of((day_is_dated_ ? booked : believed).micros),

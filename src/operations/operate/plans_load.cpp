@@ -57,6 +57,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     if (!ours) return tl::unexpected(ours.error());
     Firm firm{*reference_, *ours, *prices, split_tonight(session_)};
     firm.has_own_feed = session_.file().feeds == 0;
+    firm.day_is_dated = day_is_dated_;
     for (const HaltRow& halt : halts_) {
         if (halt.scope == Scope::desk) firm.killed_desks.insert(halt.desk);
     }

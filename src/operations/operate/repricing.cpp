@@ -7,6 +7,8 @@ namespace {
 
 // A feed's last trade and an official close differ by about this much on any night.
 constexpr double dividend_min = 0.001;
+// The price that an operator gives for a split is the close, or near it.
+constexpr double after_split_move_max = 0.04;
 
 // An order that rests from before such a move would trade far from the market.
 bool is_far(double price, double from) { return std::abs(price - from) > 0.2 * std::abs(from); }
@@ -49,8 +51,10 @@ public:
                 is_far(stated(id), to_double(contract.opening_price)))
                 plan_.repriced.insert(id);
             if (contract.kind != InstrumentKind::stock) continue;
-            if (std::min(stated(id), believed(id)) <= 0 || find_split(id)) continue;
-            if (believed(id) > stated(id) * (1 + dividend_min)) fallen.push_back(id);
+            if (std::min(stated(id), believed(id)) <= 0) continue;
+            const bool has_split = find_split(id);
+            check_tonights_split(id, has_split);
+            if (!has_split && closed_at(id) > stated(id) * (1 + dividend_min)) fallen.push_back(id);
         }
         std::vector<double> unexplained(firm_.books.size());
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
@@ -77,6 +81,12 @@ private:
     }
     [[nodiscard]] double believed(InstrumentId id) const {
         return to_double(believed_[index_of(id)]);
+    }
+    // A rise since the close is no part of a dividend.
+    [[nodiscard]] double closed_at(InstrumentId id) const {
+        const Market& market = firm_.market;
+        if (!market.has_closes || firm_.day_is_dated) return believed(id);
+        return std::min(believed(id), to_double(market.closes[index_of(id)]));
     }
     [[nodiscard]] const std::string& symbol(InstrumentId id) const {
         return loaded_.reference.instrument(id).symbol;
@@ -133,16 +143,22 @@ private:
             fmt::format("{}: it seems to have split, so it and its holders wait until the feed has "
                         "a price near {}, or for `unrestrict`",
                         symbol(id), client::decimal_of(price.micros)));
-        if (firm_.split_tonight.contains(firm_.reference.instrument(id).symbol)) {
-            plan_.objections.push_back(fmt::format(
-                "{}: the files would undo tonight's split; were they cut before it?", symbol(id)));
-        }
         return true;
+    }
+
+    // A small split is no different from a day's move, but tonight's has only just set the price.
+    void check_tonights_split(InstrumentId id, bool has_split) {
+        if (!firm_.split_tonight.contains(firm_.reference.instrument(id).symbol)) return;
+        const double moved = stated(id) / to_double(firm_.reference.contract(id).opening_price);
+        const bool is_in_step = std::abs(moved * usual_ratio(id) - 1) < std::abs(moved - 1) / 2;
+        if (!has_split && !is_in_step && std::abs(moved - 1) <= after_split_move_max) return;
+        plan_.objections.push_back(fmt::format(
+            "{}: the files would undo tonight's split; were they cut before it?", symbol(id)));
     }
 
     // Most holders have had cash for at least half of what the price has fallen by.
     void find_dividend(InstrumentId id, std::vector<double>& unexplained) {
-        const double fall = (believed(id) - stated(id)) * firm_.reference.contract(id).multiplier;
+        const double fall = (closed_at(id) - stated(id)) * firm_.reference.contract(id).multiplier;
         const std::vector<Holder>& all = holders_[id];
         const auto is_paid = [&](const Holder& each) {
             return unexplained[each.account] / each.lots > fall / 2;
@@ -151,7 +167,7 @@ private:
         for (const Holder& each : all) unexplained[each.account] -= each.lots * fall;
         in_force_[index_of(id)] = loaded_.prices[index_of(id)];
         Contract contract = loaded_.reference.contract(id);
-        contract.strike = believed(id);
+        contract.strike = std::max(contract.strike, believed(id));
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
         plan_.differences.push_back(
             fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",

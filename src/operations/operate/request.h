@@ -15,6 +15,8 @@ struct Request {
     bool seconded = false;  // A second operator has approved it.
     // The files that a change reads. They are no fields, so that no caller of the API can name one.
     std::map<std::string, config::Path> paths;
+    // For a change that is seconded: the lines that both operators saw.
+    std::shared_ptr<const std::vector<std::string>> lines_seen;
 };
 
 inline constexpr std::string_view unseconded_refusal =

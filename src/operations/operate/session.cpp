@@ -147,8 +147,12 @@ Result<> Session::learn_ids(std::uint32_t shard, std::uint64_t id, Duration time
     return losses_ == losses ? filled : Result<>{};
 }
 
-Result<bool> Session::has_taken(std::uint64_t id, Duration timeout) {
-    return learn_ids(0, id, timeout).map([&] { return lists_[0].ids.contains(id); });
+Result<bool> Session::has_taken(std::uint64_t id, Duration timeout, std::uint32_t shard) {
+    return learn_ids(shard, id, timeout).map([&] { return lists_[shard].ids.contains(id); });
+}
+
+std::uint32_t Session::deciding_shard(const Command& command) const {
+    return names_one_account(command) ? file_.settings.topology.shard_of(account_in(command)) : 0;
 }
 
 Result<> Session::refresh(Duration timeout) {
@@ -417,7 +421,7 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     const Instant start = runtime::now();
     const Command& command = request.command;
     const bool for_one = names_one_account(command);
-    request.shard = for_one ? file_.settings.topology.shard_of(account_in(command)) : 0;
+    request.shard = deciding_shard(command);
     const auto unused = unused_until(request, timeout, may_be_old);
     if (!unused && cut_off_) return {.id = command.id};
     if (!unused)

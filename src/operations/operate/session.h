@@ -63,8 +63,9 @@ public:
                                                Duration timeout);
     // Its full id, from whichever shard answers.
     Result<AccountId> find_account(const std::string& name, Duration timeout);
-    // Whether shard 0 has a command with this id.
-    Result<bool> has_taken(std::uint64_t id, Duration timeout);
+    // Whether the shard has a command with this id.
+    Result<bool> has_taken(std::uint64_t id, Duration timeout, std::uint32_t shard = 0);
+    [[nodiscard]] std::uint32_t deciding_shard(const Command& command) const;
     // Fails if shard 0 would reject the command, but is only false if another has overtaken it.
     Result<bool> try_out(Command command, Duration timeout);
 

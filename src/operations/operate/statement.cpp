@@ -47,13 +47,19 @@ public:
         }
         std::vector<Price> prices = after->opening_prices();
         std::ranges::copy(firm_.market.believed, prices.begin());
+        std::vector<Price> closes = prices;
+        if (firm_.market.has_closes) std::ranges::copy(firm_.market.closes, closes.begin());
+        Market unstated = firm_.market;
         for (const InstrumentId id : stated_.ids_beyond({})) {
-            if (const auto own = ids_[index_of(id)])
-                prices[index_of(*own)] = stated_.contract(id).opening_price;
+            const auto own = ids_[index_of(id)];
+            if (!own) continue;
+            prices[index_of(*own)] = closes[index_of(*own)] = stated_.contract(id).opening_price;
+            unstated.doubted_closes.erase(*own);
         }
         reprice(plan_, firm_, {*after, books, prices});
-        settle(*after, books, prices);
-        return {};
+        if (firm_.day_is_dated) keep_superseded_prices(plan_.revision, ours_);
+        settle(*after, books, closes);
+        return check_settlements(plan_, ours_, unstated);
     }
 
 private:
@@ -90,6 +96,8 @@ private:
                 const auto [root, is_new] = roots_.try_emplace(known.underlying);
                 if (is_new) root->second = unused_root(ours_, known.underlying);
                 label(*own, symbol, root->second);
+            } else if (known.has_own_root && statement_.with_root.contains(symbol)) {
+                label(*own, symbol, sector);
             } else {
                 label(*own, symbol, ours_.instrument(*own).sector);
             }
@@ -177,7 +185,9 @@ private:
         contract.sector = before.sector;
         if (!statement_.with_settlement.contains(symbol)) contract.pays_cash = before.pays_cash;
         if (contract.is_option()) {
-            contract.has_own_root |= before.has_own_root || needs_root(contract, before);
+            if (!statement_.with_root.contains(symbol))
+                contract.has_own_root |= before.has_own_root;
+            contract.has_own_root |= needs_root(contract, before);
             if (!statement_.with_deliverable.contains(symbol) &&
                 contract.multiplier == before.multiplier) {
                 contract.part_over = before.part_over;
@@ -188,6 +198,12 @@ private:
         } else {
             contract.sector = listed_.number_sector(stated_.instrument(id).sector);
             if (contract.opening_price == before.opening_price) contract.strike = before.strike;
+            // Files that are sent again still have the dividend, unless they take the fall back.
+            const Price superseded = ours_.contract(own).superseded_price();
+            if (firm_.day_is_dated && contract.opening_price < superseded &&
+                is_near(contract.opening_price, before.opening_price)) {
+                contract.strike = ours_.contract(own).strike;
+            }
         }
         change_contract(plan_, symbol, own, before, contract);
         return {};
@@ -295,12 +311,15 @@ private:
     void settle(const Reference& after, std::span<const AccountDetail> books,
                 std::span<const Price> prices) {
         std::set<InstrumentId> ended;
-        for (const AccountDetail& book : books) {
-            for (const Position& each : book.positions) {
+        const auto note_ended = [&](std::span<const Position> positions) {
+            for (const Position& each : positions) {
                 if (after.contract(each.instrument).retired == 1)
                     ended.insert(after.contract(each.instrument).underlying);
             }
-        }
+        };
+        for (const AccountDetail& book : books) note_ended(book.positions);
+        // A new account is settled once it is open, at the price that the books note here.
+        for (const Account& account : plan_.revision.accounts) note_ended(account.positions);
         expire(plan_, ours_, after, prices, std::move(ended));
     }
 

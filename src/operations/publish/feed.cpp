@@ -68,15 +68,16 @@ struct Feed::Parts {
     // Nodes keep an earlier feed's volatilities, so those that start later must hear them too.
     void check_names() {
         const std::uint64_t asked = checks.asked;
-        const bool is_first = checks.done == 0;
+        const std::uint16_t is_first = checks.done == 0 ? 1 : 0;
         auto anew = operate::Session::open(session.file(), founding);
         if (!anew) return;
-        const auto reply = anew->look(
-            {.brief = 1, .with_marks = static_cast<std::uint16_t>(is_first)}, look_timeout);
+        const auto reply =
+            anew->look({.brief = 1, .with_market = is_first, .with_marks = is_first}, look_timeout);
         if (!reply) return;
         session = std::move(*anew);
         inbox.confirm(session.reference(), reply->message.awaited);
         inbox.inherit(reply->message.volatilities);
+        inbox.inherit_outlived(reply->message.prices);
         checks.done = asked;
     }
 

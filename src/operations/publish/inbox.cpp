@@ -34,7 +34,7 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
             if (!has_value(quote)) continue;
             early_[symbol_of(quote)] = reference_->contract(quote.underlying).is_option()
                                            ? Early{.volatility = to_double(quote.price)}
-                                           : Early{.price = quote.price};
+                                           : Early{.price = quote.given};
         }
         reference_.reset();
         quotes_.clear();
@@ -54,7 +54,7 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
     for (const Quote& quote : quotes_) {
         if (quote.price == market_price || !reference_->is_listed(quote.underlying)) continue;
         const Contract& contract = reference_->contract(quote.underlying);
-        if (contract.superseded_price() != Price{}) set_price(quote.underlying, quote.price);
+        if (contract.superseded_price() != Price{}) set_price(quote.underlying, quote.given);
         const Contract& old = before->contract(quote.underlying);
         if (contract.is_option() &&
             (contract.volatility != old.volatility || was_misread(quote, old))) {
@@ -99,6 +99,19 @@ void Inbox::inherit(std::span<const UnderlyingPrice> volatilities) {
     }
 }
 
+void Inbox::inherit_outlived(std::span<const Price> heard) {
+    const std::lock_guard lock(mutex_);
+    for (std::uint32_t index = 0; index < std::min(heard.size(), quotes_.size()); ++index) {
+        const InstrumentId id = reference_->id_at(index);
+        const Contract& contract = reference_->contract(id);
+        const Price old = contract.superseded_price();
+        if (old == Price{} || heard[index] == old || heard[index] == contract.opening_price)
+            continue;
+        quotes_[index].outlived = old;
+        if (is_priced(id)) set_price(id, quotes_[index].given);
+    }
+}
+
 // A tick of zero would mean that it has none.
 void Inbox::set_volatility(InstrumentId id, double volatility) {
     set_price(id, std::max(price_near(volatility), Price{1}));
@@ -108,6 +121,7 @@ void Inbox::set_volatility(InstrumentId id, double volatility) {
 void Inbox::set_price(InstrumentId id, Price price) {
     const Contract& contract = reference_->contract(id);
     Quote& quote = quotes_[index_of(id)];
+    quote.given = price;
     const Price old = contract.superseded_price();
     if (old != Price{} && old != quote.outlived && price != contract.opening_price) {
         const auto distance = [&](Price other) { return std::abs(other.micros - old.micros); };

@@ -26,6 +26,8 @@ public:
                  std::vector<AwaitedPrice> awaited = {});
     // The volatilities of an earlier feed. They stand until the caller gives others.
     void inherit(std::span<const UnderlyingPrice> volatilities);
+    // The ledger's last prices, by index. They tell which superseded ones the market has left.
+    void inherit_outlived(std::span<const Price> heard);
 
     FeedResult put_price(Instant now, std::string_view symbol, Price price);
     FeedResult put_volatility(std::string_view symbol, double volatility);
@@ -46,6 +48,7 @@ private:
     struct Quote {
         InstrumentId underlying{};  // Its place may since have gone to another.
         Price price = market_price;
+        Price given;       // The caller's, for which `price` may stand.
         Price outlived;    // A Contract::superseded_price() that the market has left behind.
         Price implied_at;  // For a volatility that came as a price: its underlying's at the time.
         bool is_new = false;

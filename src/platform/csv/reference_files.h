@@ -42,6 +42,7 @@ struct Statement {
     // The symbols whose rows fill in these columns. The others leave the term as it is.
     std::set<std::string> with_settlement;
     std::set<std::string> with_deliverable;
+    std::set<std::string> with_root;
     std::set<std::string> with_cancel_on_deficit;  // Accounts.
     std::set<std::string> dates;                   // That the files say they are of, as written.
 };

@@ -193,8 +193,9 @@ void Books::note_final_prices(const Revision& revision, const Reference& before)
         return contract.retired == 0 || std::ranges::binary_search(awaited, contract.underlying);
     });
     if (revision.settlements.empty()) return;
-    for (const InstrumentId id : before.ids_beyond({})) {
-        if (before.contract(id).retired != 0 || !reference_.is_listed(id)) continue;
+    for (const InstrumentId id : reference_.ids_beyond({})) {
+        const bool had_ended = before.is_listed(id) && before.contract(id).retired != 0;
+        if (had_ended || !reference_.is_listed(id)) continue;
         if (const auto price = settlement_of(revision, reference_.contract(id)))
             final_prices_[id] = *price;
     }

@@ -1,0 +1,70 @@
+// Closing prices that are in doubt, and checks that must not be passed unseen.
+#include "days/days.h"
+#include "operate/changes.h"
+
+namespace headroom::operate {
+namespace {
+
+class Closes : public Days {
+protected:
+    // On the last day of puts at 80, of which NEW is short 20, ACME falls from 100 to 45.
+    void close_after_a_crash() {
+        order("close-day");
+        wait_for([](const ShardView& view) { return view.has_closes != 0; });
+        order("open-day --date 2027-03-19");
+        write("puts.csv", std::string(option_header) + "P80,ACME,,put,100,,,80,2027-03-19,0.3\n");
+        write("new.csv", "account,desk,kind,equity\nNEW,d,client,1000000\n");
+        write("held.csv", "account,symbol,quantity\nNEW,P80,-20\n");
+        order("import --instruments puts.csv --accounts new.csv --positions held.csv");
+        ASSERT_EQ(run("move-prices 0.45 ACME").exit_code, 0);
+        wait_for([](const ShardView& view) { return !view.awaited.empty(); });
+        order("close-day");
+        wait_for([](const ShardView& view) { return view.has_closes != 0; });
+    }
+    void wait_for(const std::function<bool(const ShardView&)>& holds) {
+        ASSERT_TRUE(eventually([&] {
+            return holds(must(session_->look({.brief = 1, .with_market = 1}, 30s)).message);
+        }));
+    }
+};
+
+TEST_F(Closes, OptionsExpireAtACrashsPriceOnceItIsConfirmed) {
+    close_after_a_crash();
+    EXPECT_THAT(refusal("open-day"), HasSubstr("closed at 45 as if it had split"));
+    order("unrestrict ACME");
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
+}
+
+TEST_F(Closes, ACloseThatWasABadPrintExpiresNothing) {
+    close_after_a_crash();
+    ASSERT_EQ(run("move-prices 2.2 ACME").exit_code, 0);
+    wait_for([](const ShardView& view) { return view.awaited.empty(); });
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), Lots{});
+}
+
+TEST_F(Closes, ASmallSplitThatALoadBroughtNeedsConfirmingByWhoeverHasSeenTheCheck) {
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    order("close-day");
+    edit("files/instruments.csv", ",stock,1,100", ",stock,1,90.91");
+    order("load files --date 2027-03-22 --apply --confirm");
+    EXPECT_THAT(refusal("split ACME 11:10 --price 100"), HasSubstr("the new shares already?"));
+
+    Request approved{.action = "split",
+                     .fields = {{"symbol", "ACME"},
+                                {"ratio", "11:10"},
+                                {"price", "100"},
+                                {"confirm", "true"},
+                                {"who", "tester"},
+                                {"why", "a drill"}},
+                     .seconded = true,
+                     .lines_seen = std::make_shared<std::vector<std::string>>()};
+    const ChangeReport unseen = must(perform_change(*session_, approved, 30s));
+    ASSERT_EQ(unseen.stage, ChangeReport::Stage::unconfirmed);
+    approved.lines_seen = std::make_shared<std::vector<std::string>>(unseen.lines);
+    EXPECT_EQ(must(perform_change(*session_, approved, 30s)).stage, ChangeReport::Stage::sent);
+}
+
+}  // namespace
+}  // namespace headroom::operate

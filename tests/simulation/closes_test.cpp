@@ -1,0 +1,34 @@
+// What a ledger takes for a split when its books have no closing prices.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+using Closes = Scenario;
+
+// An earlier release noted none, and neither does a night without prices.
+TEST_F(Closes, AStockThatHasDoubledSinceTheFoundingHasNotSplit) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    cluster().market().move({delta}, 2);
+    world().run_for(100ms);
+    const NodeId feed{Role::feed, 0};
+    world().pause(feed);
+    world().run_for(1s);
+    for (const auto kind : {CommandKind::close_day, CommandKind::open_day, CommandKind::close_day})
+        command({.kind = kind});
+    for (const Fault fault : {Fault::power_loss, Fault::start}) {
+        for (std::uint32_t index = 0; index < 3; ++index)
+            cluster().apply(fault, {Role::ledger, index});
+        for (std::uint32_t index = 0; index < blueprint.settings.topology.price_relays; ++index)
+            cluster().apply(fault, {Role::prices, index});
+    }
+    world().run_for(2s);
+    world().resume(feed);
+    world().run_for(2s);
+    command({.kind = CommandKind::open_day});
+    EXPECT_TRUE(insist(0, order(roomy, 1, delta), 3s));
+}
+
+}  // namespace
+}  // namespace headroom::sim
