@@ -4,7 +4,8 @@
 // memory and survives a crash of the process. Its *acknowledgement* comes later, through poll():
 // the record is then synced on two machines and survives anything.
 //
-// One thread, the check thread, makes all calls. The gateway runs one more thread of its own.
+// One thread, the check thread, makes all calls. The gateway runs one more thread of its own. A
+// forked child has no such thread, so there it refuses every order and takes no other request.
 #pragma once
 
 #include <memory>
@@ -23,13 +24,23 @@ public:
     virtual ~Listener() = default;
     // The answer to an order that submit() could not answer at once.
     virtual void on_answer(const Order& /*order*/, const Answer& /*answer*/) {}
-    // Every approval of this Gateway object whose serial is at most `serial` is saved.
+    // Every approval of the present incarnation whose serial is at most `serial` is saved.
     virtual void on_acknowledged(std::uint64_t /*serial*/) {}
     virtual void on_report(const Report& /*report*/) {}
     // The cluster gave the last incarnation up for dead and adopted its resting orders. Its
     // connections are void, and its orders report nothing more unless you cancel them. Open new
-    // connections.
+    // connections. Its approvals that are not acknowledged by now never will be, and only the
+    // records say whether they left. Its cancels stand, but repeat a cancel_all that has had no
+    // report.
     virtual void on_restart(Incarnation /*incarnation*/) {}
+};
+
+// How the order that an amend replaces stands. Without it, the amend is charged for lots that have
+// filled, and for what prices have added to the old order's charge. One that it has undercharged
+// gets an `amend_rejected` report.
+struct Standing {
+    Quantity filled = 0;               // As reported so far.
+    Price worst_price = market_price;  // From its answer.
 };
 
 struct GatewayOptions {
@@ -53,6 +64,8 @@ public:
     // True while it has fresh prices and a lease from every shard. In its first second, every
     // exchange must have answered too.
     [[nodiscard]] bool ready() const;
+    // As ready(), whatever the prices. That is enough to cancel, and to know every name.
+    [[nodiscard]] bool has_leases() const;
     [[nodiscard]] bool wait_until_ready(Duration timeout) const;
     [[nodiscard]] Incarnation incarnation() const;
 
@@ -91,6 +104,8 @@ public:
     // If it returns nothing, as any order that asks for a loan does, the answer comes through
     // Listener::on_answer.
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience = {});
+    [[nodiscard]] std::optional<Answer> submit(const Order& amend, Duration patience,
+                                               const Standing& replaced);
 
     // A hint, for a caller that has more orders waiting: name the next before you check this one,
     // and its memory is fetched meanwhile. It changes no answer, and the order need never come.
@@ -102,7 +117,8 @@ public:
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
 
     // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
-    // confirms. False only if the gateway's queue is full: call again.
+    // confirms. Any token that an amended order has had will do. False only if the gateway's queue
+    // is full: call again.
     //
     // The token may be another incarnation's, dead or alive. That order is cancelled only if it
     // belongs to `account`, and one report says how it went: cancelled or cancel_rejected. Such

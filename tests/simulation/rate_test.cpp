@@ -32,7 +32,9 @@ TEST_F(Rates, AnInstrumentsIsSharedAndAnAccountBeyondItsOwnTakesNoMoreOfIt) {
     EXPECT_EQ(passed_of_twenty(0, roomy_too, delta), 20);
     EXPECT_EQ(passed_of_twenty(1, roomy_too, alfa), 10);
     world().run_for(500ms);
-    EXPECT_EQ(passed_of_twenty(0, investor, alfa), 5);
+    EXPECT_EQ(passed_of_twenty(0, investor, alfa), 0);
+    world().run_for(510ms);
+    EXPECT_EQ(passed_of_twenty(0, investor, alfa), 10);
     set_rate(Scope::instrument, raw(alfa), 0);
     EXPECT_EQ(passed_of_twenty(0, investor, alfa), 20);
 }

@@ -18,11 +18,21 @@
 #include "protocol/labels.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
+#include "runtime/standard_streams.h"
 
 namespace headroom {
 namespace {
 
 constexpr Duration last_save_wait = 1s;
+
+// A forked child shares the ring, but has a copy of the budget and of the check's place in it.
+std::atomic<std::uint32_t> forks{0};
+
+std::uint32_t watch_forks() {
+    static const int error = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+    if (error != 0) throw std::system_error(error, std::generic_category(), "pthread_atfork");
+    return forks.load();
+}
 
 template <class Condition>
 bool wait_until(Duration timeout, Condition&& holds) {
@@ -37,6 +47,7 @@ Duration gather_of(const Settings& settings) {
 }
 
 config::ClusterFile load_for(const GatewayOptions& options) {
+    runtime::fill_standard_streams();
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
     if (options.index >= file.settings.topology.gateways) {
         throw std::runtime_error(
@@ -71,9 +82,19 @@ struct Gateway::Parts {
           }) {}
 
     ~Parts() {
-        wait_until(last_save_wait, [&] { return ring.tail() == ring.head(); });
+        wait_until(last_save_wait, [&] {
+            return ring.tail() == ring.head() && core.routed_serial() == ring.head();
+        });
         member->loop().stop();
         agent.join();
+        core.bequeath_cancels();
+    }
+
+    [[nodiscard]] bool is_forked() const {
+        return forks.load(std::memory_order_relaxed) != forks_at_start;
+    }
+    [[nodiscard]] bool label(const gateway::RingRecord& about, const Labels& labels) {
+        return !is_forked() && core.checker().label(about, pack(labels));
     }
 
     // Until a place has turned, only a name that is missing can have changed since the last look.
@@ -85,6 +106,7 @@ struct Gateway::Parts {
         return find(*reference);
     }
 
+    const std::uint32_t forks_at_start = watch_forks();
     library::RingFile ring_file;
     gateway::Ring ring;
     std::unique_ptr<directory::Member> member;
@@ -97,9 +119,20 @@ struct Gateway::Parts {
 
 Gateway::Gateway(const GatewayOptions& options)
     : parts_(std::make_unique<Parts>(options, load_for(options))) {}
-Gateway::~Gateway() = default;
+Gateway::~Gateway() {
+    if (parts_->is_forked()) std::ignore = parts_.release();  // They are the parent's to end.
+}
 
-bool Gateway::ready() const { return parts_->core.board().ready(runtime::now()); }
+bool Gateway::ready() const {
+    return !parts_->is_forked() && parts_->core.board().ready(runtime::now());
+}
+bool Gateway::has_leases() const {
+    const gateway::Board& board = parts_->core.board();
+    return !parts_->is_forked() && board.exchanges_tried.load() &&
+           std::ranges::all_of(board.shards, [now = runtime::now()](const auto& shard) {
+               return now < shard.lease_until.load();
+           });
+}
 bool Gateway::wait_until_ready(Duration timeout) const {
     return wait_until(timeout, [this] { return ready(); });
 }
@@ -143,40 +176,52 @@ void Gateway::close_connection(Connection connection) {
     parts_->core.checker().close_connection(connection);
 }
 bool Gateway::label(const OrderId& id, const Labels& labels) {
-    return parts_->core.checker().label({.incarnation = id.connection.incarnation,
-                                         .sequence = id.sequence,
-                                         .connection = id.connection.number,
-                                         .entry = gateway::Entry::labels},
-                                        pack(labels));
+    return parts_->label({.incarnation = id.connection.incarnation,
+                          .sequence = id.sequence,
+                          .connection = id.connection.number,
+                          .entry = gateway::Entry::labels},
+                         labels);
 }
 bool Gateway::label_cancel(const Token& token, const Labels& labels) {
-    return parts_->core.checker().label({.incarnation = token.incarnation,
-                                         .sequence = token.serial,
-                                         .entry = gateway::Entry::cancel_labels},
-                                        pack(labels));
+    return parts_->label({.incarnation = token.incarnation,
+                          .sequence = token.serial,
+                          .entry = gateway::Entry::cancel_labels},
+                         labels);
 }
 bool Gateway::label_cancel_all(AccountId account, InstrumentId instrument, const Labels& labels) {
-    return parts_->core.checker().label({.incarnation = incarnation(),
-                                         .account = account,
-                                         .instrument = instrument,
-                                         .entry = gateway::Entry::cancel_labels},
-                                        pack(labels));
+    return parts_->label({.incarnation = incarnation(),
+                          .account = account,
+                          .instrument = instrument,
+                          .entry = gateway::Entry::cancel_labels},
+                         labels);
 }
-Answer Gateway::check(const Order& order) { return parts_->core.checker().check(order); }
+Answer Gateway::check(const Order& order) {
+    return parts_->is_forked() ? Answer{} : parts_->core.checker().check(order);
+}
 std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
-    return parts_->core.checker().submit(order, patience);
+    return submit(order, patience, {});
+}
+std::optional<Answer> Gateway::submit(const Order& amend, Duration patience,
+                                      const Standing& replaced) {
+    if (parts_->is_forked()) return Answer{};
+    return parts_->core.checker().submit(amend, patience, replaced);
 }
 void Gateway::expect(const Order& order) const { parts_->core.checker().expect(order); }
 bool Gateway::cancel(const Token& token, AccountId account) {
-    return parts_->core.checker().cancel(token, account);
+    return !parts_->is_forked() && parts_->core.checker().cancel(token, account);
 }
 std::optional<Money> Gateway::room_left(const Order& order, const Answer& answer) const {
     return parts_->core.checker().room_left(order, answer);
 }
 std::optional<Token> Gateway::cancel_all(AccountId account, InstrumentId instrument) {
+    if (parts_->is_forked()) return std::nullopt;
     return parts_->core.checker().cancel_all(account, instrument);
 }
-bool Gateway::report(const Report& report) { return parts_->core.checker().report(report); }
-std::size_t Gateway::poll(Listener& listener) { return parts_->core.checker().poll(listener); }
+bool Gateway::report(const Report& report) {
+    return !parts_->is_forked() && parts_->core.checker().report(report);
+}
+std::size_t Gateway::poll(Listener& listener) {
+    return parts_->is_forked() ? 0 : parts_->core.checker().poll(listener);
+}
 
 }  // namespace headroom

@@ -50,13 +50,19 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
       connections_(std::bit_ceil(settings.connections_max)),
       waiting_(std::min<std::size_t>(reserve_ / 2, 16384), Waiting{}),
       acknowledged_(ring.head()),
-      announced_(board.incarnation.load()) {
+      announced_(board.incarnation.load()),
+      noted_(announced_) {
     waiting_.clear();  // It was filled so that its pages are mapped before the first order.
+}
+
+void Checker::note_incarnation(Incarnation incarnation) {
+    if (std::exchange(noted_, incarnation) != incarnation) last_inherited_ = ring_.head();
 }
 
 // A number is never used twice, or an order id in the records would be ambiguous.
 std::optional<Connection> Checker::open_connection() {
     const Incarnation incarnation = board_.incarnation.load();
+    note_incarnation(incarnation);
     for (std::uint32_t skipped = 0; skipped < connections_.size(); ++skipped) {
         const Connection connection{incarnation, next_connection_ + skipped};
         AnswerMemory& memory = connections_[connection.number & (connections_.size() - 1)];
@@ -81,13 +87,14 @@ AnswerMemory* Checker::memory_of(Connection connection) {
 Answer Checker::check(const Order& order) {
     const std::size_t others = waiting_.size();
     Answer answer;
-    if (!answer_at_once(order, {}, answer)) answer = spin_for_answer(others);
+    if (!answer_at_once(order, {}, {}, answer)) answer = spin_for_answer(others);
     return answer;
 }
 
-std::optional<Answer> Checker::submit(const Order& order, Duration patience) {
+std::optional<Answer> Checker::submit(const Order& order, Duration patience,
+                                      const Standing& replaced) {
     std::optional<Answer> answer(std::in_place);
-    if (!answer_at_once(order, patience, *answer)) answer.reset();
+    if (!answer_at_once(order, replaced, patience, *answer)) answer.reset();
     return answer;
 }
 
@@ -120,15 +127,16 @@ bool Checker::answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer&
 
 // The answer is built where the caller wants it: a copy of fields that were just written must wait
 // for every earlier store. False if the order waits.
-bool Checker::answer_at_once(const Order& order, Duration patience, Answer& answer) {
+bool Checker::answer_at_once(const Order& order, const Standing& replaced, Duration patience,
+                             Answer& answer) {
     const std::uint8_t generation = generation_of(order.account);
     if (generation == 0) [[likely]]
-        return answer_in_place(order, 0, patience, answer);
-    return answer_in_place(in_place(order), generation, patience, answer);
+        return answer_in_place(order, replaced, 0, patience, answer);
+    return answer_in_place(in_place(order), replaced, generation, patience, answer);
 }
 
-bool Checker::answer_in_place(const Order& order, std::uint8_t generation, Duration patience,
-                              Answer& answer) {
+bool Checker::answer_in_place(const Order& order, const Standing& replaced, std::uint8_t generation,
+                              Duration patience, Answer& answer) {
     warmer_.on_order(order);
     AnswerMemory* memory = memory_of(order.id.connection);
     if (memory == nullptr || !memory->is_new(order.id.sequence)) {
@@ -136,7 +144,7 @@ bool Checker::answer_in_place(const Order& order, std::uint8_t generation, Durat
     }
     if (++checks_ % timed_one_in == 0) timed_from_ = clock_();
 
-    Reason reason = judge_.price(order, generation, answer, /*counts=*/true);
+    Reason reason = judge_.price(order, replaced, generation, answer);
     if (reason == Reason::none) {
         reason = try_to_spend(order, answer);
     } else {
@@ -160,7 +168,7 @@ bool Checker::answer_in_place(const Order& order, std::uint8_t generation, Durat
                               ? answer_deadline_
                               : std::max(patience, borrows ? loan_wait_ : Duration{});
     waiting_.push_back({order, answer, after(now, wait), now, now, patient,
-                        borrows ? borrower_.loans(order.account) : 0, generation});
+                        borrows ? borrower_.loans(order.account) : 0, generation, replaced});
     look_at_ = std::min(look_at_, waiting_.back().only_borrows() ? waiting_.back().deadline : now);
     return false;
 }
@@ -193,6 +201,7 @@ void Checker::conclude(const Order& order, Reason reason, Answer& answer) {
     if (may_pass_soon(reason)) {
         answer.retry_after_us = board_.retry_after_us.load(std::memory_order_relaxed);
     }
+    if (reason == Reason::none) judge_.count_approval(order);
     const bool held = reason == Reason::none && answer_when_ != AnswerWhen::recorded;
     record(held ? Entry::held_approval : Entry::answer, order, answer);
 }
@@ -271,6 +280,16 @@ bool Checker::cancel(const Token& token, AccountId account) {
     return true;
 }
 
+bool Checker::leave_cancel(const Token& token, AccountId place) {
+    if (!ring_.has_room(1)) return false;
+    ring_.push({.incarnation = token.incarnation,
+                .unit_charge = token.unit_charge,
+                .related = token.serial,
+                .account = place,
+                .entry = Entry::foreign_cancel});
+    return true;
+}
+
 std::optional<Token> Checker::cancel_all(AccountId account, InstrumentId instrument) {
     if (!ring_.has_room(waiting_.capacity() + 1) || board_.foreign_cancels_full.load()) {
         return std::nullopt;
@@ -304,7 +323,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     const bool has_time = now < waiting.deadline;
     if (!waiting.is_patient && has_time && !has_news && borrower_.awaits(order.account))
         return false;
-    Reason reason = judge_.price(order, waiting.generation, answer, /*counts=*/false);
+    Reason reason = judge_.price(order, waiting.replaced, waiting.generation, answer);
     if (reason == Reason::none) reason = try_to_spend(order, answer);
     if (has_time && loan_may_help(reason) &&
         (borrower_.awaits(order.account) || borrow(order, reason, answer)) && !waiting.is_patient) {
@@ -379,6 +398,8 @@ std::size_t Checker::poll_waiting(Listener& listener) {
 std::size_t Checker::poll(Listener& listener) {
     // An approval's answer must come before its acknowledgement, so this is read first.
     std::uint64_t saved = ring_.tail();
+    // What a later incarnation saves of this one's ring never left, and the records call it absent.
+    if (board_.incarnation.load(std::memory_order_acquire) != announced_) saved = 0;
     borrower_.collect();
     std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
     if (saved > acknowledged_ && answer_when_ != AnswerWhen::recorded) {
@@ -398,6 +419,8 @@ std::size_t Checker::poll(Listener& listener) {
     const Incarnation incarnation = board_.incarnation.load(std::memory_order_acquire);
     if (incarnation != announced_ && reports_.read_available() == 0) {
         announced_ = incarnation;
+        note_incarnation(incarnation);
+        acknowledged_ = std::max(acknowledged_, last_inherited_);
         listener.on_restart(incarnation);
         ++events;
     }

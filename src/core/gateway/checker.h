@@ -25,15 +25,21 @@ public:
     [[nodiscard]] std::optional<Connection> open_connection();
     void close_connection(Connection connection);
 
+    // For the agent.
+    void set_business_date(Date date) { judge_.set_business_date(date); }
+
     void expect(const Order& order) const { warmer_.expect(order); }
     [[nodiscard]] Answer check(const Order& order);
-    [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience);
+    [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience,
+                                               const Standing& replaced = {});
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
     // `about` is of Entry::labels or cancel_labels.
     [[nodiscard]] bool label(const RingRecord& about, std::string_view packed) {
         return ring_.push_with(about, packed, reserve_);
     }
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
+    // As cancel(), for the next process. `place` is the account without its generation.
+    [[nodiscard]] bool leave_cancel(const Token& token, AccountId place);
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account, InstrumentId instrument);
     [[nodiscard]] bool report(const Report& report);
     std::size_t poll(Listener& listener);
@@ -49,15 +55,18 @@ private:
         bool is_patient = false;  // Otherwise it waits only for the lender.
         std::uint64_t loans_seen = 0;
         std::uint8_t generation = 0;
+        Standing replaced;
 
         [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };
 
     AnswerMemory* memory_of(Connection connection);
-    bool answer_at_once(const Order& order, Duration patience, Answer& answer);
-    bool answer_in_place(const Order& order, std::uint8_t generation, Duration patience,
-                         Answer& answer);
+    bool answer_at_once(const Order& order, const Standing& replaced, Duration patience,
+                        Answer& answer);
+    bool answer_in_place(const Order& order, const Standing& replaced, std::uint8_t generation,
+                         Duration patience, Answer& answer);
     bool answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer& answer);
+    void note_incarnation(Incarnation incarnation);
     Answer spin_for_answer(std::size_t others);
     Reason try_to_spend(const Order& order, Answer& answer);
     bool borrow(const Order& order, Reason reason, Answer& answer);
@@ -94,6 +103,8 @@ private:
     Instant timed_from_;
     std::uint64_t acknowledged_;
     Incarnation announced_;
+    Incarnation noted_;
+    std::uint64_t last_inherited_ = 0;  // No approval up to this serial is of that incarnation.
 };
 
 }  // namespace headroom::gateway

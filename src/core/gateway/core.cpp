@@ -40,6 +40,18 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
     if (around_.host.dispatch<GatewayQuery>(frame, on_query)) return;
     if (around_.host.dispatch<ActivityQuery>(frame, on_activity_query)) return;
     life_->on_message(now, from, frame);
+    checker_.set_business_date(market_.date());
+}
+
+void Core::bequeath_cancels() {
+    for (const OrderRequest& cancel : life_->waiting_cancels()) {
+        const Token token{Incarnation{cancel.replaces}, cancel.serial, cancel.unit_charge};
+        if (!checker_.leave_cancel(token, cancel.account)) {
+            return around_.host.log(Severity::alert,
+                                    "it stops with more cancels waiting than its ring holds; some "
+                                    "orders may stay open");
+        }
+    }
 }
 
 Instant Core::on_tick(Instant now) {
@@ -51,8 +63,10 @@ Instant Core::on_tick(Instant now) {
             Severity::warning,
             fmt::format("incarnation {:016x} was given up for dead; starting a new one",
                         raw(board_.incarnation.load())));
+        const std::vector<OrderRequest> cancels = life_->waiting_cancels();
         life_.reset();
         life_ = begin_life();
+        life_->inherit(cancels);
     }
     life_->on_prices(now, moved);
     const bool behind = life_->read_ring(now);

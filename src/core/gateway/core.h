@@ -27,7 +27,11 @@ public:
     Instant on_tick(Instant now) override;
 
     [[nodiscard]] Checker& checker() { return checker_; }
+    // Once both threads have stopped: leaves the cancels that no exchange has confirmed in the
+    // ring, for the next process.
+    void bequeath_cancels();
     // From any thread.
+    [[nodiscard]] std::uint64_t routed_serial() const { return around_.routed_serial.load(); }
     [[nodiscard]] const Board& board() const { return board_; }
     [[nodiscard]] std::shared_ptr<const Reference> reference() const { return market_.reference(); }
     [[nodiscard]] std::uint32_t turns() const { return market_.turns(); }

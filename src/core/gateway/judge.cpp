@@ -13,20 +13,12 @@ namespace {
 constexpr auto relaxed = std::memory_order_relaxed;
 constexpr auto acquire = std::memory_order_acquire;
 constexpr double price_max = 1e9;
+// The Board's prices are floats, and an order at the market must not be valued above its own price.
+constexpr double mark_rounding = 1e-7;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
     return (to_double(price) - mark) * sign_of(side);
-}
-
-Reason check_size(const ControlLine& controls, const Order& order, double lot_value) {
-    const Quantity quantity_max = controls.quantity_max.load(relaxed);
-    if (quantity_max != 0 && order.quantity > quantity_max) return Reason::order_too_large;
-    const double value = lot_value * static_cast<double>(order.quantity);
-    const double value_max = controls.value_max.load(relaxed);
-    if (value_max != 0 && value > value_max) return Reason::order_too_large;
-    // The ledger could not book the cost of its fill.
-    return value > to_double(money_max) ? Reason::order_too_large : Reason::none;
 }
 
 // Zero is no bound.
@@ -34,13 +26,25 @@ std::uint32_t tighter(std::uint32_t a, std::uint32_t b) {
     return a == 0 || b == 0 ? a + b : std::min(a, b);
 }
 
-// A pending amend holds the larger quantity at the larger unit charge, as either may fill.
-std::optional<Money> charge_of(const Order& order, Money unit_charge) {
+// Such an amend can lose nothing that its order can't already, whatever the charge has come to.
+bool adds_nothing(const Order& order, const Standing& standing, Price worst_price) {
     const Replaced& old = order.replaces;
+    return old.token.serial != 0 && standing.worst_price != market_price &&
+           old.token.unit_charge != covered_charge && !order.handling.is_stop() &&
+           order.quantity <= old.quantity &&
+           (order.side == Side::buy ? worst_price <= standing.worst_price
+                                    : worst_price >= standing.worst_price);
+}
+
+// A pending amend holds the larger open quantity at the larger unit charge, as either may fill.
+std::optional<Money> charge_of(const Order& order, const Standing& standing, const Answer& answer) {
+    const Replaced& old = order.replaces;
+    const Money unit_charge = answer.token.unit_charge;
     if (old.token.serial == 0) return times(unit_charge, order.quantity);
-    const auto before = times(old.token.unit_charge, old.quantity);
-    const auto after =
-        times(std::max(unit_charge, old.token.unit_charge), std::max(order.quantity, old.quantity));
+    if (adds_nothing(order, standing, answer.worst_price)) return Money{};
+    const auto before = times(old.token.unit_charge, old.quantity - standing.filled);
+    const auto after = times(std::max(unit_charge, old.token.unit_charge),
+                             std::max(order.quantity, old.quantity) - standing.filled);
     if (!before || !after) return std::nullopt;
     return *after - *before;
 }
@@ -56,12 +60,18 @@ double value_when_live(const Order& order, double value) {
     return waits ? to_double(order.handling.stop_price) : value;
 }
 
-bool is_well_formed(const Order& order) {
+bool has_passed(const Handling& handling, Date today) {
+    const std::chrono::sys_days last_day{std::chrono::days(handling.last_day)};
+    return today != Date::unknown && last_day < day_of(today);
+}
+
+bool is_well_formed(const Order& order, const Standing& standing) {
     if (!order.handling.is_plain() && !has_sound_handling(order)) return false;
     const Replaced& old = order.replaces;
-    if (old.token.serial != 0 && (old.token.incarnation != order.id.connection.incarnation ||
-                                  old.token.unit_charge < Money{} || old.quantity <= 0 ||
-                                  (order.closes && order.quantity > old.quantity))) {
+    if (old.token.serial != 0 &&
+        (old.token.incarnation != order.id.connection.incarnation ||
+         old.token.unit_charge < Money{} || old.quantity <= 0 || standing.filled < 0 ||
+         standing.filled > old.quantity || (order.closes && order.quantity > old.quantity))) {
         return false;
     }
     if (order.short_sale != ShortSale::none &&
@@ -101,17 +111,32 @@ inline model::LotQuote Judge::quote_of(const Order& order, const Basis& basis,
     return {order.side == Side::buy ? least : most, std::max(quote.loss, guessed.loss)};
 }
 
-Reason Judge::price(const Order& order, std::uint8_t generation, Answer& answer, bool counts) {
+// Any shard may bring the news of an import.
+Reason Judge::if_leased(Reason unknown_name) const {
+    const Instant now = clock_();
+    const bool has_lease = std::ranges::any_of(board_.shards, [&](const ShardLine& shard) {
+        return now < shard.lease_until.load(acquire);
+    });
+    return has_lease ? unknown_name : Reason::lease_expired;
+}
+
+Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t generation,
+                    Answer& answer) {
     generation_ = generation;
+    replaced_ = replaced;
+    counting_.reset();
     if (raw(order.account) >= board_.account_count.load(acquire) ||
         board_.accounts[raw(order.account)].generation.load(acquire) != generation) {
-        return Reason::unknown_account;
+        return if_leased(Reason::unknown_account);
     }
     if (index_of(order.instrument) >= board_.instrument_count.load(acquire) ||
         !board_.instruments[index_of(order.instrument)].is_for(order.instrument)) {
-        return Reason::unknown_instrument;
+        return if_leased(Reason::unknown_instrument);
     }
-    if (!is_well_formed(order)) return Reason::invalid_order;
+    if (!is_well_formed(order, replaced)) return Reason::invalid_order;
+    if (order.handling.last_day != 0 && has_passed(order.handling, business_date_.load(relaxed))) {
+        return Reason::invalid_order;
+    }
     AccountLine& line = board_.accounts[raw(order.account)];
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     basis_ = basis_of(order);
@@ -132,13 +157,13 @@ Reason Judge::price(const Order& order, std::uint8_t generation, Answer& answer,
     }
     answer.token.unit_charge =
         model::unit_charge(quote, instrument.multiplier(), order.side, charged_at_);
-    const auto charge = charge_of(order, answer.token.unit_charge);
+    const auto charge = charge_of(order, replaced, answer);
     if (!charge) return Reason::invalid_order;
     answer.charge = *charge;
 
     // Without a lease it may have missed the lifting of a rule, or have yet to hear any.
     const Instant lease_until = board_.shards[line.shard].lease_until.load(acquire);
-    const Reason rule = apply_rules(line, order, answer.worst_price, counts);
+    const Reason rule = apply_rules(line, order, answer.worst_price);
     return rule != Reason::none && clock_() >= lease_until ? Reason::lease_expired : rule;
 }
 
@@ -160,7 +185,7 @@ bool Judge::is_beyond_collar(const Order& order, double collar) const {
            is_beyond(value_when_live(order, market_value(order)));
 }
 
-Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts) {
+Reason Judge::apply_rules(const AccountLine& line, const Order& order, Price worst_price) {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const ShardLine& shard = board_.shards[line.shard];
     const double mark_size = std::abs(priced_by_.value);
@@ -173,20 +198,31 @@ Reason Judge::apply_rules(AccountLine& line, const Order& order, Price worst_pri
         return Reason::unknown_instrument;
     const double lot_value =
         std::max(mark_size, std::abs(to_double(worst_price))) * instrument.multiplier();
-    const Reason reason = apply_controls(shard.controls, order, lot_value);
-    if (reason != Reason::none || !shard.has_more_rules.load(relaxed)) return reason;
-    return apply_more_rules(line, order, lot_value, counts);
+    const Reason reason = apply_controls(shard.controls, order, worst_price);
+    if (reason != Reason::none) return reason;
+    // The ledger could not book the cost of its fill.
+    if (lot_value * static_cast<double>(order.quantity) > to_double(money_max)) {
+        return Reason::order_too_large;
+    }
+    return shard.has_more_rules.load(relaxed) ? apply_more_rules(line, order, worst_price) : reason;
 }
 
 inline Reason Judge::apply_controls(const ControlLine& controls, const Order& order,
-                                    double lot_value) const {
+                                    Price worst_price) const {
     const double collar = controls.price_collar.load(relaxed);
     if (collar != 0 && is_beyond_collar(order, collar)) return Reason::price_collar;
-    return check_size(controls, order, lot_value);
+    const Quantity quantity_max = controls.quantity_max.load(relaxed);
+    if (quantity_max != 0 && order.quantity > quantity_max) return Reason::order_too_large;
+    const double value_max = controls.value_max.load(relaxed);
+    if (value_max == 0) return Reason::none;
+    const double price = std::max(std::abs(market_value(order)) * (1 - mark_rounding),
+                                  std::abs(to_double(worst_price)));
+    const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
+    const bool is_over = price * multiplier * static_cast<double>(order.quantity) > value_max;
+    return is_over ? Reason::order_too_large : Reason::none;
 }
 
-Reason Judge::apply_more_rules(AccountLine& line, const Order& order, double lot_value,
-                               bool counts) {
+Reason Judge::apply_more_rules(const AccountLine& line, const Order& order, Price worst_price) {
     const ShardLine& shard = board_.shards[line.shard];
     std::uint32_t duplicates_max = shard.controls.duplicates_max.load(relaxed);
     std::uint32_t orders_per_s_max = shard.controls.orders_per_s_max.load(relaxed);
@@ -196,21 +232,20 @@ Reason Judge::apply_more_rules(AccountLine& line, const Order& order, double lot
          {line.own_controls.load(relaxed), line.desk_controls.load(relaxed), by_instrument}) {
         if (place == 0) continue;
         const ControlLine& own = shard.own_controls[place];
-        const Reason reason = apply_controls(own, order, lot_value);
+        const Reason reason = apply_controls(own, order, worst_price);
         if (reason != Reason::none) return reason;
         duplicates_max = tighter(duplicates_max, own.duplicates_max.load(relaxed));
         if (place == by_instrument) continue;
         orders_per_s_max = tighter(orders_per_s_max, own.orders_per_s_max.load(relaxed));
     }
-    if (!counts) return Reason::none;
-    return count_order(line, order, duplicates_max,
-                       {{{line.rate_paid_until, orders_per_s_max},
-                         {instruments_paid_until_[by_instrument],
-                          shard.own_controls[by_instrument].orders_per_s_max.load(relaxed)}}});
+    return apply_counts(line, order, duplicates_max,
+                        {{{raw(order.account), orders_per_s_max},
+                          {static_cast<std::uint32_t>(board_.accounts.size() + by_instrument),
+                           shard.own_controls[by_instrument].orders_per_s_max.load(relaxed)}}});
 }
 
-Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
-                          const std::array<Rate, 2>& rates) {
+Reason Judge::apply_counts(const AccountLine& line, const Order& order,
+                           std::uint32_t duplicates_max, const Rates::Both& rates) {
     if (duplicates_max == 0 && rates[0].per_s_max == 0 && rates[1].per_s_max == 0)
         return Reason::none;
     const Instant now = clock_();
@@ -221,20 +256,17 @@ Reason Judge::count_order(AccountLine& line, const Order& order, std::uint32_t d
     boost::hash_combine(fingerprint, order.price.micros);
     boost::hash_combine(fingerprint, order.handling.stop_price.micros);
     const bool same = fingerprint == line.last_fingerprint && now - line.last_order_at < 1s;
-    line.repeats = same ? line.repeats + 1 : 1;
-    line.last_fingerprint = fingerprint;
-    line.last_order_at = now;
-    if (duplicates_max != 0 && line.repeats > duplicates_max) return Reason::duplicate_order;
+    counting_ = {now, fingerprint, same ? line.repeats + 1 : 1, rates};
+    if (duplicates_max != 0 && counting_->repeats > duplicates_max) return Reason::duplicate_order;
+    return counting_->has_rate() ? rates_.admit(now, rates) : Reason::none;
+}
 
-    // Each order books its share of time, and at most a second may be booked ahead. One that breaks
-    // its account's rate must not use up the instrument's, which other accounts share.
-    const auto next = [&](const Rate& rate) {
-        if (rate.per_s_max == 0) return now;
-        return std::max(rate.paid_until, now) + Duration{1s} / rate.per_s_max;
-    };
-    if (std::max(next(rates[0]), next(rates[1])) > now + 1s) return Reason::message_rate;
-    for (const Rate& rate : rates) rate.paid_until = next(rate);
-    return Reason::none;
+void Judge::count_order(const Order& order) {
+    AccountLine& line = board_.accounts[raw(order.account)];
+    line.repeats = counting_->repeats;
+    line.last_fingerprint = counting_->fingerprint;
+    line.last_order_at = counting_->now;
+    if (counting_->has_rate()) rates_.count(counting_->now, counting_->rates);
 }
 
 Reason Judge::spend(const Order& order, Answer& answer) {
@@ -345,7 +377,9 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     // Prices may have taken the order that an amend replaces below its token's charge. While the
     // account is stopped, that must not pay for a worse price.
     Money replaced = order.replaces.token.unit_charge;
-    if (is_stopped && order.replaces.token.serial != 0) {
+    if (adds_nothing(order, replaced_, answer.worst_price)) {
+        replaced = std::max(replaced, answer.token.unit_charge);
+    } else if (is_stopped && order.replaces.token.serial != 0) {
         const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
         const Money passive =
             model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.value));
@@ -355,7 +389,7 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         !instrument.is_option()) {
         model::quote_of(instrument.specification(), basis_.mark, order.side, risks_);
     }
-    by_scenario_.begin(order, answer.token.unit_charge, replaced, risks_);
+    by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, replaced, risks_);
     const std::int64_t charge = answer.charge.micros;
     for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);

@@ -1,8 +1,11 @@
 // Decides one order: the rules, the charge, the debit and the guards.
 #pragma once
 
+#include "base/date.h"
 #include "gateway/borrower.h"
+#include "gateway/rates.h"
 #include "gateway/scenario_check.h"
+#include "headroom/gateway.h"
 
 namespace headroom::gateway {
 
@@ -23,13 +26,19 @@ public:
           clock_(clock),
           borrower_(borrower),
           market_collar_(settings.market_collar),
-          by_scenario_(board) {}
+          by_scenario_(board),
+          rates_(board.accounts.size() + own_controls_max + 1, settings.ring_records) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
-    // Only the first look at an order `counts` for the duplicate and rate rules.
     // The order has its account's place, which that `generation` must still hold.
-    [[nodiscard]] Reason price(const Order& order, std::uint8_t generation, Answer& answer,
-                               bool counts);
+    [[nodiscard]] Reason price(const Order& order, const Standing& replaced,
+                               std::uint8_t generation, Answer& answer);
+    // The order that was priced last is approved. Only those count as duplicates, or for a rate.
+    void count_approval(const Order& order) {
+        if (counting_) [[unlikely]]
+            count_order(order);
+    }
+    void set_business_date(Date date) { publish(business_date_, date); }
     // Of the order that was priced last.
     [[nodiscard]] std::uint8_t generation() const { return generation_; }
 
@@ -44,9 +53,15 @@ public:
     [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
 
 private:
-    struct Rate {
-        Instant& paid_until;
-        std::uint32_t per_s_max = 0;
+    struct Counting {
+        Instant now;
+        std::uint64_t fingerprint = 0;
+        std::uint32_t repeats = 0;
+        Rates::Both rates;
+
+        [[nodiscard]] bool has_rate() const {
+            return rates[0].per_s_max != 0 || rates[1].per_s_max != 0;
+        }
     };
 
     // What an order's quote was made from.
@@ -63,12 +78,14 @@ private:
                                            model::RiskArray& option_risks) const;
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
-    Reason apply_rules(AccountLine& line, const Order& order, Price worst_price, bool counts);
+    [[nodiscard]] Reason if_leased(Reason unknown_name) const;
+    Reason apply_rules(const AccountLine& line, const Order& order, Price worst_price);
     [[nodiscard]] Reason apply_controls(const ControlLine& controls, const Order& order,
-                                        double lot_value) const;
-    Reason apply_more_rules(AccountLine& line, const Order& order, double lot_value, bool counts);
-    Reason count_order(AccountLine& line, const Order& order, std::uint32_t duplicates_max,
-                       const std::array<Rate, 2>& rates);
+                                        Price worst_price) const;
+    Reason apply_more_rules(const AccountLine& line, const Order& order, Price worst_price);
+    Reason apply_counts(const AccountLine& line, const Order& order, std::uint32_t duplicates_max,
+                        const Rates::Both& rates);
+    void count_order(const Order& order);
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
@@ -85,12 +102,15 @@ private:
     Quantity traded_ = 0;
     std::uint8_t generation_ = 0;
     double market_collar_;
+    Standing replaced_;
     Basis basis_;
     model::LotQuote priced_by_;
     Price charged_at_;
     model::RiskArray risks_;
     ScenarioCheck by_scenario_;
-    std::array<Instant, own_controls_max + 1> instruments_paid_until_{};  // By ControlsPlace.
+    Rates rates_;  // Its counters are by account, and then by an instrument's ControlsPlace.
+    std::optional<Counting> counting_;
+    alignas(64) std::atomic<Date> business_date_{Date::unknown};  // The agent writes it.
 };
 
 }  // namespace headroom::gateway

@@ -277,6 +277,8 @@ void Life::read_records(std::uint64_t end) {
             on_record(serial, record);
         } else if (serial > around_.first_unseen) {
             on_foreign_record(serial, record);
+        } else if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
+            route_foreign_cancel(record);  // It may never have left, and a repeat does no harm.
         }
     }
     around_.first_unseen = std::max(around_.first_unseen, end);
@@ -334,7 +336,7 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
         record.closes && record.has_handling ? as_marked(serial, record) : record;
     if (record.related == 0) {
         orders_.add(serial, claim);
-    } else if (!orders_.amend(serial, claim)) {
+    } else if (worsens_live_stop(serial, record) || !orders_.amend(serial, claim)) {
         if (!around_.own_exchange_connection) return reject_amend(serial, record);
         orders_.add_unfitting_amend(serial, claim);
     }
@@ -353,21 +355,48 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
     }
 }
 
-// A protective stop is never through the market, however far that is from it.
+bool Life::is_shielded(std::uint64_t serial, const RingRecord& approval) const {
+    return approval.closes && approval.has_handling &&
+           is_protective(around_.ring.handling_at(serial - 1), approval.closes, approval.side,
+                         around_.board.value_of(approval.instrument));
+}
+
+// The check has charged it as if it still waited for its stop.
+bool Life::worsens_live_stop(std::uint64_t serial, const RingRecord& amend) const {
+    const OpenOrder* old = is_shielded(serial, amend) ? orders_.find(amend.related) : nullptr;
+    return old != nullptr && old->price != shielded_price(old->side) &&
+           (old->side == Side::buy ? amend.price > old->price : amend.price < old->price);
+}
+
+// A protective stop is never through the market, however far that is from it. No amend makes one
+// of an order that is live.
 const RingRecord& Life::as_marked(std::uint64_t serial, const RingRecord& approval) {
-    if (!is_protective(around_.ring.handling_at(serial - 1), approval.closes, approval.side,
-                       around_.board.value_of(approval.instrument))) {
+    const OpenOrder* old = approval.related == 0 ? nullptr : orders_.find(approval.related);
+    if (!is_shielded(serial, approval) ||
+        (old != nullptr && old->price != shielded_price(old->side))) {
         return approval;
     }
+    stops_.tidy([this](std::uint64_t each) { return orders_.find(each) == nullptr; });
+    stops_.add(approval.instrument, approval.side, around_.ring.handling_at(serial - 1).stop_price,
+               {serial, approval.price});
     marked_ = approval;
-    marked_.price = {approval.side == Side::buy ? Bid::lowest : -Bid::lowest};
+    marked_.price = shielded_price(approval.side);
     return marked_;
+}
+
+void Life::watch_stops() {
+    const FeedPlace place = around_.market.place();
+    if (std::exchange(stops_seen_at_, place) == place) return;
+    const auto value_of = [this](InstrumentId id) { return around_.board.value_of(id); };
+    for (const auto& stop : stops_.take_reached(value_of))
+        orders_.unshield(stop.serial, stop.worst_price);
 }
 
 void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
     const Report report{.token = {incarnation_, serial, record.unit_charge},
                         .kind = ReportKind::amend_rejected};
     recorder_.add(report);
+    orders_.on_amend_dropped(serial, record.related);
     if (record.entry != Entry::held_approval) return deliver(report);
     held_rejections_.emplace(serial, report);
 }
@@ -433,6 +462,7 @@ void Life::on_held_settled(const RingRecord& record) {
 
 // With an amend on its way, either token may be the one in force when the cancel arrives.
 void Life::on_cancel(std::uint64_t serial) {
+    serial = orders_.latest_serial(serial);
     const OpenOrder* order = orders_.find(serial);
     if (order == nullptr || around_.own_exchange_connection) return;
     for (const std::uint64_t token : orders_.serials_of(serial)) {
@@ -456,6 +486,11 @@ void Life::on_foreign_cancel(const RingRecord& record) {
         foreign_cancels_.on_asked({record.incarnation, record.related, record.unit_charge},
                                   around_.settings.topology.exchanges);
     }
+    route_foreign_cancel(record);
+}
+
+void Life::route_foreign_cancel(const RingRecord& record) {
+    if (around_.own_exchange_connection) return;
     router_.route_to_all({.serial = record.related,
                           .replaces = raw(record.incarnation),
                           .unit_charge = record.unit_charge,
@@ -521,6 +556,7 @@ void Life::before_prices() {
 }
 
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {
+    if (!stops_.empty()) watch_stops();
     const Duration turn = now - std::exchange(turned_at_, now);
     due_class_ = std::max(due_class_, moved.due_class);
     if (due_class_ >= 0) {
@@ -548,6 +584,7 @@ void Life::flush(Instant now) {
     // Only a shard that knows this incarnation would close its logins after its death.
     if (known_to_a_shard_ && !around_.own_exchange_connection) router_.flush(now);
     recorder_.flush(now, next_position_);
+    if (router_.is_idle()) publish(around_.routed_serial, next_position_);
     publish_routes(now);
 
     Reason overload = Reason::none;

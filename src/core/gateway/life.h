@@ -9,6 +9,7 @@
 #include "gateway/market.h"
 #include "gateway/mass_cancels.h"
 #include "gateway/open_orders.h"
+#include "gateway/protective_stops.h"
 #include "gateway/recorder.h"
 #include "gateway/router.h"
 #include "gateway/shard_link.h"
@@ -28,6 +29,8 @@ struct Surroundings {
     GatewayView counts;
     std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
     Denials denials{board};
+    // For any thread: the exchanges have confirmed all that the ring asked of them up to here.
+    std::atomic<std::uint64_t> routed_serial{0};
 };
 
 class Life {
@@ -47,6 +50,12 @@ public:
     void settle();
     void flush(Instant now);
 
+    // A cancel outlives the incarnation that took it.
+    [[nodiscard]] std::vector<OrderRequest> waiting_cancels() { return router_.waiting_cancels(); }
+    void inherit(std::span<const OrderRequest> cancels) {
+        for (const OrderRequest& cancel : cancels) router_.route_to_all(cancel);
+    }
+
     // The cluster has given this incarnation up, or must.
     [[nodiscard]] bool ended() const {
         return told_dead_ || recorder_.sealed() || router_.closed() || lost_count_;
@@ -61,11 +70,15 @@ private:
     void on_foreign_record(std::uint64_t serial, const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
+    [[nodiscard]] bool is_shielded(std::uint64_t serial, const RingRecord& approval) const;
+    [[nodiscard]] bool worsens_live_stop(std::uint64_t serial, const RingRecord& amend) const;
+    void watch_stops();
     const RingRecord& as_marked(std::uint64_t serial, const RingRecord& approval);
     void on_shortage(std::uint64_t serial, const RingRecord& record);
     void want_cover(std::uint64_t serial, const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     void on_foreign_cancel(const RingRecord& record);
+    void route_foreign_cancel(const RingRecord& record);
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void want_right(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
@@ -90,6 +103,8 @@ private:
     Purses purses_;
     Closings closings_;
     RingRecord marked_;
+    ProtectiveStops stops_;
+    FeedPlace stops_seen_at_;
     OpenOrders orders_;
     Recorder recorder_;
     Router router_;

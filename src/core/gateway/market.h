@@ -26,6 +26,8 @@ public:
     }
     [[nodiscard]] std::uint32_t edition() const { return reference_->edition(); }
 
+    [[nodiscard]] Date date() const { return reference_->date(); }
+
     [[nodiscard]] FeedPlace place() const { return client_.place(); }
     [[nodiscard]] PriceGuard& guard() { return guard_; }
     [[nodiscard]] std::span<const Price> prices() const { return client_.prices(); }

@@ -42,6 +42,18 @@ void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
     hold_cover(place);
 }
 
+void OpenOrders::unshield(std::uint64_t serial, Price worst_price) {
+    const Place place = by_serial_.find(serial);
+    if (place == SerialMap::none) return;
+    const OpenOrder& order = places_[place];
+    if (!order.amending) {
+        return claims_.change(place, claim_of(worst_price, order.unit_charge, order.open()));
+    }
+    Amend& amend = amends_.at(place);
+    (amend.serial == serial ? amend.price : amend.old_price) = worst_price;
+    reclaim(place);
+}
+
 void OpenOrders::set_cover(Place place, bool has_ended) {
     const OpenOrder& order = places_[place];
     Quantity lots = 0;
@@ -82,8 +94,13 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     OpenOrder& order = places_[place];
     const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
                               std::max(order.quantity, approval.quantity) - order.filled);
-    if (order.amending || !trade_alike(order, approval) || !needed ||
-        cost_of(order.unit_charge, order.open()) + approval.charge < *needed ||
+    const bool is_paid =
+        needed && cost_of(order.unit_charge, order.open()) + approval.charge >= *needed;
+    const bool adds_nothing =
+        needed && order.unit_charge != covered_charge &&
+        approval.price != shielded_price(order.side) && approval.quantity <= order.quantity &&
+        (order.side == Side::buy ? approval.price <= order.price : approval.price >= order.price);
+    if (order.amending || !trade_alike(order, approval) || !(is_paid || adds_nothing) ||
         (approval.closes && (!order.closes || approval.quantity > order.quantity))) {
         return false;
     }
@@ -200,11 +217,14 @@ void OpenOrders::settle_amend(Place place, bool accepted) {
         places_.remove(amend.added);
         --added_claims_;
     }
-    by_serial_.erase(accepted ? amend.replaces : amend.serial);
+    const auto [behind, ahead] = accepted ? std::pair(amend.replaces, amend.serial)
+                                          : std::pair(amend.serial, amend.replaces);
+    by_serial_.erase(behind);
+    successors_.add(behind, ahead);
     OpenOrder& order = places_[place];
     order.amending = false;
-    ended_.add(accepted ? amend.replaces : amend.serial,
-               accepted ? order.unit_charge : amend.unit_charge, order.account, order.instrument);
+    ended_.add(behind, accepted ? order.unit_charge : amend.unit_charge, order.account,
+               order.instrument);
     const Quantity closable = order.closes ? order.open() : 0;
     if (accepted) {
         order.unit_charge = amend.unit_charge;

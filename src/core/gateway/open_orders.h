@@ -13,9 +13,15 @@
 #include "gateway/closings.h"
 #include "gateway/ended_orders.h"
 #include "gateway/purses.h"
+#include "gateway/successors.h"
 #include "protocol/operator.h"
 
 namespace headroom::gateway {
+
+// What a protective stop is marked at, so that it is never through the market.
+constexpr Price shielded_price(Side side) {
+    return {side == Side::buy ? Bid::lowest : -Bid::lowest};
+}
 
 class OpenOrders {
 public:
@@ -27,7 +33,8 @@ public:
           closings_(closings),
           places_(expected),
           claims_(places_, purses, prices, expected),
-          ended_(expected / 2) {
+          ended_(expected / 2),
+          successors_(expected / 2) {
         by_serial_.reserve(2 * expected);
     }
 
@@ -42,6 +49,9 @@ public:
     // it doesn't remember: these books are then wrong for good.
     bool on_report(const Report& report);
 
+    // The market has reached the stop of the order or amend with this serial, if that is open.
+    void unshield(std::uint64_t serial, Price worst_price);
+
     // Zero is none. Orders that are open already count against it too.
     void set_position_max(AccountId account, Quantity position_max);
     [[nodiscard]] bool is_limited(AccountId account) const {
@@ -53,7 +63,15 @@ public:
 
     // By the serial in force, or that of its pending amend.
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
-    // Both of those, for an open order. The second is zero if no amend is pending.
+    // The serial that an order has gone on under, after any amends that were taken or rejected.
+    [[nodiscard]] std::uint64_t latest_serial(std::uint64_t serial) const {
+        return successors_.latest(serial);
+    }
+    // For an amend that amend() did not take, and that goes no further.
+    void on_amend_dropped(std::uint64_t serial, std::uint64_t replaces) {
+        if (replaces < serial) successors_.add(serial, replaces);
+    }
+    // Both serials of find(), for an open order. The second is zero if no amend is pending.
     [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
     // The newest of the account's, with their holds at present prices.
     void list(ActivityView& view);
@@ -100,6 +118,7 @@ private:
     Claims claims_;
     SerialMap by_serial_;
     EndedOrders ended_;
+    Successors successors_;
     boost::unordered_flat_map<AccountId, Quantity> position_limits_;
     boost::unordered_flat_map<Place, Amend> amends_;
     boost::unordered_flat_map<Place, Quantity> covers_;

@@ -62,6 +62,30 @@ void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId 
                          .kind = RequestKind::cancel});
 }
 
+std::vector<OrderRequest> Router::waiting_cancels() {
+    std::vector<OrderRequest> cancels;
+    // One for another incarnation's order waits at every exchange.
+    boost::unordered_flat_set<std::tuple<std::uint64_t, std::uint64_t, AccountId>> seen;
+    for (Login& login : logins_) {
+        for (OrderRequest request : login.requests.unconfirmed()) {
+            if (request.kind == RequestKind::cancel) {
+                request.kind = RequestKind::foreign_cancel;
+                request.replaces = raw(incarnation_);
+            }
+            if (request.kind == RequestKind::foreign_cancel &&
+                seen.emplace(request.replaces, request.serial, request.account).second) {
+                cancels.push_back(request);
+            }
+        }
+    }
+    return cancels;
+}
+
+bool Router::is_idle() const {
+    return std::ranges::all_of(
+        logins_, [](const Login& login) { return login.requests.unconfirmed().empty(); });
+}
+
 void Router::withdraw(const std::function<bool(AccountId)>& is_stopped) {
     for (Login& login : logins_) {
         for (OrderRequest& request : login.requests.unconfirmed()) {

@@ -48,6 +48,9 @@ public:
         for (Login& login : logins_) login.requests.push(request);
     }
     void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument);
+    // The cancels of single orders that no exchange has confirmed, as another login must send them.
+    [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
+    [[nodiscard]] bool is_idle() const;
     // Withdraws the unconfirmed orders and amends of these accounts.
     void withdraw(const std::function<bool(AccountId)>& is_stopped);
     // Returns the reports that are new.

@@ -2,8 +2,8 @@
 
 namespace headroom::gateway {
 
-// A pending amend holds the larger quantity at the larger unit charge, as either may fill.
-void ScenarioCheck::begin(const Order& order, Money unit_charge, Money replaced,
+// A pending amend holds the larger open quantity at the larger unit charge, as either may fill.
+void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge, Money replaced,
                           const model::RiskArray& risks) {
     account_ = order.account;
     line_ = board_.scenario_lines[raw(account_)].gaps.load(std::memory_order_acquire);
@@ -18,8 +18,9 @@ void ScenarioCheck::begin(const Order& order, Money unit_charge, Money replaced,
         losses_ = losses_of(unit_charge, order.quantity);
         return;
     }
-    losses_ = losses_of(std::max(unit_charge, replaced), std::max(order.quantity, old.quantity));
-    const model::RoughCells before = losses_of(replaced, old.quantity);
+    losses_ =
+        losses_of(std::max(unit_charge, replaced), std::max(order.quantity, old.quantity) - filled);
+    const model::RoughCells before = losses_of(replaced, old.quantity - filled);
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses_[cell] -= before[cell];
 }
 

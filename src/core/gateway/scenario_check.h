@@ -11,7 +11,7 @@ public:
     explicit ScenarioCheck(const Board& board) : board_(board) {}
 
     // The other calls are about this order. An amend has `replaced` for each of its old lots.
-    void begin(const Order& order, Money unit_charge, Money replaced,
+    void begin(const Order& order, Quantity filled, Money unit_charge, Money replaced,
                const model::RiskArray& risks);
 
     // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt

@@ -38,8 +38,23 @@ void Market::start(Instant now, Slot slot, const OrderRequest& request,
     start_script(now, slot, unpack(request.venue_data));
 }
 
+// A gateway measures a stop's collar from the stop while that is ahead of the market, as it can't
+// know that the order is live already.
+bool Market::outruns_its_collar(Slot slot, const OrderRequest& request,
+                                const Handling& handling) const {
+    const OpenOrder& order = book_[slot];
+    if (!handling.is_stop() || handlings_.at(slot).waits != 0) return false;
+    const auto is_beyond = [&](Price price, Price other) {
+        return order.side == Side::buy ? price > other : price < other;
+    };
+    const auto latest = latest_price_(order.instrument);
+    return is_beyond(request.price, order.price) &&
+           (!latest || is_beyond(handling.stop_price, *latest));
+}
+
 void Market::amend(Instant now, Slot slot, const OrderRequest& request, const Handling& handling,
                    bool fits) {
+    fits = fits && !outruns_its_collar(slot, request, handling);
     answer(now, logins_[book_[slot].login], request,
            fits ? EventKind::amended : EventKind::amend_rejected);
     name_also(slot, request.serial);

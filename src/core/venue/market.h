@@ -43,6 +43,8 @@ private:
     void close_for_the_day(Instant now, Slot slot) override;
     void on_restored(Slot slot) override;
 
+    [[nodiscard]] bool outruns_its_collar(Slot slot, const OrderRequest& request,
+                                          const Handling& handling) const;
     void start_script(Instant now, Slot slot, Script script);
     void play_step(Instant now, Slot slot);
     void fill(Instant now, OpenOrder& order, std::int32_t quantity);

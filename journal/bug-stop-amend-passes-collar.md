@@ -1,0 +1,16 @@
+# An amend of a stop that was live already escaped its collar and its charge
+
+**Found by** an outside test.
+
+**How it showed.** A triggered stop-limit was amended to trade 50% through a collar of 20%. A stop with no limit moved
+its collar to the new stop. A reduce-only one locked in any loss for a charge of 0.
+
+**Cause.** The check measures a stop from its stop price while the market is short of that, and can't know that an
+earlier price has triggered it.
+
+**Fix.** The simulated exchange, which knows, rejects an amend of a triggered stop to a worse price if its stop is ahead
+of the market. For a reduce-only stop the gateway's agent does so too, whatever the venue.
+
+**Test.** `Requests.AnAmendOfALiveStopCannotTakeItsCollarToAStopFurtherOut`, `LiveStop.CannotBeMovedAwayForNothing`.
+
+**Cost.** Such an order must be cancelled and sent anew.

@@ -1,0 +1,21 @@
+#include "guest.h"
+#include "support/known_issue.h"
+
+namespace headroom::sim {
+namespace {
+
+using KnownIssue = Guest;
+
+// Over the built-in connection the exchange rejects such an order, by its own clock.
+TEST_F(KnownIssue, AGatewayWhoseClockStoodStillApprovesOnWaking) {
+    start(/*own_exchange_connection=*/true);
+    world().freeze(node);
+    run_for(3s);
+    world().resume(node);
+    run_for({});
+    support::known_issue("frozen-clock-approves",
+                         [&] { EXPECT_NE(checker().check(order(roomy, 1)).reason, Reason::none); });
+}
+
+}  // namespace
+}  // namespace headroom::sim

@@ -1,0 +1,138 @@
+// What a caller is told, and what becomes of its requests, across amends and incarnations.
+#include <gmock/gmock.h>
+
+#include "guest.h"
+#include "venue/script.h"
+
+namespace headroom::sim {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeId exchange{Role::exchange, 0};
+
+struct Requests : Guest, Listener {
+    Token approve(const Order& order) {
+        const Answer answer = checker().check(order);
+        EXPECT_EQ(answer.reason, Reason::none);
+        run_for(20ms);
+        return answer.token;
+    }
+    void poll() {
+        while (checker().poll(*this) != 0) continue;
+    }
+    std::uint64_t resting() { return cluster->tool().exchange(exchange.index).value().open_orders; }
+    void on_report(const Report& report) override { kinds.push_back(report.kind); }
+    void on_acknowledged(std::uint64_t serial) override { acknowledged = serial; }
+
+    std::vector<ReportKind> kinds;
+    std::uint64_t acknowledged = 0;
+};
+
+TEST_F(Requests, ACancelUnderTheTokenThatAnAmendReplacedEndsTheOrder) {
+    start();
+    const Token old = approve(order(roomy, 10));
+    approve(order(roomy, 20, {old, 10}));
+    ASSERT_TRUE(checker().cancel(old));
+    run_for(20ms);
+    poll();
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::amended, ReportKind::cancelled));
+}
+
+TEST_F(Requests, SoDoesOneUnderAnAmendThatWasRejectedOrBuiltOnThat) {
+    start();
+    const Token old = approve(order(roomy, 10));
+    Order doomed = order(roomy, 20, {old, 10});
+    doomed.venue_data = venue::pack({.fate = venue::Fate::reject});
+    const Token rejected = approve(doomed);
+    ASSERT_TRUE(checker().cancel(approve(order(roomy, 30, {rejected, 20}))));
+    run_for(20ms);
+    poll();
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::amend_rejected, ReportKind::amend_rejected,
+                                   ReportKind::cancelled));
+}
+
+TEST_F(Requests, ACancelThatWaitsForItsExchangeOutlivesItsIncarnation) {
+    start();
+    const Token token = approve(order(roomy, 10));
+    world().isolate(node);
+    ASSERT_TRUE(checker().cancel(token));
+    run_for(3s);
+    world().heal(node);
+    world().cut(node, exchange);
+    run_for(1s);
+    ASSERT_NE(core->board().incarnation.load(), token.incarnation);
+    ASSERT_EQ(resting(), 1U);
+    world().heal_all();
+    run_for(500ms);
+    EXPECT_EQ(resting(), 0U);
+}
+
+TEST_F(Requests, AndAProcessThatStopsInGoodOrder) {
+    start();
+    const Token token = approve(order(roomy, 10));
+    world().cut(node, exchange);
+    ASSERT_TRUE(checker().cancel(token));
+    run_for(100ms);
+    core->bequeath_cancels();
+    world().kill(node);
+    world().heal_all();
+    ASSERT_EQ(resting(), 1U);
+    world().start(node);
+    run_for(1s);
+    EXPECT_EQ(resting(), 0U);
+}
+
+TEST_F(Requests, AnApprovalThatOnlyTheNextIncarnationSavesIsNotAcknowledged) {
+    start();
+    world().pause(node);
+    const Token token = approve(order(roomy, 10));
+    run_for(3s);
+    world().resume(node);
+    run_for(1s);
+    poll();
+    poll();
+    EXPECT_EQ(view().unsaved_records, 0U);
+    EXPECT_LT(acknowledged, token.serial);
+
+    connect();
+    const Token next = approve(order(roomy, 10));
+    run_for(50ms);
+    poll();
+    EXPECT_GE(acknowledged, next.serial);
+}
+
+TEST_F(Requests, AnAmendOfALiveStopCannotTakeItsCollarToAStopFurtherOut) {
+    start();
+    const auto stop_order = [&](double stop, double price, Replaced replaces = {}) {
+        Order made = order(roomy, 10, replaces);
+        made.price = price_near(price);
+        made.handling.stop_price = price_near(stop);
+        return approve(made);
+    };
+    const Token live = stop_order(90, 100);
+    const Token waiting = stop_order(120, 120);
+    run_for(100ms);
+    stop_order(150, 150, {live, 10});
+    stop_order(90, 101, {live, 10});
+    stop_order(150, 150, {waiting, 10});
+    poll();
+    EXPECT_THAT(kinds,
+                ElementsAre(ReportKind::amend_rejected, ReportKind::amended, ReportKind::amended));
+}
+
+TEST_F(Requests, AnAmendThatItsCallerHadUnderchargedIsRejected) {
+    start();
+    const Token old = approve(order(roomy, 10));
+    for (const Standing& lie : {Standing{.filled = 9}, Standing{.worst_price = price_near(102)}}) {
+        Order dearer = order(roomy, 10, {old, 10});
+        dearer.price = price_near(101);
+        EXPECT_EQ(checker().submit(dearer, {}, lie).value().reason, Reason::none);
+        run_for(20ms);
+    }
+    poll();
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::amend_rejected, ReportKind::amend_rejected));
+}
+
+}  // namespace
+}  // namespace headroom::sim

@@ -1,0 +1,51 @@
+// A reduce-only stop that the market has reached is an order like any other.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class LiveStop : public Scenario {
+protected:
+    void TearDown() override {}  // A history doesn't tell a stop from a limit order.
+
+    Order stop_at(double price) {
+        Order stop = closing(investor, 1000);
+        stop.price = stop.handling.stop_price = price_near(price);
+        return stop;
+    }
+    void move_to(double price) {
+        cluster().market().set(alfa, price_near(price));
+        world().run_for(2s);
+    }
+    double held() {
+        const GatewayView view = cluster().tool().gateway(0).value();
+        return to_double(view.accounts.at(raw(investor)).open);
+    }
+};
+
+TEST_F(LiveStop, IsMarkedAgainstTheMarketFromThenOn) {
+    start();
+    ASSERT_TRUE(insist(0, stop_at(99), 500ms));
+    move_to(110);
+    const double waiting = held();
+    move_to(98.5);
+    move_to(110);
+    EXPECT_GT(held(), waiting + 9000);
+}
+
+TEST_F(LiveStop, CannotBeMovedAwayForNothing) {
+    start();
+    const Ticket* live = insist(0, stop_at(99), 500ms);
+    ASSERT_NE(live, nullptr);
+    move_to(98.5);
+    move_to(100);
+    Order amend = stop_at(50);
+    amend.replaces = {live->answer->token, 1000};
+    const Ticket* moved = insist(0, amend, 500ms);
+    ASSERT_NE(moved, nullptr);
+    world().run_for(100ms);
+    EXPECT_EQ(moved->last_report, ReportKind::amend_rejected);
+}
+
+}  // namespace
+}  // namespace headroom::sim
