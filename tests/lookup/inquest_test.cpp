@@ -122,6 +122,24 @@ TEST_F(Inquests, NothingIsAbsentUntilEveryExchangeHasClosedTheLogin) {
     EXPECT_EQ(ask(1).fate, Fate::absent);
 }
 
+TEST_F(Inquests, AnOrderIsFollowedOnceItsOwnExchangeHasClosedTheLogin) {
+    to_journal(dead, Kind::approval, 1);
+    records::Record elsewhere = record(Kind::approval, 2);
+    elsewhere.instrument = InstrumentId{1};
+    to_journal(dead, elsewhere, 2);
+    to_shard(records::Sealed{dead});
+    drop(DropKind::resting, 1, 0, 10);
+    EXPECT_FALSE(ask(1).reclaimed);
+    drop(DropKind::login_closed, 0, 0, 0);
+    drop(DropKind::fill, 1, 1, 4);
+    const Outcome outcome =
+        ask({.id = {{dead, 1}, 1}, .account = account, .with_amends = true}).outcome;
+    EXPECT_TRUE(outcome.reclaimed);
+    EXPECT_EQ(outcome.resting, 6);
+    EXPECT_FALSE(ask(2).reclaimed);
+    EXPECT_EQ(ask(3).fate, Fate::unknown);
+}
+
 TEST_F(Inquests, AnApprovalSavedJustBeforeTheSealIsNotMissed) {
     EXPECT_EQ(ask(1).fate, Fate::unknown);
     stalled[journal::journal_of(dead)] = true;

@@ -44,6 +44,9 @@ void Aftermath::on_joined(Incarnation incarnation) {
 }
 
 void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
+    if (event.kind == DropKind::resting || event.kind == DropKind::fill) {
+        exchanges_by_instrument_[event.instrument] = exchange;
+    }
     if (event.kind == DropKind::login_closed) {
         closed_.insert(exchange);
     } else if (event.kind == DropKind::unsaved) {

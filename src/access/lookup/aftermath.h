@@ -27,6 +27,14 @@ public:
     // Entries are missing here. That matters unless the incarnation joined after them.
     void note_loss() { whole_ = false; }
 
+    [[nodiscard]] bool sealed() const { return whole_ && sealed_; }
+    // As reclaimed(), for the orders in one instrument. They need only their own exchange, once one
+    // of them has shown which that is.
+    [[nodiscard]] bool reclaimed(InstrumentId instrument) const {
+        const auto exchange = exchanges_by_instrument_.find(instrument);
+        return reclaimed() || (sealed() && exchange != exchanges_by_instrument_.end() &&
+                               closed_.contains(exchange->second));
+    }
     // Its journal is sealed and every exchange has closed its login and listed its orders.
     [[nodiscard]] bool reclaimed() const {
         return whole_ && sealed_ && closed_.size() >= exchanges_;
@@ -58,6 +66,7 @@ private:
     bool whole_ = true;
     bool sealed_ = false;
     std::set<std::uint32_t> closed_;
+    std::map<InstrumentId, std::uint32_t> exchanges_by_instrument_;
     std::vector<Incarnation> successors_;
     std::map<OrderId, DropEvent> unsaved_;
     std::multimap<std::uint64_t, OrderId> unsaved_amends_;  // By the serial that they replace.

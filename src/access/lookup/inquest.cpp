@@ -28,7 +28,7 @@ Reply Inquest::ask(const Question& question) {
     if (question.with_amends && !std::exchange(search.with_amends, true)) {
         // Earlier scans sifted the amends out.
         search.next = 1;
-        search.scanned.reclaimed.reset();
+        search.scanned.sealed.reset();
     }
     if (!shards_.contains(number)) {
         shards_.emplace(number, Shard{open_pass(number, {archive::about_life(incarnation_)})});
@@ -42,7 +42,7 @@ Reply Inquest::ask(const Question& question) {
     if (record && record->account !=
                       (search.record ? question.account : without_generation(question.account)))
         return {};
-    if (record && record->reason == Reason::none && shard.reclaimed()) {
+    if (record && record->reason == Reason::none && shard.sealed()) {
         const std::uint64_t serial = record->token.serial;
         const std::uint64_t last = question.with_amends ? UINT64_MAX : serial;
         if (!shards_.at(number).knows(archive::about_serials(incarnation_, serial, last)))
@@ -51,12 +51,12 @@ Reply Inquest::ask(const Question& question) {
     const Fate fate = fate_of(search, listed != nullptr, number);
     if (fate == Fate::unknown) return {};
 
-    Reply reply{{.fate = fate, .reclaimed = shard.reclaimed()}};
+    Reply reply{{.fate = fate, .reclaimed = shard.reclaimed(record)}};
     if (record) reply.outcome.answer = answer_of(*record);
     if (fate != Fate::approved) return reply;
-    if (shard.reclaimed()) shard.aftermath.add_trading(reply.outcome);
+    if (reply.outcome.reclaimed) shard.aftermath.add_trading(reply.outcome);
     if (!question.with_amends) return reply;
-    if (!search.scanned.reclaimed[number]) return {};
+    if (!search.scanned.sealed[number] || !reply.outcome.reclaimed) return {};
     reply.amends = amends_of(reply.outcome.answer.token.serial, shard.aftermath);
     return reply;
 }
@@ -98,7 +98,7 @@ Result<std::size_t> Inquest::advance(Instant now, std::uint32_t number, std::siz
     auto read = shard.pass.advance(now, entries_max);
     if (!read || !shard.wider) return read;
     const auto more = shard.wider->advance(now, entries_max);
-    if (more && shard.wider->reclaimed()) {
+    if (more && shard.wider->sealed() && (shard.wider->reclaimed() || !shard.pass.reclaimed())) {
         shard.pass = std::move(*shard.wider);
         shard.wider.reset();
     }
@@ -110,7 +110,8 @@ Fate Inquest::fate_of(const Search& search, bool listed, std::uint32_t shard) co
     if (search.record && search.decided) {
         return search.record->reason == Reason::none ? Fate::approved : Fate::denied;
     }
-    const bool complete = search.scanned.reclaimed[shard];
+    const bool complete =
+        search.scanned.sealed[shard] && shards_.at(shard).pass.reclaimed(search.record);
     if (!search.record && !listed) {
         return (complete || search.scanned.vouched) && !lost_ ? Fate::absent : Fate::unknown;
     }
@@ -144,7 +145,7 @@ std::vector<Amendment> Inquest::amends_of(std::uint64_t serial, const Aftermath&
 }
 
 bool Inquest::Search::needs_scan() const {
-    if ((shards & ~scanned.reclaimed).none()) return false;
+    if ((shards & ~scanned.sealed).none()) return false;
     if (!record) return !scanned.vouched;
     return !decided || (with_amends && record->reason == Reason::none);
 }
@@ -172,13 +173,13 @@ Result<std::size_t> Inquest::on_tick(Instant now, std::size_t entries_max) {
 
 void Inquest::start_scan(Instant now) {
     scan_due_ = now + scan_every;
-    Shards reclaimed;
-    for (const auto& [number, shard] : shards_) reclaimed[number] = shard.pass.reclaimed();
+    Shards sealed;
+    for (const auto& [number, shard] : shards_) sealed[number] = shard.pass.sealed();
     journal::Sieve sieve{archive::about_voidings(incarnation_)};
     std::optional<journal::Index> first;
     for (auto& [id, search] : searches_) {
         if (!search.needs_scan()) continue;
-        search.scanning = {search.vouched, reclaimed, search.with_amends};
+        search.scanning = {search.vouched, sealed, search.with_amends};
         sieve.push_back(archive::about_order(id));
         if (search.with_amends) sieve.push_back(archive::about_amends(incarnation_));
         first = std::min(first.value_or(search.next), search.next);

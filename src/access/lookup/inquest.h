@@ -3,7 +3,7 @@
 // Finding a record is easy. The hard part is to say that there is none: the incarnation may only be
 // paused, and an order may be at an exchange although its approval was never saved. So an id is
 // absent only if its shard has reclaimed the incarnation, no exchange listed the id, and a reading
-// of the incarnation's journal that began after all that did not find it.
+// of the incarnation's journal that began after its seal did not find it.
 //
 // A fate must never change, so it rests only on what can't: the incarnation's own journal and the
 // exchanges' lists. What a later incarnation salvages from the ring may be saved at any time, and
@@ -48,7 +48,7 @@ private:
     // What held when a scan began, and so makes sure that it leaves nothing out.
     struct Proof {
         bool vouched = false;
-        Shards reclaimed;
+        Shards sealed;
         bool with_amends = false;
     };
 
@@ -72,6 +72,10 @@ private:
         std::size_t losses = 0;
         bool caught_up = false;
 
+        [[nodiscard]] bool sealed() const { return caught_up && aftermath.sealed(); }
+        [[nodiscard]] bool reclaimed(const std::optional<records::Record>& order) const {
+            return order ? caught_up && aftermath.reclaimed(order->instrument) : reclaimed();
+        }
         [[nodiscard]] bool reclaimed() const { return caught_up && aftermath.reclaimed(); }
         Result<std::size_t> advance(Instant now, std::size_t entries_max);
     };

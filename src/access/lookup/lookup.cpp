@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "lookup/inquests.h"
+#include "lookup/replies.h"
+#include "runtime/clock.h"
 
 namespace headroom::lookup {
 namespace {
@@ -30,37 +32,40 @@ public:
     Reply ask(const Question& question) override {
         Mailbox& mailbox = mailboxes_[question.asker];
         const auto keep = [&](Found& found) {
-            // Replies that nobody came back for are dropped; whoever still cares asks again.
-            if (mailbox.known.size() >= 2 * replies_max) mailbox.known.erase(mailbox.known.begin());
-            mailbox.known[found.question] = std::move(found.reply);
+            mailbox.known.put(found.question, found.asked, found.worked_out,
+                              std::move(found.reply));
         };
         for (int count = 0; count < replies_per_asking_max; ++count) {
             if (!mailbox.replies.consume_one(keep)) break;
         }
+        const Instant now = runtime::now();
+        if (auto known = mailbox.known.take(now, question)) return std::move(*known);
         const std::uint64_t rounds = rounds_.load(std::memory_order_relaxed);
         if (std::exchange(rounds_seen_, rounds) != rounds) queued_.clear();
-        if (queued_.take(question.asker)) questions_.push({question, &mailbox});
-        auto known = mailbox.known.extract(question);
-        return known ? std::move(known.mapped()) : Reply{};
+        if (queued_.take(question.asker)) questions_.push({question, &mailbox, now});
+        return {};
     }
 
 private:
     struct Found {
         Question question;
+        Instant asked;
+        Instant worked_out;
         Reply reply;
     };
     // Each client has its own, so that one's flood pushes out no other's replies.
     struct Mailbox {
         boost::lockfree::spsc_queue<Found> replies{replies_max};
-        std::map<Question, Reply> known;  // The asking thread's.
+        Replies known;  // The asking thread's.
     };
     struct Asked {
         Question question;
         Mailbox* mailbox = nullptr;
+        Instant at;
     };
 
     struct Repeat {
-        Mailbox* mailbox = nullptr;
+        Asked asked;
         Instant until;
     };
 
@@ -70,12 +75,11 @@ private:
 
     Instant on_tick(Instant now) override {
         std::erase_if(repeated_, [&](const auto& each) {
-            const auto& [question, repeat] = each;
-            return now > repeat.until || answer(now, {question, repeat.mailbox});
+            return now > each.second.until || answer(now, each.second.asked);
         });
         questions_.consume_all([&](const Asked& asked) {
             if (answer(now, asked) || repeated_.size() >= repeated_max) return;
-            repeated_[asked.question] = {asked.mailbox, now + repeated_for};
+            repeated_[asked.question] = {asked, now + repeated_for};
         });
         rounds_.fetch_add(1, std::memory_order_relaxed);
         return inquests_.on_tick(now) ? now : now + tick_every;
@@ -84,7 +88,7 @@ private:
     bool answer(Instant now, const Asked& asked) {
         const Reply reply = inquests_.ask(now, asked.question);
         if (reply.outcome.fate == Fate::unknown) return false;
-        asked.mailbox->replies.push({asked.question, reply});
+        asked.mailbox->replies.push({asked.question, asked.at, now, reply});
         return true;
     }
 

@@ -15,8 +15,8 @@ public:
     static Result<std::unique_ptr<Lookup>> start(const Settings& settings,
                                                  runtime::LoopOptions options);
     virtual ~Lookup() = default;
-    // For one thread, which it never blocks. It returns what the last asking of the same question
-    // has brought, so keep asking while the fate is unknown. A search ends when nobody asks.
+    // For one thread, which it never blocks. A reply comes at a later asking, and once, so keep
+    // asking while the fate is unknown. A search ends when nobody asks.
     virtual Reply ask(const Question& question) = 0;
 };
 
