@@ -68,11 +68,13 @@ public:
     [[nodiscard]] std::optional<OrderId> submit(const Order& order, Duration patience = {});
     // Goes to the gateway that approved the order or, if that is gone, to any other. Another
     // gateway needs the order's account, unless the client may trade every account. The outcome is
-    // a report or on_cancel_refused. False if no gateway is connected.
+    // a report or on_cancel_refused, and until then it is sent again after each break. False if no
+    // gateway is connected.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     // Cancels the account's orders, whoever sent them and through whichever gateway. The outcome is
-    // a `mass_cancelled` report or on_cancel_refused, under the token that this returns. If neither
-    // comes, the gateway was lost: ask again. Empty if no gateway is connected.
+    // a `mass_cancelled` report or on_cancel_refused, under the token that this returns. After a
+    // break that is `gateway_down`, and any number of them may be cancelled: ask again. Empty if no
+    // gateway is connected.
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account,
                                                   InstrumentId instrument = any_instrument);
     // Call it from on_answer. It is Gateway::room_left, but empty if the answer is a repeat.

@@ -122,11 +122,9 @@ struct Errand {
     Narrator& narrator;
 
     bool wait_until(const std::function<bool()>& done) const {
-        return wait_until(done, arguments.timeout_s);
-    }
-    bool wait_until(const std::function<bool()>& done, double timeout_s) const {
         const Instant start = runtime::now();
-        while (!done() && seconds_in(runtime::now() - start) < timeout_s) client.poll(10ms);
+        while (!done() && seconds_in(runtime::now() - start) < arguments.timeout_s)
+            client.poll(10ms);
         return done();
     }
     [[nodiscard]] Result<AccountId> account() const {
@@ -213,14 +211,11 @@ Result<int> cancel_order(const Errand& errand) {
     if (!account) return tl::unexpected(account.error());
     if (!errand.client.cancel(*token, *account))
         return failure("not sent: {}", errand.client.last_error());
-    // The order's own gateway reports only to the connection that sent it, but refuses at once.
-    // Any other gateway reports to us, after a round trip to the exchanges.
-    (void)errand.client.find_instrument("");
     const Narrator& narrator = errand.narrator;
-    const auto told = [&] { return narrator.ended || narrator.status; };
-    if (!errand.wait_until(told, std::min(errand.arguments.timeout_s, 0.25)))
-        fmt::print("cancel requested\n");
-    return errand.narrator.status.value_or(0);
+    if (errand.wait_until([&] { return narrator.ended || narrator.status; })) {
+        return narrator.status.value_or(0);
+    }
+    return failure("the exchange has not confirmed the cancel yet; the order may be live");
 }
 
 Result<int> cancel_all(const Errand& errand) {

@@ -1,13 +1,13 @@
-# Real clients against a live cluster, in three programs that can run side by side.
+# Real clients against a live cluster, in programs that can run side by side.
 add_library(quickfix_initiator STATIC initiator.cpp)
 set_target_properties(quickfix_initiator PROPERTIES CXX_STANDARD 14)
 target_compile_options(quickfix_initiator PRIVATE -Wno-deprecated)
 target_include_directories(quickfix_initiator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(quickfix_initiator PUBLIC quickfix Threads::Threads)
 
-foreach(name binary_live fix_live examples)
+foreach(name binary_live embedding fix_live examples)
     add_executable(test_${name} ${name}_test.cpp)
-    target_link_libraries(test_${name} PRIVATE hr_cluster hr_fix hr_operate hr_venue quickfix_initiator
+    target_link_libraries(test_${name} PRIVATE hr_cluster hr_fix hr_library hr_operate hr_venue quickfix_initiator
                           GTest::gmock GTest::gtest_main)
     target_compile_definitions(test_${name} PRIVATE SOURCE_FOLDER="${PROJECT_SOURCE_DIR}"
                                BUILD_FOLDER="${PROJECT_BINARY_DIR}" SANITIZERS="${HEADROOM_SANITIZE}")

@@ -96,7 +96,7 @@ TEST_F(Examples, AnOrderByHand) {
     ASSERT_TRUE(std::regex_search(sent, found, std::regex("order +(\\S+)\n.*\ntoken +(\\S+)\nack")))
         << sent;
     EXPECT_THAT(run("headroom order status " + found.str(1) + " A007"), HasSubstr(found.str(2)));
-    EXPECT_EQ(run("headroom order cancel " + found.str(2)), "cancel requested\nexit 0\n");
+    EXPECT_EQ(run("headroom order cancel " + found.str(2)), "cancelled\nexit 0\n");
     EXPECT_THAT(run("headroom order sell A007 ACME 5 --fill 5 --patience-ms 1000"),
                 ContainsRegex("filled +5 at"));
     EXPECT_THAT(run("headroom order buy A007 ACME 0"), EndsWith("block: invalid_order\nexit 3\n"));
@@ -128,7 +128,7 @@ TEST_F(Examples, OtherKindsOfOrderByHand) {
     EXPECT_THAT(order("1 --time-in-force soon"), HasSubstr("expected day, gtc"));
     EXPECT_THAT(order("1 --post-only"), HasSubstr("need a limit order"));
     EXPECT_EQ(run("headroom order cancel-all A005 ACME"), "cancelled     0 orders\nexit 0\n");
-    EXPECT_THAT(run("headroom order cancel-all A005 '' 2>&1"), EndsWith("exit 1\n"));
+    EXPECT_THAT(run("headroom order cancel-all A005 '' 2>&1"), EndsWith("exit 2\n"));
     EXPECT_EQ(run("headroom order cancel-all A005"), "cancelled     2 orders\nexit 0\n");
 
     EXPECT_THAT(run("sh -c 'headroom export approvals kinds.csv && cat kinds.csv'"),

@@ -187,6 +187,41 @@ TEST_F(Binary, ACancelOfADeadGatewaysOrderGoesThroughAnotherUnderItsAccount) {
     EXPECT_THAT(next_events(1), ElementsAre("report 9 5"));
 }
 
+TEST_F(Binary, ACancelThatABreakSwallowedIsSentAgainAndAMassCancelIsRefused) {
+    second.server.reset();
+    log_in();
+    submit({.quantity = 5});
+    next_events(1);
+    first.backend.acknowledge();
+    next_events(1);
+    ASSERT_TRUE(client->cancel(first.backend.token(1)));
+    ASSERT_TRUE(client->cancel_all(AccountId{0}));
+    first.server.reset();
+    first.listen();
+    until([&] { return !first.backend.cancelled.empty(); });
+    first.backend.report(1, ReportKind::cancelled, 5);
+    EXPECT_THAT(next_events(2), ElementsAre("cancel gateway_down", "report 1 5"));
+    EXPECT_THAT(first.backend.mass_cancels, IsEmpty());
+}
+
+TEST_F(Binary, ACancelIsNotRefusedWhileItsOrderMayStillArrive) {
+    log_in();
+    const OrderId id = submit({.quantity = 5});
+    next_events(1);
+    const Token token = first.backend.token(1);
+    first.server.reset();
+    ASSERT_TRUE(client->cancel(token));
+    until([&] { return second.backend.cancelled.size() == 1; });
+    second.backend.report({.token = token, .kind = ReportKind::cancel_rejected});
+    run_for(100ms);
+    EXPECT_THAT(events, IsEmpty());
+
+    second.backend.records[id] = {Fate::approved, true, {.reason = Reason::none}, 5};
+    until([&] { return second.backend.cancelled.size() == 2; });
+    second.backend.report({.token = token, .quantity = 5, .kind = ReportKind::cancelled});
+    EXPECT_THAT(next_events(2), ElementsAre("1 saved", "report 1 5"));
+}
+
 TEST_F(Binary, AnAmendRestsOnTheGatewaysOwnViewOfTheOldOrder) {
     log_in();
     submit({.quantity = 5});

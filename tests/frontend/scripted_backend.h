@@ -63,13 +63,16 @@ public:
         return *open.insert({life, ++opened_}).first;
     }
     void close_connection(Connection connection) override { open.erase(connection); }
-    std::optional<Answer> submit(const Order& order, Duration patience) override {
+    std::optional<Answer> submit(const Order& order, Duration patience,
+                                 const Standing& replaced) override {
+        last_replaced = replaced;
         checked.push_back(order);
         if (patience == Duration{}) return decide(order);
         waiting_.push_back(order);
         return std::nullopt;
     }
     bool cancel(const Token& token, AccountId account) override {
+        if (!takes_cancels) return false;
         cancelled_for.push_back(account);
         cancelled.push_back(token);
         return true;
@@ -117,6 +120,7 @@ public:
     bool is_ready = true;
     bool is_strict = false;
     bool has_room = true;
+    bool takes_cancels = true;
     Listings listed;
     std::uint8_t generation = 0;  // Of every account.
     std::optional<std::chrono::sys_days> today;
@@ -128,6 +132,7 @@ public:
     std::vector<std::pair<AccountId, InstrumentId>> mass_cancels;
     std::set<Connection> open;
     std::vector<Order> checked;
+    Standing last_replaced;
     std::vector<Token> cancelled;
     std::vector<AccountId> cancelled_for;
     std::map<OrderId, Outcome> records;

@@ -5,6 +5,7 @@
 #include <list>
 #include <stdexcept>
 
+#include "client/cancel_tracker.h"
 #include "client/link.h"
 #include "client/order_tracker.h"
 #include "runtime/clock.h"
@@ -75,6 +76,24 @@ public:
         return order.id;
     }
 
+    bool cancel(const Token& token, AccountId account) {
+        Link* link = link_to(token.incarnation);
+        if (link == nullptr) link = preferred_link();
+        if (link == nullptr) return false;
+        link->send(Cancel{token, account});
+        cancels_.on_sent({token, account, link->connection()});
+        return true;
+    }
+
+    std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) {
+        Link* link = preferred_link();
+        if (link == nullptr) return std::nullopt;
+        const CancelAll request{++last_mass_cancel_, account, instrument};
+        link->send(request);
+        mass_cancels_[request.token()] = link->connection();
+        return request.token();
+    }
+
     std::optional<std::uint32_t> find(NameKind kind, std::string_view name) {
         if (name.size() > name_bytes_max) return std::nullopt;
         const Find request{++find_request_, kind, std::string(name)};
@@ -93,7 +112,10 @@ public:
 
     std::size_t poll(Duration timeout) {
         const Instant start = runtime::now();
-        if (start >= inquire_at_) inquire(start);
+        if (start >= inquire_at_) {
+            repeat_cancels();
+            inquire(start);
+        }
         waits_.clear();
         for (Link& link : links_) {
             link.flush(start);
@@ -115,9 +137,15 @@ public:
     OrderTracker orders;
     std::string last_error;
     std::pair<OrderId, std::optional<Money>> last_room;
-    std::uint64_t mass_cancels = 0;
 
 private:
+    // A gateway that is between incarnations would only refuse them.
+    void repeat_cancels() {
+        if (std::ranges::none_of(links_, &Link::trades)) return;
+        const auto may_arrive = [this](Incarnation sender) { return orders.has_doubts(sender); };
+        for (const auto& due : cancels_.due(may_arrive)) cancel(due.token, due.account);
+    }
+
     // An incarnation that lives knows best. Any other gateway looks in the records.
     void inquire(Instant now) {
         inquire_at_ = now + inquire_every;
@@ -140,12 +168,23 @@ private:
         orders.on_acknowledged(connection, message.serial);
     }
     void on(Connection /*connection*/, const Reported& message) override {
-        if (message.report.kind != ReportKind::cancel_rejected) {
-            return listener_.on_report(message.report);
+        const Report& report = message.report;
+        if (report.kind == ReportKind::cancel_rejected) {
+            // An order in doubt may be on its way to the exchange that has not found it.
+            if (orders.has_doubts(report.token.incarnation) && cancels_.postpone(report.token))
+                return;
+            return on(Connection{}, CancelRefused{report.token, Reason::invalid_order});
         }
-        listener_.on_cancel_refused(message.report.token, Reason::invalid_order);
+        if (report.kind == ReportKind::mass_cancelled && mass_cancels_.erase(report.token) == 0)
+            return;
+        if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
+            cancels_.on_outcome(report.token);
+        }
+        listener_.on_report(report);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {
+        cancels_.on_outcome(message.token);
+        mass_cancels_.erase(message.token);
         listener_.on_cancel_refused(message.token, message.reason);
     }
     void on(Connection connection, const Finding& message) override {
@@ -158,13 +197,22 @@ private:
     }
     void on_break(Connection connection, const std::string& cause) override {
         last_error = cause;
-        if (connection != Connection{}) orders.on_break(connection);
+        if (connection == Connection{}) return;
+        orders.on_break(connection);
+        cancels_.on_break(connection);
+        // A mass cancel is not sent again, as it would take the orders that have followed it.
+        for (const auto& [token, sent_on] : std::map(mass_cancels_)) {
+            if (sent_on == connection) on(connection, CancelRefused{token, Reason::gateway_down});
+        }
     }
 
     const ClientOptions options_;
     ClientListener& listener_;
     std::list<Link> links_;
     std::vector<pollfd> waits_;
+    CancelTracker cancels_;
+    std::map<Token, Connection> mass_cancels_;  // Those with no outcome yet.
+    std::uint64_t last_mass_cancel_ = 0;
     std::uint64_t sequence_ = 0;
     std::uint32_t find_request_ = 0;
     std::optional<std::uint32_t> found_;
@@ -201,18 +249,11 @@ std::optional<OrderId> Client::submit(const Order& order, Duration patience) {
 }
 
 bool Client::cancel(const Token& token, AccountId account) {
-    Link* link = parts_->link_to(token.incarnation);
-    if (link == nullptr) link = parts_->preferred_link();
-    if (link != nullptr) link->send(Cancel{token, account});
-    return link != nullptr;
+    return parts_->cancel(token, account);
 }
 
 std::optional<Token> Client::cancel_all(AccountId account, InstrumentId instrument) {
-    Link* link = parts_->preferred_link();
-    if (link == nullptr) return std::nullopt;
-    const CancelAll request{++parts_->mass_cancels, account, instrument};
-    link->send(request);
-    return request.token();
+    return parts_->cancel_all(account, instrument);
 }
 
 std::optional<Money> Client::room_left(const OrderId& id) const {

@@ -19,6 +19,11 @@ public:
     // The orders to keep asking about, each with its account.
     [[nodiscard]] const std::map<OrderId, AccountId>& doubts() const { return doubts_; }
 
+    [[nodiscard]] bool has_doubts(Incarnation incarnation) const {
+        const auto first = doubts_.lower_bound({{incarnation, 0}, 0});
+        return first != doubts_.end() && first->first.connection.incarnation == incarnation;
+    }
+
     void on_sent(const Order& order) { orders_.emplace(order.id.sequence, Tracked{order}); }
     void on_answer(const OrderId& id, const Answer& answer);
     void on_acknowledged(Connection connection, std::uint64_t serial);

@@ -30,8 +30,8 @@ bool is_too_long(const Incoming& message) {
 }
 
 // Many engines cancel a short sale as a plain sale.
-bool is_cancelled_by(const Ticket& ticket, const std::string& side) {
-    return side.empty() || (side == "2" ? ticket.side != "1" : ticket.side == side);
+bool is_cancelled_by(const std::string& own_side, const std::string& side) {
+    return side.empty() || (side == "2" ? own_side != "1" : own_side == side);
 }
 
 }  // namespace
@@ -47,6 +47,7 @@ Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, S
     switchboard_.name_heir(*this);
     for (const auto& [number, ticket] : store_.tickets()) {
         if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, number);
+        if (!ticket.closed()) add_to_group(ticket);
     }
 }
 
@@ -128,16 +129,21 @@ void Blotter::on_new_order(const Incoming& message) {
     store_.add_name(ticket, leg.name);
 
     std::vector<Field> naming = naming_in(message);
-    const auto instruction =
-        check_fields(message)
-            .and_then([&] { return find_symbol(message, ticket.symbol, naming); })
-            .and_then([&](const std::string& listed) {
-                if (listed != ticket.symbol) ticket.listed = listed;
-                return instruction_in(message);
-            });
+    bool is_unlisted = false;
+    const auto instruction = check_fields(message)
+                                 .and_then([&] {
+                                     auto listed = find_symbol(message, ticket.symbol, naming);
+                                     is_unlisted = !listed;
+                                     return listed;
+                                 })
+                                 .and_then([&](const std::string& listed) {
+                                     if (listed != ticket.symbol) ticket.listed = listed;
+                                     return instruction_in(message);
+                                 });
     if (!instruction) {
-        return lifecycle_.reject(ticket, Reason::invalid_order,
-                                 text_of(Reason::invalid_order) + "; " + instruction.error());
+        const Reason reason =
+            is_unlisted ? if_leased(Reason::invalid_order) : Reason::invalid_order;
+        return lifecycle_.reject(ticket, reason, text_of(reason) + "; " + instruction.error());
     }
     leg.quantity = instruction->order.quantity;
     leg.price = instruction->order.price;
@@ -195,18 +201,30 @@ Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
         return !message.field(tag).empty() && message.field(tag) != value;
     };
     if (differs(tag::account, ticket.account)) return failure("Account(1) is not the order's");
-    if (differs(tag::symbol, ticket.symbol) && differs(tag::symbol, ticket.listed)) {
+    const bool has_other_symbol =
+        differs(tag::symbol, ticket.symbol) && differs(tag::symbol, ticket.listed);
+    if (has_other_symbol && !names_renamed(ticket, message)) {
         return failure("Symbol(55) is not the order's");
     }
-    if (message.field(tag::msg_type) == "F" ? !is_cancelled_by(ticket, message.field(tag::side))
-                                            : differs(tag::side, ticket.side)) {
+    if (message.field(tag::msg_type) == "F"
+            ? !is_cancelled_by(ticket.side, message.field(tag::side))
+            : differs(tag::side, ticket.side)) {
         return failure("Side(54) is not the order's");
     }
     const Ticket* numbered =
         store_.find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0));
     if (numbered != nullptr && numbered != &ticket)
         return failure("OrderID(37) is another order's");
-    return check_fields(message).and_then([&] { return check_instrument(ticket, message); });
+    return check_fields(message).and_then(
+        [&] { return has_other_symbol ? Result<>{} : check_instrument(ticket, message); });
+}
+
+bool Blotter::names_renamed(const Ticket& ticket, const Incoming& message) {
+    std::vector<Field> naming = naming_in(message);
+    if (naming.empty() && !ticket.listed.empty()) naming = ticket.naming;
+    const auto listed = find_symbol(message, message.field(tag::symbol), naming);
+    return ticket.has_instrument && listed &&
+           switchboard_.backend().find_instrument(*listed) == ticket.instrument;
 }
 
 // The order's own words need no look-up, which a later listing could make ambiguous.
@@ -327,28 +345,25 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     const auto listed =
         check_fields(message).and_then([&] { return find_symbol(message, root, naming); });
     if (!listed) return tl::unexpected(listed.error());
-    if (has_symbol && !switchboard_.backend().find_instrument(*listed)) {
+    const auto instrument =
+        has_symbol ? switchboard_.backend().find_instrument(*listed) : std::nullopt;
+    if (has_symbol && !instrument) {
         return failure("{}", text_of(Reason::unknown_instrument));
     }
     if (!account.empty() && !permit_.find_account(account)) {
         return failure("{}", text_of(Reason::unknown_account));
     }
-    std::vector<std::uint64_t> numbers = orphans_.tickets();
-    for (const auto* open : {&live_, &unanswered_}) {
-        for (const auto& [key, number] : *open) numbers.push_back(number);
-    }
+    std::vector<std::uint64_t> numbers = open_tickets(message, instrument);
+    if (has_symbol) std::ranges::copy(open_tickets(message, *listed), std::back_inserter(numbers));
+    std::ranges::sort(numbers);
     const Labels labels = cancel_labels(message);
     std::size_t count = 0;
     for (const std::uint64_t number : numbers) {
         Ticket* found = store_.find(number);
         if (found == nullptr) continue;
         Ticket& ticket = *found;
-        if (ticket.ended() || !ticket.cancel_name.empty() ||
-            (!account.empty() && ticket.account != account) ||
-            (has_symbol && ticket.listed_symbol() != *listed) ||
-            !is_cancelled_by(ticket, message.field(tag::side))) {
-            continue;
-        }
+        retire_if_closed(ticket);  // An orphan ends without a word to the blotter.
+        if (ticket.ended() || !ticket.cancel_name.empty()) continue;
         // One that has no token yet is cancelled once it has.
         if (ticket.in_force().token != Token{} && send_cancel(ticket, labels) != Reason::none)
             continue;
@@ -359,24 +374,33 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     return count;
 }
 
+// Without a lease it may not have heard of an import.
+Reason Blotter::if_leased(Reason unknown_name) {
+    return switchboard_.backend().ready() ? unknown_name : Reason::lease_expired;
+}
+
 // Checks the ticket's last leg.
 void Blotter::check(Ticket& ticket, Instruction instruction) {
     const auto deny = [&](Reason reason) {
         lifecycle_.answer(ticket, {.verdict = verdict_of(reason), .reason = reason});
     };
     const auto account = permit_.find_account(ticket.account);
-    if (!account) return deny(Reason::unknown_account);
-    const auto instrument = switchboard_.backend().find_instrument(ticket.listed_symbol());
-    if (!instrument) return deny(Reason::unknown_instrument);
+    if (!account) return deny(if_leased(Reason::unknown_account));
+    const auto instrument = ticket.has_instrument
+                                ? ticket.instrument
+                                : switchboard_.backend().find_instrument(ticket.listed_symbol());
+    if (!instrument) return deny(if_leased(Reason::unknown_instrument));
     if (!connection_) connection_ = switchboard_.join(*this, permit_);
     if (!connection_) return deny(Reason::gateway_down);
 
     Order& order = instruction.order;
     order.id = ticket.legs.back().id = {*connection_, ++sequence_};
     order.account = ticket.account_id = *account;
-    order.instrument = *instrument;
+    order.instrument = ticket.instrument = *instrument;
+    ticket.has_instrument = true;
     store_.save(ticket);
     unanswered_[sequence_] = ticket.number;
+    add_to_group(ticket);
     if (instruction.wants_room) wanting_room_.insert(sequence_);
     unchecked_.push_back({store_.commit(), std::move(instruction)});
     check_synced();
@@ -477,9 +501,40 @@ void Blotter::apply(const Event& event) {
     retire_if_closed(ticket);
 }
 
+Blotter::Group Blotter::group_of(const Ticket& ticket) {
+    return {ticket.has_instrument ? Listing(ticket.instrument) : Listing(ticket.listed_symbol()),
+            ticket.account, ticket.side};
+}
+
+std::vector<std::uint64_t> Blotter::open_tickets(const Incoming& mass_cancel,
+                                                 const std::optional<Listing>& listing) const {
+    const std::string& account = mass_cancel.field(tag::account);
+    std::vector<std::uint64_t> numbers;
+    for (auto group = listing ? groups_.lower_bound({*listing, account, ""}) : groups_.begin();
+         group != groups_.end(); ++group) {
+        const auto& [its_listing, its_account, its_side] = group->first;
+        if (listing && its_listing != *listing) break;
+        if ((account.empty() || its_account == account) &&
+            is_cancelled_by(its_side, mass_cancel.field(tag::side))) {
+            numbers.insert(numbers.end(), group->second.begin(), group->second.end());
+        }
+    }
+    return numbers;
+}
+
+void Blotter::add_to_group(const Ticket& ticket) {
+    groups_[group_of(ticket)].insert(ticket.number);
+}
+
 void Blotter::retire_if_closed(const Ticket& ticket) {
     if (!ticket.closed()) return;
-    for (const Leg& leg : ticket.legs) live_.erase(leg.token.serial);
+    for (const Leg& leg : ticket.legs) {
+        if (!switchboard_.is_foreign(leg.token)) live_.erase(leg.token.serial);
+    }
+    const auto group = groups_.find(group_of(ticket));
+    if (group == groups_.end()) return;
+    group->second.erase(ticket.number);
+    if (group->second.empty()) groups_.erase(group);
 }
 
 void Blotter::on_restart(Incarnation /*incarnation*/) {

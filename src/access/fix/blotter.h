@@ -5,6 +5,8 @@
 // unknown and was never checked, or has an id whose outcome the cluster's records give.
 #pragma once
 
+#include <variant>
+
 #include "fix/orphans.h"
 
 namespace headroom::fix {
@@ -40,6 +42,11 @@ private:
         bool precedes_disconnect = false;
     };
 
+    // A ticket from an earlier release has only its symbol.
+    using Listing = std::variant<InstrumentId, std::string>;
+    // With the account and the side, by which a mass cancel chooses too.
+    using Group = std::tuple<Listing, std::string, std::string>;
+
     void on_new_order(const Incoming& message);
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
@@ -55,10 +62,16 @@ private:
     void cancel_expired(std::int64_t wall_us);
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
+    Reason if_leased(Reason unknown_name);
     void check(Ticket& ticket, Instruction instruction);
     bool check_synced();
     void pass_on(const Event& event);
     void apply(const Event& event);
+    static Group group_of(const Ticket& ticket);
+    [[nodiscard]] std::vector<std::uint64_t> open_tickets(
+        const Incoming& mass_cancel, const std::optional<Listing>& listing) const;
+    bool names_renamed(const Ticket& ticket, const Incoming& message);
+    void add_to_group(const Ticket& ticket);
     void retire_if_closed(const Ticket& ticket);
 
     void on_answer(const Order& order, const Answer& answer) override;
@@ -83,6 +96,8 @@ private:
     // that one order never waits for another.
     std::map<std::uint64_t, std::vector<Event>> held_;
     std::deque<Event> due_;
+    // Open tickets, so that a mass cancel takes no longer for the orders that it spares.
+    std::map<Group, std::set<std::uint64_t>> groups_;
     std::multimap<std::int64_t, std::uint64_t> expiries_;  // Tickets by ExpireTime.
 };
 

@@ -74,13 +74,27 @@ void Engine::log_on(Instant now, const Incoming& logon) {
     const bool resets = is_set(logon, tag::reset_seq_num_flag);
     begin(now, std::chrono::seconds(number_in(logon, tag::heart_bt_int)));
     if (!resets && sequence < store_.next_incoming) return refuse_low_number(sequence);
+    const int expected = resets ? 0 : number_in(logon, tag::next_expected_msg_seq_num);
+    if (expected > store_.next_outgoing) {
+        log_out(fmt::format("NextExpectedMsgSeqNum too high, expecting at most {} but received {}",
+                            store_.next_outgoing, expected));
+        return disconnect(leaving_cause_);
+    }
+    const bool has_missed = expected > 0 && expected < store_.next_outgoing;
+    const auto untold = resets ? store_.untold() : std::vector<Numbering::Message>{};
     store_.on_logon(sequence);
     if (resets) store_.reset();
     send({'A',
           {{tag::encrypt_method, "0"},
            {tag::heart_bt_int, std::to_string(heartbeat_ / 1s)},
            {tag::reset_seq_num_flag, resets ? "Y" : ""}}});
+    if (has_missed) resend_.emplace(expected, store_.next_outgoing);
     count_in(sequence);
+    // No ResendRequest can reach these any more. A restored file may have made them a second time.
+    for (const Numbering::Message& message : untold) {
+        if (auto first = parse(message.text))
+            send(repeat_of(std::move(*first), {{tag::poss_resend, "Y"}}));
+    }
 }
 
 void Engine::disconnect(std::string cause) {
@@ -101,6 +115,7 @@ bool Engine::catch_up() {
         const std::string time = timestamp_of(wall_us_());
         if (const auto next = resend_->step(store_, time)) {
             owner_.write(encode({own_name_, peer_name_, next->sequence, time}, next->message));
+            store_.note_told(next->sequence);
         }
         heard_at_ = sent_at_ = now_;  // The client's input waits meanwhile.
         if (!resend_->done()) return true;
@@ -290,7 +305,10 @@ void Engine::refuse_low_number(int sequence) {
 void Engine::send(const Outgoing& message) {
     const std::string text =
         encode({own_name_, peer_name_, store_.next_outgoing, timestamp_of(wall_us_())}, message);
-    if (!is_session_type({&message.type, 1})) store_.keep(store_.next_outgoing, text);
+    if (!is_session_type({&message.type, 1})) {
+        store_.keep(store_.next_outgoing, text);
+        if (state_ != State::active) store_.note_untold(store_.next_outgoing);
+    }
     advance(store_.next_outgoing);
     if (state_ != State::active) return;
     sent_at_ = now_;

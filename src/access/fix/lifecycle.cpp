@@ -137,8 +137,8 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
         replace(ticket);
     }
     if (ticket.replacing) refuse_lost_replace(ticket, outcomes);
-    if (ticket.ended()) return;
-    if (!was_approved(ticket.legs.front(), outcomes.front())) {
+    if (ticket.status == Status::rejected) return;
+    if (!ticket.ended() && !was_approved(ticket.legs.front(), outcomes.front())) {
         const Reason reason = denial_in(outcomes.front());
         return reject(ticket, reason, text_of(reason));
     }

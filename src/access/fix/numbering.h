@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace headroom::fix {
 
@@ -20,6 +21,10 @@ public:
     [[nodiscard]] virtual std::optional<Message> first_kept_from(int /*sequence*/) const {
         return std::nullopt;
     }
+    // A kept message is *untold* from when it is made with nobody logged on, until it is resent.
+    virtual void note_untold(int /*sequence*/) {}
+    virtual void note_told(int /*sequence*/) {}
+    [[nodiscard]] virtual std::vector<Message> untold() const { return {}; }
     virtual void reset() { next_outgoing = next_incoming = 1; }
     virtual void on_logon(int /*sequence*/) {}
 

@@ -3,7 +3,8 @@
 namespace headroom::fix {
 namespace {
 
-constexpr std::size_t orphans_per_tick_max = 64;
+// The search goes on without it, and its next turn finds the reply.
+constexpr int ticks_per_turn_max = 4;
 
 bool is_settled(const Outcome& leg) {
     return leg.fate == Fate::denied || (leg.fate != Fate::unknown && leg.reclaimed);
@@ -12,16 +13,15 @@ bool is_settled(const Outcome& leg) {
 }  // namespace
 
 void Orphans::adopt_all() {
-    orphans_.clear();
-    for (const auto& [number, ticket] : store_.tickets()) {
-        if (!ticket.closed()) orphans_.push_back({number});
-    }
+    for (Round* round : {&open_, &ended_}) *round = {.legs_max = round->legs_max};
+    for (const auto& [number, ticket] : store_.tickets()) queue({number}, ticket);
 }
 
-std::vector<std::uint64_t> Orphans::tickets() const {
-    std::vector<std::uint64_t> numbers;
-    for (const Orphan& orphan : orphans_) numbers.push_back(orphan.ticket);
-    return numbers;
+void Orphans::queue(const Orphan& orphan, const Ticket& ticket) {
+    if (!ticket.closed()) return open_.waiting.push_back(orphan);
+    if (ticket.status == Status::rejected || store_.age_of(ticket) > late_fills_within) return;
+    ended_.waiting.push_back(orphan);
+    if (ended_.waiting.size() > ended_max) ended_.waiting.pop_front();
 }
 
 Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
@@ -29,30 +29,50 @@ Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
                                        std::nullopt, labels);
 }
 
-void Orphans::follow(Orphan& orphan, Ticket& ticket) {
-    const lookup::Reply first = switchboard_.look_up(
-        permit_, {.id = ticket.legs.front().id, .account = ticket.account_id, .with_amends = true});
-    lifecycle_.recall_replacements(ticket, first);
-    std::vector<Outcome> outcomes{first.outcome};
-    for (const Leg& leg : std::span(ticket.legs).subspan(1)) {
-        outcomes.push_back(switchboard_.look_up(permit_, {leg.id, ticket.account_id}).outcome);
+// True once it is up to date.
+bool Orphans::follow(Turn& turn, Ticket& ticket) {
+    std::vector<Outcome>& outcomes = turn.outcomes;
+    for (std::size_t leg = 0; leg < ticket.legs.size(); ++leg) {
+        if (leg == outcomes.size()) outcomes.emplace_back();
+        if (is_settled(outcomes[leg])) continue;
+        const bool with_amends = leg == 0 && !ticket.closed();
+        const lookup::Reply reply = switchboard_.look_up(
+            permit_,
+            {.id = ticket.legs[leg].id, .account = ticket.account_id, .with_amends = with_amends});
+        if (with_amends) lifecycle_.recall_replacements(ticket, reply);
+        outcomes[leg] = reply.outcome;
     }
-    if (!std::ranges::all_of(outcomes, is_settled)) return;
+    if (!std::ranges::all_of(outcomes, is_settled)) return false;
     lifecycle_.reconcile(ticket, outcomes);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
-    if (ticket.cancel_name.empty() || std::exchange(orphan.cancel_repeated, true)) return;
+    if (ticket.cancel_name.empty() || std::exchange(turn.orphan.cancel_repeated, true)) return true;
     const Reason reason = cancel(ticket, {.cl_ord_id = ticket.cancel_name});
     if (reason != Reason::none) lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
+    return true;
+}
+
+void Orphans::advance(Round& round) {
+    std::size_t legs = 0;
+    for (const Turn& turn : round.turns) legs += turn.outcomes.size();
+    for (; legs < round.legs_max && !round.waiting.empty(); round.waiting.pop_front()) {
+        const Ticket* ticket = store_.find(round.waiting.front().ticket);
+        legs += ticket != nullptr ? ticket->legs.size() : 1;
+        round.turns.push_back({round.waiting.front()});
+    }
+    for (Turn& turn : std::exchange(round.turns, {})) {
+        Ticket* ticket = store_.find(turn.orphan.ticket);
+        if (ticket == nullptr) continue;
+        if (follow(turn, *ticket) || ++turn.ticks == ticks_per_turn_max) {
+            queue(turn.orphan, *ticket);
+        } else {
+            round.turns.push_back(std::move(turn));
+        }
+    }
 }
 
 void Orphans::on_tick() {
-    for (std::size_t left = std::min(orphans_.size(), orphans_per_tick_max); left > 0; --left) {
-        Orphan orphan = orphans_.front();
-        Ticket& ticket = *store_.find(orphan.ticket);
-        orphans_.pop_front();
-        follow(orphan, ticket);
-        if (!ticket.closed()) orphans_.push_back(orphan);
-    }
+    advance(ended_);
+    advance(open_);
 }
 
 }  // namespace headroom::fix

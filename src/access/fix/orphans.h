@@ -1,5 +1,5 @@
-// The open orders of a FIX session's earlier incarnations. No report comes for them any more, so
-// each is followed in the cluster's records until it ends.
+// The orders of a FIX session's earlier incarnations. No report comes for them any more, so each is
+// followed in the cluster's records until it ends, and for a while after, in case of a late fill.
 #pragma once
 
 #include "fix/lifecycle.h"
@@ -9,32 +9,49 @@ namespace headroom::fix {
 
 class Orphans {
 public:
+    static constexpr Duration late_fills_within = std::chrono::hours(1);
+    static constexpr std::size_t ended_max = 100'000;
+
     Orphans(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
             Lifecycle& lifecycle)
         : switchboard_(switchboard), permit_(permit), store_(store), lifecycle_(lifecycle) {
         adopt_all();
     }
 
-    // Takes every ticket of the store that isn't closed.
+    // Takes every ticket of the store that may yet change.
     void adopt_all();
     // Reason::none if the request is on its way.
     Reason cancel(const Ticket& ticket, const Labels& labels);
     void on_tick();
-    [[nodiscard]] std::vector<std::uint64_t> tickets() const;
 
 private:
     struct Orphan {
         std::uint64_t ticket = 0;
         bool cancel_repeated = false;
     };
+    // One orphan's turn, which lasts until the records have replied for each of its legs.
+    struct Turn {
+        Orphan orphan;
+        int ticks = 0;
+        std::vector<Outcome> outcomes;
+    };
+    // A few at a time are asked about, so that no number of them floods the look-up.
+    struct Round {
+        std::size_t legs_max = 0;
+        std::deque<Orphan> waiting;
+        std::vector<Turn> turns;
+    };
 
-    void follow(Orphan& orphan, Ticket& ticket);
+    void advance(Round& round);
+    bool follow(Turn& turn, Ticket& ticket);
+    void queue(const Orphan& orphan, const Ticket& ticket);
 
     frontend::Switchboard& switchboard_;
     frontend::Permit& permit_;
     Store& store_;
     Lifecycle& lifecycle_;
-    std::deque<Orphan> orphans_;
+    Round open_{.legs_max = 512};
+    Round ended_{.legs_max = 32};
 };
 
 }  // namespace headroom::fix

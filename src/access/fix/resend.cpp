@@ -8,12 +8,9 @@
 #include "fix/tags.h"
 
 namespace headroom::fix {
-namespace {
 
-Outgoing repeat_of(Incoming first) {
-    Outgoing again{
-        first.field(tag::msg_type).front(),
-        {{tag::poss_dup_flag, "Y"}, {tag::orig_sending_time, first.field(tag::sending_time)}}};
+Outgoing repeat_of(Incoming first, std::vector<Field> header) {
+    Outgoing again{first.field(tag::msg_type).front(), std::move(header)};
     constexpr std::array envelope{tag::begin_string,   tag::body_length,    tag::msg_type,
                                   tag::msg_seq_num,    tag::sender_comp_id, tag::sending_time,
                                   tag::target_comp_id, tag::check_sum};
@@ -22,8 +19,6 @@ Outgoing repeat_of(Incoming first) {
     }
     return again;
 }
-
-}  // namespace
 
 std::optional<Resend::Repeat> Resend::step(const Numbering& store,
                                            const std::string& sending_time) {
@@ -44,7 +39,9 @@ std::optional<Resend::Repeat> Resend::step(const Numbering& store,
                         {tag::gap_fill_flag, "Y"}}}};
     }
     unsent_ = unread_ = next + 1;
-    return Repeat{next, repeat_of(std::move(*message))};
+    std::vector<Field> header{{tag::poss_dup_flag, "Y"},
+                              {tag::orig_sending_time, message->field(tag::sending_time)}};
+    return Repeat{next, repeat_of(std::move(*message), std::move(header))};
 }
 
 }  // namespace headroom::fix

@@ -7,6 +7,9 @@
 
 namespace headroom::fix {
 
+// A message that was kept, with `header` in place of its envelope.
+Outgoing repeat_of(Incoming first, std::vector<Field> header);
+
 class Resend {
 public:
     struct Repeat {

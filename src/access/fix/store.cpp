@@ -83,14 +83,16 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
     store->next_outgoing = store->numbers_.next_outgoing;
     store->next_incoming = store->numbers_.next_incoming;
     for (const Message& message : store->messages_) store->append(Kind::message, message);
+    for (const std::int32_t sequence : store->untold_) store->append(Kind::untold, sequence);
     std::erase_if(store->tickets_, [&](const auto& entry) {
         return entry.second.closed() && store->expired(entry.second.changed_ns);
     });
     for (const auto& [number, ticket] : store->tickets_) {
         for (const std::string& name : ticket.names) store->names_[name] = number;
-        if (ticket.closed()) store->closed_.push_back(number);
+        if (ticket.closed()) store->closed_.emplace_back(ticket.changed_ns, number);
         store->append(Kind::ticket, ticket);
     }
+    std::ranges::sort(store->closed_);
     store->commit();
     return store->log_->install().map([&] { return std::move(store); });
 }
@@ -152,9 +154,13 @@ void Store::replay(Bytes record) {
         counters_ = wire::decode<Counters>(record).value_or(counters_);
     } else if (kind == Kind::reset) {
         messages_.clear();
+        untold_.clear();
+    } else if (kind == Kind::untold || kind == Kind::told) {
+        const int sequence = wire::decode<std::int32_t>(record).value_or(0);
+        if (kind == Kind::untold) untold_.insert(sequence);
+        if (kind == Kind::told) untold_.erase(sequence);
     } else if (kind == Kind::message) {
-        if (auto message = wire::decode<Message>(record)) messages_.push_back(std::move(*message));
-        if (messages_.size() > messages_max) messages_.pop_front();
+        if (auto message = wire::decode<Message>(record)) add_message(std::move(*message));
     } else if (kind == Kind::change) {
         replay_change(record);
     } else if (auto ticket = decode_ticket(record)) {
@@ -173,9 +179,32 @@ void Store::replay_change(Bytes record) {
     ticket = std::move(*changed);
 }
 
+void Store::add_message(Message message) {
+    messages_.push_back(std::move(message));
+    if (messages_.size() <= messages_max) return;
+    untold_.erase(messages_.front().sequence);
+    messages_.pop_front();
+}
+
 void Store::keep(int sequence, const std::string& text) {
-    append(Kind::message, messages_.emplace_back(Message{sequence, text}));
-    if (messages_.size() > messages_max) messages_.pop_front();
+    add_message({sequence, text});
+    append(Kind::message, messages_.back());
+}
+
+void Store::note_untold(int sequence) {
+    untold_.insert(sequence);
+    append(Kind::untold, sequence);
+}
+
+void Store::note_told(int sequence) {
+    if (untold_.erase(sequence) != 0) append(Kind::told, sequence);
+}
+
+std::vector<Store::Message> Store::untold() const {
+    std::vector<Message> messages;
+    std::ranges::copy_if(messages_, std::back_inserter(messages),
+                         [&](const Message& each) { return untold_.contains(each.sequence); });
+    return messages;
 }
 
 std::optional<Store::Message> Store::first_kept_from(int sequence) const {
@@ -187,6 +216,7 @@ void Store::reset() {
     Numbering::reset();
     numbers_.trusted_from = 0;
     messages_.clear();
+    untold_.clear();
     append(Kind::reset, std::uint8_t{});
 }
 
@@ -212,7 +242,7 @@ Ticket* Store::find(const std::string& name) {
 
 void Store::save(Ticket& ticket) {
     ticket.changed_ns = counters_.clock_ns;
-    if (ticket.closed()) closed_.push_back(ticket.number);
+    if (ticket.closed()) closed_.emplace_back(ticket.changed_ns, ticket.number);
     if (ticket.legs.size() <= 2 && ticket.names.size() <= 2) return save_whole(ticket);
     // Or the file would grow with the square of an order's replacements.
     const OnlyLastTwo legs(ticket.legs);
@@ -224,13 +254,14 @@ void Store::on_tick(Instant now) {
     counters_.clock_ns = std::max(counters_.clock_ns, nanos(now) + counters_.clock_offset_ns);
     constexpr int tickets_max = 512;
     for (int count = 0; count < tickets_max && !closed_.empty(); ++count, closed_.pop_front()) {
-        const Ticket* ticket = find(closed_.front());
-        if (ticket == nullptr) continue;
-        if (!expired(ticket->changed_ns)) return;
+        const auto [saved_ns, number] = closed_.front();
+        if (!expired(saved_ns)) return;
+        const Ticket* ticket = find(number);
+        if (ticket == nullptr || !expired(ticket->changed_ns)) continue;
         for (const std::string& name : ticket->names) {
             if (find(name) == ticket) names_.erase(name);  // A later order may have it by now.
         }
-        tickets_.erase(closed_.front());
+        tickets_.erase(number);
     }
 }
 

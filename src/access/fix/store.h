@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/units.h"
 #include "fix/numbering.h"
@@ -41,6 +42,9 @@ public:
     void keep(int sequence, const std::string& text) override;
     [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const override;
     void reset() override;
+    void note_untold(int sequence) override;
+    void note_told(int sequence) override;
+    [[nodiscard]] std::vector<Message> untold() const override;
     [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
 
     Ticket& add_ticket();
@@ -51,6 +55,9 @@ public:
     // For a change that reaches no further back than its last two legs and names.
     void save(Ticket& ticket);
     void save_whole(const Ticket& ticket) { append(Kind::ticket, ticket); }
+    [[nodiscard]] Duration age_of(const Ticket& ticket) const {
+        return Duration{counters_.clock_ns - ticket.changed_ns};
+    }
     // Moves the clock on, and forgets a few of the orders that are due.
     void on_tick(Instant now);
     // All changes so far survive a power cut, as one, once the log has synced up to the result.
@@ -65,7 +72,16 @@ public:
     [[nodiscard]] bool may_have_forgotten_any() const;
 
 private:
-    enum class Kind : std::uint8_t { numbers, message, reset, ticket, counters, change };
+    enum class Kind : std::uint8_t {
+        numbers,
+        message,
+        reset,
+        ticket,
+        counters,
+        change,
+        untold,
+        told
+    };
     struct Numbers {
         std::int32_t next_outgoing = 1;
         std::int32_t next_incoming = 1;
@@ -98,6 +114,7 @@ private:
     }
     Result<bool> load(const LogPaths& paths, bool witnesses_whole, Moment moment);
     void replay(Bytes record);
+    void add_message(Message message);
     void replay_change(Bytes record);
     void start_clock(Moment moment, bool same_boot);
     [[nodiscard]] bool expired(std::int64_t since_ns) const {
@@ -112,10 +129,12 @@ private:
     Counters counters_;
     Counters counters_logged_;
     std::deque<Message> messages_;
+    std::set<int> untold_;  // Some of their sequences.
     // Trees, because a hash table would stall every client each time that it grew.
     std::map<std::uint64_t, Ticket> tickets_;
     std::map<std::string, std::uint64_t> names_;
-    std::deque<std::uint64_t> closed_;  // Oldest first.
+    // When each was saved, and its number. Oldest first.
+    std::deque<std::pair<std::int64_t, std::uint64_t>> closed_;
 };
 
 }  // namespace headroom::fix

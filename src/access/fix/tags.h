@@ -46,6 +46,7 @@ inline constexpr int time_in_force = 59;
 inline constexpr int settl_type = 63;
 inline constexpr int position_effect = 77;
 inline constexpr int poss_resend = 97;
+inline constexpr int next_expected_msg_seq_num = 789;
 inline constexpr int encrypt_method = 98;
 inline constexpr int stop_px = 99;
 inline constexpr int ex_destination = 100;

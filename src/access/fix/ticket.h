@@ -53,7 +53,10 @@ struct Ticket {
     Quantity undone = 0;
     double undone_value = 0;
     std::vector<Execution> executions;  // The latest few, for an ExecRefID.
-    std::int64_t expires_us = 0;        // Its ExpireTime, if it has one. Nor has version 2 this.
+    std::int64_t expires_us = 0;        // Its ExpireTime, if it has one. Nor has version 2 these.
+    // Its symbol may be renamed while it rests.
+    bool has_instrument = false;
+    InstrumentId instrument{};
 
     [[nodiscard]] const std::string& listed_symbol() const {
         return listed.empty() ? symbol : listed;

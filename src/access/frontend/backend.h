@@ -11,6 +11,7 @@ namespace headroom::frontend {
 class Backend {
 public:
     virtual ~Backend() = default;
+    // It has a lease from every shard. It may lack prices.
     [[nodiscard]] virtual bool ready() const = 0;
     [[nodiscard]] virtual Incarnation incarnation() const = 0;
     // Whether one of the stricter answer settings is in force.
@@ -30,7 +31,8 @@ public:
     virtual void label_cancel(const Token& token, const Labels& labels) = 0;
     virtual void label_cancel_all(AccountId account, InstrumentId instrument,
                                   const Labels& labels) = 0;
-    virtual std::optional<Answer> submit(const Order& order, Duration patience) = 0;
+    virtual std::optional<Answer> submit(const Order& order, Duration patience,
+                                         const Standing& replaced) = 0;
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;
     virtual std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) = 0;

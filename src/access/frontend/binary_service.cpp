@@ -176,7 +176,7 @@ private:
             switchboard.is_foreign(message.token)
                 ? switchboard.cancel_foreign(*permit_, message.token, message.account,
                                              conversation_->connection())
-                : switchboard.cancel(*permit_, message.token);
+                : switchboard.cancel(*permit_, message.token, {}, conversation_->connection());
         if (reason != Reason::none) put_frame(output, CancelRefused{message.token, reason});
     }
 

@@ -95,9 +95,8 @@ Result<std::vector<Credentials>> load_clients(const std::filesystem::path& path)
 }
 
 Result<> create_clients_file(const std::filesystem::path& path) {
-    std::error_code error;
-    if (std::filesystem::exists(path, error)) return {};
-    if (error) return failure("{}: {}", path.string(), error.message());
+    const auto is_present = config::is_present(path);
+    if (!is_present || *is_present) return is_present.map([](bool) {});
     const auto secret = config::random_hex(secret_bytes_min);
     if (!secret) return tl::unexpected(secret.error());
     const std::string text = fmt::format(
@@ -105,7 +104,7 @@ Result<> create_clients_file(const std::filesystem::path& path) {
         "version = 1\n\n[[client]]\nname = \"default\"\nsecret = \"{}\"\n"
         "accounts = [\"*\"]\ndesks = []\n",
         *secret);
-    return config::replace_file(path, text, config::Readers::owner);
+    return config::create_file(path, text, config::Readers::owner);
 }
 
 }  // namespace headroom::frontend

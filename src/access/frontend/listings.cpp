@@ -2,6 +2,7 @@
 
 #include <boost/pfr/core.hpp>
 
+#include "config/files.h"
 #include "csv/reader.h"
 
 namespace headroom::frontend {
@@ -52,8 +53,9 @@ Result<Listings> load_listings(const std::filesystem::path& reference_folder,
         listings = {};
         currency.clear();
     }
-    std::error_code absent;
-    if (exists(own_file, absent)) {
+    const auto has_own = config::is_present(own_file);
+    if (!has_own) return tl::unexpected(has_own.error());
+    if (*has_own) {
         const auto read = read_listings(own_file, csv::Scrutiny::full, currency, listings);
         if (!read) return tl::unexpected(read.error());
     }

@@ -40,6 +40,7 @@ std::optional<Connection> Switchboard::join(Listener& trader, const Permit& perm
     const auto connection = backend_.open_connection();
     if (connection) {
         traders_[connection->number] = {&trader, &permit};
+        next_number_ = connection->number + 1;
     } else {
         places_.give_back(&permit);
     }
@@ -65,6 +66,7 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
         order.handling.cancel_on_disconnect = true;
     }
     Reason reason = Reason::none;
+    Standing replaced;
     if (!permit.allows(order.account)) {
         reason = Reason::not_permitted;
     } else if (order.side != Side::buy && order.side != Side::sell) {
@@ -72,12 +74,12 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
     } else if (!label(order.id, labels)) {
         reason = Reason::journal_behind;
     } else if (order.replaces.token != Token{}) {
-        reason = prepare_amend(order);
+        reason = prepare_amend(order, replaced);
     }
     if (order.closes) patience = std::max(patience, reduce_only_patience);
     if (reason != Reason::none) {
         answer(order, {.verdict = verdict_of(reason), .reason = reason});
-    } else if (const auto first = backend_.submit(order, patience)) {
+    } else if (const auto first = backend_.submit(order, patience, replaced)) {
         settle(order, *first, false);
     } else {
         unanswered_[{order.id.connection.number, order.id.sequence}] = {
@@ -99,7 +101,7 @@ bool Switchboard::label(const OrderId& id, const Labels* labels) {
 }
 
 // The charge of an amend rests on the old order, so nothing about that is taken from the client.
-Reason Switchboard::prepare_amend(Order& amend) {
+Reason Switchboard::prepare_amend(Order& amend, Standing& replaced) {
     if (amend.replaces.token.incarnation != incarnation_) return Reason::stale_connection;
     OpenOrder* old = find(amend.replaces.token);
     if (old == nullptr || old->connection != amend.id.connection.number) {
@@ -116,17 +118,27 @@ Reason Switchboard::prepare_amend(Order& amend) {
     }
     old->amending = true;
     amend.replaces.quantity = old->quantity;
+    replaced = {std::min(old->filled, old->quantity), old->worst_price};
     amend.closes = old->closes;
     return Reason::none;
 }
 
-Reason Switchboard::cancel(Permit& permit, const Token& token, Labels labels) {
+Reason Switchboard::cancel(Permit& permit, const Token& token, Labels labels,
+                           std::optional<Connection> asker) {
     if (is_foreign(token)) return Reason::stale_connection;
     OpenOrder* order = find(token);
     if (order == nullptr) return Reason::invalid_order;
     if (!permit.allows(order->account)) return Reason::not_permitted;
     labels.client = permit.credentials().name;
     cancel(token.serial, *order, labels);
+    if (!asker || asker->number == order->connection) return Reason::none;
+    const auto earlier = boost::make_iterator_range(cancellers_.equal_range(token.serial));
+    const auto is_repeat = [&](const auto& each) {
+        return each.second.connection == asker->number;
+    };
+    if (std::none_of(earlier.begin(), earlier.end(), is_repeat)) {
+        cancellers_.insert({token.serial, {asker->number, token}});
+    }
     return Reason::none;
 }
 
@@ -199,14 +211,19 @@ lookup::Reply Switchboard::look_up(const Permit& permit, lookup::Question questi
     return backend_.look_up(question);
 }
 
-std::size_t Switchboard::poll() {
-    if (!known_to_shards_) static_cast<void>(takes_orders());  // It may not be ready when asked.
+bool Switchboard::send_cancels() {
     for (std::deque<Cancel>* queue : {&cancels_, &unsent_foreign_cancels_}) {
         while (!queue->empty() && backend_.cancel(queue->front().token, queue->front().account)) {
             queue->pop_front();
         }
     }
     send_mass_cancels();
+    return cancels_.empty() && unsent_foreign_cancels_.empty() && unsent_mass_cancels_.empty();
+}
+
+std::size_t Switchboard::poll() {
+    if (!known_to_shards_) static_cast<void>(takes_orders());  // It may not be ready when asked.
+    send_cancels();
     return backend_.poll(*this);
 }
 
@@ -246,6 +263,7 @@ void Switchboard::settle(const Order& order, const Answer& given, bool cancellin
     }
     if (approved && given.token.incarnation == incarnation_) {
         find_or_add(given.token.serial) = {.unit_charge = given.token.unit_charge,
+                                           .worst_price = given.worst_price,
                                            .replaces = order.replaces.token.serial,
                                            .quantity = order.quantity,
                                            .connection = order.id.connection.number,
@@ -298,6 +316,7 @@ void Switchboard::on_report(const Report& report) {
     OpenOrder* order = find(report.token);
     if (order == nullptr) return on_late_fill(report);
     const std::uint32_t connection = order->connection;
+    const std::uint64_t replaces = order->replaces;
     if (report.kind == ReportKind::fill) {
         order->filled += report.quantity;
         if (order->filled >= order->quantity) end(report.token.serial);
@@ -308,6 +327,27 @@ void Switchboard::on_report(const Report& report) {
     }
     const auto trader = traders_.find(connection);
     if (trader != traders_.end()) trader->second.listener->on_report(report);
+    if (!cancellers_.empty()) tell_cancellers(report, replaces);
+}
+
+// `replaces` is the serial that was in force, if the report answers an amend.
+void Switchboard::tell_cancellers(const Report& report, std::uint64_t replaces) {
+    const bool is_amended = report.kind == ReportKind::amended;
+    const std::uint64_t ended = is_amended ? replaces : report.token.serial;
+    const std::uint64_t successor = is_amended ? report.token.serial : replaces;
+    if (find(ended) != nullptr) return;
+    while (auto asked = cancellers_.extract(ended)) {
+        if (find(successor) != nullptr) {
+            cancellers_.emplace(successor, asked.mapped());
+            continue;
+        }
+        Report outcome = report.kind == ReportKind::cancelled
+                             ? report
+                             : Report{.kind = ReportKind::cancel_rejected};
+        outcome.token = asked.mapped().token;
+        const auto trader = traders_.find(asked.mapped().connection);
+        if (trader != traders_.end()) trader->second.listener->on_report(outcome);
+    }
 }
 
 void Switchboard::end(std::uint64_t serial) {
@@ -355,8 +395,9 @@ void Switchboard::on_restart(Incarnation incarnation) {
     unsent_mass_cancels_.clear();
     mass_cancels_.clear();
     mass_shares_.clear();
-    cancels_.clear();
-    unsent_foreign_cancels_.clear();
+    // Cancels that wait stay, although their askers will hear nothing more.
+    cancellers_.clear();
+    next_number_ = 0;
     foreign_cancels_.clear();
     foreign_shares_.clear();
     places_.clear();

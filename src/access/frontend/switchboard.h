@@ -36,14 +36,17 @@ public:
     void leave(Connection connection);
     // True if the connection is of the present incarnation and takes no more orders.
     [[nodiscard]] bool has_left(Connection connection) const {
-        return connection.incarnation == incarnation_ && !traders_.contains(connection.number);
+        return connection.incarnation == incarnation_ && connection.number < next_number_ &&
+               !traders_.contains(connection.number);
     }
 
     // The answer goes to the trader's on_answer, possibly before this returns. An amend needs only
     // `replaces.token`, which must name an open order of the same connection.
     void submit(Permit& permit, Order order, Duration patience, const Labels* labels = nullptr);
-    // Reason::none if the request is on its way. Any client of the account may cancel.
-    Reason cancel(Permit& permit, const Token& token, Labels labels = {});
+    // Reason::none if the request is on its way. Any client of the account may cancel. An `asker`
+    // that did not send the order gets one report too.
+    Reason cancel(Permit& permit, const Token& token, Labels labels = {},
+                  std::optional<Connection> asker = {});
     // For a token of another incarnation. Unless it is refused here, `asker` gets one report.
     Reason cancel_foreign(Permit& permit, const Token& token, AccountId account,
                           std::optional<Connection> asker, Labels labels = {});
@@ -60,6 +63,8 @@ public:
     void name_heir(Listener& heir) { heirs_.insert(&heir); }
     void disinherit(Listener& heir) { heirs_.erase(&heir); }
     std::size_t poll();
+    // False if some must wait for room in the gateway's queue.
+    bool send_cancels();
 
     // Makes some trader leave that needs its connection less than a new one does. False if none
     // did.
@@ -68,6 +73,7 @@ public:
 private:
     struct OpenOrder {
         Money unit_charge;
+        Price worst_price;
         std::uint64_t replaces = 0;   // For a pending amend: the serial in force.
         std::uint64_t successor = 0;  // The serial of this order's pending amend.
         Quantity quantity = 0;
@@ -105,6 +111,10 @@ private:
         Token token;
         AccountId account = any_account;
     };
+    struct Canceller {
+        std::uint32_t connection = 0;
+        Token token;
+    };
     struct ForeignCancel {
         AccountId account{};
         std::optional<Connection> asker;
@@ -119,12 +129,13 @@ private:
     OpenOrder* find(std::uint64_t serial);
     OpenOrder& find_or_add(std::uint64_t serial);
     OpenOrder* find(const Token& token);
-    Reason prepare_amend(Order& amend);
+    Reason prepare_amend(Order& amend, Standing& replaced);
     bool label(const OrderId& id, const Labels* labels);
     void cancel(std::uint64_t serial, const OpenOrder& order, const Labels& labels);
     void answer(const Order& order, const Answer& answer);
     void settle(const Order& order, const Answer& answer, bool cancelling);
     void end(std::uint64_t serial);
+    void tell_cancellers(const Report& report, std::uint64_t replaces);
     void on_late_fill(const Report& report);
     void settle_amend(const Report& report, OpenOrder amend);
     void send_mass_cancels();
@@ -141,7 +152,8 @@ private:
     bool known_to_shards_ = false;
     Incarnation given_up_{};  // The last that the shards knew, once it has ended.
     std::uint32_t dead_number_ =
-        UINT32_MAX;  // A gateway's own numbers count up from the other end.
+        UINT32_MAX;                  // A gateway's own numbers count up from the other end.
+    std::uint32_t next_number_ = 0;  // A connection from here on may yet be opened.
     lookup::Shares places_;
     boost::unordered_flat_map<std::uint32_t, Trader> traders_;
     // Not a hash map: one of millions stalls every client for a second when it grows.
@@ -151,6 +163,7 @@ private:
     std::map<Key, Unanswered> unanswered_;
     boost::circular_buffer<EndedOrder> ended_;
     std::set<Listener*> heirs_;
+    std::multimap<std::uint64_t, Canceller> cancellers_;  // Of others' orders, by serial.
     // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
     std::deque<Cancel> cancels_;
     std::deque<Cancel> unsent_foreign_cancels_;

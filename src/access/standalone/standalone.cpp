@@ -3,8 +3,10 @@
 #include <sys/time.h>
 
 #include <future>
+#include <thread>
 
 #include "client/tls_key.h"
+#include "config/founding.h"
 #include "config/serving.h"
 #include "directory/locator.h"
 #include "fix/service.h"
@@ -13,6 +15,7 @@
 #include "lookup/lookup.h"
 #include "runtime/clock.h"
 #include "runtime/heap.h"
+#include "runtime/standard_streams.h"
 #include "runtime/stop_signals.h"
 
 namespace headroom::standalone {
@@ -24,6 +27,10 @@ using frontend::Listings;
 // faults of a growing heap.
 constexpr std::size_t warm_heap_bytes = 128 << 20;
 
+// Until then a client is better off at another gateway. After that it must be able to cancel.
+constexpr Duration first_prices_wait = 1s;
+constexpr Duration last_cancels_wait = 1s;
+
 class ClusterBackend final : public frontend::Backend {
 public:
     ClusterBackend(const config::ClusterFile& file, std::uint32_t index,
@@ -33,7 +40,9 @@ public:
           holds_answers_(file.settings.answer_when != AnswerWhen::recorded),
           connections_max_(file.settings.connections_max) {}
 
-    [[nodiscard]] bool ready() const override { return gateway_.ready(); }
+    [[nodiscard]] bool ready() const override {
+        return gateway_.ready() || (gateway_.has_leases() && runtime::now() >= prices_due_);
+    }
     [[nodiscard]] Incarnation incarnation() const override { return gateway_.incarnation(); }
     [[nodiscard]] bool holds_answers() const override { return holds_answers_; }
     [[nodiscard]] std::size_t connections_max() const override { return connections_max_; }
@@ -67,8 +76,9 @@ public:
     }
     std::optional<Connection> open_connection() override { return gateway_.open_connection(); }
     void close_connection(Connection connection) override { gateway_.close_connection(connection); }
-    std::optional<Answer> submit(const Order& order, Duration patience) override {
-        return gateway_.submit(order, patience);
+    std::optional<Answer> submit(const Order& order, Duration patience,
+                                 const Standing& replaced) override {
+        return gateway_.submit(order, patience, replaced);
     }
     bool cancel(const Token& token, AccountId account) override {
         return gateway_.cancel(token, account);
@@ -87,6 +97,7 @@ public:
 private:
     Gateway gateway_;
     std::unique_ptr<lookup::Lookup> lookup_;
+    const Instant prices_due_ = runtime::now() + first_prices_wait;
     Listings listings_;
     bool holds_answers_;
     std::size_t connections_max_;
@@ -118,12 +129,34 @@ bool serve(frontend::Server& server, bool spin, const Descriptor& stop_signals,
     }
 }
 
+// It ends after the server, whose closing connections cancel what they were to take with them.
+class LastCancels {
+public:
+    explicit LastCancels(frontend::Switchboard& switchboard) : switchboard_(switchboard) {}
+    ~LastCancels() {
+        const Instant deadline = runtime::now() + last_cancels_wait;
+        while (!switchboard_.send_cancels() && runtime::now() < deadline) {
+            std::this_thread::sleep_for(1ms);
+        }
+    }
+    LastCancels(const LastCancels&) = delete;
+    LastCancels& operator=(const LastCancels&) = delete;
+
+private:
+    frontend::Switchboard& switchboard_;
+};
+
 }  // namespace
 
 Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
+    runtime::fill_standard_streams();
     const Descriptor stop = runtime::catch_stop_signals();
     const auto clients = frontend::load_clients(file.clients_path());
     if (!clients) return tl::unexpected(clients.error());
+    const config::Path folder = file.disk_folder(NodeId{Role::gateway, index});
+    auto claimed = config::cluster_id(file).and_then(
+        [&](config::ClusterId cluster) { return config::claim_folder(folder, cluster); });
+    if (!claimed) return claimed;
     std::vector<runtime::TlsKey> keys;
     for (const auto& each : *clients) keys.push_back(client::tls_key(each.name, each.secret));
     auto tls = config::serving_tls(file, file.binary_address(index), keys);
@@ -137,8 +170,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     auto opening = std::async(std::launch::async, [&] {
         std::error_code ignored;
         return fix::open_stores(*clients,
-                                {file.disk_folder(NodeId{Role::gateway, index}) / "fix",
-                                 file.gateway_ring_folder(index),
+                                {folder / "fix", file.gateway_ring_folder(index),
                                  std::filesystem::exists(file.founding_mark(index), ignored)},
                                 {runtime::now(), runtime::wall_ns()});
     });
@@ -150,6 +182,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
     const auto binary = frontend::make_binary_service(switchboard, permits);
     std::unique_ptr<frontend::Service> fix;
+    const LastCancels last_cancels(switchboard);
     frontend::Server server(switchboard, std::move(*tls));
 
     if (auto port = server.listen(file.binary_address(index), *binary); !port) {

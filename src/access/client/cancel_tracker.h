@@ -1,0 +1,62 @@
+// A client's cancels that have had no outcome yet, so that no break loses one. It has no I/O.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "headroom/types.h"
+
+namespace headroom::client {
+
+class CancelTracker {
+public:
+    // One whose order filled, or ended under another token, stays until this many have followed.
+    static constexpr std::size_t cancels_max = 1 << 18;
+
+    struct Sent {
+        Token token;
+        AccountId account = any_account;
+        Connection connection;
+    };
+
+    void on_sent(const Sent& cancel) {
+        on_outcome(cancel.token);
+        numbers_[cancel.token] = ++number_;
+        sent_[number_] = cancel;
+        if (sent_.size() > cancels_max) on_outcome(Token(sent_.begin()->second.token));
+    }
+    void on_outcome(const Token& token) {
+        const auto number = numbers_.extract(token);
+        if (!number) return;
+        sent_.erase(number.mapped());
+        due_.erase(number.mapped());
+    }
+    void on_break(Connection connection) {
+        for (const auto& [number, cancel] : sent_) {
+            if (cancel.connection == connection) due_.emplace(number, false);
+        }
+    }
+    // It is due again once its order can no longer arrive. False if it is not known.
+    bool postpone(const Token& token) {
+        const auto number = numbers_.find(token);
+        if (number != numbers_.end()) due_[number->second] = true;
+        return number != numbers_.end();
+    }
+    // Those to send again. `may_arrive` says whether orders of an incarnation still can.
+    [[nodiscard]] std::vector<Sent> due(const auto& may_arrive) const {
+        std::vector<Sent> cancels;
+        for (const auto& [number, is_postponed] : due_) {
+            const Sent& cancel = sent_.at(number);
+            if (!is_postponed || !may_arrive(cancel.token.incarnation)) cancels.push_back(cancel);
+        }
+        return cancels;
+    }
+
+private:
+    std::uint64_t number_ = 0;
+    std::map<std::uint64_t, Sent> sent_;
+    std::map<Token, std::uint64_t> numbers_;
+    std::map<std::uint64_t, bool> due_;  // True for one that is postponed.
+};
+
+}  // namespace headroom::client

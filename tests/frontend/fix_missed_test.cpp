@@ -1,0 +1,91 @@
+// What a FIX client missed while it, or its gateway, was away.
+#include <gmock/gmock.h>
+
+#include "frontend/fix_rig.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class FixMissed : public testing::Test, public FixRig {
+protected:
+    FixMissed() {
+        log_on();
+        send('D', "11=a|1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|");
+        backend->acknowledge();
+        EXPECT_THAT(replies({34}), ElementsAre("A 1", "8 2", "8 3"));
+    }
+    void miss_a_trade() {
+        session.reset();
+        backend->report(1, ReportKind::fill, 4);
+        run();
+    }
+    std::vector<std::string> reset() {
+        sequence = 0;
+        log_on("141=Y|");
+        return replies({34, 97, 150, 32});
+    }
+};
+
+TEST_F(FixMissed, AResetDoesNotSwallowATradeThatWasNeverSent) {
+    miss_a_trade();
+    log_on();  // It asks for no resend.
+    start(102);
+    start(103);
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
+    EXPECT_THAT(reset(), ElementsAre("A 1"));
+}
+
+TEST_F(FixMissed, NorDoesItRepeatOneThatWasResent) {
+    miss_a_trade();
+    log_on();
+    send('2', "7=4|16=0|");
+    EXPECT_THAT(replies({34, 150}), ElementsAre("A 5", "8 4 F", "4 5"));
+    start(102);
+    EXPECT_THAT(reset(), ElementsAre("A 1"));
+}
+
+TEST_F(FixMissed, ALogonMaySayWhichMessageItExpectsNext) {
+    miss_a_trade();
+    log_on("789=4|");
+    EXPECT_THAT(replies({34, 43, 150}), ElementsAre("A 5", "8 4 Y F", "4 5 Y"));
+    log_on("789=6|");
+    EXPECT_THAT(replies({34}), ElementsAre("A 6"));
+    log_on("789=8|");
+    EXPECT_THAT(replies({}), ElementsAre("5"));
+    EXPECT_TRUE(session->ended);
+}
+
+TEST_F(FixMissed, AFillAfterTheOrdersEndAndARestartIsToldOnce) {
+    backend->report(1, ReportKind::cancelled);
+    EXPECT_THAT(replies(), ElementsAre("8 a 4 4"));
+    const OrderId id = backend->checked.at(0).id;
+    start(102);
+    log_on();
+    backend->records[id] = {Fate::approved, true};
+    EXPECT_THAT(replies(), ElementsAre("A"));
+    backend->records[id] = {Fate::approved, true, {}, 0, 4, Price{99'000'000}};
+    EXPECT_THAT(replies({150, 39, 32, 31}), ElementsAre("8 F 4 4 99"));
+    EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FixMissed, AnOrderThatWasSavedAgainDoesNotKeepOthersFromBeingForgotten) {
+    backend->report(1, ReportKind::cancelled);
+    send('D', "11=b|1=A0|55=XYZ|54=1|40=2|44=99.5|38=5000|");
+    replies();
+    session.reset();
+    pass(23h);
+    backend->report(1, ReportKind::fill, 1);
+    run();
+    pass(2h);
+    log_on();
+    replies();
+    send('H', "11=a|");
+    send('H', "11=b|");
+    EXPECT_THAT(replies({11, 37}), ElementsAre(testing::Not("8 a NONE"), "8 b NONE"));
+}
+
+}  // namespace
+}  // namespace headroom::frontend

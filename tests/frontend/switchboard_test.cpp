@@ -1,0 +1,76 @@
+#include "frontend/switchboard.h"
+
+#include <gmock/gmock.h>
+
+#include "frontend/scripted_backend.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class Switchboards : public testing::Test {
+protected:
+    struct Trader : Listener {
+        void on_report(const Report& report) override {
+            heard.emplace_back(report.token.serial, report.kind);
+        }
+        std::vector<std::pair<std::uint64_t, ReportKind>> heard;
+    };
+
+    void submit(Token replaces = {}) {
+        switchboard.submit(
+            permit, {.id = {owners, ++sequence}, .quantity = 10, .replaces = {replaces}}, {});
+    }
+    void cancel_as_other(std::uint64_t serial) {
+        EXPECT_EQ(switchboard.cancel(permit, backend.token(serial), {}, others), Reason::none);
+    }
+
+    ScriptedBackend backend{101};
+    Switchboard switchboard{backend, 1};
+    Permit permit{test_clients[0], backend};
+    Trader owner;
+    Trader other;
+    Connection owners = switchboard.join(owner, permit).value();
+    Connection others = switchboard.join(other, permit).value();
+    std::uint64_t sequence = 0;
+};
+
+TEST_F(Switchboards, ACancelOfAnotherConnectionsOrderGetsOneAnswerHoweverThatEnds) {
+    for (int order = 0; order < 3; ++order) submit();
+    submit(backend.token(3));
+    for (const std::uint64_t serial : {1, 1, 2, 3}) cancel_as_other(serial);
+    backend.report(2, ReportKind::fill, 4);
+    backend.report(4, ReportKind::amended);
+    switchboard.poll();
+    EXPECT_THAT(other.heard, IsEmpty());
+
+    backend.report(1, ReportKind::cancelled);
+    backend.report(2, ReportKind::fill, 6);
+    backend.report(4, ReportKind::cancelled);
+    switchboard.poll();
+    EXPECT_THAT(other.heard,
+                ElementsAre(Pair(1, ReportKind::cancelled), Pair(2, ReportKind::cancel_rejected),
+                            Pair(3, ReportKind::cancelled)));
+    EXPECT_EQ(owner.heard.size(), 5);
+}
+
+TEST_F(Switchboards, ItDoesNotVouchForAConnectionThatIsStillToCome) {
+    switchboard.leave(others);
+    EXPECT_TRUE(switchboard.has_left(others));
+    EXPECT_FALSE(switchboard.has_left(owners));
+    EXPECT_FALSE(switchboard.has_left({others.incarnation, others.number + 1}));
+}
+
+TEST_F(Switchboards, AnAmendIsCheckedWithWhatHasFilled) {
+    submit();
+    backend.report(1, ReportKind::fill, 4);
+    switchboard.poll();
+    submit(backend.token(1));
+    EXPECT_EQ(backend.last_replaced.filled, 4);
+}
+
+}  // namespace
+}  // namespace headroom::frontend
