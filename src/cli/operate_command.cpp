@@ -5,6 +5,7 @@
 #include "cli/receipt.h"
 #include "cli/signature.h"
 #include "client/names.h"
+#include "config/faulty_file.h"
 #include "config/terms.h"
 #include "console/tokens.h"
 #include "operate/archive.h"
@@ -51,7 +52,11 @@ Result<Session> connect(const std::string& command, const Arguments& arguments) 
             return std::move(session);
         });
     };
-    return config::load(arguments.cluster).and_then([&](const config::ClusterFile& file) {
+    std::string fault;
+    const auto loaded = command == "kill" ? config::load_despite_faults(arguments.cluster, fault)
+                                          : config::load(arguments.cluster);
+    if (!fault.empty()) fmt::print(stderr, "warning: {}\n", fault);
+    return loaded.and_then([&](const config::ClusterFile& file) {
         const bool stops = command == "kill" || command == "close-day";
         const auto scope = arguments.fields.find("scope");
         if (!stops || (scope != arguments.fields.end() && scope->second == "account")) {
@@ -261,8 +266,9 @@ void add_actions(Builder& builder) {
     builder.add_field(controls, "--orders-per-s-max", "On one gateway, by account or --symbol");
     builder.add_action("close-day", "Stop trading, and cancel all but good-till-cancelled orders",
                        {});
-    builder.add_field(builder.add_action("open-day", "Start the next trading day", {}), "--date",
-                      "Such as 2027-03-19; by default the next weekday");
+    CLI::App& open_day = builder.add_action("open-day", "Start the next trading day", {});
+    builder.add_field(open_day, "--date", "Such as 2027-03-19; by default the next weekday");
+    builder.add_switch(open_day, "--confirm", "Go ahead though the last day's orders may be open");
 
     csv::ReferenceFiles& files = builder.arguments().files;
     CLI::App& import =

@@ -241,8 +241,22 @@ TEST_F(Decisions, AKillNeedsNoReferenceFilesAndFindsAnAddedGateway) {
     order("kill account A002");
     EXPECT_EQ(reason({"A002"}), "kill_switch");
     EXPECT_EQ(reason({"A001"}), "none");
-    order("kill firm");
+    append("cluster.toml", "[desk]\nwarn_at = 70\n");
+    EXPECT_THAT(order("kill firm"), HasSubstr("warning: "));
     EXPECT_EQ(reason({"A003"}), "kill_switch");
+}
+
+TEST_F(Decisions, NoCommandTakesAnAbsentExchangesOrdersForCancelled) {
+    ASSERT_EQ(reason({}), "none");
+    ASSERT_TRUE(open_orders_become(1));
+    const auto names = cluster_->file().nodes(Role::exchange);
+    for (const NodeId node : names) must(cluster_->kill(node_name(node)));
+    EXPECT_THAT(order("kill account A002 --cancel"), HasSubstr("may still be live"));
+    act("close-day");
+    EXPECT_THAT(refusal("open-day --timeout 1"), HasSubstr("has not confirmed"));
+    for (const NodeId node : names) must(cluster_->start(node_name(node)));
+    order("open-day");
+    EXPECT_EQ(exchanges().open_orders, 0);
 }
 
 }  // namespace

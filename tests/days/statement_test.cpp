@@ -74,6 +74,8 @@ protected:
             const ledger::AccountBook& book = books_->account(AccountId{id});
             details.push_back({.row = {.account = AccountId{id}, .cash = book.cash},
                                .positions = book.positions()});
+            const auto& nights = books_->standing().nights;
+            if (nights.contains(AccountId{id})) details.back().night = nights.at(AccountId{id});
         }
         Plan plan{.revision = {ours().extent(), ours().edition(), 1,
                                static_cast<std::uint32_t>(monday - ours().date()), monday}};
@@ -100,6 +102,22 @@ protected:
     std::set<std::string> split_;
     std::set<std::string> killed_;
 };
+
+TEST_F(Night, FilesThatLackWhatCameAfterTheCloseNeedConfirming) {
+    found({});
+    books_->apply(records::Dropped{0, {{.price = price_near(100), .id = 1, .quantity = 10}}});
+    const Buffer checkpoint = ledger::checkpoint_of(*books_);
+    books_ = new_books();
+    must(books_->restore(checkpoint));
+    EXPECT_THAT(load({.positions = "A,ACME,1010\n"}).objections, IsEmpty());
+    EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("fills for +10 ACME")));
+
+    books_->apply(Command{.kind = CommandKind::transfer, .amount = money_below(500)});
+    EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("undo the +500.00")));
+    books_->apply(Command{.kind = CommandKind::open_day});
+    books_->apply(Command{.kind = CommandKind::close_day});
+    EXPECT_THAT(load({.positions = "A,ACME,990\n"}).objections, IsEmpty());
+}
 
 TEST_F(Night, TradesFeesAndAFallNeedNoConfirming) {
     found({});

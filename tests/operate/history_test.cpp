@@ -35,5 +35,18 @@ TEST(History, NothingIsCopiedAcrossAGap) {
     EXPECT_EQ(first.lacking_in(other).value_or(std::vector<Command>{}).size(), 1U);
 }
 
+TEST(History, WhatAJournalStillHasIsKeptThoughOlderCommandsAreLost) {
+    History list;
+    list.add({head(2), head(4)}, {.count = 5, .all_from = 4});
+    EXPECT_FALSE(list.add_older({head(1), head(2), head(3)}));
+    EXPECT_TRUE(list.ids.contains(head(1).id));
+    EXPECT_EQ(list.unnumbered.size(), 2U);
+    EXPECT_EQ(list.span.all_from, 4U);
+
+    EXPECT_TRUE(list.add_older({head(0), head(1), head(2), head(3)}));
+    EXPECT_EQ(list.heads.size(), 5U);
+    EXPECT_TRUE(list.unnumbered.empty());
+}
+
 }  // namespace
 }  // namespace headroom::operate

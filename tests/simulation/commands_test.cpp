@@ -38,6 +38,30 @@ TEST_F(Commanding, ARevivalEndsAStopgapOnlyIfItsSenderHadSeenIt) {
     EXPECT_TRUE(insist(0, order(roomy_too, 1), 1s));
 }
 
+TEST_F(Commanding, ControlsThatAreTurnedOffGiveUpTheirPlace) {
+    std::vector<AccountId> others;
+    while (others.size() < own_controls_max) others.push_back(add_account(blueprint.firm, 1));
+    start();
+    const auto limit = [](Scope scope, std::uint32_t target, Quantity most) {
+        return Command{.kind = CommandKind::set_own_controls,
+                       .scope = scope,
+                       .target = target,
+                       .controls = {.quantity_max = most}};
+    };
+    command(limit(Scope::account, raw(roomy), 1));
+    command(limit(Scope::instrument, raw(delta), 1));
+    for (const AccountId id : others) cluster().tool().command(limit(Scope::account, raw(id), 1));
+    ASSERT_TRUE(world().run_until([&] { return cluster().tool().idle(); }, 10s));
+    command(limit(Scope::account, raw(roomy), 0));
+    command(limit(Scope::instrument, raw(delta), 0));
+
+    command(limit(Scope::account, raw(roomy_too), 5));
+    command(limit(Scope::account, raw(investor), 5));
+    EXPECT_EQ(reason(0, order(roomy_too, 6)), Reason::order_too_large);
+    EXPECT_EQ(reason(0, order(investor, 6)), Reason::order_too_large);
+    EXPECT_TRUE(insist(0, order(roomy, 6, delta), 1s));
+}
+
 // A place that has been given back or relabelled counts for more bytes than it did.
 TEST_F(Commanding, ADayOpensThoughTheImportsHaveOutgrownTheirLimit) {
     blueprint.settings.topology.shards = 1;

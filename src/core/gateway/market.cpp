@@ -1,5 +1,7 @@
 #include "gateway/market.h"
 
+#include <boost/container_hash/hash.hpp>
+
 #include <map>
 
 #include "base/invariant.h"
@@ -94,24 +96,56 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
     reference_ = std::move(next);
 }
 
-// Only a new entry or a new account costs a pass over the accounts.
+// It changes when an entry is added, or goes to another owner.
+static std::size_t hash_of_owners(const std::vector<OwnControls>& all) {
+    std::size_t hash = all.size();
+    for (const OwnControls& each : all)
+        boost::hash_combine(hash,
+                            std::tuple(raw(each.scope), each.target, std::string_view(each.desk)));
+    return hash;
+}
+
+static void forget_former_owners(Board& board, const Reference& reference, std::uint32_t shard,
+                                 const std::vector<OwnControls>& all) {
+    const auto forget = [&](std::atomic<ControlsPlace>& pointer, Scope scope,
+                            std::uint32_t target) {
+        const ControlsPlace place = pointer.load();
+        if (place != 0 && (all[place - 1].scope != scope || all[place - 1].target != target))
+            pointer.store(0);
+    };
+    for (std::uint32_t id = 0; id < reference.extent().accounts; ++id) {
+        if (board.accounts[id].shard == shard)
+            forget(board.accounts[id].own_controls, Scope::account, id);
+    }
+    for (std::uint32_t index = 0; index < reference.extent().instruments; ++index) {
+        forget(board.instruments[index].own_controls, Scope::instrument,
+               raw(reference.id_at(index)));
+    }
+}
+
+// Only a new owner or a new account costs a pass over the accounts. An account follows its own
+// shard's list, as another's may be ahead or behind.
 void Market::set_own_controls(std::uint32_t shard, const std::vector<OwnControls>& all) {
-    const Pointed next{all.size(), reference_->extent().accounts};
+    const Pointed next{hash_of_owners(all), reference_->extent().accounts};
     const Pointed last = std::exchange(pointed_[shard], next);
+    const bool may_have_moved = all.size() == own_controls_max && last.controls != next.controls;
+    if (may_have_moved) forget_former_owners(board_, *reference_, shard, all);
     std::map<std::string_view, ControlsPlace> desks;
     ControlsPlace place = 0;
     for (const OwnControls& each : all) {
         set(board_.shards[shard].own_controls.at(++place), each.controls);
         if (each.scope == Scope::desk) desks[each.desk] = place;
-        if (each.scope == Scope::account) publish(board_.accounts[each.target].own_controls, place);
+        if (each.scope == Scope::account && board_.accounts[each.target].shard == shard)
+            publish(board_.accounts[each.target].own_controls, place);
         const InstrumentId id{each.target};
         if (each.scope == Scope::instrument && reference_->is_listed(id)) {
             publish(board_.instruments[index_of(id)].own_controls, place);
         }
     }
-    if (desks.empty()) return;
+    if (desks.empty() && !may_have_moved) return;
     for (std::uint32_t id = last.controls == next.controls ? last.accounts : 0; id < next.accounts;
          ++id) {
+        if (board_.accounts[id].shard != shard) continue;
         const auto desk = desks.find(reference_->account(AccountId{id}).desk);
         const ControlsPlace of_desk = desk != desks.end() ? desk->second : 0;
         publish(board_.accounts[id].desk_controls, of_desk);

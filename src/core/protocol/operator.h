@@ -124,12 +124,15 @@ inline std::uint32_t owner_in(const Command& command) {
 
 // The entry that a set_own_controls changes, or the list's size if it adds one.
 inline std::size_t place_in(const std::vector<OwnControls>& list, const Command& command) {
-    const auto found = std::ranges::find_if(list, [&](const OwnControls& each) {
+    auto found = std::ranges::find_if(list, [&](const OwnControls& each) {
         return each.scope == command.scope && each.target == owner_in(command) &&
                each.desk == command.desk;
     });
-    if (found != list.end() || command.scope != Scope::instrument) return found - list.begin();
-    return std::ranges::find(list, OwnControls::nobody, &OwnControls::target) - list.begin();
+    if (found == list.end() && command.scope == Scope::instrument)
+        found = std::ranges::find(list, OwnControls::nobody, &OwnControls::target);
+    if (found == list.end() && list.size() == own_controls_max)
+        found = std::ranges::find_if(list, &OwnControls::is_off);
+    return found - list.begin();
 }
 
 struct CommandRequest {

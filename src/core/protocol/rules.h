@@ -11,7 +11,8 @@ namespace headroom {
 enum class Scope : std::uint8_t { account, desk, gateway, firm, instrument };
 
 // Controls that an account, each account of a desk, or an instrument must pass besides the firm's.
-// An entry is zeroed and never removed, so its place is the same on every shard.
+// An entry is zeroed and never removed, so its place is the same on every shard. Once the list is
+// full, another owner may take one that is zeroed.
 struct OwnControls {
     // The target once its instrument has departed. Another instrument may take the entry.
     static constexpr std::uint32_t nobody = UINT32_MAX;
@@ -20,6 +21,12 @@ struct OwnControls {
     std::uint32_t target = 0;
     std::string desk;
     Controls controls{.quantity_max = 0};
+
+    [[nodiscard]] bool is_off() const {
+        const auto& [quantity, value, collar, duplicates, rate, position] = controls;
+        return quantity == 0 && value == Money{} && collar == 0 && duplicates == 0 && rate == 0 &&
+               position == 0;
+    }
 };
 inline constexpr std::size_t own_controls_max = 1024;
 

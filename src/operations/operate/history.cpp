@@ -16,6 +16,23 @@ void History::add(std::vector<Command> newer, const CommandSpan& kept) {
     span.ids_from = std::max(span.ids_from, kept.ids_from);
 }
 
+// Commands are numbered by counting them.
+bool History::add_older(std::vector<Command> older) {
+    unnumbered.clear();
+    if (older.size() >= span.all_from) {
+        for (Command& head : older) add(std::move(head));
+        span.all_from = span.shared_from = 0;
+        return true;
+    }
+    std::set<std::uint64_t> numbered;
+    for (const auto& [number, head] : heads) numbered.insert(head.id);
+    for (Command& head : older) {
+        ids.insert(head.id);
+        if (!numbered.contains(head.id)) unnumbered.push_back(std::move(head));
+    }
+    return false;
+}
+
 std::optional<std::vector<Command>> History::lacking_in(const History& other) const {
     std::vector<Command> lacking;
     bool met = false;

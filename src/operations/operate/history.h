@@ -13,12 +13,16 @@ struct History {
     std::set<std::uint64_t> ids;
     std::set<std::uint64_t>
         shared_ids;  // Of those for every shard. One of its own may have the same.
+    // Older ones, oldest first, that have no sure numbers as some before them are in no archive.
+    std::vector<Command> unnumbered;
     // As the shard's, but its two first marks say from where on this has no gaps.
     CommandSpan span;
 
     void add(Command head);
     // Takes the answer to a query for the commands from span.count on.
     void add(std::vector<Command> newer, const CommandSpan& kept);
+    // Takes all that a journal has before span.all_from. False if that is too few.
+    bool add_older(std::vector<Command> older);
     // The commands for every shard that come after the last one that `other` has, oldest first.
     // Empty if a gap may hide some of them.
     [[nodiscard]] std::optional<std::vector<Command>> lacking_in(const History& other) const;

@@ -62,11 +62,7 @@ std::string Planner::unrest_at_exchanges(const std::vector<InstrumentId>& ending
         if (answer == answers.end() || answer->second.id != query.id) {
             return node_name(exchange) + " doesn't say which orders are open";
         }
-        if (answer->second.unsettled != 0) {
-            return node_name(exchange) +
-                   " still has open orders or fills on their way; for a real venue, see `headroom "
-                   "venue list`";
-        }
+        if (answer->second.unsettled != 0) return node_name(exchange) + " " + answer->second.cause;
     }
     return {};
 }

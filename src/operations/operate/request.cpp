@@ -5,6 +5,7 @@
 
 #include "base/parse.h"
 #include "client/names.h"
+#include "operate/exchanges.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
 #include "operate/words.h"
@@ -144,6 +145,7 @@ Result<Command> parse(const Request& request, const Session& session) {
         command.controls = read_controls(fields, controls_before(command, session));
     } else if (action == "close-day" || action == "open-day") {
         command.kind = action == "open-day" ? CommandKind::open_day : CommandKind::close_day;
+        if (action == "open-day") fields.flag("confirm");
         if (action == "open-day" && fields.has("date")) {
             const std::string date = fields.text("date");
             if (!parse_date(date)) fields.fail("'date' must be written like 2027-03-19");
@@ -211,9 +213,16 @@ bool has_gateway(Session& session, std::uint32_t gateway) {
 Result<> plan_day(Session& session, const Request& request, Command& open_day, Duration timeout) {
     const auto is_repeat =
         request.fields.contains("id") ? session.has_taken(open_day.id, timeout) : false;
-    return is_repeat.and_then([&](bool repeats) {
-        return repeats ? Result<>{} : add_next_day(session, open_day, date_in(request), timeout);
-    });
+    if (!is_repeat || *is_repeat) return is_repeat.map([](bool) {});
+    const auto reply = session.look({.brief = 1}, timeout);
+    if (!reply) return tl::unexpected(reply.error());
+    // A load has waited for them already.
+    if (reply->message.day_closed != 0 && reply->message.day_is_dated == 0 &&
+        !Fields(request.fields).flag("confirm")) {
+        session.repair();
+        if (auto ended = wait_for_day_orders(session, timeout); !ended) return ended;
+    }
+    return add_next_day(session, open_day, date_in(request), timeout);
 }
 
 Result<Receipt> give(Session& session, const Request& request, Command command, Duration timeout) {
@@ -248,6 +257,9 @@ Result<Receipt> give(Session& session, const Request& request, Command command, 
             return give(session, request, std::move(command), timeout);
         }
     }
+    if (command.kind == CommandKind::kill && command.flag != 0 &&
+        receipt.state == CommandState::in_force)
+        receipt.cancels_waiting = exchanges_with_cancels_waiting(session);
     const bool undoes =
         command.kind == CommandKind::revive || command.kind == CommandKind::open_day;
     if (undoes && receipt.state == CommandState::in_force)

@@ -102,23 +102,22 @@ Result<> Session::fill_gaps(std::uint32_t shard) {
     History& list = lists_[shard];
     if (list.span.all_from == 0) return {};
     std::vector<Command> older;
+    const Command& first_known = list.heads.at(list.span.all_from);
+    bool has_met = false;
     const auto learn_older = [&](const journal::Entry& entry) {
         return for_each<Command>(entry.bytes, [&](const Command& command) {
-            older.push_back(head_of(command, older.size()));
+            has_met =
+                has_met || (command.id == first_known.id && command.wall_ns == first_known.wall_ns);
+            if (!has_met) older.push_back(head_of(command, older.size()));
         });
     };
     const std::size_t losses = losses_;
-    auto read =
-        read_from(*this, journal::journal_of_shard(shard), 1, learn_older,
-                  [&] { return older.size() >= list.span.all_from; }, {archive::about_commands()});
+    auto read = read_from(*this, journal::journal_of_shard(shard), 1, learn_older,
+                          [&] { return has_met; }, {archive::about_commands()});
     if (!read) return read;
-    // Commands are numbered by counting them.
-    if (losses_ > losses) {
-        for (const Command& head : older) list.ids.insert(head.id);
+    if (!list.add_older(std::move(older)))
         return failure("old commands of shard {} are in no archive", shard);
-    }
-    for (Command& head : older) list.add(std::move(head));
-    list.span.all_from = list.span.shared_from = 0;
+    losses_ = losses;  // Whatever is missing has no command.
     return {};
 }
 
@@ -464,12 +463,16 @@ std::vector<const Command*> Session::actions() const {
     std::multimap<std::int64_t, const Command*> by_time;
     std::set<std::uint64_t> shared;
     for (std::uint32_t shard = 0; shard < shards(); ++shard) {
-        std::int64_t time = INT64_MIN;
-        for (const auto& [number, command] : lists_[shard].heads) {
-            time = std::max(time, command.wall_ns);
+        const auto add = [&](const Command& command, std::int64_t time) {
             const bool superseded = shard != 0 && lists_[0].shared_ids.contains(~command.id);
             if (names_one_account(command) || (!superseded && shared.insert(command.id).second))
                 by_time.emplace(time, &command);
+        };
+        for (const Command& command : lists_[shard].unnumbered) add(command, command.wall_ns);
+        std::int64_t time = INT64_MIN;
+        for (const auto& [number, command] : lists_[shard].heads) {
+            time = std::max(time, command.wall_ns);
+            add(command, time);
         }
     }
     std::vector<const Command*> all;

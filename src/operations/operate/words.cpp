@@ -214,6 +214,14 @@ std::string describe(const Receipt& receipt) {
     if (*receipt.state == CommandState::rejected) return receipt.error;
     if (!receipt.still_stopped_by.empty())
         return "undone everywhere, but its orders stay blocked by " + receipt.still_stopped_by;
+    if (!receipt.cancels_waiting.empty()) {
+        std::vector<std::string> names;
+        std::ranges::transform(receipt.cancels_waiting, std::back_inserter(names), node_name);
+        return fmt::format(
+            "in force everywhere, but {} has not confirmed the cancels; orders may still be live, "
+            "so revive nothing until they have ended",
+            fmt::join(names, ", "));
+    }
     if (*receipt.state == CommandState::in_force)
         return fmt::format("in force everywhere after {:.1f} ms",
                            seconds_in(receipt.elapsed) * 1e3);

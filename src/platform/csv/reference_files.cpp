@@ -119,6 +119,7 @@ void read_expiry(Reader& reader, Contract& contract, Date today, Reading reading
 // not together with an expiry.
 void read_business_date(Reader& reader, Reference& reference, std::optional<std::string>& first,
                         Reading reading) {
+    if (!reading.has_later_terms()) return;
     if (!first) first = reader.text(today_column);
     const bool was_skipped = reading.founds && reader.empty(expiry_column);
     const auto date = was_skipped ? parse_date(*first) : date_in(*first, reading);
