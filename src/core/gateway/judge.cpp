@@ -2,6 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "gateway/believed_marks.h"
 #include "gateway/cover.h"
 #include "gateway/loss_check.h"
 #include "gateway/tuning.h"
@@ -88,7 +89,8 @@ inline Judge::Basis Judge::basis_of(const Order& order) const {
     const std::uint32_t version = board_.contracts_version.load(acquire);
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const float guess = read_shared(board_.moves.guesses[instrument.slot.load(relaxed)]);
-    return {board_.mark_of(instrument), guess, version};
+    const model::Mark mark = board_.mark_of(instrument);
+    return {mark, guess, loss_if_misprinted(instrument, mark, order), version};
 }
 
 // A quiet name is charged for the worse of its last price and the guess.
@@ -97,9 +99,12 @@ inline model::LotQuote Judge::quote_of(const Order& order, const Basis& basis,
     const model::Specification specification =
         board_.instruments[index_of(order.instrument)].specification();
     const auto quote_at = [&](model::Mark mark) {
-        return specification.is_option()
-                   ? model::quote_of(specification, mark, order.side, option_risks)
-                   : model::linear_quote(specification, mark.underlying, order.side);
+        model::LotQuote quote =
+            specification.is_option()
+                ? model::quote_of(specification, mark, order.side, option_risks)
+                : model::linear_quote(specification, mark.underlying, order.side);
+        quote.loss = std::max<double>(quote.loss, basis.misprint_loss);
+        return quote;
     };
     if (basis.guess == 0) [[likely]]
         return quote_at(basis.mark);
@@ -273,7 +278,7 @@ Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
     Reason reason = spend_money(line, order, answer);
     // A charge that rests on a guess proves nothing.
-    if (reason == Reason::no_headroom && basis_.guess != 0) {
+    if (reason == Reason::no_headroom && (basis_.guess != 0 || basis_.misprint_loss != 0)) {
         reason = Reason::price_move;
     }
     if (reason != Reason::none && may_have_cover(board_.model.source, order.closes)) [[unlikely]]

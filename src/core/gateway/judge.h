@@ -68,6 +68,7 @@ private:
     struct Basis {
         model::Mark mark;
         float guess = 0;
+        float misprint_loss = 0;  // See loss_if_misprinted().
         std::uint32_t contracts_version = 0;
 
         friend bool operator==(const Basis&, const Basis&) = default;

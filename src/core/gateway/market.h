@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "gateway/believed_marks.h"
 #include "gateway/claims.h"
 #include "gateway/price_guard.h"
 #include "prices/client.h"
@@ -60,6 +61,7 @@ private:
     std::vector<Pointed> pointed_;
     prices::Client client_;
     PriceGuard guard_;
+    BelievedMarks believed_{board_};
     std::vector<InstrumentId> changed_;
     std::atomic<std::uint32_t> turns_{0};
     mutable std::mutex reference_mutex_;
