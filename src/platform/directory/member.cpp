@@ -6,12 +6,14 @@
 #include "directory/quiet_thread.h"
 #include "protocol/operator.h"
 #include "runtime/client.h"
+#include "runtime/ping.h"
 
 namespace headroom::directory {
 namespace {
 
 constexpr Duration poll_period_min = 1s;
 constexpr Duration leader_query_timeout = 50ms;
+constexpr Duration keeper_patience = 500ms;
 constexpr int failures_before_warning = 10;
 
 // However many gateways there are, together they ask about 60 times a second.
@@ -112,10 +114,28 @@ private:
     int failures_ = 0;
 };
 
+// Keepers count for a journal only once they have heard from its third, and one that is being added
+// may never have run. So a gateway leaves a silent one out, until the directory lists it. If none
+// answers, the cluster is only starting.
+Settings settings_for(const config::ClusterFile& file, NodeId self) {
+    Settings settings = file.settings;
+    Topology& topology = settings.topology;
+    if (self.role != Role::gateway || topology.keepers == topology.ledger_keepers) return settings;
+    auto client = config::loop_options(file, {}).and_then(runtime::Client::open);
+    if (!client) return settings;
+    const auto pongs =
+        client->ask_each<runtime::Pong>(file.nodes(Role::keeper), runtime::Ping{}, keeper_patience);
+    for (std::uint32_t index = topology.keepers;
+         !pongs.empty() && index-- > topology.ledger_keepers;) {
+        if (!pongs.contains({Role::keeper, index})) topology.keepers = index;
+    }
+    return settings;
+}
+
 class RegisteredMember final : public Member {
 public:
     RegisteredMember(const config::ClusterFile& file, std::unique_ptr<runtime::Loop> loop)
-        : settings_(file.settings), loop_(std::move(loop)) {
+        : settings_(settings_for(file, loop->self())), loop_(std::move(loop)) {
         thread_ =
             start_quiet_thread([this, file](const std::stop_token& stop) { run(file, stop); });
     }
