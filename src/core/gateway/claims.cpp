@@ -97,13 +97,15 @@ void Claims::put_on(Place place, Money least) {
             ? model::quote_of(specification, order.mark, order.side, risks)
             : model::linear_quote(specification, order.mark.underlying, order.side);
     const double multiplier = line.multiplier();
-    order.held = std::max(least, model::unit_charge(quote, multiplier, order.side, order.price));
+    const Money needed = model::unit_charge(quote, multiplier, order.side, order.price);
+    order.held = std::max(least, needed);
     books_[raw(order.account)].rows[order.row] = {
         model::rise_of(specification, order.mark.underlying, order.side, order.price,
                        multiplier * order.lots),
         order.slot, place};
     account_for(order, 1);
     if (!purse.counts()) return;
+    purse.tally->add_overheld(to_double(order.held - needed) * order.lots);
     purse.tally->add(model::losses_of(risks, multiplier, order.held, order.lots),
                      prices_.cells(order.instrument));
 }
@@ -122,7 +124,10 @@ void Claims::take_off(Place place) {
     if (!purse.counts()) return;
     const InstrumentLine& line = prices_.instrument(order.instrument);
     model::RiskArray risks;
-    model::quote_of(line.specification(), order.mark, order.side, risks);
+    const model::LotQuote quote =
+        model::quote_of(line.specification(), order.mark, order.side, risks);
+    const Money needed = model::unit_charge(quote, line.multiplier(), order.side, order.price);
+    purse.tally->add_overheld(-to_double(order.held - needed) * order.lots);
     purse.tally->add(model::losses_of(risks, line.multiplier(), order.held, -order.lots),
                      prices_.cells(order.instrument));
 }

@@ -402,6 +402,7 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .used = (purse.granted - purse.returned) - free,
             .reserved = money_above(spares_[raw(account)].reserved),
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
+            .overheld = purse.has_reported_use ? float_above(purse.tally->overheld()) : 0,
             .demand = std::exchange(purse.demand, 0.0F),
             .demand_squares = std::exchange(purse.demand_squares, 0.0F),
             .weight_granted = purse.weight_granted,
@@ -427,11 +428,6 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
             if (filled != Total{}) report.fills.push_back({account, exchange, filled, risen});
         }
         report.usage.push_back(usage_of(account, purse));
-        if (const Terms terms = board_.accounts[raw(account)].terms.load();
-            terms.stop == Reason::deficit) {
-            const float open = purse.has_reported_use ? purse.tally->use_in(terms.full_in) : 0;
-            report.deficits.push_back({account, terms.full_in, open});
-        }
         if (!std::exchange(purse.is_short, false)) continue;
         report.shortages.push_back(shortages_.at(account));
         report.shortages.back().retry_after_ms = retry_after_ms;

@@ -103,7 +103,6 @@ bool ShardLink::flush(Instant now, FeedPlace marked) {
     sent_at_ = now;
     report_.fills.clear();
     report_.usage.clear();
-    report_.deficits.clear();
     report_.closings.clear();
     report_.shortages.clear();
     owes_confirmation_ = false;

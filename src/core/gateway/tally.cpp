@@ -9,6 +9,7 @@ void Tally::set_counting(bool counts) {
 }
 
 void Tally::clear() {
+    overheld_ = 0;
     if (std::exchange(error_, 0.0F) == 0) return;
     size_ = 0;
     use_.fill(0);

@@ -17,6 +17,9 @@ public:
     [[nodiscard]] bool counts() const { return counts_; }
     void set_counting(bool counts);
     void add(const model::RoughCells& losses, const model::CellMap& cells);
+    // What its orders hold beyond their need, as a hold never falls below its token's charge.
+    void add_overheld(double amount) { overheld_ += amount; }
+    [[nodiscard]] double overheld() const { return std::max(overheld_, 0.0); }
     // Rounding has taken so much that its orders should be added up afresh.
     [[nodiscard]] bool is_worn() const { return error_ > worn_part * size_; }
     // Clears what rounding has left of orders that have all ended.
@@ -58,6 +61,7 @@ private:
     [[nodiscard]] float lent_step() const { return float_below(part_of(weight_) * slack_.step); }
     [[nodiscard]] float most_over_slack(const model::RoughLosses& use) const;
 
+    double overheld_ = 0;
     double growth_ = 0;
     double loose_ = HUGE_VAL;
     double size_ = 0;  // No scenario's use is above this,

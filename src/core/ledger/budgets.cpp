@@ -120,11 +120,6 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
     if (std::exchange(session.joined_now, false)) {
         session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
     }
-    for (const DeficitUsage& usage : report.deficits) {
-        if (!books.owns(usage.account)) continue;
-        edit(usage.account).safety.deficit_uses[report.incarnation] = usage;
-        touch(now, usage.account);
-    }
     for (const Shortage& shortage : report.shortages) {
         if (!books.owns(shortage.account)) continue;
         leveller_.on_shortage(now, seat, shortage, edit(shortage.account));
@@ -179,7 +174,7 @@ void Budgets::finish_review(Instant now, AccountId id) {
     Safety& safety = edit(id).safety;
     const Limits::Leeway leeway = limits_.set_allowance(now, id, edit(id));
     lookout_.on_reviewed(office_.books.place_of(id), safety.room.gauge(), leeway);
-    if (Limits::is_waiting(now, safety)) lookout_.make_due(office_.books.place_of(id));
+    if (Limits::is_waiting(safety)) lookout_.make_due(office_.books.place_of(id));
     office_.append_if_large(now);
 }
 
@@ -296,6 +291,12 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     closings_.trim(now);
     // Every gateway is waiting for the word on this look.
     if (!looked_.empty() || !debtors_.empty()) return true;
+    if (const auto over = limits_.inquests().work(now)) {
+        const auto& [id, evidence] = *over;
+        review(now, id);
+        limits_.on_evidence(now, id, edit(id), evidence);
+        revalue(now, id);
+    }
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
     batch_.clear();
     for (std::size_t left = levels_per_call; left > 0; --left) {

@@ -39,6 +39,7 @@ public:
         marks_.beliefs.confirm(id, office_.books.reference(), marks_.ticks());
     }
     void on_run(Instant now, records::RunCompleted run);
+    void on_orders(const OrdersAnswer& answer) { limits_.inquests().on_answer(answer); }
     // The books have just taken in this event of a drop copy.
     void on_booked(Instant now, const DropEvent& event);
 

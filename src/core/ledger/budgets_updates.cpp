@@ -157,9 +157,6 @@ void Budgets::send_updates(Instant now) {
     update_.sheets.clear();
     word_.bounds.clear();
     rules_changed_ = false;
-
-    for (const DeficitCancel& cancel : limits_.cancels) office_.send_to_exchanges(cancel);
-    limits_.cancels.clear();
 }
 
 }  // namespace headroom::ledger

@@ -47,6 +47,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_drop_batch) ||
            take(now, from, frame, &Leader::on_detoured_batch) ||
            take(now, from, frame, &Leader::on_detour_taken) ||
+           take(now, from, frame, &Leader::on_orders) ||
            take(now, from, frame, &Leader::on_probe) ||
            take(now, from, frame, &Leader::on_command) ||
            take(now, from, frame, &Leader::on_shard_query) ||
@@ -68,6 +69,10 @@ void Leader::on_detoured_batch(Instant now, NodeId /*from*/, const DetouredBatch
 
 void Leader::on_detour_taken(Instant now, NodeId /*from*/, const DetourTaken& /*taken*/) {
     drop_copies_.on_detour_taken(now);
+}
+
+void Leader::on_orders(Instant /*now*/, NodeId /*from*/, const OrdersAnswer& answer) {
+    budgets_.on_orders(answer);
 }
 
 void Leader::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {

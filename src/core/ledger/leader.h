@@ -44,6 +44,7 @@ private:
     void on_drop_batch(Instant now, NodeId from, const DropBatch& batch);
     void on_detoured_batch(Instant now, NodeId from, const DetouredBatch& detoured);
     void on_detour_taken(Instant now, NodeId from, const DetourTaken& taken);
+    void on_orders(Instant now, NodeId from, const OrdersAnswer& answer);
     void on_probe(Instant now, NodeId from, const LeaderProbe& probe);
     void on_command(Instant now, NodeId from, const CommandRequest& request);
     void on_shard_query(Instant now, NodeId from, const ShardQuery& query);

@@ -134,9 +134,12 @@ inline constexpr Duration slack_calm = 1s;
 // A fill is counted twice until its gateway reports it. For so many round trips that stops nothing.
 inline constexpr int fill_report_round_trips = 6;
 
-// A deficit cancels nothing until gateways have had so many round trips to report their use.
-inline constexpr int deficit_round_trips = 3;
-inline constexpr Duration cancel_again_after = 100ms;
+// By then the orders and reports that were on their way at a change of the limit have arrived.
+inline constexpr Duration reckoning_time = 200ms;
+// An account's orders are fetched again this soon while they are in deficit, and otherwise after
+// the second time.
+inline constexpr Duration inquest_interval = 100ms;
+inline constexpr Duration idle_inquest_interval = 1s;
 // A deficit from a run that prices have left by this much may be a bad print's. It stops the
 // account at once, but cancels nothing unless it lasts.
 inline constexpr double doubtful_move = 0.02;
@@ -147,8 +150,8 @@ inline constexpr Duration trim_again_after = 50ms;
 // After an order has lacked the right to trade, no gateway is stocked with any for this long.
 inline constexpr Duration no_stocks_for = 100ms;
 
-// A hold is never below its token's charge, and its price may have come back since it was marked.
-// So only the rest of gateways' use, beyond this part, proves an account full.
+// An order's price may have come back since it was marked. So only the rest of gateways' use,
+// beyond this part, proves an account full.
 inline constexpr double overcharge_part = 0.01;
 
 static_assert(slack_kept_min < slack_kept_max && cushion_part_max < 1 && terms_spare > 1);

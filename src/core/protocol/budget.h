@@ -72,6 +72,8 @@ struct Usage {
     Money used;                // By open orders, at present prices. Beyond the budget it is a debt.
     Money reserved;            // The part of that which is only set aside for further moves.
     Probes open{};             // Their losses, or zeros if they are not counted by scenario.
+    float overheld = 0;        // The part of each that tokens hold, and present prices don't need.
+    std::uint32_t padding = 0;
     float demand = 0;          // The sum of the orders' charges,
     float demand_squares = 0;  // and of their squares.
     Weight weight_granted = 0;
@@ -87,14 +89,6 @@ struct FillUsage {
     std::uint32_t exchange = 0;
     Total filled;
     Total risen;  // What they held beyond that, as prices moved while their orders rested.
-};
-
-// What the open orders of an account in deficit lose in Terms::full_in, which may be no probe. It
-// comes with each Usage of such an account.
-struct DeficitUsage {
-    AccountId account{};
-    std::uint32_t scenario = 0;
-    float open = 0;
 };
 
 // The dearest order since the last report that was refused for want of budget.
@@ -163,7 +157,6 @@ struct BudgetReport {
     FeedPlace marked;            // It has reported every debt at prices up to here.
     std::vector<FillUsage> fills;
     std::vector<Usage> usage;
-    std::vector<DeficitUsage> deficits;
     std::vector<Shortage> shortages;
     std::vector<ClosingUsage> closings;
 };

@@ -4,6 +4,7 @@
 #include "ledger/allocation/flow.h"
 #include "ledger/allocation/wants.h"
 #include "ledger/books/account_book.h"
+#include "ledger/tuning.h"
 
 namespace headroom::ledger {
 
@@ -30,6 +31,7 @@ static_assert(sizeof(SeatState) == 40);
 // For a gateway that counts the account by scenario.
 struct ScenarioSeat {
     Probes open{};
+    float overheld = 0;  // As in a Usage.
     Weight granted = 0;  // A total.
     Weight weight = 0;   // The most that it may hold.
     Weight keep = whole_weight;
@@ -65,6 +67,7 @@ struct Allocation {
     double reserved = 0;  // Likewise.
     Money allotted;       // To this term's lender, and not known to be lent.
     std::array<double, probe_count> open{};
+    double overheld = 0;
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
@@ -81,6 +84,11 @@ struct Allocation {
     [[nodiscard]] std::optional<double> weight_of(Seat seat) const {
         if (seat >= seats.size() || !seats[seat].reported) return std::nullopt;
         return seat < scenario_seats.size() ? part_of(scenario_seats[seat].weight) : 0;
+    }
+    // The least that gateways' open orders lose there.
+    [[nodiscard]] double proved_in(std::size_t probe, const AccountBook& book) const {
+        const double needed = open[probe] - overheld - to_double(book.counted_twice);
+        return std::max(0.0, needed) * (1 - tuning::overcharge_part);
     }
     // The part of `claimed` that is not known to be free.
     [[nodiscard]] double used_of(double claimed) const {

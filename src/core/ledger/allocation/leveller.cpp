@@ -71,6 +71,7 @@ void Leveller::on_reclaimed(Seat seat, Allocation& allocation) {
         allocation.free -= std::exchange(allocation.seats[seat], {}).free.micros;
     }
     if (seat >= allocation.scenario_seats.size()) return;
+    allocation.overheld -= allocation.scenario_seats[seat].overheld;
     const Probes open = std::exchange(allocation.scenario_seats[seat], {}).open;
     for (std::size_t probe = 0; probe < probe_count; ++probe) allocation.open[probe] -= open[probe];
     allocation.weighed_at = {};

@@ -36,7 +36,7 @@ bool was_blind(const Advice& advice) {
 double with_deficit(double room, const Safety& safety) {
     if (!safety.fit.has_prices) return blind_advice;
     const Room& bound = safety.room;
-    const double most = room + std::max(0.0, -safety.least) + bound.doubt() - bound.drift();
+    const double most = room + std::max(0.0, -safety.least) + bound.room_missed();
     return std::max(0.0, most) * (1 + float_error);
 }
 
@@ -81,14 +81,12 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
     if (advice.watching && !was_watching) advice.exact_from = now + 2 * sessions_.round_trip();
     if (advice.watching && now < advice.exact_from) level_again(advice.exact_from, id);
 
-    const double counted_twice = to_double(office_.books.account(id).counted_twice);
     Probes left{};
     bool holds = advice.watching;
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double open = std::max(0.0, allocation.open[probe] - counted_twice);
+        const double open = allocation.proved_in(probe, office_.books.account(id));
         const double room = safety.room.by_scenario()[model_.probes[probe]];
-        left[probe] =
-            float_above(with_deficit(room - open * (1 - tuning::overcharge_part), safety));
+        left[probe] = float_above(with_deficit(room - open, safety));
         holds = holds && left[probe] <= advice.sharp[probe];
     }
     const Probes before = advice.sharp;

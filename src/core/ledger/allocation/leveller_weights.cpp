@@ -40,9 +40,11 @@ void Leveller::note_scenario_use(Seat seat, const Usage& usage, bool is_first,
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         allocation.open[probe] += static_cast<double>(usage.open[probe]) - counted.open[probe];
     }
+    allocation.overheld += static_cast<double>(usage.overheld) - counted.overheld;
     if (is_first) counted = {.granted = usage.weight_granted};
     allocation.wants.on_opened(seat, counted.open, usage.open);
     counted.open = usage.open;
+    counted.overheld = usage.overheld;
     const Weight weight = usage.weight + (counted.granted - usage.weight_granted);
     if (weight < std::exchange(counted.weight, weight)) allocation.weighed_at = {};
     if (usage.recalled != 0) counted.recalling = counted.keep != whole_weight;

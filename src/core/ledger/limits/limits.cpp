@@ -38,6 +38,7 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     // Orders may use the depth of a deficit, so one that rested on this order must go with it.
     if (was_adopted && (!has_resting || safety.least < 0)) safety.needs_valuing = true;
     if (event.kind != DropKind::fill) return;
+    inquests_.on_fill(event);
     safety.listing.on_fill(books.reference(), event, marks_);
     safety.needs_valuing = safety.needs_valuing || safety.room.is_cut();
     if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
@@ -60,10 +61,9 @@ void Limits::on_fills(Seat seat, const FillUsage& fills) const {
     office_.commit(records::FillsRisen{fills.account, seat, fills.exchange, amount});
 }
 
-bool Limits::is_waiting(Instant now, const Safety& safety) {
+bool Limits::is_waiting(const Safety& safety) {
     const bool is_unsure = !safety.fit.is_open && safety.terms.stop == Reason::none;
-    const bool may_cancel = safety.deficit_since != Instant{} && now - safety.deficit_since < 50ms;
-    return safety.step == Step::frozen || is_unsure || may_cancel || safety.fit.awaits_pledge ||
+    return safety.step == Step::frozen || is_unsure || safety.fit.awaits_pledge ||
            (safety.loan && !safety.loan->is_confirmed());
 }
 
@@ -196,6 +196,7 @@ void Limits::settle_limit(Case& each) {
     }
     if (run) {
         run->limit = limit;
+        safety.run_at = each.now;
         office_.commit(*std::exchange(run, std::nullopt));
     } else {
         office_.commit(records::LimitChanged{.account = each.id, .limit = limit});

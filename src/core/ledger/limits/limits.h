@@ -11,6 +11,7 @@
 
 #include "ledger/account_state.h"
 #include "ledger/lending/allotments.h"
+#include "ledger/limits/inquests.h"
 #include "ledger/prices/blind_spots.h"
 
 namespace headroom::ledger {
@@ -53,8 +54,13 @@ public:
     // Call it after a review and the grants that followed.
     Leeway set_allowance(Instant now, AccountId id, AccountState& state);
 
+    // Call it between two reviews.
+    void on_evidence(Instant now, AccountId id, AccountState& state,
+                     const Inquests::Evidence& evidence);
+    [[nodiscard]] Inquests& inquests() { return inquests_; }
+
     // Whether the account needs another review soon, even if nothing is reported.
-    [[nodiscard]] static bool is_waiting(Instant now, const Safety& safety);
+    [[nodiscard]] static bool is_waiting(const Safety& safety);
 
     [[nodiscard]] Sheets& sheets() { return sheets_; }
 
@@ -62,7 +68,6 @@ public:
     std::vector<AccountTerms> changed_terms;
     // For those of them that got stricter: what must hold until the new terms arrive.
     std::vector<AccountTerms> early_bounds;
-    std::vector<DeficitCancel> cancels;
     bool has_new_stops = false;
     bool has_new_slack = false;  // For the account that was reviewed last.
 
@@ -114,7 +119,8 @@ private:
 
     // In limits_deficit.cpp.
     void watch_deficit(Case& each);
-    [[nodiscard]] std::vector<Closable> closings_that_help(const Case& each) const;
+    void set_deficit(const Case& each, double excess);
+    [[nodiscard]] bool can_prove(const Case& each) const;
     [[nodiscard]] std::optional<std::uint8_t> full_scenario(const Case& each) const;
 
     Office& office_;
@@ -123,6 +129,7 @@ private:
     const BlindSpots& blind_spots_;
     Allotments& allotments_;
     Sheets sheets_{marks_};
+    Inquests inquests_{office_, sessions_};
     std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.
 };
 

@@ -1,31 +1,21 @@
 // When an account is known to be full, or in deficit.
 //
-// Gateways' maxima add up to more than the account really uses, so they can stop it but prove
-// nothing. The proof is in the probes, where their uses add up exactly.
+// Gateways' maxima add up to more than the account really uses, and so do the books' sums of
+// adopted orders. They can stop it but prove nothing. That it is full is proved in the probes,
+// where gateways' uses add up exactly. A deficit is proved by the positions alone, or by a Ruling
+// on the orders that the exchanges list.
 #include "ledger/limits/limits.h"
+#include "ledger/limits/ruling.h"
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
 
 using namespace tuning;
 
-static double use_in(const Allocation& allocation, const AccountBook& book, std::size_t probe) {
-    return std::max(0.0, allocation.open[probe] - to_double(book.counted_twice));
-}
-
-// In the scenario that gateways have been told of.
-static double use_where_full(const Books& books, const AccountBook& book, const Safety& safety) {
-    double open = -to_double(book.counted_twice);
-    for (const auto& [incarnation, use] : safety.deficit_uses) {
-        if (use.scenario == safety.terms.full_in && books.seat_of(incarnation)) open += use.open;
-    }
-    return open;
-}
-
 std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
     const Safety& safety = each.safety;
     const model::Losses& room = safety.room.by_scenario();
-    const double doubt = safety.room.doubt() - safety.room.drift();
+    const double doubt = safety.room.room_missed();
     const bool in_deficit = safety.deficit_since != Instant{};
     std::optional<std::uint8_t> fullest;
     double least = in_deficit ? HUGE_VAL : 0;
@@ -40,87 +30,108 @@ std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
         fullest = scenario;
     };
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double open = use_in(each.allocation, each.book, probe);
-        consider(marks_.model.probes[probe], open * (1 - overcharge_part));
+        consider(marks_.model.probes[probe], each.allocation.proved_in(probe, each.book));
     }
     if (safety.least < 0) {
         consider(safety.terms.full_in, 0);
         consider(static_cast<std::uint8_t>(std::ranges::min_element(room) - room.begin()), 0);
     }
+    if (least >= 0 && safety.proved_excess > 0) return safety.proved_in;
     return least < 0 || in_deficit ? fullest : std::nullopt;
 }
 
-// Of the holdings that lose where the account is fullest.
-std::vector<Closable> Limits::closings_that_help(const Case& each) const {
-    const std::uint8_t fullest = full_scenario(each).value_or(0);
-    std::vector<Closable> closings;
-    for (const Position& position : each.book.positions()) {
-        const Marks::Slot slot = marks_.underlyings().slot_of(position.instrument);
-        model::CellLosses values{};
-        const Contract& contract = office_.books.reference().contract(position.instrument);
-        const auto lots = static_cast<double>(position.quantity);
-        model::value_by_cell(marks_.live(position.instrument, contract), marks_.price(slot), lots,
-                             values);
-        const model::Cell cell = marks_.underlyings().cells(slot)[fullest];
-        if (values[cell] > values[model::cell_of({})]) continue;
-        const Side side = position.quantity > 0 ? Side::sell : Side::buy;
-        // A close at a worse price than the scenario's own loses more than it spares.
-        const Price bid_max = price_near(-values[cell] / (std::abs(lots) * contract.multiplier));
-        closings.push_back(
-            {{each.id, position.instrument, side}, std::abs(position.quantity), bid_max});
-    }
-    return closings;
+// Without the slack, a resting sale of a holding would look like a deficit. Under a model that
+// gives only a limit, so would a sale that has filled.
+bool Limits::can_prove(const Case& each) const {
+    const AccountBook& book = each.book;
+    const auto has_traded = [](const Holding& holding) {
+        return holding.quantity != holding.in_run;
+    };
+    return book.outcome.slack_unknown == 0 && (book.outcome.source != model::Source::limit ||
+                                               std::ranges::none_of(book.holdings, has_traded));
 }
 
-// Prices alone only stop an account. It takes a run, an operator or a bust to find a deficit.
+void Limits::set_deficit(const Case& each, double excess) {
+    Safety& safety = each.safety;
+    if (excess <= 0) {
+        safety.deficit_since = {};
+    } else if (safety.deficit_since == Instant{}) {
+        safety.deficit_since = each.now;
+        if (each.now - std::exchange(safety.alerted_at, each.now) <= 1s) return;
+        office_.host.log(Severity::alert,
+                         fmt::format("account {} is in deficit by {:.2f}",
+                                     office_.books.reference().account(each.id).name, excess));
+    }
+}
+
+// Prices alone only stop an account. A run finds a deficit at present prices. After anything else
+// that may have lowered the limit, one must show without what prices have done.
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
-    if (safety.deficit_since == Instant{}) safety.deficit_uses.clear();
-    if (safety.step == Step::frozen || !marks_.are_fresh(each.now)) return;
-    if (office_.books.is_outdated(each.id)) {
-        safety.deficit_since = {};
-        return;
-    }
     const Instant now = each.now;
+    if (safety.step == Step::frozen || !marks_.are_fresh(now)) return;
     const Room::ByRun& by_run = safety.room.by_run();
-    double excess = std::min(-by_run.least, -safety.least);
-    for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double open = use_in(each.allocation, each.book, probe);
-        excess = std::max(excess, open - by_run.probes[probe]);
+    const double left = each.left(safety.capacities.sure);
+    const double used = each.allocation.used_of(each.claimed);
+    const bool is_current = !office_.books.is_outdated(each.id);
+    const bool is_suspect = is_current && left + each.claimed - used < 0 &&
+                            used + safety.lent() > by_run.least && can_prove(each);
+    const bool was_in_deficit = safety.deficit_since != Instant{};
+    if (!is_suspect) {
+        if (safety.inquest_at != Instant{}) inquests_.drop(each.id);
+        if (now - safety.run_at > reckoning_time) safety.run_at = {};
+        safety.inquest_at = {};
+        safety.proved_excess = 0;
+    } else if (safety.run_at != Instant{} ||
+               safety.judged_at < safety.reckoned_at + reckoning_time || was_in_deficit) {
+        const bool has_news = safety.run_at != Instant{} || safety.judged_at < safety.reckoned_at;
+        const Instant soonest = safety.inquest_at + inquest_interval;
+        const bool is_idle = was_in_deficit && safety.proved_excess == 0 && !has_news;
+        inquests_.wish(std::max(now, is_idle ? soonest + idle_inquest_interval : soonest), each.id);
+        if (safety.inquest_at == Instant{}) safety.inquest_at = now - inquest_interval;
     }
-    // Without the slack, a resting sale of a holding would look like one.
-    const bool is_provable = each.book.outcome.slack_unknown == 0 || each.book.limit < Money{};
-    if (excess <= 0 || !is_provable || each.left(safety.capacities.sure) >= 0) {
-        safety.deficit_since = {};
+    const bool by_positions = is_current && left < 0 &&
+                              (each.book.limit < Money{} ||
+                               (is_suspect && (was_in_deficit || safety.run_at != Instant{})));
+    set_deficit(each,
+                std::max(safety.proved_excess, by_positions ? -by_run.least_without_adopted : 0));
+}
+
+void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
+                         const Inquests::Evidence& evidence) {
+    Safety& safety = state.safety;
+    const AccountBook& book = office_.books.account(id);
+    const Case each{now, id, book, safety, state.allocation};
+    if (safety.inquest_at == Instant{} || safety.step == Step::frozen || !marks_.are_fresh(now))
+        return;
+    inquests_.drop(id);
+    const bool counts = safety.run_at != Instant{} || safety.deficit_since != Instant{};
+    const Basis basis{office_.books.reference(), book};
+    Ruling ruling = judge(basis, marks_, evidence.orders, counts ? Prices::count : Prices::excused);
+    // Orders that went over a caller's own connection are known only to its gateway.
+    for (std::size_t probe = 0; counts && evidence.orders.empty() && probe < probe_count; ++probe) {
+        const double excess =
+            state.allocation.proved_in(probe, book) - safety.room.by_run().probes[probe];
+        if (!evidence.is_whole || !book.resting.empty() || excess <= ruling.excess) continue;
+        ruling = {excess, marks_.model.probes[probe]};
+    }
+    safety.inquest_at = now;
+    safety.run_at = {};
+    if (evidence.is_whole) safety.judged_at = evidence.asked_at;
+    if (ruling.excess > 0) set_deficit(each, ruling.excess);
+    const bool is_by_positions = safety.room.by_run().least_without_adopted < 0;
+    safety.proved_excess = is_by_positions && ruling.cancels.empty() ? 0 : ruling.excess;
+    safety.proved_in = ruling.scenario;
+    const bool is_doubtful = safety.room.largest_move() > doubtful_move &&
+                             now - safety.deficit_since < doubtful_deficit_wait;
+    if (!office_.books.reference().account(id).cancel_on_deficit || is_doubtful ||
+        ruling.cancels.empty()) {
         return;
     }
-    const Account& account = office_.books.reference().account(each.id);
-    if (safety.deficit_since == Instant{}) {
-        if (now - safety.reckoned_at > office_.settings.lease_term / 2) return;
-        safety.deficit_since = now;
-        if (now - std::exchange(safety.alerted_at, now) > 1s) {
-            office_.host.log(Severity::alert, fmt::format("account {} is in deficit by {:.2f}",
-                                                          account.name, excess));
-        }
+    const CancelForDeficit cancel{std::move(ruling.cancels)};
+    for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index) {
+        office_.tell_exchange(index, cancel);
     }
-    // Orders that don't deepen it, such as those that close a position, are left alone.
-    double deepened = excess + std::min(0.0, by_run.least_without_adopted);
-    // Where the positions alone are deepest, any loss deepens it.
-    if (by_run.least < 0 &&
-        safety.room.by_scenario()[safety.terms.full_in] <= safety.least + 1e-3) {
-        deepened = std::max(deepened, use_where_full(office_.books, each.book, safety));
-    }
-    const bool is_doubtful = safety.room.largest_move() > doubtful_move;
-    const Duration wait =
-        is_doubtful ? doubtful_deficit_wait : deficit_round_trips * sessions_.round_trip();
-    if (!account.cancel_on_deficit || each.book.outcome.slack_unknown != 0 || deepened < 1e-3 ||
-        now - safety.deficit_since < wait || now - safety.cancelled_at < cancel_again_after) {
-        return;
-    }
-    safety.cancelled_at = now;
-    cancels.push_back(
-        {{.account = each.id, .charge = std::min(money_above(deepened), money_max - Money{1})},
-         closings_that_help(each)});
 }
 
 }  // namespace headroom::ledger

@@ -1,7 +1,6 @@
 // What decides whether an account may trade, and how much may be granted.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -84,11 +83,14 @@ struct Safety {
     Instant lent_at;
     Instant considered_at;  // For a larger loan.
 
-    Instant reckoned_at;  // When a run, an operator or a fill with no token last changed the room.
+    Instant reckoned_at;  // When an operator, a fill with no token or a takeover last called for a
+    Instant judged_at;    // ruling, and when the orders of the last whole one were asked for.
+    Instant run_at;       // When a run completed, until a ruling has followed.
+    Instant inquest_at;
+    double proved_excess = 0;  // By the last ruling, unless the positions alone explain it.
+    std::uint8_t proved_in = 0;
     Instant deficit_since;
     Instant alerted_at;
-    Instant cancelled_at;
-    std::map<Incarnation, DeficitUsage> deficit_uses;
 
     Room room;
     Listing listing;

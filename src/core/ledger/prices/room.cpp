@@ -24,6 +24,14 @@ double worth_of(const Contract& contract, double lots, const Marks& marks) {
     return lots * contract.multiplier * model::value_of(contract, price);
 }
 
+double worst_loss_of(const Contract& contract, double lots, const Marks& marks) {
+    const Price price = marks.price(marks.underlyings().slot_of(contract.underlying));
+    model::CellLosses values{};
+    model::value_by_cell(contract, price, lots, values);
+    const auto [least, most] = std::ranges::minmax(std::span(values).first(model::cell_count));
+    return std::max(values[still] - least, most - values[still]);
+}
+
 // The most that a unit's value changes in any cell, for each unit of volatility. By Black's formula
 // that is the strike times the root of the years left, times a normal density.
 double vega_of(const Contract& option) {
@@ -84,7 +92,8 @@ void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Mark
 }
 
 // Only the lots' prices in all are kept, with the least and the most eager. An order's loss is
-// convex in its price, so the worst is that they are all at those two.
+// convex in its price, so the worst is that they are all at those two, and the best that they are
+// all at their mean.
 void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use) {
     const Contract contract = marks.live(lot.instrument, basis.reference.contract(lot.instrument));
     const Marks::Slot slot = marks.underlyings().slot_of(lot.instrument);
@@ -97,11 +106,17 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
         span > 0 ? std::clamp((lot.bids / lots - lot.bid_min) / span, 0.0, 1.0) : 1;
     const double eager_cost = std::max(values[still], lot.bid_max * contract.multiplier);
     const double passive_cost = std::max(values[still], lot.bid_min * contract.multiplier);
+    const double mean_bid = lot.bid_min + eager * span;
+    const double mean_cost = std::max(values[still], mean_bid * contract.multiplier);
     model::CellLosses losses{};
+    double overstated = 0;
     for (int cell = 0; cell < model::cell_count; ++cell) {
         losses[cell] = lots * (eager * std::max(0.0, eager_cost - values[cell]) +
                                (1 - eager) * std::max(0.0, passive_cost - values[cell]));
+        const double least = lots * std::max(0.0, mean_cost - values[cell]);
+        overstated = std::max(overstated, losses[cell] - least);
     }
+    overstated_ += overstated;
     losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
     groups_.add(Part::open_orders, lot.instrument, contract, losses);
@@ -222,6 +237,7 @@ void Room::clear(const Marks& marks) {
     options_.clear();
     jumps_ = marks.jumps();
     is_cut_ = false;
+    overstated_ = 0;
     drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
 }
 
@@ -232,7 +248,7 @@ void Room::leave_none() {
     depth_max_ = 0;
 }
 
-void Room::value(const Basis& basis, Marks& marks) {
+void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     const AccountBook& book = basis.book;
     const model::Outcome& outcome = basis.pending ? basis.pending->outcome : book.outcome;
     const Money transfers =
@@ -246,7 +262,8 @@ void Room::value(const Basis& basis, Marks& marks) {
     groups_ = model::GroupSums(outcome);
     Moved moved = value_moves(basis, marks);
     model::Losses use{};
-    double gain = proceeds;  // On the fills. Only a cap needs it.
+    double gain = proceeds;  // On the fills. It is seldom needed.
+    double scan_range_max = 0;
     for (const Holding& holding : book.holdings) {
         const Quantity seen = basis.lots_of(holding);
         if (holding.quantity == seen) continue;
@@ -254,7 +271,12 @@ void Room::value(const Basis& basis, Marks& marks) {
             marks.live(holding.instrument, basis.reference.contract(holding.instrument));
         const auto lots = static_cast<double>(holding.quantity - seen);
         add_lots(holding.instrument, contract, lots, marks, use);
-        if (is_capped_) gain += worth_of(contract, lots, marks);
+        if (is_capped_ || unloaded != nullptr) gain += worth_of(contract, lots, marks);
+        scan_range_max = std::max(scan_range_max, contract.scan_range);
+        // A model that gives only a limit counts a trade that closes as more risk.
+        if (outcome.source == model::Source::limit && (lots > 0) != (seen > 0) && seen != 0) {
+            overstated_ += 2 * worst_loss_of(contract, lots, marks);
+        }
     }
     // Under a cap, equity above it takes a loss first, and a gain buys no room.
     const double run_over_cap =
@@ -272,6 +294,9 @@ void Room::value(const Basis& basis, Marks& marks) {
     };
     by_run_.least = by_run_.least_without_adopted = take_use();
     depth_max_ = std::max(0.0, -by_run_.least);
+    if (unloaded != nullptr) {
+        *unloaded = {room_, room_, (1 + scan_range_max) * std::max(-gain, 0.0), groups_};
+    }
     use = {};
     for (const Lot& lot : book.resting) {
         if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use);
@@ -297,6 +322,9 @@ void Room::value(const Basis& basis, Marks& marks) {
     const bool counts = largest_move_ >= basis.threshold || valued_ > 0;
     model::Losses& costs = moved.losses;
     model::for_scenarios([&](std::size_t scenario) { costs[scenario] -= spared; });
+    if (unloaded != nullptr) {
+        model::for_scenarios([&](std::size_t s) { unloaded->present[s] -= costs[s]; });
+    }
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);

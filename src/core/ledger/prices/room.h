@@ -16,11 +16,19 @@ namespace headroom::ledger {
 
 class Room {
 public:
-    // The same without what prices have cost. It is what a deficit is judged by.
+    // The same without what prices have cost.
     struct ByRun {
         double least = 0;
         double least_without_adopted = 0;
         std::array<double, probe_count> probes{};
+    };
+
+    // With no open order in it.
+    struct Unloaded {
+        model::Losses by_run{};
+        model::Losses present{};   // With what prices have cost or gained the run's holdings.
+        double lost_on_fills = 0;  // The most that prices can have taken through the fills.
+        model::GroupSums groups;   // With the fills.
     };
 
     // All that look() reads, small enough to keep for every account in one array. It is valid until
@@ -43,7 +51,7 @@ public:
         return float_above(std::abs(lots) * contract.multiplier * (1 + contract.scan_range));
     }
 
-    void value(const Basis& basis, Marks& marks);
+    void value(const Basis& basis, Marks& marks, Unloaded* unloaded = nullptr);
     void add_fill(const Reference& reference, const DropEvent& fill, Marks& marks);
     // Adopted orders of about this charge have ended.
     void add_doubt(double amount) { unseen_ += amount; }
@@ -62,6 +70,8 @@ public:
     [[nodiscard]] double drift() const { return drift_; }
     // and a new valuation could find no more than about this on top.
     [[nodiscard]] double doubt() const { return doubt_ + unseen_; }
+    // How much more room there may truly be than by_scenario() says. A block must allow for it.
+    [[nodiscard]] double room_missed() const { return doubt() - drift_ + overstated_; }
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
     [[nodiscard]] bool is_cut() const { return is_cut_; }
     // New fills have made a look much dearer than it would be with them netted.
@@ -107,6 +117,7 @@ private:
     double drift_ = 0;
     double doubt_ = 0;
     double unseen_ = 0;
+    double overstated_ = 0;  // What no valuation can take out of an upper bound.
     double gross_ = 0;
     double vega_ = 0;
     double vega_risen_ = 0;

@@ -1,0 +1,96 @@
+#include "ledger/limits/inquests.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr std::size_t open_max = 32;
+// About ten times what a ruling costs, so that a shock's many leave the leader its time.
+constexpr Duration rest_per_inquest = 200us;
+constexpr Duration rest_per_item = 3us;
+constexpr Duration patience = 50ms;
+constexpr int patience_round_trips = 6;
+
+}  // namespace
+
+void Inquests::wish(Instant at, AccountId id) {
+    if (open_.contains(id)) return;
+    const auto [wished, is_new] = wished_.try_emplace(id, at);
+    if (!is_new && at >= wished->second) return;
+    queue_.erase({std::exchange(wished->second, at), id});
+    queue_.emplace(at, id);
+}
+
+void Inquests::drop(AccountId id) {
+    open_.erase(id);
+    if (const auto wished = wished_.extract(id)) queue_.erase({wished.mapped(), id});
+}
+
+void Inquests::ask(Instant now, AccountId id) {
+    drop(id);
+    const Inquest& inquest =
+        open_[id] = {.id = office_.host.random(), .evidence = {.asked_at = now}};
+    for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index) {
+        office_.tell_exchange(index, OrdersQuery{office_.shard, index, inquest.id, id});
+    }
+}
+
+void Inquests::on_answer(const OrdersAnswer& answer) {
+    const OrdersQuery& query = answer.query;
+    const auto found = open_.find(query.account);
+    if (found == open_.end() || found->second.id != query.id ||
+        !found->second.answered.insert(query.exchange).second) {
+        return;
+    }
+    Evidence& evidence = found->second.evidence;
+    evidence.orders.insert(evidence.orders.end(), answer.orders.begin(), answer.orders.end());
+    evidence.is_whole = found->second.answered.size() == office_.settings.topology.exchanges;
+}
+
+void Inquests::on_fill(const DropEvent& fill) {
+    const auto found = open_.find(fill.account);
+    if (found != open_.end() && fill.token.incarnation != Incarnation{})
+        found->second.fills.push_back(fill);
+}
+
+Inquests::Evidence Inquests::close(Inquest inquest) const {
+    std::map<std::pair<Incarnation, std::uint64_t>, Quantity> filled;
+    for (const DropEvent& fill : inquest.fills) {
+        filled[{fill.token.incarnation, fill.token.serial}] += fill.quantity;
+    }
+    std::vector<RestingOrder>& orders = inquest.evidence.orders;
+    for (RestingOrder& order : orders) {
+        const auto found = filled.find({order.token.incarnation, order.token.serial});
+        if (found == filled.end()) continue;
+        order.quantity -=
+            static_cast<std::int32_t>(std::min<Quantity>(found->second, order.quantity));
+    }
+    std::erase_if(orders, [&](const RestingOrder& order) {
+        return order.quantity <= 0 || order.side > Side::sell ||
+               !office_.books.reference().is_listed(order.instrument);
+    });
+    std::ranges::stable_sort(orders, {}, &RestingOrder::age);
+    return std::move(inquest.evidence);
+}
+
+std::optional<std::pair<AccountId, Inquests::Evidence>> Inquests::work(Instant now) {
+    if (now < rests_until_) return std::nullopt;
+    const auto is_over = [&](const auto& each) {
+        const Evidence& evidence = each.second.evidence;
+        return evidence.is_whole ||
+               now - evidence.asked_at > patience + patience_round_trips * sessions_.round_trip();
+    };
+    const auto over = std::ranges::find_if(open_, is_over);
+    if (over == open_.end()) {
+        while (open_.size() < open_max && !queue_.empty() && queue_.begin()->first <= now) {
+            ask(now, queue_.begin()->second);
+        }
+        return std::nullopt;
+    }
+    const AccountId id = over->first;
+    Evidence evidence = close(std::move(open_.extract(over).mapped()));
+    const auto items = std::ssize(evidence.orders) + std::ssize(office_.books.account(id).holdings);
+    rests_until_ = now + rest_per_inquest + items * rest_per_item;
+    return std::pair{id, std::move(evidence)};
+}
+
+}  // namespace headroom::ledger

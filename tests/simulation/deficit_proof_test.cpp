@@ -1,0 +1,171 @@
+// An upper bound may refuse an order. Only a lower bound may block it, find a deficit or cancel.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class DeficitProof : public Scenario {
+protected:
+    const Ticket& rest(const Order& order, std::uint32_t gateway = 0) {
+        const Ticket& ticket = ask(gateway, order, 200ms);
+        EXPECT_TRUE(ticket.approved());
+        world().run_for(20ms);
+        return ticket;
+    }
+    static Order at(double price, Order order) {
+        order.price = price_near(price);
+        return order;
+    }
+    void transfer(AccountId account, double amount) {
+        command(
+            {.kind = CommandKind::transfer, .target = raw(account), .amount = money_below(amount)});
+    }
+    void move_to(double price, Duration stay) {
+        cluster().market().set(alfa, price_near(price));
+        world().run_for(stay);
+    }
+    void restart(NodeId node) {
+        cluster().apply(Fault::kill, node);
+        cluster().apply(Fault::start, node);
+    }
+    bool has_alerted(AccountId account) {
+        return std::ranges::any_of(cluster().alerts(), [&](const std::string& alert) {
+            return alert.find(fmt::format("A{} is in deficit", raw(account))) != std::string::npos;
+        });
+    }
+    static bool is_open(const Ticket& ticket) {
+        return ticket.last_report != ReportKind::cancelled;
+    }
+    // Of ten bids for ten shares each, oldest first.
+    std::vector<const Ticket*> ten_bids(AccountId account) {
+        std::vector<const Ticket*> bids(10);
+        for (const Ticket*& bid : bids) bid = &rest(order(account, 10));
+        return bids;
+    }
+    static void expect_oldest_open(std::span<const Ticket* const> bids, std::size_t count) {
+        for (std::size_t place = 0; place < bids.size(); ++place) {
+            EXPECT_EQ(is_open(*bids[place]), place < count) << place;
+        }
+    }
+};
+
+// At 90 the limit is 3,200. In a further fall the stop loses nothing, and the bid 750.
+TEST_F(DeficitProof, AFallTowardsAStopLossMakesNoneAndBlocksNothing) {
+    const AccountId account = add_account(blueprint.firm, 12'000, {{alfa, 0, 1000}});
+    start();
+    Order stop = at(84, sale(account, 1000));
+    stop.handling.stop_price = price_near(85);
+    rest(stop);
+    rest(order(account, 100, delta));
+    move_to(90, 5s);
+    EXPECT_FALSE(has_alerted(account));
+    EXPECT_EQ(open_orders(), 2);
+    for (int tries = 0; tries < 3; ++tries) {
+        const Ticket& more = ask(0, order(account, 10, delta), 100ms);
+        EXPECT_NE(more.answer.value_or(Answer{}).verdict, Verdict::block);
+    }
+}
+
+// The books keep only the sum and the range of a dead gateway's bids.
+TEST_F(DeficitProof, OrdersAdoptedAtManyPricesMakeNoneAndBlockNothing) {
+    const AccountId account = add_account(blueprint.firm, 100'000, {});
+    start();
+    rest(at(99, order(account, 7000)));
+    rest(at(70, order(account, 1)));
+    rest(at(115, order(account, 1)));
+    restart(gateway_node(0));
+    world().run_for(5s);
+    EXPECT_FALSE(has_alerted(account));
+    EXPECT_EQ(open_orders(), 3);
+    for (int tries = 0; tries < 3; ++tries) {
+        const Ticket& more = ask(1, order(account, 1000), 100ms);
+        EXPECT_NE(more.answer.value_or(Answer{}).verdict, Verdict::block);
+    }
+}
+
+TEST_F(DeficitProof, NoTransferOrFailoverTurnsADipIntoOne) {
+    blueprint.run_time = 60s;
+    start();
+    const Ticket& bid = rest(order(tight, 100));
+    move_to(98.2, 200ms);
+    transfer(tight, 1);
+    world().run_for(1s);
+    transfer(tight, -2);
+    world().run_for(1s);
+    restart(cluster().leader(blueprint.settings.topology.shard_of(tight)));
+    world().run_for(3s);
+    EXPECT_TRUE(is_open(bid));
+    EXPECT_FALSE(has_alerted(tight));
+}
+
+// Together they need 1,950, where ALFA falls and DELTA rises. That is no probe.
+TEST_F(DeficitProof, APairOfOrdersHidesNone) {
+    const AccountId account = add_account(blueprint.firm, 2500, {});
+    start();
+    const Ticket& bid = rest(order(account, 100));
+    const Ticket& offer = rest(sale(account, 100, delta));
+    transfer(account, -1200);
+    world().run_for(1s);
+    EXPECT_TRUE(has_alerted(account));
+    EXPECT_TRUE(is_open(bid));
+    EXPECT_FALSE(is_open(offer));
+    EXPECT_EQ(detail(account).row.deficit, 0);
+}
+
+TEST_F(DeficitProof, OneIsFoundHoweverLongGatewaysWereAway) {
+    blueprint.run_time = 60s;
+    start();
+    rest(order(tight, 100));
+    for (std::uint32_t each = 0; each < 3; ++each) cluster().apply(Fault::kill, gateway_node(each));
+    transfer(tight, -700);
+    world().run_for(5s);
+    for (std::uint32_t each = 0; each < 3; ++each)
+        cluster().apply(Fault::start, gateway_node(each));
+    world().run_for(3s);
+    EXPECT_TRUE(has_alerted(tight));
+    EXPECT_EQ(open_orders(), 0);
+}
+
+TEST_F(DeficitProof, OneIsCancelledOnceAcrossExchanges) {
+    const AccountId account = add_account(blueprint.firm, 2500, {});
+    start();
+    const Ticket& older = rest(order(account, 100));
+    const Ticket& newer = rest(order(account, 100, delta));
+    transfer(account, -700);
+    world().run_for(2s);
+    EXPECT_TRUE(is_open(older));
+    EXPECT_FALSE(is_open(newer));
+}
+
+TEST_F(DeficitProof, APausedExchangeCancelsOnce) {
+    start();
+    const auto bids = ten_bids(tight);
+    const NodeId exchange{Role::exchange, 0};
+    cluster().apply(Fault::pause, exchange);
+    transfer(tight, -150);
+    world().run_for(2s);
+    cluster().apply(Fault::resume, exchange);
+    world().run_for(2s);
+    expect_oldest_open(bids, 9);
+}
+
+// Each bid at 100 needs 208 at a price of 90.
+TEST_F(DeficitProof, AfterAFallOrdersAreCancelledAtWhatTheyNeedNow) {
+    start();
+    const auto bids = ten_bids(tight);
+    move_to(90, 8s);
+    expect_oldest_open(bids, 6);
+}
+
+TEST_F(DeficitProof, AHedgeIsSpared) {
+    start();
+    const Ticket& purchase = rest(order(geared, 200));
+    const Ticket& hedge = rest(order(geared, 10, alfa_put));
+    transfer(geared, -1000);
+    world().run_for(2s);
+    EXPECT_FALSE(is_open(purchase));
+    EXPECT_TRUE(is_open(hedge));
+}
+
+}  // namespace
+}  // namespace headroom::sim
