@@ -131,5 +131,23 @@ TEST_F(QuietNames, AnAccountThatHoldsOneKeepsAllItsRoomForOthers) {
     EXPECT_EQ(reason(0, order(holder, 100, banks[0]), 100ms), Reason::none);
 }
 
+// If it has followed the other banks, it has lost 10,000 of a limit of 8,000.
+TEST_F(QuietNames, AHoldingThatHasStoppedTickingLeavesNoRoomButMakesNoDeficit) {
+    const AccountId holder = add_account(blueprint.firm, 8000, {{quiet_bank, 0, 1000}});
+    start();
+    const Ticket& older = ask(0, order(holder, 100, mines[0]), 100ms);
+    ASSERT_TRUE(older.approved());
+    slide(banks, 0.9);
+    world().run_for(5s);
+    for (int tries = 0; tries < 3; ++tries) {
+        const Ticket& more = ask(0, order(holder, 500, banks[0]), 100ms);
+        EXPECT_EQ(more.answer.value_or(Answer{}).verdict, Verdict::refuse_unavailable);
+    }
+    EXPECT_EQ(detail(holder).row.deficit, 0);
+    EXPECT_EQ(older.last_report, std::nullopt);
+    cluster().market().move({quiet_bank}, 0.999);
+    EXPECT_NE(insist(0, order(holder, 500, banks[0]), 2s), nullptr);
+}
+
 }  // namespace
 }  // namespace headroom::sim

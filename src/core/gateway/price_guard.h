@@ -3,7 +3,7 @@
 #pragma once
 
 #include "gateway/large_sheets.h"
-#include "gateway/quiet_names.h"
+#include "model/quiet_names.h"
 
 namespace headroom::gateway {
 
@@ -60,7 +60,7 @@ private:
     Board& board_;
     model::Underlyings underlyings_;
     Moments moments_;
-    QuietNames quiet_;
+    model::QuietNames quiet_;
     StretchClasses classes_;
     std::uint64_t moves_ = 0;
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.

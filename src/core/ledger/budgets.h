@@ -53,6 +53,7 @@ public:
     // reviewed, in slices, and no version is published until they have been.
     void on_standing_changed(Instant now);
     void on_reclaimed(Seat seat);
+    [[nodiscard]] BlindSpots& blind_spots() { return blind_spots_; }
 
     // Reviews and levels what is due. True if there is more than fits in one call.
     bool work(Instant now, Instant exchanges_heard_at);

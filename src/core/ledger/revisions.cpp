@@ -1,6 +1,43 @@
 #include "ledger/revisions.h"
 
+#include "model/lot.h"
+
 namespace headroom::ledger {
+
+// The most that new scan ranges and volatilities add to any order, as a part of its charge. None if
+// anything else has changed.
+static std::optional<double> growth_between(const Reference& before, const Reference& after) {
+    double growth = 0;
+    for (const Revised& each : after.revised_since(before.edition()).contracts) {
+        if (!before.is_listed(each.instrument)) return std::nullopt;
+        const Contract& old = before.contract(each.instrument);
+        Contract same = each.contract;
+        const double widening = std::exchange(same.scan_range, old.scan_range) - old.scan_range;
+        const double volatility = std::exchange(same.volatility, old.volatility);
+        if (same != old) return std::nullopt;
+        const double by_range = model::staleness(old.scan_range) * std::max(widening, 0.0);
+        const double by_volatility =
+            old.is_option()
+                ? model::volatility_stretch(model::volatility_change(old.volatility, volatility))
+                : 0;
+        growth = std::max(growth, (1 + by_range) * (1 + by_volatility) - 1);
+    }
+    return growth;
+}
+
+// While an exchange is away, a dead gateway can't be reclaimed and a fill may be stuck. What they
+// hold is then scaled up instead, so that only accounts without room for that stay stopped.
+bool Revisions::is_confirmed(Instant now) {
+    if (version_ <= sessions_.confirmed_by_all() && old_fills_are_booked()) return true;
+    if (!confirmed_ || version_ > sessions_.confirmed_version() || now < scale_at_ ||
+        !budgets_.marks().are_fresh(now)) {
+        return false;
+    }
+    scale_at_ = now + sessions_.silence_max();
+    const auto growth = growth_between(*confirmed_, office_.books.reference());
+    old_fills_.reset();  // More may have been reported since they were listed.
+    return growth && budgets_.blind_spots().allow_for(version_, *growth, !old_fills_are_booked());
+}
 
 // Only a gateway knows which instruments its open orders are in. It reports what new contracts have
 // added to them when it confirms, and if it never does, the books adopt them.
@@ -10,19 +47,25 @@ void Revisions::on_tick(Instant now) {
     if (std::exchange(edition_, edition) != edition) {
         version_ = sessions_.next_version();
         old_fills_.reset();
+        scale_at_ = now + sessions_.silence_max();
     }
-    bool changed = turnover.unconfirmed != 0 && version_ <= sessions_.confirmed_by_all() &&
-                   old_fills_are_booked();
+    bool changed = turnover.unconfirmed != 0 && is_confirmed(now);
     if (changed) office_.commit(records::EditionConfirmed{edition});
+    const Reference& reference = office_.books.reference();
+    if (turnover.unconfirmed == 0 && (!confirmed_ || confirmed_->edition() != edition ||
+                                      confirmed_->extent() != reference.extent())) {
+        confirmed_ = reference;
+    }
     changed |= watch_.on_tick(now);
-    for (const AwaitedPrice& each : std::vector(turnover.awaited)) {
+    records::PricesArrived arrived;
+    for (const AwaitedPrice& each : turnover.awaited) {
         if (now < market_.fresh_until() &&
             each.is_met_by(market_.prices()[index_of(each.underlying)])) {
-            office_.commit(records::PriceArrived{each.underlying});
-            changed = true;
+            arrived.underlyings.push_back(each.underlying);
         }
     }
-    if (changed) budgets_.on_standing_changed(now);
+    if (!arrived.underlyings.empty()) office_.commit(arrived);
+    if (changed || !arrived.underlyings.empty()) budgets_.on_standing_changed(now);
 }
 
 // A fill on its way counts at its token's charge, which may be too little under the new contracts.

@@ -20,6 +20,7 @@ public:
     void add_to(Instant now, ShardView& view, bool exchanges_heard) const;
 
 private:
+    bool is_confirmed(Instant now);
     bool old_fills_are_booked();
     [[nodiscard]] bool is_at_rest() const;
 
@@ -28,6 +29,8 @@ private:
     Budgets& budgets_;
     const prices::Client& market_;
     NightWatch watch_;
+    std::optional<Reference> confirmed_;  // Unless the term began with an edition in doubt.
+    Instant scale_at_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;  // Gateways that have confirmed it have that edition.
     std::optional<std::vector<ReportedFills>>

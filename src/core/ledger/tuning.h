@@ -130,6 +130,11 @@ inline constexpr double slack_kept_min = 0.01;
 inline constexpr double slack_kept_max = 0.3;
 inline constexpr Duration slack_rest = 250ms;
 inline constexpr Duration slack_calm = 1s;
+// An order that is refused with this much of the weight gets a loan of so many times its size, if
+// that is less than this part of the slack.
+inline constexpr double small_order_weight_min = 0.9;
+inline constexpr double small_loan_orders = 8;
+inline constexpr double small_loan_part_max = 0.25;
 
 // A fill is counted twice until its gateway reports it. For so many round trips that stops nothing.
 inline constexpr int fill_report_round_trips = 6;

@@ -44,7 +44,49 @@ Quantity Closings::left_of(const ClosingKey& key, const Use& use) const {
     for (const ClosingStake& stake : book.closings_beside(key)) {
         if (closes ? stake.key == key : stake.incarnation != Incarnation{}) left -= use(stake);
     }
+    // A dead gateway's orders are listed before they are adopted, and may be older than the limit.
+    for (const Lot& lot : book.resting) {
+        if (closes || lot.seat == adopted_seat) break;
+        if (lot.instrument != key.instrument || lot.side != key.side) continue;
+        Quantity beyond_rights = lot.quantity;
+        for (const ClosingStake& stake : book.closings_beside(key)) {
+            if (stake.incarnation == office_.books.holders()[lot.seat].incarnation)
+                beyond_rights -= use(stake);
+        }
+        left -= std::max<Quantity>(beyond_rights, 0);
+    }
     return left;
+}
+
+std::uint32_t Closings::exchange_of(const ClosingKey& key) const {
+    return headroom::exchange_of(office_.settings.topology, key.instrument,
+                                 office_.books.reference().contract(key.instrument));
+}
+
+// A gateway gives a quantity back when it fills, and the position must show that fill first.
+bool Closings::awaits_fills(const ClosingKey& key) const {
+    const AccountBook& book = office_.books.account(key.account);
+    if (book.in_transit == 0) return false;
+    if (!office_.books.reference().is_listed(key.instrument)) return true;
+    return std::ranges::any_of(book.fills, [&](const FillTotals& each) {
+        const Money ahead = each.reported - each.booked;
+        return each.exchange == exchange_of(key) &&
+               (ahead > Money{} || (ahead != Money{} && each.risen_in_transit > Money{}));
+    });
+}
+
+// Each gateway has reported its open orders, or the key's exchange has listed them.
+bool Closings::is_counted(const Limit& limit, const ClosingKey& key) const {
+    if (limit.counted_from == 0) return true;
+    if (!office_.books.reference().is_listed(key.instrument)) return false;
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        const Holder& holder = office_.books.holders()[seat];
+        if (holder.stage != Stage::vacant && (holder.logins_closed >> exchange_of(key) & 1) == 0 &&
+            sessions_.all()[seat].confirmed_version < limit.counted_from) {
+            return false;
+        }
+    }
+    return true;
 }
 
 Quantity Closings::left_to_trade(ClosingKey key) const {
@@ -137,8 +179,7 @@ void Closings::book(Session& session, const ClosingUsage& usage) {
 
 void Closings::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const ClosingKey& key = usage.key;
-    // A gateway gives a quantity back when it fills, and the position must show that fill first.
-    if (key.right == Right::cover || office_.books.account(key.account).in_transit != 0 ||
+    if (key.right == Right::cover || awaits_fills(key) ||
         office_.books.halt_of(key.account) != Halt::none) {
         return;
     }
@@ -148,7 +189,7 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage) {
         return;
     }
     Limit& limit = found->second;
-    if (limit.counted_from != 0) return;
+    if (!is_counted(limit, key)) return;
     if (usage.wanted > 0 && !answer(session, usage)) {
         if (usage.wanted_min > order_max(key)) return;
         limit.short_until = now + tuning::no_stocks_for;

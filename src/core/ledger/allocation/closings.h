@@ -43,6 +43,9 @@ private:
     [[nodiscard]] Quantity left_to_grant(const ClosingKey& key) const;
     // The most that one more order can be for, if the books and the gateways' reports can tell.
     [[nodiscard]] Quantity order_max(const ClosingKey& key) const;
+    [[nodiscard]] std::uint32_t exchange_of(const ClosingKey& key) const;
+    [[nodiscard]] bool awaits_fills(const ClosingKey& key) const;
+    [[nodiscard]] bool is_counted(const Limit& limit, const ClosingKey& key) const;
     void book(Session& session, const ClosingUsage& usage);
     void serve(Instant now, Session& session, const ClosingUsage& usage);
     void grant(Session& session, Quantity quantity, ClosingGrant grant);

@@ -144,7 +144,10 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     }
     if (safety.stop_version == 0) safety.reckoned_at = now;
     look(each);
-    if (safety.needs_valuing) value(each);
+    if (safety.needs_valuing ||
+        (occasion == Occasion::levelling && safety.room.has_new_guesses(marks_))) {
+        value(each);
+    }
     follow_loan(each);
     sum_up(each);
     make_way(each, state.allocation);

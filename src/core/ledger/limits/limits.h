@@ -112,6 +112,7 @@ private:
     // In limits_slack.cpp.
     void follow_loan(Case& each);
     void lend(Case& each);
+    static bool bound_loan(const Case& each);
     [[nodiscard]] bool needs_slack(const Case& each, double within_orders) const;
     [[nodiscard]] bool is_worth_lending(const Case& each) const;
     [[nodiscard]] double lagging_weight(const Case& each) const;

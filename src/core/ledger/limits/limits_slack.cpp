@@ -66,6 +66,33 @@ bool Limits::is_worth_lending(const Case& each) const {
            (was_refused(each.now, each.allocation) || slack > slack_part_min * each.spare());
 }
 
+// A loan's steps, and what is kept back, are parts of its largest amount. Beside a large holding
+// they hide all the slack of a small one, so a small order that no weight helps gets a small loan.
+// True if the bound has changed.
+bool Limits::bound_loan(const Case& each) {
+    Safety& safety = each.safety;
+    const Allocation& allocation = each.allocation;
+    const double open = std::ranges::max(allocation.open);
+    double largest = 0;
+    bool has_all_weight = false;
+    for (const Want& want : allocation.wants.all()) {
+        largest = std::max<double>({largest, want.cost, std::ranges::max(want.losses)});
+        has_all_weight = has_all_weight || want.weight >= small_order_weight_min;
+    }
+    const double needed = small_loan_orders * largest + 2 * open;
+    const bool is_bounded = safety.slack_max != HUGE_VAL;
+    double bound = safety.slack_max;
+    if (is_bounded ? needed > 2 * bound : has_all_weight) {
+        const bool is_small =
+            needed <
+            small_loan_part_max * (std::ranges::max(safety.room.by_scenario()) - safety.least);
+        bound = is_small ? needed : HUGE_VAL;
+    } else if (open <= 1e-3 && !was_refused(each.now, allocation)) {
+        bound = HUGE_VAL;
+    }
+    return std::exchange(safety.slack_max, bound) != bound;
+}
+
 void Limits::lend(Case& each) {
     Safety& safety = each.safety;
     const Room& room = safety.room;
@@ -94,8 +121,10 @@ void Limits::lend(Case& each) {
     const double drift =
         each.own_deficit() > 0 ? std::max(room.drift(), room.doubt()) : room.drift();
     const double level = std::max(safety.least, each.claimed + drift - each.own_deficit());
-    const model::Losses& by_scenario = room.by_scenario();
-    if (!must && safety.loan) {
+    const bool is_rebounded = safety.loan && safety.loan->is_confirmed() && bound_loan(each);
+    model::Losses by_scenario = room.by_scenario();
+    for (double& amount : by_scenario) amount = std::min(amount, level + safety.slack_max);
+    if (!must && safety.loan && !is_rebounded) {
         const Slack& lent = safety.loan->lent();
         const double margin = SlackLoan::margin_for(by_scenario, level, kept);
         const double gain = model::most_of([&](std::size_t s) {

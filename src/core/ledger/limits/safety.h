@@ -80,6 +80,7 @@ struct Safety {
     std::uint64_t looked_at_version = 0;
     Instant terms_set_at;
     double slack_kept = 0;
+    double slack_max = HUGE_VAL;  // In any scenario.
     Instant lent_at;
     Instant considered_at;  // For a larger loan.
 

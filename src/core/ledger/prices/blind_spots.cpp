@@ -1,5 +1,7 @@
 #include "ledger/prices/blind_spots.h"
 
+#include <set>
+
 #include "base/prefetch.h"
 #include "ledger/tuning.h"
 
@@ -65,6 +67,30 @@ bool BlindSpots::follow_hearing(Instant now) {
         newer_.include(prices);
         widen_spots(prices);
     }
+    return true;
+}
+
+// It counts like a change of volatility, which a successor inherits. One that stretches by twice
+// the growth covers it, also on top of another.
+bool BlindSpots::allow_for(std::uint64_t version, double growth, bool has_old_fills) {
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        const Session& session = sessions_.all()[seat];
+        if (session.incarnation != Incarnation{} && session.confirmed_version < version &&
+            std::ranges::count(gateways_, seat, &Spot::seat) == 0) {
+            return false;
+        }
+    }
+    if (has_old_fills && !exchanges_.since) return false;
+    std::set<Range*> ranges;
+    for (const Spot& spot : gateways_) ranges.insert(spot.since.get());
+    if (has_old_fills) ranges.insert({exchanges_.since.get(), exchanges_next_.get()});
+    for (Range* range : ranges) {
+        range->volatility_changes =
+            std::min(range->volatility_changes, marks_.volatility_changes()) -
+            std::log1p(2 * model::volatility_shock * growth);
+    }
+    contracts_version_ = version;
+    has_widened_ = true;
     return true;
 }
 
@@ -191,14 +217,19 @@ void BlindSpots::note_marks(Instant now) {
 }
 
 BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
-    const bool has_widened = follow_hearing(now);
+    const bool has_new_contracts = std::exchange(has_widened_, false);
+    const bool has_widened = follow_hearing(now) || has_new_contracts;
     // Until it has had prices, all accounts are stopped, and the last leader's notes stand.
     if (newer_at_ == Instant{} && !marks_.are_fresh(now) && !is_deaf_) return {};
     const bool moved = std::exchange(version_, marks_.version()) != marks_.version();
     follow_prices(now, moved);
     if (has_widened) noted_at_ = {};
-    const bool shrank =
-        std::erase_if(gateways_, [&](const Spot& spot) { return !is_blind(now, spot.seat); }) != 0;
+    const auto is_over = [&](const Spot& spot) {
+        const Session& session = sessions_.all()[spot.seat];
+        return !is_blind(now, spot.seat) && (session.incarnation == Incarnation{} ||
+                                             session.confirmed_version >= contracts_version_);
+    };
+    const bool shrank = std::erase_if(gateways_, is_over) != 0;
     const bool has_late_fills = follow_fills(now, fills_known);
     const bool grew = add_spots(now) || has_late_fills || has_widened;
     settle(now);

@@ -34,6 +34,11 @@ public:
     // Up to here, every gateway has reported what prices did to its orders, or is allowed for.
     [[nodiscard]] FeedPlace settled() const { return settled_; }
 
+    // New contracts, sent in that version, have raised charges by at most `growth`, as a part of
+    // them. False unless every gateway that has not confirmed them is a blind spot, and, if fills
+    // by the old ones are still on their way, so are the exchanges.
+    [[nodiscard]] bool allow_for(std::uint64_t version, double growth, bool has_old_fills);
+
     [[nodiscard]] bool is_deaf() const { return is_deaf_; }
 
     struct Unseen {
@@ -89,6 +94,8 @@ private:
     FeedPlace settled_;
     std::uint64_t version_ = 0;
     bool awaits_reports_ = true;  // Gateways that this leader has not heard yet get the usual time.
+    std::uint64_t contracts_version_ = 0;  // A spot lasts until its gateway has confirmed this.
+    bool has_widened_ = false;
     bool is_deaf_ = false;
     bool has_eased_ = false;
     Instant eased_at_;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "ledger/prices/beliefs.h"
+#include "ledger/prices/guesses.h"
 #include "model/cell_values.h"
 #include "model/underlyings.h"
 #include "prices/client.h"
@@ -65,6 +66,7 @@ public:
     const model::Model& model;
     model::CellValues values;
     Beliefs beliefs;
+    Guesses guesses;
 
 private:
     [[nodiscard]] double set_volatility(std::uint32_t index, double volatility);

@@ -231,6 +231,40 @@ void Room::withhold(double gain) {
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= gain; });
 }
 
+// What quiet holdings would lose by following their markets, and the margin that a rise would add.
+void Room::take_guesses(const Basis& basis, const Marks& marks) {
+    guesses_ = marks.guesses.version();
+    has_guessed_ = false;
+    if (!marks.guesses.has_any()) return;
+    double loss = 0;
+    for (const Holding& holding : basis.book.holdings) {
+        const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
+        const double move = marks.guesses.move_of(slot);
+        if (move == 0) continue;
+        has_guessed_ = true;
+        const Contract contract =
+            marks.live(holding.instrument, basis.reference.contract(holding.instrument));
+        const double last = to_double(marks.price(slot));
+        const double units = static_cast<double>(holding.quantity) * contract.multiplier;
+        const double change = model::value_of(contract, price_near(last + move * std::abs(last))) -
+                              model::value_of(contract, marks.price(slot));
+        loss -= units * change * (move > 0 ? 1 + contract.scan_range : 1);
+    }
+    if (!(loss > 0)) return;
+    overstated_ += loss;
+    model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= loss; });
+}
+
+bool Room::has_new_guesses(const Marks& marks) {
+    if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
+    const auto is_guessed = [&](const Slopes::Block& block) {
+        return std::ranges::any_of(
+            block.slots, [&](Marks::Slot slot) { return marks.guesses.move_of(slot) != 0; });
+    };
+    return has_guessed_ || std::ranges::any_of(held_.blocks(), is_guessed) ||
+           std::ranges::any_of(rest_.blocks(), is_guessed);
+}
+
 void Room::clear(const Marks& marks) {
     held_.clear();
     rest_.clear();
@@ -328,6 +362,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
+    take_guesses(basis, marks);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }

@@ -56,6 +56,8 @@ public:
     // Adopted orders of about this charge have ended.
     void add_doubt(double amount) { unseen_ += amount; }
     void look(const Marks& marks);
+    // Whether guesses at its holdings' prices have changed since the valuation, or the last call.
+    [[nodiscard]] bool has_new_guesses(const Marks& marks);
 
     // As of the valuation and the fills since.
     [[nodiscard]] const model::Losses& by_scenario() const { return room_; }
@@ -99,6 +101,7 @@ private:
     Moved value_moves(const Basis& basis, Marks& marks);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     void withhold(double gain);
+    void take_guesses(const Basis& basis, const Marks& marks);
     void clear(const Marks& marks);
     void leave_none();
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
@@ -114,6 +117,8 @@ private:
     Slopes options_;  // Of both, by their indexes in Marks::volatilities().
     std::size_t valued_ = 0;
     std::uint64_t jumps_ = 0;  // As of the valuation.
+    std::uint64_t guesses_ = 0;
+    bool has_guessed_ = false;
     double drift_ = 0;
     double doubt_ = 0;
     double unseen_ = 0;

@@ -10,11 +10,11 @@
 
 #include "model/underlyings.h"
 
-namespace headroom::gateway {
+namespace headroom::model {
 
 class QuietNames {
 public:
-    using Slot = model::Underlyings::Slot;
+    using Slot = Underlyings::Slot;
 
     // A price that has not changed for `age_max` is not fresh.
     explicit QuietNames(Duration age_max) : age_max_(age_max) {}
@@ -76,4 +76,4 @@ private:
     std::vector<Guess> changed_;
 };
 
-}  // namespace headroom::gateway
+}  // namespace headroom::model

@@ -1,8 +1,8 @@
-#include "gateway/quiet_names.h"
+#include "model/quiet_names.h"
 
 #include <algorithm>
 
-namespace headroom::gateway {
+namespace headroom::model {
 namespace {
 
 constexpr int sweeps_per_age = 3;
@@ -98,4 +98,4 @@ std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<co
     return changed_;
 }
 
-}  // namespace headroom::gateway
+}  // namespace headroom::model

@@ -1,0 +1,39 @@
+// An account can always reduce its risk.
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class SmallHolding : public Scenario, public testing::WithParamInterface<double> {};
+
+TEST_P(SmallHolding, CanBeSoldBesideALargeOneAndThenSoCanThat) {
+    const AccountId account =
+        add_account(blueprint.firm, GetParam(), {{alfa, 0, 100'000}, {delta, 0, 300}});
+    start();
+    EXPECT_EQ(reason(0, sale(account, 1, delta), 1s), Reason::none);
+    EXPECT_EQ(reason(0, filling(sale(account, 299, delta)), 1s), Reason::none);
+    EXPECT_EQ(reason(0, sale(account, 50'000), 1s), Reason::none);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SmallHolding, testing::Values(0, -100'000));
+
+using AdoptedClose = Scenario;
+
+TEST_F(AdoptedClose, GivesItsRightBackWhenItIsCancelledBesideAnOrdinarySale) {
+    start();
+    ASSERT_EQ(reason(0, sale(investor, 1000), 100ms), Reason::none);
+    const Ticket& close = ask(0, closing(investor, 1000), 100ms);
+    ASSERT_TRUE(close.approved());
+    world().run_for(1s);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(2s);
+    ASSERT_NE(reason(1, closing(investor, 1), 100ms), Reason::none);
+    cluster().gateway(1).cancel(close.answer.value_or(Answer{}).token);
+    world().run_for(200ms);
+    ASSERT_EQ(open_orders(), 1);
+    EXPECT_EQ(reason(1, closing(investor, 1000), 100ms), Reason::none);
+}
+
+}  // namespace
+}  // namespace headroom::sim
