@@ -1,6 +1,7 @@
 #include "ledger/node.h"
 
 #include "base/invariant.h"
+#include "journal/former_shards.h"
 #include "ledger/failover/detour.h"
 #include "ledger/failover/handback.h"
 #include "ledger/leader.h"
@@ -21,6 +22,39 @@ struct Premises {
     Lender* const lender;
     prices::Client prices;
     std::ptrdiff_t shards_led = 0;
+};
+
+// Going on with books that can't be read would give wrong answers.
+void require(Host& host, const Result<>& result) {
+    if (!result) host.log(Severity::alert, result.error());
+    INVARIANT(result.has_value());
+}
+
+// Only for the checkpoints of a leader that has no standby.
+class SecondBooks final : public journal::Replayer {
+public:
+    SecondBooks(const Premises& premises, std::uint32_t shard)
+        : premises_(premises), shard_(shard) {}
+
+    void apply(Instant /*now*/, journal::Index /*index*/, Bytes entry) override {
+        require(premises_.host, records::for_each_record(
+                                    entry, [&](const auto& record) { books_->apply(record); }));
+        books_->take_traces();
+    }
+
+    [[nodiscard]] bool checkpoint_part(std::size_t part, Buffer& out) const override {
+        return books_->checkpoint_part(part, out);
+    }
+
+    void restore(Instant /*now*/, Bytes checkpoint) override {
+        books_ = std::make_unique<Books>(premises_.settings, shard_, premises_.founding);
+        require(premises_.host, books_->restore(checkpoint));
+    }
+
+private:
+    const Premises& premises_;
+    const std::uint32_t shard_;
+    std::unique_ptr<Books> books_;
 };
 
 class Shard final : public journal::StateMachine {
@@ -50,6 +84,10 @@ public:
     }
 
     [[nodiscard]] bool is_busy() const override { return premises_.shards_led > 0; }
+
+    [[nodiscard]] std::unique_ptr<journal::Replayer> make_replayer() const override {
+        return std::make_unique<SecondBooks>(premises_, shard_);
+    }
 
     void restore(Instant now, Bytes checkpoint) override {
         understudy_.reset();
@@ -196,11 +234,7 @@ private:
                        premises_.settings.additions_max, added);
     }
 
-    // Going on with books that can't be read would give wrong answers.
-    void require(const Result<>& result) {
-        if (!result) premises_.host.log(Severity::alert, result.error());
-        INVARIANT(result.has_value());
-    }
+    void require(const Result<>& result) { ledger::require(premises_.host, result); }
 
     Premises& premises_;
     const std::uint32_t shard_;
@@ -234,7 +268,8 @@ public:
                     index,
                     lender,
                     prices::Client(host, settings, reference.opening_prices(settings.additions_max))},
-          detour_(host, settings.topology) {
+          detour_(host, settings.topology),
+          former_shards_(host, disk, settings.topology, index) {
         for (const std::uint32_t shard : settings.topology.shards_on(index)) {
             shards_.emplace_back(premises_, disk, shard);
         }
@@ -245,6 +280,7 @@ public:
         for (Shard& shard : shards_) {
             if (shard.on_message(now, from, frame)) return;
         }
+        if (former_shards_.on_message(now, from, frame)) return;
         premises_.host.dispatch<HandbackOffer>(frame, [&](const HandbackOffer& offer) {
             for (Shard& shard : shards_) shard.on_offer(now, offer);
         });
@@ -255,6 +291,7 @@ public:
         Instant next = premises_.prices.on_tick(now);
         premises_.prices.take_changed(changed_prices_);
         for (Shard& shard : shards_) next = std::min(next, shard.on_tick(now, changed_prices_));
+        former_shards_.on_tick(now);
         const Topology& topology = premises_.settings.topology;
         const std::ptrdiff_t share = (topology.shards + topology.ledgers - 1) / topology.ledgers;
         premises_.shards_led = std::ranges::count_if(shards_, &Shard::leads);
@@ -269,6 +306,7 @@ public:
 private:
     Premises premises_;
     Detour detour_;
+    journal::FormerShards former_shards_;
     std::deque<Shard> shards_;
     std::vector<InstrumentId> changed_prices_;
 };
