@@ -6,9 +6,10 @@
 
 **Cause.** The file had no checksums, and anything unreadable was taken for its torn end.
 
-**Fix.** The checkpoint and each block of inputs have a checksum, and a mark follows each sync. Damage before a mark is
-refused. Only what follows the last may be torn.
+**Fix.** The checkpoint and each block of inputs have a checksum, and each block says how much had been synced. Damage
+within that is refused. Only what follows may be torn.
 
-**Test.** `BooksOnDisk.DamageToWhatWasSyncedIsRefusedAndATornTailIsNot`.
+**Test.** `BooksOnDisk.DamageToWhatWasSyncedIsRefusedAndATornTailIsNot`,
+`BooksOnDisk.ALostSectorAroundTheLastSyncIsRefused`.
 
 **Cost.** Version 2 of the file, and one more write for each sync. Version 1 still opens.

@@ -101,6 +101,22 @@ TEST_F(BooksOnDisk, DamageToWhatWasSyncedIsRefusedAndATornTailIsNot) {
     }
 }
 
+TEST_F(BooksOnDisk, ALostSectorAroundTheLastSyncIsRefused) {
+    place(order(1, 10));
+    for (int tick = 0; tick < 10; ++tick) pass(5ms);
+    const std::string damaged = read().replace(synced_bytes - 64, 128, 128, '\0');
+    EXPECT_THAT(support::error_of(open_as(damaged)), HasSubstr("is damaged"));
+}
+
+TEST_F(BooksOnDisk, ASimulatedExchangeStopsIfALedgerIsAheadOfIt) {
+    place(order(1, 10, {Fate::fill, 0, 10}));
+    pass(5ms);
+    give(ledger, DropConfirm{0, 1, 1});
+    std::filesystem::remove(folder_ / "books");
+    must(open());
+    EXPECT_THROW(give(ledger, DropConfirm{0, 1, 1}), std::runtime_error);
+}
+
 TEST_F(BooksOnDisk, InputsAreReplayedUnderTheSettingsOfTheirTime) {
     OrderRequest patient = order(1, 10);
     patient.expires = expiry_at(now_ + settings_.lease_term / 2);

@@ -195,12 +195,19 @@ TEST_F(BrokerTest, TheVenuesResendsDoNotMakeOldBooksLookWhole) {
     EXPECT_EQ(losses_, 1);
 }
 
-TEST_F(BrokerTest, EmptyBooksDoNotPassForOnesThatHaveSentAnOrder) {
+TEST_F(BrokerTest, EmptyOrOlderBooksDoNotPassForOnesThatHaveSentAnOrder) {
     link(InUse{});
-    step();
-    exchange_ = make_broker(*this, settings_, self, reference_, *this);
-    tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
-    EXPECT_EQ(losses_, 1);
+    const Buffer older = exchange_->save(now_);
+    link(InUse{});
+    for (const int count : {1, 2}) {
+        exchange_ = make_broker(*this, settings_, self, reference_, *this);
+        if (count == 2) {
+            ASSERT_TRUE(exchange_->restore(now_, older));
+        }
+        tell(self, Restarted{});
+        tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
+        EXPECT_EQ(losses_, count);
+    }
 }
 
 }  // namespace

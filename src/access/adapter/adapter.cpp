@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration poll_interval_max = 10ms;
 constexpr Duration reference_interval = 100ms;
+constexpr Duration notice_interval = 250ms;
 constexpr Duration reference_silence_max = 500ms;
 
 config::ClusterFile load_for(const Options& options) {
@@ -133,7 +134,11 @@ public:
         if (now - reference_heard_at_ > reference_silence_max) {
             hear_of_reference({.day_closed = broker_->reference_heard().day_closed});
         }
-        if (!requests_.empty() && !std::exchange(has_sent_, true)) tell(broker::InUse{});
+        if (has_new_orders_ && now >= notice_due_) {
+            has_new_orders_ = false;
+            notice_due_ = now + notice_interval;
+            tell(broker::InUse{});
+        }
         const Instant next = books_->on_tick(runtime::now());
         if (!requests_.empty()) save();
         has_news_ = false;
@@ -169,6 +174,7 @@ private:
     }
 
     void send(Request request, std::uint32_t expires) override {
+        has_new_orders_ = has_new_orders_ || request.ask <= Ask::amend;
         requests_.emplace_back(std::move(request), expires);
     }
     // The venue's resends may by now have made the books look whole, so the refusal is kept.
@@ -196,7 +202,8 @@ private:
     State state_ = State::down;
     std::vector<std::pair<Request, std::uint32_t>> requests_;
     bool has_news_ = false;
-    bool has_sent_ = false;
+    bool has_new_orders_ = false;  // Since the last InUse.
+    Instant notice_due_;
     Instant reference_heard_at_;
     Instant reference_due_;
 };

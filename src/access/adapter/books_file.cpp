@@ -15,32 +15,39 @@ namespace {
 // blocks, so that neither a client's text nor an earlier file's sectors pass for one.
 constexpr std::uint64_t file_version = 2;
 
-// One with no inputs is a mark: all before it had been synced when it was written.
 struct BlockHeader {
     std::uint64_t key = 0;
     std::uint64_t size = 0;
+    std::uint64_t synced = 0;  // So much of the file was, when this block was written.
     std::uint64_t checksum = 0;
 };
 
-std::uint64_t checksum_of(Bytes bytes, std::uint64_t offset) {
-    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), offset);
+struct Block {
+    Bytes inputs;
+    std::uint64_t synced = 0;
+};
+
+std::uint64_t checksum_of(Bytes bytes, std::uint64_t offset, std::uint64_t synced = 0) {
+    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), offset ^ std::rotl(synced, 32));
 }
 
-std::optional<Bytes> block_at(Bytes file, std::size_t offset, std::uint64_t key) {
+std::optional<Block> block_at(Bytes file, std::size_t offset, std::uint64_t key) {
     Bytes rest = file.subspan(offset);
     BlockHeader header;
     if (!wire::take(rest, header) || header.key != key || header.size > rest.size()) return {};
     const Bytes inputs = rest.first(header.size);
-    return header.checksum == checksum_of(inputs, offset) ? std::optional(inputs) : std::nullopt;
+    if (header.checksum != checksum_of(inputs, offset, header.synced)) return {};
+    return Block{inputs, header.synced};
 }
 
-bool has_mark_after(Bytes file, std::size_t offset, std::uint64_t key) {
-    const Buffer start = wire::encode(std::pair{key, std::uint64_t{0}});
-    while (const auto found = std::ranges::search(file.subspan(offset), start)) {
-        offset = found.begin() - file.begin();
-        if (block_at(file, offset++, key)) return true;
+bool was_synced(Bytes file, std::size_t offset, std::uint64_t key) {
+    const Buffer start = wire::encode(key);
+    for (std::size_t next = offset;; ++next) {
+        const auto found = std::ranges::search(file.subspan(next), start);
+        if (!found) return false;
+        next = found.begin() - file.begin();
+        if (block_at(file, next, key).value_or(Block{}).synced > offset) return true;
     }
-    return false;
 }
 
 Result<BooksFile::Contents> decode(Bytes file) {
@@ -63,11 +70,11 @@ Result<BooksFile::Contents> decode(Bytes file) {
         return failure("is damaged in its checkpoint");
     }
     std::size_t offset = file.size() - rest.size();
-    while (const auto inputs = block_at(file, offset, key)) {
-        contents.inputs.insert(contents.inputs.end(), inputs->begin(), inputs->end());
-        offset += sizeof(BlockHeader) + inputs->size();
+    while (const auto block = block_at(file, offset, key)) {
+        contents.inputs.insert(contents.inputs.end(), block->inputs.begin(), block->inputs.end());
+        offset += sizeof(BlockHeader) + block->inputs.size();
     }
-    if (has_mark_after(file, offset, key)) return failure("is damaged at byte {}", offset);
+    if (was_synced(file, offset, key)) return failure("is damaged at byte {}", offset);
     return contents;
 }
 
@@ -104,7 +111,8 @@ Result<BooksFile> BooksFile::begin(const std::filesystem::path& path,
 
 Result<> BooksFile::append(Bytes inputs) {
     block_.clear();
-    wire::put(block_, BlockHeader{key_, inputs.size(), checksum_of(inputs, size_)});
+    wire::put(block_,
+              BlockHeader{key_, inputs.size(), synced_, checksum_of(inputs, size_, synced_)});
     wire::put_bytes(block_, inputs.data(), inputs.size());
     for (Bytes rest = block_; !rest.empty();) {
         const ssize_t count = write(file_.get(), rest.data(), rest.size());
@@ -117,6 +125,7 @@ Result<> BooksFile::append(Bytes inputs) {
 
 Result<> BooksFile::sync() {
     if (fdatasync(file_.get()) != 0) return system_failure(path_);
+    synced_ = size_;
     return append({});
 }
 

@@ -1,7 +1,8 @@
 // An exchange node's file: a checkpoint, and then blocks of inputs, each under a checksum.
 //
 // A power cut may tear anything after the last sync, and that part is dropped. Damage before it
-// would silently lose orders and fills. To tell them apart, each sync is followed by a mark.
+// would silently lose orders and fills. To tell them apart, each block says how much had been
+// synced, and an empty one follows each sync.
 #pragma once
 
 #include <filesystem>
@@ -44,6 +45,7 @@ private:
     std::uint64_t key_ = 0;
     std::size_t checkpoint_bytes_ = 0;
     std::size_t size_ = 0;
+    std::size_t synced_ = 0;
     Buffer block_;
 };
 

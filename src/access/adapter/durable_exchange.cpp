@@ -92,6 +92,13 @@ public:
         wire::put_bytes(unwritten_, frame.body.data(), frame.body.size());
         must_sync_ = must_sync_ || !is_routine(from, frame);
         exchange_->on_message(now, from, frame);
+        host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
+            if (confirm.saved <= exchange_->drop_copy_end(confirm.shard)) return;
+            throw std::runtime_error(fmt::format(
+                "{} is new or out of date: shard {} would take its next fills for repeats; put the "
+                "node's latest disk back, or restore the whole cluster",
+                path_.string(), confirm.shard));
+        });
     }
 
     Instant on_tick(Instant now) override {

@@ -137,8 +137,7 @@ private:
         host_.dispatch<LossSuspected>(frame, [&](auto) { orders_.ask_about_all(now); });
         host_.dispatch<Restarted>(frame, [&](auto) { note_ends(), orders_.on_restart(now); });
         host_.dispatch<InUse>(frame, [&](auto) {
-            venue::DropCopy& first = clearing_.drop_copy(0);
-            if (first.end() == 0) first.push({.kind = DropKind::cleared});  // It has no effect.
+            clearing_.drop_copy(0).push({.account = any_account, .kind = DropKind::cleared});
         });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });

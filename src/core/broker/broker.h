@@ -39,8 +39,8 @@ struct ReferenceHeard {
     [[nodiscard]] bool may_miss_a_split() const { return !is_current && day_closed; }
     friend bool operator==(ReferenceHeard, ReferenceHeard) = default;
 };
-// A request is about to leave. A ledger must hear of these books, or empty ones would pass for
-// them.
+// Orders have been placed. A ledger must hear of that, or books that lack them would pass its
+// check.
 struct InUse {
     static constexpr MessageType type = 480;
 };

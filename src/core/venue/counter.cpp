@@ -79,6 +79,10 @@ std::size_t Counter::saved_bytes_min() const {
     return orders().open_orders() * sizeof(OpenOrder) + drop_backlog() * sizeof(DropEvent);
 }
 
+std::uint64_t Counter::drop_copy_end(std::uint32_t shard) {
+    return shard < settings_.topology.shards ? clearing_.drop_copy(shard).end() : 0;
+}
+
 Result<> Counter::restore(Instant now, Bytes bytes) {
     std::pair<std::uint64_t, std::uint32_t> format;
     if (!wire::take(bytes, format) || format.first != saved_magic) {

@@ -15,6 +15,7 @@ public:
     void on_message(Instant now, NodeId from, Frame frame) override;
     [[nodiscard]] Buffer save(Instant now) const override;
     [[nodiscard]] std::size_t saved_bytes_min() const override;
+    [[nodiscard]] std::uint64_t drop_copy_end(std::uint32_t shard) override;
     Result<> restore(Instant now, Bytes bytes) override;
 
 protected:

@@ -19,6 +19,8 @@ public:
     [[nodiscard]] virtual Buffer save(Instant now) const = 0;
     // What save() would give at least, for its open orders and drop copies.
     [[nodiscard]] virtual std::size_t saved_bytes_min() const = 0;
+    // How many events the shard's drop copy has ever had. Zero if there is no such shard.
+    [[nodiscard]] virtual std::uint64_t drop_copy_end(std::uint32_t shard) = 0;
     // Call it before the first message.
     [[nodiscard]] virtual Result<> restore(Instant now, Bytes saved) = 0;
 };
