@@ -28,7 +28,7 @@ Result<ClusterId> read_stamp(const Path& folder) {
 }
 
 Result<> write_stamp(const Path& folder, ClusterId cluster) {
-    return create_file(stamp_path(folder), cluster_text(cluster) + "\n", Readers::everyone);
+    return replace_file(stamp_path(folder), cluster_text(cluster) + "\n", Readers::everyone);
 }
 
 bool is_in_use(const Path& ring) {

@@ -1,0 +1,27 @@
+#include "config/secrets.h"
+#include "support/known_issue.h"
+#include "support/results.h"
+#include "support/temporary_folder.h"
+
+namespace headroom::config {
+namespace {
+
+using support::must;
+
+TEST(KnownIssues, AGatewayDoesNotHoldTheKeyOfAKeeper) {
+    const support::TemporaryFolder folder;
+    const ClusterFile file{.data_folder = folder / "data", .base_port = 7000};
+    must(create_secret(file.secret_path()));
+    const runtime::Secret gateways = must(loop_options(file, {Role::gateway, 0})).secret;
+    const runtime::Secret keepers = must(loop_options(file, {Role::keeper, 0})).secret;
+    support::known_issue("one_shared_secret", [&] { EXPECT_NE(gateways, keepers); });
+}
+
+TEST(KnownIssues, TheRingsAreNotWhereALogoutRemovesThem) {
+    const std::string rings = ClusterFile{}.rings_root();
+    support::known_issue("logout_removes_rings",
+                         [&] { EXPECT_FALSE(rings.starts_with("/dev/shm/")); });
+}
+
+}  // namespace
+}  // namespace headroom::config
