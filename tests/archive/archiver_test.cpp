@@ -203,6 +203,42 @@ TEST_F(Archiving, LedgersThatLoseEveryCheckpointReplayTheArchive) {
     EXPECT_EQ(position(roomy), held);
 }
 
+TEST_F(Archiving, ALoneLedgersJournalIsTrimmedAndItsBooksComeBackWithoutTheArchive) {
+    blueprint.settings.topology.ledgers = 1;
+    blueprint.replica_sizes.checkpoint_age_max = 2s;
+    start();
+    trade(6s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    const auto ledger = info(journal::journal_of_shard(0));
+    EXPECT_GT(ledger.dropped, ledger.last / 2);
+    world().pause(archiver);
+    for (const Fault fault : {Fault::kill, Fault::start}) cluster().apply(fault, {Role::ledger, 0});
+    world().run_for(3s);
+    EXPECT_EQ(position(roomy), held);
+    world().resume(archiver);
+}
+
+TEST_F(Archiving, AShardThatHasMovedGetsItsCheckpointFromAFormerReplica) {
+    blueprint.settings.topology.ledgers = 4;
+    blueprint.settings.topology.shards = 1;
+    start();
+    trade(4s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    const auto checkpoint = cluster().disk({Role::ledger, 1}).snapshot();
+    const auto oldest = packs();
+    restart(archiver, {});
+    for (const Fault fault : {Fault::wipe, Fault::start}) {
+        for (std::uint32_t index = 0; index < 3; ++index)
+            cluster().apply(fault, {Role::ledger, index});
+    }
+    restart({Role::ledger, 3}, checkpoint);
+    world().run_for(6s);
+    EXPECT_EQ(position(roomy), held);
+    put_back(oldest);
+}
+
 TEST_F(Archiving, TradingAndRecoveryNeedNoArchiver) {
     start();
     trade(4s);
