@@ -62,6 +62,23 @@ TEST_F(Commanding, ControlsThatAreTurnedOffGiveUpTheirPlace) {
     EXPECT_TRUE(insist(0, order(roomy, 6, delta), 1s));
 }
 
+TEST_F(Commanding, AnAnswerAboutLargeAccountsComesInParts) {
+    blueprint.settings.topology.shards = 1;
+    std::vector<Position> positions;
+    while (positions.size() < 1000) {
+        const auto id = blueprint.firm.add(
+            Instrument{fmt::format("S{}", positions.size()), "s", blueprint.firm.contract(alfa)});
+        positions.push_back({id.value(), 0, 1});
+    }
+    AccountId last{};
+    for (int count = 0; count < 270; ++count) last = add_account(blueprint.firm, 1e6, positions);
+    start();
+    const auto details =
+        cluster().tool().accounts(raw(last) + 1).value_or(std::vector<AccountDetail>(1));
+    EXPECT_EQ(details.at(raw(last) - 20).positions.size(), positions.size());
+    EXPECT_TRUE(details.back().positions.empty());
+}
+
 // A place that has been given back or relabelled counts for more bytes than it did.
 TEST_F(Commanding, ADayOpensThoughTheImportsHaveOutgrownTheirLimit) {
     blueprint.settings.topology.shards = 1;

@@ -16,6 +16,8 @@ constexpr Duration attempt_timeout = 250ms;
 constexpr Duration attempt_timeout_max = 2s;  // A slower shard can keep no lease going.
 constexpr Duration ask_again_after = 2ms;
 constexpr Duration stopgap_after = 1s;
+// A leader values every account that it is asked about, and answers nobody meanwhile.
+constexpr std::ptrdiff_t positions_per_query = 1 << 16;
 
 ShardQuery brief_query(std::uint32_t shard) { return {.shard = shard, .brief = 1}; }
 
@@ -230,9 +232,17 @@ Result<std::vector<AccountDetail>> Session::details(std::uint32_t shard,
                    [](const AccountDetail& each, AccountId id) { return each.row.account == id; });
     };
     while (!accounts.empty()) {
-        auto reply = client_.ask<AccountView>(file_.replicas(shard), AccountQuery{shard, accounts},
-                                              timeout, is_answer);
+        const auto end = accounts.begin() + std::min(std::ssize(accounts), accounts_per_query_);
+        auto reply = client_.ask<AccountView>(file_.replicas(shard),
+                                              AccountQuery{shard, {accounts.begin(), end}}, timeout,
+                                              is_answer);
         if (!reply) return failure("shard {} did not answer", shard);
+        std::ptrdiff_t positions = 1;
+        for (const AccountDetail& each : reply->message.accounts)
+            positions += std::ssize(each.positions);
+        accounts_per_query_ = std::clamp<std::ptrdiff_t>(
+            std::ssize(reply->message.accounts) * positions_per_query / positions, 1,
+            2 * std::ssize(reply->message.accounts));
         accounts.erase(accounts.begin(), accounts.begin() + std::ssize(reply->message.accounts));
         std::ranges::move(reply->message.accounts, std::back_inserter(all));
     }

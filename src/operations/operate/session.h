@@ -139,6 +139,7 @@ private:
     Instant deadline_ = Instant::max();  // Of the command that is being submitted.
     bool cut_off_ = false;
     bool has_reference_ = true;
+    std::ptrdiff_t accounts_per_query_ = 1;  // It follows the sizes of the last ones.
     std::size_t losses_ = 0;
 };
 
