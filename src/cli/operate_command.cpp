@@ -243,6 +243,7 @@ void add_actions(Builder& builder) {
     for (CLI::App* command : {&kill, &revive})
         builder.add_field(*command, "target", "Its name or number; none for the firm");
     builder.add_switch(kill, "--cancel", "Also cancel its open orders");
+    builder.add_switch(revive, "--confirm", "Go ahead though the kill's cancels may not be done");
     builder.add_action("deposit", "Add cash to an account",
                        {account, {"amount", "Such as 2500.50"}});
     builder.add_action("withdraw", "Take cash from an account",

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "operate/account.h"
 #include "protocol/exchange.h"
 #include "runtime/clock.h"
 #include "venue/control.h"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration ask_again_after = 20ms;
 constexpr Duration cancel_patience = 1s;
+constexpr Duration cancels_repeated_within = 2200ms;
 
 // Gives those that have not answered as wanted by the timeout.
 template <class Answer, class Query, class IsDone>
@@ -28,12 +30,45 @@ std::vector<NodeId> ask_until(Session& session, const Query& query, Duration tim
     }
 }
 
+bool may_have_orders(Session& session, AccountId id) {
+    const auto details =
+        session.details(session.file().settings.topology.shard_of(id), {id}, cancel_patience);
+    if (!details || !details->front().adopted.empty()) return true;
+    std::set<NodeId> gateways;
+    for (const HolderRow& holder : details->front().holders) {
+        if (holder.state == HolderState::adopted) continue;
+        if (holder.state != HolderState::leased) return true;
+        gateways.insert({Role::gateway, gateway_of(holder.incarnation)});
+    }
+    const Activity activity = activity_of(session, id, {gateways.begin(), gateways.end()});
+    return !activity.orders.empty() || !activity.silent.empty();
+}
+
 }  // namespace
 
 std::vector<NodeId> exchanges_with_cancels_waiting(Session& session) {
     return ask_until<venue::ExchangeView>(
         session, venue::ExchangeControl{}, cancel_patience,
         [](const auto& view) { return view.cancels_waiting == 0; });
+}
+
+// An exchange that has just come back has had no cancel yet, and so has none waiting.
+Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout) {
+    const bool for_one = names_one_account(revive);
+    const Instant deadline = runtime::now() + timeout;
+    Instant told_by = runtime::now() + (for_one ? cancels_repeated_within : Duration{});
+    while (!for_one || may_have_orders(session, account_in(revive))) {
+        const bool are_done = exchanges_with_cancels_waiting(session).empty();
+        if (!are_done) told_by = runtime::now() + cancels_repeated_within;
+        if (runtime::now() >= told_by) break;
+        if (runtime::now() >= deadline) {
+            return failure(
+                "an exchange has not confirmed the kill's cancels, and a revive would end them; "
+                "bring it back, or add --confirm");
+        }
+        std::this_thread::sleep_for(ask_again_after);
+    }
+    return {};
 }
 
 Result<> wait_for_day_orders(Session& session, Duration timeout) {

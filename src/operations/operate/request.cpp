@@ -56,6 +56,7 @@ void read_halt(Fields& fields, Command& command) {
     if (command.scope == Scope::desk) command.desk = fields.text("target");
     if (command.scope == Scope::gateway) command.target = fields.count("target", gateways_max - 1);
     if (command.kind == CommandKind::kill) command.flag = fields.flag("cancel");
+    if (command.kind == CommandKind::revive) fields.flag("confirm");
 }
 
 // A second of these is left over, and so is an error.
@@ -225,6 +226,23 @@ Result<> plan_day(Session& session, const Request& request, Command& open_day, D
     return add_next_day(session, open_day, date_in(request), timeout);
 }
 
+Result<> let_cancels_finish(Session& session, const Request& request, const Command& revive,
+                            Duration timeout) {
+    if (Fields(request.fields).flag("confirm")) return {};
+    const bool for_one = names_one_account(revive);
+    const std::uint32_t shard =
+        for_one ? session.file().settings.topology.shard_of(account_in(revive)) : 0;
+    const auto reply = session.look({.shard = shard, .brief = !for_one}, timeout);
+    if (!reply) return tl::unexpected(reply.error());
+    const HaltRow cancelling{revive.scope, 1, owner_in(revive), revive.desk};
+    if (std::ranges::count(reply->message.halts, cancelling) == 0) return {};
+    const auto is_repeat =
+        request.fields.contains("id") ? session.has_taken(revive.id, timeout, shard) : false;
+    return is_repeat.and_then([&](bool repeats) {
+        return repeats ? Result<>{} : wait_for_killed_orders(session, revive, timeout);
+    });
+}
+
 Result<Receipt> give(Session& session, const Request& request, Command command, Duration timeout) {
     std::uint64_t seen = sets_controls(command) ? session.commands_seen(0) : UINT64_MAX;
     if (!request.seconded && session.file().second_operator) {
@@ -241,6 +259,11 @@ Result<Receipt> give(Session& session, const Request& request, Command command, 
     if (command.kind == CommandKind::open_day) {
         const auto dated = plan_day(session, request, command, timeout);
         if (!dated) return tl::unexpected(dated.error());
+    }
+    if (command.kind == CommandKind::revive) {
+        const auto finished = let_cancels_finish(session, request, command, timeout);
+        if (!finished && session.is_cut_off()) return Receipt{.id = command.id};
+        if (!finished) return tl::unexpected(finished.error());
     }
     // A mistyped number would otherwise be reported as a gateway stopped.
     if (command.kind == CommandKind::kill && command.scope == Scope::gateway &&

@@ -218,8 +218,7 @@ std::string describe(const Receipt& receipt) {
         std::vector<std::string> names;
         std::ranges::transform(receipt.cancels_waiting, std::back_inserter(names), node_name);
         return fmt::format(
-            "in force everywhere, but {} has not confirmed the cancels; orders may still be live, "
-            "so revive nothing until they have ended",
+            "in force everywhere, but {} has not confirmed the cancels; orders may still be live",
             fmt::join(names, ", "));
     }
     if (*receipt.state == CommandState::in_force)
