@@ -1,6 +1,8 @@
 // A worker's child, well or badly behaved.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "cluster/sample.h"
 #include "model/groups.h"
 #include "model/own.h"
@@ -205,8 +207,32 @@ TEST(HungProgram, GivesUpItsSlotAndIsEndedOnlyWhenTooManyOthersHang) {
     executor->start(now, 9, {.is_suspect = true});
     const auto finished = executor->take_finished(now += 10ms);
     ASSERT_EQ(finished.size(), 1U);
-    EXPECT_EQ(finished[0].ticket, 0U);
+    EXPECT_EQ(finished[0].ticket, 1U);
     EXPECT_THAT(error_of(finished[0].outcome), HasSubstr("too many other runs hang"));
+}
+
+// Every copy waits for the file, as if it were loading its data.
+TEST(SlowProgram, AnswersThoughManyCopiesAreSetAsideBeforeOneHasStarted) {
+    const support::TemporaryFolder folder;
+    const auto executor = make_program_executor(
+        {.path = folder / "cluster.toml",
+         .risk_slots = 1,
+         .risk_model = model::Source::limit,
+         .risk_command = R"(until test -e loaded; do sleep 0.05; done; read question;)"
+                         R"( echo '{"id":1,"limit":0}'; read question)",
+         .risk_timeout = 1h});
+    Instant now;
+    for (std::uint64_t ticket = 1; ticket <= 12; ++ticket) {
+        executor->start(now, ticket, {});
+        std::ignore = executor->take_finished(now += 2100ms);
+        std::ignore = executor->take_finished(now += 10ms);
+    }
+    std::ofstream(folder / "loaded").close();
+    EXPECT_TRUE(support::eventually([&] {
+        return std::ranges::any_of(executor->take_finished(now += 5ms), [](const auto& run) {
+            return run.ticket == 1 && run.outcome.has_value();
+        });
+    }));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <list>
+#include <ranges>
 
 #include "base/descriptor.h"
 #include "base/invariant.h"
@@ -166,6 +167,13 @@ private:
         return std::ranges::count(runs_, true, &Run::is_set_aside);
     }
 
+    // As many runs as there are slots always get the whole timeout. If a program is slow to start,
+    // all its copies are set aside, and these are the nearest to an answer.
+    [[nodiscard]] bool is_eldest(const Run& run) const {
+        return std::ranges::any_of(runs_ | std::views::take(file_.risk_slots),
+                                   [&](const Run& each) { return &each == &run; });
+    }
+
     static void ask(Instant now, Run& run, std::uint64_t id) {
         const model::Portfolio& portfolio = run.inquiry.question();
         RunNames names{.account = run.task.names.account};
@@ -210,8 +218,8 @@ private:
             return failure("it gave no answer in {} (risk.timeout)",
                            config::duration_text(file_.risk_timeout));
         }
-        // The oldest is the first that this is asked about.
-        if (!run.is_set_aside || set_aside() <= file_.risk_slots + set_aside_more)
+        // Older runs are asked about first.
+        if (!run.is_set_aside || set_aside() <= file_.risk_slots + set_aside_more || is_eldest(run))
             return std::nullopt;
         return failure("it gave no answer in {:.1f}s, and too many other runs hang",
                        seconds_in(took));
