@@ -66,10 +66,35 @@ void Beliefs::on_tick(InstrumentId id, Price tick) {
     follow(index_of(id), tick);
 }
 
+bool Beliefs::is_far(InstrumentId id, const Quote& quote) const {
+    const auto is_off = [&](InstrumentId of, double figure) {
+        const Band& seen = figures_[index_of(of)].seen;
+        return std::abs(figure - seen.centre) > seen.reach / doubted_beyond;
+    };
+    return is_off(quote.contract.underlying, to_double(quote.price)) ||
+           (quote.contract.is_option() && is_off(id, quote.contract.volatility));
+}
+
+void Beliefs::on_fill(const Reference& reference, const DropEvent& fill,
+                      std::span<const Price> ticks) {
+    const InstrumentId id = fill.instrument;
+    Quote now = Quote::of(id, reference.contract(id), ticks);
+    if (!now.contract.is_option()) now.price = fill.price;
+    if (!is_far(id, now)) return;
+    const auto distance = [&](const Quote& quote) {
+        return std::abs(quote.lot_value() - quote.contract.multiplier * to_double(fill.price));
+    };
+    if (distance(now) <= distance(before_jump(id, now)))
+        watched_[index_of(id)].has_traded_far = true;
+}
+
 void Beliefs::age(Instant now, Duration wait, const Reference& reference,
                   std::span<const Price> ticks, bool are_fresh) {
     for (const std::uint32_t index : figures_.age(now, wait, reference, ticks, are_fresh)) {
         follow(index, ticks[index]);
+        if (!watched_[index].has_traded_far) continue;
+        const InstrumentId id = reference.id_at(index);
+        watched_[index].has_traded_far = is_far(id, Quote::of(id, reference.contract(id), ticks));
     }
 }
 

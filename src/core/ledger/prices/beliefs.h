@@ -31,6 +31,7 @@ public:
 
     void add(InstrumentId id, const Contract& contract, Slot slot);
     void on_tick(InstrumentId id, Price tick);
+    void on_fill(const Reference& reference, const DropEvent& fill, std::span<const Price> ticks);
     void age(Instant now, Duration wait, const Reference& reference, std::span<const Price> ticks,
              bool are_fresh);
     // An underlying's options are confirmed with it.
@@ -41,6 +42,11 @@ public:
     }
     // Most names have gone far the way of this move, as in a crash. It is then no lone print.
     [[nodiscard]] bool is_market_wide(double move) const;
+
+    // It has had a fill far from what is believed, so some lots may be from after a jump.
+    [[nodiscard]] bool has_traded_far(InstrumentId id) const {
+        return watched_[index_of(id)].has_traded_far;
+    }
 
     // These three give `now` with each figure that is in doubt put back: to the run's,
     [[nodiscard]] Quote as_run(const Basis& basis, const Holding& holding, Quote now) const;
@@ -64,10 +70,12 @@ private:
         std::optional<Slot> slot;  // Of an underlying.
         bool has_ticked = false;
         bool has_jumped = false;  // Ever, in this leader's sight.
+        bool has_traded_far = false;
     };
 
     void follow(std::uint32_t index, Price tick);
     void set_leaning(Slot slot, int ranges);
+    [[nodiscard]] bool is_far(InstrumentId id, const Quote& quote) const;
     [[nodiscard]] bool doubts_move(InstrumentId id, const Contract& contract, double from,
                                    double to) const;
     [[nodiscard]] Quote believed(InstrumentId id, Quote quote) const;
