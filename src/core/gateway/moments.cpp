@@ -23,11 +23,17 @@ void Moments::add(model::Underlyings::Slot slot) {
     for (const Copy copy : kept_) write_shared(table_.copy(copy)[slot], table_.copy(0)[slot]);
 }
 
-void Moments::on_moved(FeedPlace place, double volatility_change, bool is_gap) {
+void Moments::on_volatility(InstrumentId option, const model::Specification& specification,
+                            float from, float to) {
+    swings_.specify(index_of(option), specification);
+    swings_.note(index_of(option), from, to);
+}
+
+void Moments::on_moved(FeedPlace place, bool is_gap) {
     has_gapped_ = has_gapped_ || is_gap;
     moved_at_ = place;
     has_moved_ = true;
-    volatility_changes_ += volatility_change;
+    swings_.end_batch();
     for (const Copy copy : kept_) moments_[copy].stretch.reset();
 }
 
@@ -101,7 +107,7 @@ void Moments::make_copy(Instant now) {
         sliding_until_ = now + sliding_memory;
     }
     const Copy copy = kept_.emplace_back(take_free_copy());
-    moments_[copy] = {.place = moved_at_, .volatility_changes = volatility_changes_, .stretch = 0};
+    moments_[copy] = {.place = moved_at_, .volatility_changes = swings_.path(), .stretch = 0};
     copied_at_ = now;
     table_.copies_begun.fetch_add(1);
     float* shared = table_.copy(copy);
@@ -115,8 +121,13 @@ float Moments::stretch_since(Copy copy) {
     return *moment.stretch;
 }
 
-double Moments::volatility_stretch_since(Copy copy) const {
-    return model::volatility_stretch(volatility_changes_ - moments_[copy].volatility_changes);
+double Moments::volatility_change_since(Copy copy) const {
+    return swings_.change_since(moments_[copy].volatility_changes);
+}
+
+double Moments::order_stretch_since(Copy copy) {
+    return model::order_stretch(stretch_since(copy), volatility_change_since(copy),
+                                swings_.leverage());
 }
 
 // Places in different lives of the feed can't be compared, so the newest that is covered counts.
@@ -141,16 +152,16 @@ void Moments::follow(Instant now, Shard& shard) {
         shard.overdue_at =
             std::max(moments_[shard.settled].left_at, left_at(shard.word.settled)) + blind_max_;
         shard.look.unsettled =
-            Stretch(now + overdue_notice < shard.overdue_at
-                        ? HUGE_VAL
-                        : stretch_since(shard.settled) + volatility_stretch_since(shard.settled));
+            Stretch(now + overdue_notice < shard.overdue_at ? HUGE_VAL
+                                                            : order_stretch_since(shard.settled));
     }
     if (shard.word.guarded.covers(moved_at_) || shard.word.guarded.covers(recent_.aged())) return;
     shard.look.before = shard.before;
     shard.look.after = position + 1 < kept_.size() ? kept_[position + 1] : 0;
     shard.look.prices =
         Stretch(std::max(stretch_since(shard.before), stretch_since(shard.look.after)));
-    shard.look.volatilities = Stretch(volatility_stretch_since(shard.before));
+    shard.look.volatilities =
+        Stretch(model::volatility_stretch(volatility_change_since(shard.before)));
 }
 
 void Moments::on_tick(Instant now, Instant complete_at, bool awaits_opening) {

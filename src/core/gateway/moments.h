@@ -9,7 +9,7 @@
 
 #include "gateway/move_table.h"
 #include "gateway/tuning.h"
-#include "model/underlyings.h"
+#include "model/volatility_swings.h"
 #include "protocol/feed_place.h"
 
 namespace headroom::gateway {
@@ -21,8 +21,10 @@ public:
 
     // Takes in a new underlying, as if it had always had its present price.
     void add(model::Underlyings::Slot slot);
-    // The largest change of a volatility is given as the logarithm of its ratio.
-    void on_moved(FeedPlace place, double volatility_change, bool is_gap);
+    // Call it before on_moved(), for each option that has ticked.
+    void on_volatility(InstrumentId option, const model::Specification& specification, float from,
+                       float to);
+    void on_moved(FeedPlace place, bool is_gap);
 
     // After each batch of prices: the feed went beyond this place only after that time.
     void on_complete(FeedPlace place, Instant complete_at);
@@ -67,7 +69,8 @@ private:
     [[nodiscard]] Copy take_free_copy();
     void make_copy(Instant now);
     [[nodiscard]] float stretch_since(Copy copy);
-    [[nodiscard]] double volatility_stretch_since(Copy copy) const;
+    [[nodiscard]] double volatility_change_since(Copy copy) const;
+    [[nodiscard]] double order_stretch_since(Copy copy);
     [[nodiscard]] std::size_t newest_covered(FeedPlace place, Copy oldest) const;
     [[nodiscard]] Instant left_at(FeedPlace place) const;
     void follow(Instant now, Shard& shard);
@@ -85,7 +88,7 @@ private:
     AgingPlaces recent_;
     // Copies are a turn or more apart, and a word's age would be overstated by that much.
     boost::circular_buffer<Milestone> milestones_{tuning::milestones_max};
-    double volatility_changes_ = 0;
+    model::VolatilitySwings swings_;
     bool has_moved_ = false;
     bool has_gapped_ = false;
     Instant complete_at_;

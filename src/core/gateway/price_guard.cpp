@@ -67,7 +67,9 @@ double PriceGuard::set_volatility(InstrumentId option, Price tick) {
     if (!line.is_option() || !line.is_for(option)) return 0;
     volatility_moved_at_[line.slot] = moves_;
     const auto volatility = static_cast<float>(to_double(tick));
-    return model::volatility_change(line.volatility.exchange(volatility), volatility);
+    const float before = line.volatility.exchange(volatility);
+    moments_.on_volatility(option, line.specification(), before, volatility);
+    return model::volatility_change(before, volatility);
 }
 
 PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
@@ -98,7 +100,7 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
         if (quiet_.on_price(slot)) write_shared(board_.moves.guesses[slot], 0.0F);
     }
     const bool is_gap = classes_.step() > tuning::gap_stretch;
-    moments_.on_moved(place, volatility_change, is_gap);
+    moments_.on_moved(place, is_gap);
     return {classes_.take_due(underlyings_.snapshot()), volatility_change > 0, is_gap};
 }
 

@@ -26,9 +26,9 @@ void BlindSpots::Range::include(const Range& other) {
 
 double BlindSpots::stretch_since(const Range& range) const {
     const model::Underlyings& underlyings = marks_.underlyings();
-    const double changes = std::min(range.volatility_changes, marks_.volatility_changes());
-    return std::max(underlyings.stretch_since(range.lows), underlyings.stretch_since(range.highs)) +
-           marks_.volatility_stretch_since(changes);
+    return volatility_notes_.stretch_with(
+        std::max(underlyings.stretch_since(range.lows), underlyings.stretch_since(range.highs)),
+        range.volatility_changes);
 }
 
 // A leader's first prices take in what the last leader noted.

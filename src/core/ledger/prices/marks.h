@@ -8,7 +8,7 @@
 #include "ledger/prices/beliefs.h"
 #include "ledger/prices/guesses.h"
 #include "model/cell_values.h"
-#include "model/underlyings.h"
+#include "model/volatility_swings.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
@@ -65,6 +65,7 @@ public:
 
     const model::Model& model;
     model::CellValues values;
+    model::VolatilitySwings swings;  // Its path is volatility_changes().
     Beliefs beliefs;
     Guesses guesses;
 

@@ -1,5 +1,6 @@
 #include "ledger/prices/room.h"
 
+#include "ledger/prices/doubted_gains.h"
 #include "model/lot.h"
 #include "protocol/threshold.h"
 
@@ -363,6 +364,8 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
     take_guesses(basis, marks);
+    unseen_ += withhold_doubted_gains(
+        basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }
@@ -389,8 +392,8 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
 // A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.
 Slopes::Drift Room::Gauge::read(const Marks& marks) const {
     const float* prices = marks.underlyings().snapshot().data();
-    const Slopes::Drift of_run = Slopes::drift_of(held, prices);
-    const Slopes::Drift since = Slopes::drift_of(rest, prices);
+    const Slopes::Drift of_run = marks.beliefs.drift_of(held, prices);
+    const Slopes::Drift since = marks.beliefs.drift_of(rest, prices);
     const Slopes::Drift by_vega = drift_by_volatilities(options, marks);
     const double passed = of_run.doubt + by_vega.doubt > 0 || !rest.empty() ? let_pass : 0;
     return {std::max(0.0, of_run.loss + passed) + since.loss + by_vega.loss,
