@@ -39,6 +39,15 @@ protected:
     }
 };
 
+TEST_F(AbsentExchange, ADeadGatewaysFreeBudgetStarvesNoLiveOne) {
+    start();
+    lose_exchange_and_restart_gateway();
+    for (std::uint32_t turn = 0; turn < 60; ++turn) {
+        ASSERT_EQ(reason(turn % 2, order(roomy, 1), 100ms), Reason::none) << turn;
+        world().run_for(50ms);
+    }
+}
+
 TEST_F(AbsentExchange, ANewScanRangeStopsNoAccountThatHasRoomForIt) {
     start();
     lose_exchange_and_restart_gateway();

@@ -181,6 +181,7 @@ void Budgets::finish_review(Instant now, AccountId id) {
 void Budgets::level(Instant now, AccountId id) {
     AccountState& state = edit(id);
     allotments_.settle_inheritance(id, state.allocation);
+    leveller_.write_off_stranded(state.allocation);
     review(now, id, Limits::Occasion::levelling);
     if (office_.books.account(id).run_completed != 0) {
         leveller_.level(now, id, state.safety, state.allocation);

@@ -34,8 +34,13 @@ void set_use(Allocation& allocation, Seat seat, const Stake& stake, Money used, 
 void Leveller::begin_round(Instant now) {
     std::vector<Seat> seats;
     std::size_t seated = 0;
+    stranded_.clear();
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         const bool is_live = office_.books.holders()[seat].stage == Stage::live;
+        if (office_.books.holders()[seat].stage == Stage::sealed &&
+            now - sessions_.all()[seat].heard_at > sessions_.silence_max()) {
+            stranded_.push_back(seat);
+        }
         if (is_live && !sessions_.all()[seat].joined_now) ++seated;
         if (sessions_.is_responsive(now, sessions_.all()[seat])) seats.push_back(seat);
     }
@@ -75,6 +80,15 @@ void Leveller::on_reclaimed(Seat seat, Allocation& allocation) {
     const Probes open = std::exchange(allocation.scenario_seats[seat], {}).open;
     for (std::size_t probe = 0; probe < probe_count; ++probe) allocation.open[probe] -= open[probe];
     allocation.weighed_at = {};
+}
+
+// No recall can reach it. Taken for free, it would seem to be all that the live gateways need.
+void Leveller::write_off_stranded(Allocation& allocation) const {
+    for (const Seat seat : stranded_) {
+        if (seat >= allocation.seats.size() || allocation.seats[seat].free == Money{}) continue;
+        allocation.free -= std::exchange(allocation.seats[seat].free, {}).micros;
+        allocation.split.settled = false;
+    }
 }
 
 // What has filled is no longer in the seat's use, but was not released either.

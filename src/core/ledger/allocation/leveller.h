@@ -34,6 +34,8 @@ public:
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);
     void on_loan(const Loan& loan, Allocation& allocation);
     void on_new_slack(AccountId id, Allocation& allocation);
+    // The free budget of dead gateways that wait for an exchange. Call it before a review.
+    void write_off_stranded(Allocation& allocation) const;
     static void on_reclaimed(Seat seat, Allocation& allocation);
 
     // Call it straight after the account's review.
@@ -102,6 +104,7 @@ private:
     Allotments& allotments_;
     const Policies& policies_;
     const model::Model& model_;
+    std::vector<Seat> stranded_;
     std::vector<Seat> seats_;   // The responsive ones.
     std::size_t expected_ = 0;  // Gateways that have no seat yet, for which room is kept.
     Loans loans_ = Loans::far;

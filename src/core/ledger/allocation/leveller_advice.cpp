@@ -25,16 +25,8 @@ constexpr Duration telling_cost = 500us;
 // A slow account's figures are checked whenever its spare moves, and any account's this often.
 constexpr Duration check_interval = tuning::turn_interval / 2;
 
-// More than any order loses.
-constexpr double blind_advice = 1e20;
-
-bool was_blind(const Advice& advice) {
-    return advice.plain && advice.plain->front() >= blind_advice;
-}
-
 // An order that can't deepen a deficit has room too.
 double with_deficit(double room, const Safety& safety) {
-    if (!safety.fit.has_prices) return blind_advice;
     const Room& bound = safety.room;
     const double most = room + std::max(0.0, -safety.least) + bound.room_missed();
     return std::max(0.0, most) * (1 + float_error);
@@ -44,6 +36,7 @@ double with_deficit(double room, const Safety& safety) {
 
 void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& allocation) {
     Advice& advice = allocation.advice;
+    if (!advice.plain && !safety.fit.has_prices) return;  // It would be at the opening prices.
     Probes room{};
     bool outgrown = false;
     bool shrunk = false;
@@ -53,7 +46,7 @@ void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& al
         outgrown = outgrown || room[probe] > (*advice.plain)[probe];
         shrunk = shrunk || room[probe] * 2 < (*advice.plain)[probe];
     }
-    const bool is_quiet = allocation.flow.orders_per_s < 1 || was_blind(advice);
+    const bool is_quiet = allocation.flow.orders_per_s < 1;
     if (advice.plain && !outgrown && !(shrunk && is_quiet)) return;
     if (outgrown) {
         const float lead = (plain_lead - 1) * std::ranges::min(room) +
@@ -76,7 +69,7 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
         return want.charge > spare * (1 + float_error);
     });
     if (is_short || (was_watching && spare < flow.size_at(3))) advice.watch_until = now + watch_for;
-    advice.watching = now < advice.watch_until &&
+    advice.watching = now < advice.watch_until && safety.fit.has_prices &&
                       now - advice.released_at > quiet_round_trips * sessions_.round_trip();
     if (advice.watching && !was_watching) advice.exact_from = now + 2 * sessions_.round_trip();
     if (advice.watching && now < advice.exact_from) level_again(advice.exact_from, id);
