@@ -138,6 +138,8 @@ void Budgets::on_run(Instant now, records::RunCompleted run) {
 
 // A fill uses up some of the time until the next look: its charge, and as much again for a move.
 void Budgets::on_booked(Instant now, const DropEvent& event) {
+    if (event.kind == DropKind::fill)
+        marks_.beliefs.on_fill(office_.books.reference(), event, marks_.ticks());
     Safety& safety = edit(event.account).safety;
     limits_.on_booked(now, event, safety);
     if (event.kind == DropKind::fill) closings_.on_position_changed(event.account);
