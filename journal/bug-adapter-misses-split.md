@@ -9,6 +9,7 @@
 **Fix.** After 0.5 s of that it answers that it is not at rest, so the split is refused. If it last knew the day closed,
 it also rejects orders and holds trades that name a strike.
 
-**Test.** `Matrices.AnAdapterThatMayHaveMissedASplitSendsNoOrderAndHoldsOptionsByStrike`.
+**Test.** `Matrices.AnAdapterThatMayHaveMissedASplitSendsNoOrderAndHoldsOptionsByStrike`,
+`VenueTest.ItIsNotAtRestWhileItDoesNotHearShardZero`.
 
 **Cost.** A cut from shard 0 across the opening shuts that venue.

@@ -1,17 +1,16 @@
-# A cancel that was held up ended later orders, or counted once for each repeat
+# A cancel that was held up ended later orders
 
 **Found by** an outside test.
 
 **How it showed.** After an exchange was paused, a kill from before the revive, the close of the day before, or an
-outdated trim cancelled a new order. Twenty queued repeats of one cancel for a deficit emptied the account.
+outdated trim cancelled a new order.
 
 **Cause.** These cancels name an account, and said nothing of when they were decided.
 
 **Fix.** Each drop copy batch has the exchange's clock, from which the leader dates its cancels. One touches no order
-that arrived later. One for a deficit is dropped if it was decided before the last one's effect could be known. Arrival
-times are not saved, so an order from before a checkpoint counts as old.
+that arrived later. Arrival times are not saved, so an order from before a checkpoint counts as old.
 
-**Test.** `Cancels.ALateOneSparesTheOrdersThatCameAfterItWasDecided`, `Cancels.RepeatsOfOneForADeficitCountOnce`.
+**Test.** `Cancels.ALateOneSparesTheOrdersThatCameAfterItWasDecided`.
 
 **Cost.** An order that arrives within a network delay of the decision waits for the next repeat, 200 ms for a kill. The
 protocol changes.

@@ -171,6 +171,19 @@ TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
     }
 }
 
+TEST_F(VenueTest, ItIsNotAtRestWhileItDoesNotHearShardZero) {
+    const auto unrest = [&] {
+        const auto reply =
+            live.nodes->client().ask<RestAnswer>({{Role::exchange, 0}}, RestQuery{}, 30s);
+        return reply.value().message.cause;
+    };
+    EXPECT_TRUE(wait([&] { return unrest().empty(); }));
+    for (const NodeId ledger : live.nodes->file().replicas(0)) {
+        must(live.nodes->kill(node_name(ledger)));
+    }
+    EXPECT_TRUE(wait([&] { return unrest().find("shard 0") != std::string::npos; }));
+}
+
 TEST_F(VenueTest, ItRefusesTheFolderOfAnotherCluster) {
     must(live.nodes->stop("exchange:0"));
     const auto folder = live.nodes->file().disk_folder({Role::exchange, 0});

@@ -1,4 +1,4 @@
-// Cancels that come late, in bursts, or in thousands.
+// Cancels that come late, or in thousands.
 #include "venue/exchange_fixture.h"
 
 namespace headroom::venue {
@@ -37,19 +37,6 @@ TEST_F(Cancels, ALateOneSparesTheOrdersThatCameAfterItWasDecided) {
     expect_spared(MassCancel{{{.day_closes = 1, .charge = money_max}}});
     expect_spared(MassCancel{.gateways = {gateway.index}});
     expect_spared(TrimReduceOnly{{Closable{}}});
-    expect_spared(DeficitCancel{{.charge = Money{1000}}});
-}
-
-TEST_F(Cancels, RepeatsOfOneForADeficitCountOnce) {
-    for (const std::uint64_t serial : {1, 2, 3, 4}) place(order(serial, 10));
-    const Instant paused = std::exchange(now_, now_ + 2s);
-    const DeficitCancel cancel{{.charge = Money{100}}};
-    for (const Duration later : {0ms, 100ms, 1900ms}) cancel_as_of(paused + later, cancel);
-    cancel_as_of(Instant::max(), cancel);
-    EXPECT_EQ(new_reports(), Lines{"cancelled 4 x10"});
-    run_for(100ms);
-    cancel_as_of(now_, cancel);
-    EXPECT_EQ(new_reports(), Lines{"cancelled 3 x10"});
 }
 
 TEST_F(Cancels, OnDisconnectNeedsTheLoginSilentHereToo) {

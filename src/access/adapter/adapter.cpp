@@ -132,7 +132,8 @@ public:
     Instant on_tick(Instant now) override {
         link_->poll();
         if (now - reference_heard_at_ > reference_silence_max) {
-            hear_of_reference({.day_closed = broker_->reference_heard().day_closed});
+            hear_of_reference(
+                {.is_current = false, .day_closed = broker_->reference_heard().day_closed});
         }
         if (has_new_orders_ && now >= notice_due_) {
             has_new_orders_ = false;

@@ -43,9 +43,9 @@ std::optional<Block> block_at(Bytes file, std::size_t offset, std::uint64_t key)
 bool was_synced(Bytes file, std::size_t offset, std::uint64_t key) {
     const Buffer start = wire::encode(key);
     for (std::size_t next = offset;; ++next) {
-        const auto found = std::ranges::search(file.subspan(next), start);
-        if (!found) return false;
-        next = found.begin() - file.begin();
+        const Bytes rest = file.subspan(next);
+        next += std::search(rest.begin(), rest.end(), start.begin(), start.end()) - rest.begin();
+        if (next == file.size()) return false;
         if (block_at(file, next, key).value_or(Block{}).synced > offset) return true;
     }
 }

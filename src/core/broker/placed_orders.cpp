@@ -198,8 +198,9 @@ void PlacedOrders::on_tick(Instant now) {
         if (ticket->lacks_fills()) {
             alert(*ticket,
                   fmt::format("has filled {} by the venue's word, but trades have come for "
-                              "only {}; its account is stopped until the venue sends them",
-                              ticket->reported, ticket->booked()));
+                              "only {}; its account is stopped{} until the venue sends them",
+                              ticket->reported, ticket->booked(),
+                              ticket->is_open() ? " and it stays charged" : ""));
             ticket->is_overdue = true;
             review(now, *ticket);
         } else if (!ticket->is_open() && ticket->stage != Stage::stray) {

@@ -288,8 +288,8 @@ struct MassCancel {
     std::vector<std::uint32_t> gateways;  // All open orders that came through these.
 };
 
-// Cancels for a deficit as MassCancel does. It spares the oldest orders that are within one of
-// `spared`, since they close a position and so lessen the deficit.
+// Only the stored inputs of earlier releases have this. It cancels as MassCancel does, but spares
+// the oldest orders that are within one of `spared`.
 struct DeficitCancel {
     static constexpr MessageType type = 414;
     AccountCancel cancel;
@@ -302,13 +302,13 @@ struct TrimReduceOnly {
     std::vector<Closable> limits;
 };
 
-// Carries one of the three cancels above, which may be held up for any time and come in bursts. It
-// touches no order that arrived after `decided`, so its sender repeats it for as long as its cause
-// stands. A DeficitCancel is dropped if its sender can't have known what the last one freed.
+// Carries a MassCancel or a TrimReduceOnly, which may be held up for any time. It touches no order
+// that arrived after `decided`, as that may have been approved once its cause was over. So its
+// sender repeats it for as long as the cause stands.
 struct DatedCancel {
     static constexpr MessageType type = 433;
-    Instant decided =
-        Instant::max();  // On the exchange's clock, and never too late if it is known.
+    // On the exchange's clock, and never too late if it is known.
+    Instant decided = Instant::max();
     MessageType cancel_type = 0;
     Buffer cancel;
 };

@@ -4,8 +4,6 @@ namespace headroom::venue {
 namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
-// By then a gateway has heard that an order has ended, and has told its ledger.
-constexpr Duration release_known_after = 50ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
 // Two lists come first: the amends, since version 2, and the handlings, since version 3.
 constexpr std::uint32_t saved_version = 3;
@@ -44,7 +42,9 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<CloseLogin>(frame, [&](const auto& request) { on_close(now, request, false); });
     host_.dispatch<SumLogin>(frame, [&](const auto& sum) { on_close(now, sum.close, true); });
     host_.dispatch<LoginSilent>(frame, [&](const auto& silent) { on_silent(now, silent.login); });
-    host_.dispatch<DatedCancel>(frame, [&](const auto& dated) { on_dated(now, dated); });
+    host_.dispatch<DatedCancel>(frame, [&](const DatedCancel& dated) {
+        on_cancel(now, dated.decided, {dated.cancel_type, dated.cancel});
+    });
     host_.dispatch<OrdersQuery>(frame, [&](const OrdersQuery& query) {
         host_.send(from, OrdersAnswer{query, orders().resting_of(now, query.account)});
     });
@@ -178,17 +178,6 @@ void Counter::on_silent(Instant now, Incarnation id) {
     if (session.is_presumed_lost || now - session.heard_at < order_age_max(settings_)) return;
     session.is_presumed_lost = true;
     orders().cancel_on_disconnect(now, *login);
-}
-
-void Counter::on_dated(Instant now, const DatedCancel& dated) {
-    const Frame frame{dated.cancel_type, dated.cancel};
-    const Instant decided = std::min(dated.decided, now);
-    bool is_repeat = false;
-    host_.dispatch<DeficitCancel>(frame, [&](const DeficitCancel& request) {
-        is_repeat =
-            decided < orders().deficit_eased_at(request.cancel.account) + release_known_after;
-    });
-    if (!is_repeat) on_cancel(now, decided, frame);
 }
 
 void Counter::on_cancel(Instant now, Instant decided, Frame frame) {

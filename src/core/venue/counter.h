@@ -44,7 +44,6 @@ private:
     void on_close(Instant now, const CloseLogin& request, bool with_sums);
     void say_closed(NodeId to, const Login& login);
     void on_silent(Instant now, Incarnation id);
-    void on_dated(Instant now, const DatedCancel& dated);
     void on_cancel(Instant now, Instant decided, Frame frame);
     void on_rest_query(Instant now, NodeId from, const RestQuery& query);
     void cancel_gateway(Instant now, Instant decided, std::optional<std::uint32_t> gateway);

@@ -161,7 +161,6 @@ void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
     const std::uint16_t asker = rejects ? 0 : order.asker;
     DropEvent event = drop_event(order, DropKind::released);
     event.set_cause(cause, asker);
-    if (cause == CancelCause::deficit) deficits_eased_[order.account] = now;
     observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
                              event.quantity, kind, order.side});
     Login& login = logins_[order.login];
@@ -245,11 +244,6 @@ void Orders::cancel_account(Instant now, Instant decided, const AccountCancel& r
             cancel_because(now, slot, CancelCause::date_passed);
         }
     }
-}
-
-Instant Orders::deficit_eased_at(AccountId account) const {
-    const auto found = deficits_eased_.find(account);
-    return found == deficits_eased_.end() ? Instant::min() : found->second;
 }
 
 void Orders::cancel_on_disconnect(Instant now, const Login& login) {

@@ -29,8 +29,6 @@ public:
                         CancelCause cause, std::span<const Closable> spared = {});
     void trim_reduce_only(Instant now, Instant decided, const Closable& limit);
     void cancel_login(Instant now, Instant decided, const Login& login, CancelCause cause);
-    // When a cancel for the account's deficit last ended an order.
-    [[nodiscard]] Instant deficit_eased_at(AccountId account) const;
     // These two are in orders_deficit.cpp.
     [[nodiscard]] std::vector<RestingOrder> resting_of(Instant now, AccountId account) const;
     void cancel_for_deficit(Instant now, const Token& token);
@@ -142,7 +140,6 @@ private:
     ExchangeObserver& observer_;
     std::vector<Listing> listings_;
     std::vector<Listing> unasked_;  // Of closed logins, for shards that have yet to ask.
-    std::map<AccountId, Instant> deficits_eased_;
     std::uint64_t orders_received_ = 0;
 };
 
