@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/version.h"
 #include "runtime/handshake.h"
+#include "runtime/standard_streams.h"
 
 namespace headroom::cli {
 
@@ -89,6 +90,7 @@ Result<int> run(int count, char** arguments) {
 }  // namespace headroom::cli
 
 int main(int count, char** arguments) {
+    headroom::runtime::fill_standard_streams();
     headroom::Result<int> status;
     try {
         status = headroom::cli::run(count, arguments);

@@ -63,7 +63,7 @@ TEST_F(Server, IdleAndHalfSentRequestsMakeWayForAnOperator) {
 TEST_F(Server, TheLongestLinesFitAThreadsStackWhateverTheProcessGivesIt) {
     pthread_attr_t small;
     pthread_attr_init(&small);
-    pthread_attr_setstacksize(&small, 2 << 20);
+    pthread_attr_setstacksize(&small, 1 << 20);  // Too small to be given a cached one of 8 MiB.
     ASSERT_EQ(pthread_setattr_default_np(&small), 0);
     start();
     const std::size_t most = line_bytes_max - 20;

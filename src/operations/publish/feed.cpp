@@ -10,6 +10,7 @@
 #include "operate/session.h"
 #include "publish/tick_server.h"
 #include "runtime/clock.h"
+#include "runtime/standard_streams.h"
 
 namespace headroom {
 namespace {
@@ -24,6 +25,7 @@ T or_throw(Result<T> result) {
 }
 
 Result<operate::Session> open_session(const std::string& path) {
+    runtime::fill_standard_streams();
     auto file = config::load(path);
     if (!file) return tl::unexpected(file.error());
     if (file->feeds != 0) {
