@@ -60,7 +60,7 @@ void measure() {
         const bool is_last = index == entries.size();
         if (is_last || draft.size() >= sizes.block_bytes) pack.add(journal, draft);
         if (is_last || pack.bytes().size() >= sizes.pack_bytes) {
-            written += static_cast<double>(pack.finish().size());
+            written += static_cast<double>(pack.finish(/*cluster=*/1).size());
         }
     }
     const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;

@@ -2,7 +2,7 @@
 //
 // An approval has two moments. Its *answer* comes from check(): the record is then in shared
 // memory and survives a crash of the process. Its *acknowledgement* comes later, through poll():
-// the record is then synced on two machines and survives anything.
+// the record is then synced on two machines and survives the loss of either.
 //
 // One thread, the check thread, makes all calls. The gateway runs one more thread of its own. A
 // forked child has no such thread, so there it refuses every order and takes no other request.

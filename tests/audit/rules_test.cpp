@@ -257,6 +257,13 @@ TEST_P(Rule, OnlyTwoFaultsAtOnceExcuseALateFill) {
     expect_if_planted("fill_late");
 }
 
+TEST_P(Rule, OnlyFaultsOfThoseThatBookAFillExcuseIt) {
+    scene.fault(100, FaultAction::kill, FaultTarget::keeper, 0);
+    scene.fault(500, FaultAction::pause, pick(FaultTarget::ledger, FaultTarget::risk), 1);
+    scene.fill(20, scene.order(10, 5), 5, 1, 3000);
+    expect_if_planted("fill_late");
+}
+
 TEST_P(Rule, EveryOrderIsAnswered) {
     scene.order(10, 1);
     scene.orders_dropped = pick(0, 1);

@@ -17,6 +17,10 @@ bool is_ended_by(const Outage& outage, FaultAction repair) {
     return repair == FaultAction::heal;
 }
 
+bool books_fills(const Outage& outage) {
+    return outage.target == FaultTarget::ledger || outage.target == FaultTarget::keeper;
+}
+
 }  // namespace
 
 std::vector<Outage> read_outages(const History& history, const Clocks& clocks) {
@@ -47,7 +51,8 @@ bool beyond_one_fault(std::span<const Outage> outages, std::int64_t from_ns, std
         if (!one.overlaps(from_ns, to_ns)) continue;
         if (one.target == FaultTarget::exchange) return true;
         for (const Outage& other : outages) {
-            if (other.hits(one.target, one.index)) continue;
+            if (!books_fills(one) || !books_fills(other) || other.hits(one.target, one.index))
+                continue;
             if (other.overlaps(std::max(from_ns, one.from_ns), std::min(to_ns, one.to_ns))) {
                 return true;
             }

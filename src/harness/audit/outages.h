@@ -31,8 +31,8 @@ struct Outage {
 // Earliest first.
 std::vector<Outage> read_outages(const history::History& history, const Clocks& clocks);
 
-// True if, at some moment of the interval, two machines were faulty or an exchange was. An exchange
-// is outside the firm, and nothing can book a fill that it withholds.
+// True if, at some moment of the interval, two ledgers or keepers were faulty or an exchange was.
+// An exchange is outside the firm, and nothing can book a fill that it withholds.
 bool beyond_one_fault(std::span<const Outage> outages, std::int64_t from_ns, std::int64_t to_ns);
 
 }  // namespace headroom::audit
