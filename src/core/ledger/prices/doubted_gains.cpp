@@ -16,6 +16,11 @@ Quantity opened_since(Quantity in_run, Quantity held) {
     return held - std::clamp(held, std::min<Quantity>(in_run, 0), std::max<Quantity>(in_run, 0));
 }
 
+// The part of a gain that is no room anyway.
+double above_cap(double over_cap, double gain) {
+    return std::max(over_cap, 0.0) - std::max(over_cap - gain, 0.0);
+}
+
 class Gains {
 public:
     struct Sums {
@@ -37,9 +42,7 @@ public:
             if (in_run != 0 && with_held) {
                 add(&Name::held, in_run, marks_.beliefs.as_run(basis_, holding, now), now);
             }
-            if (opened != 0) {
-                add(&Name::fills, opened, marks_.beliefs.before_jump(holding.instrument, now), now);
-            }
+            if (opened != 0) add_fills(holding.instrument, opened, now);
         }
     }
 
@@ -58,6 +61,16 @@ public:
     [[nodiscard]] double in_equity() const {
         double gain = 0;
         for (const auto& [slot, name] : names_) gain += name.held[still];
+        return gain;
+    }
+
+    // The equity that fills from before a lone jump have gained by it, whatever others have lost.
+    [[nodiscard]] double on_earlier_fills() const {
+        double gain = 0;
+        for (const auto& [slot, name] : names_) {
+            if (name.is_market_wide || name.has_traded_far) continue;
+            gain += std::max(name.fills[still] + std::min(name.held[still], 0.0), 0.0);
+        }
         return gain;
     }
 
@@ -91,6 +104,7 @@ private:
         model::CellLosses held{};  // These two are gains.
         model::CellLosses fills{};
         bool is_market_wide = false;
+        bool has_traded_far = false;
     };
 
     [[nodiscard]] Quote quote_of(const Holding& holding) const {
@@ -112,14 +126,19 @@ private:
         name.is_market_wide = marks_.beliefs.is_market_wide(move);
     }
 
-    // Equity above a cap is no room. What fills gain in equity is Beliefs::gain_on_fills().
+    void add_fills(InstrumentId id, Quantity lots, const Quote& now) {
+        const Quote then = marks_.beliefs.before_jump(id, now);
+        if (then.is_at(now)) return;
+        add(&Name::fills, lots, then, now);
+        names_[marks_.underlyings().slot_of(id)].has_traded_far |=
+            marks_.beliefs.has_traded_far(id);
+    }
+
+    // What fills gain in equity is counted apart.
     void spread(Marks::Slot slot, Name name, double over_cap, Sums& sums) const {
-        const auto above_cap = [&](double gain) {
-            return std::max(over_cap, 0.0) - std::max(over_cap - gain, 0.0);
-        };
-        const double of_held = above_cap(name.held[still]);
+        const double of_held = above_cap(over_cap, name.held[still]);
         const double of_fills =
-            name.fills[still] > 0 ? name.fills[still] : above_cap(name.fills[still]);
+            name.fills[still] > 0 ? name.fills[still] : above_cap(over_cap, name.fills[still]);
         for (int cell = 0; cell < model::cell_count; ++cell) {
             name.held[cell] -= of_held;
             name.fills[cell] -= of_fills;
@@ -146,12 +165,17 @@ double withhold_doubted_gains(const Basis& basis, const Marks& marks, const Sinc
     gains.add_since_run(has_moved_far);
     if (gains.empty()) return 0;
     const Gains::Sums sums = gains.sum(since.over_cap, /*with_market=*/false);
+    const auto as_room = [&](double gain) { return gain - above_cap(since.over_cap, gain); };
+    const double withheld = marks.beliefs.gain_on_fills(basis, marks.ticks());
+    const double hidden_by_fills =
+        std::max(as_room(gains.on_earlier_fills()) - as_room(withheld), 0.0);
     double most = 0;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         const double cost = since.costs[s];
         const double hidden = std::max(cost + sums.held[s], 0.0) - std::max(cost, 0.0);
-        room[s] -= hidden + sums.fills[s];
-        most = std::max(most, hidden + sums.fills[s]);
+        const double taken = hidden + hidden_by_fills + sums.fills[s];
+        room[s] -= taken;
+        most = std::max(most, taken);
     }
     return most;
 }
@@ -164,7 +188,7 @@ RunInDoubt run_in_doubt(const Basis& basis, const Marks& marks, std::span<const 
     double on_fills = 0;
     if (has_valid_run) {
         gains.add_since_run(/*with_held=*/true);
-        on_fills = marks.beliefs.gain_on_fills(basis, ticks);
+        on_fills = std::max(marks.beliefs.gain_on_fills(basis, ticks), gains.on_earlier_fills());
     } else {
         equity = gains.add_anew();
         equity -= gains.in_equity();

@@ -16,8 +16,8 @@ struct SinceRun {
     double over_cap = 0;  // The equity now, less the cap.
 };
 
-// Takes from `room` the real losses that doubted gains hide in `costs`, and the margin that fills
-// are spared. Gives the most that it took from any scenario.
+// Takes from `room` the real losses that doubted gains hide in `costs` or among the fills, and the
+// margin that fills are spared. Gives the most that it took from any scenario.
 double withhold_doubted_gains(const Basis& basis, const Marks& marks, const SinceRun& since,
                               model::Losses& room);
 

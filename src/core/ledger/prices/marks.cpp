@@ -30,10 +30,15 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
         if (contract.is_option()) {
             volatilities_[index_of(id)] = static_cast<float>(model::volatility_of(contract, tick));
             has_ticked_volatilities_ = has_ticked_volatilities_ || tick > Price{};
+            swings.specify(index_of(id), model::Specification(contract));
+            swings.note(index_of(id), static_cast<float>(contract.volatility),
+                        volatilities_[index_of(id)]);
         } else {
             prices_[underlyings_.slot_of(id)] = tick;
         }
     }
+    swings.end_batch();
+    volatility_changes_ = swings.path();
 }
 
 void Marks::revise(const Reference& reference) {
@@ -44,20 +49,21 @@ void Marks::revise(const Reference& reference) {
     double change = 0;
     for (std::uint32_t index = 0; index < volatilities_.size(); ++index) {
         const Contract& contract = reference.contract(reference.id_at(index));
-        if (volatilities_[index] == 0 || !contract.is_option() ||
-            std::exchange(stated_[index], contract.volatility) == contract.volatility) {
-            continue;
-        }
+        if (volatilities_[index] == 0 || !contract.is_option()) continue;
+        swings.specify(index, model::Specification(contract));
+        if (std::exchange(stated_[index], contract.volatility) == contract.volatility) continue;
         is_restated_[index] = true;
         if (ticks_[index] > Price{}) continue;
         change = std::max(change, set_volatility(index, contract.volatility));
     }
     volatility_changes_ += change;
+    swings.end_batch();
 }
 
 // Gives the change.
 double Marks::set_volatility(std::uint32_t index, double volatility) {
     const float before = std::exchange(volatilities_[index], static_cast<float>(volatility));
+    swings.note(index, before, volatilities_[index]);
     return model::volatility_change(before, volatilities_[index]);
 }
 
@@ -81,6 +87,7 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
         jumps_ += beliefs.doubts(id, market[index]) ? 1 : 0;
     }
     volatility_changes_ += change;
+    swings.end_batch();
     underlyings_.move(market, changed);
     version_ += changed.empty() ? 0 : 1;
 }

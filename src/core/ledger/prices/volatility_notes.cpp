@@ -29,32 +29,37 @@ std::vector<records::Volatility> VolatilityNotes::compare(double tolerance, std:
             ratio_left = std::max(ratio_left, ratio);
         }
     }
-    noted_at_ = marks_.volatility_changes() - std::log(ratio_left);
+    compared_at_ = marks_.volatility_changes();
+    left_ = std::log(ratio_left);
     edition_ = marks_.edition();
     return changed;
 }
 
 double VolatilityNotes::inherit() {
     compare(0, 0);
-    return office_.books.noted_volatilities().change + (marks_.volatility_changes() - noted_at_);
+    inherited_at_ = compared_at_;
+    return office_.books.noted_volatilities().change + left_;
+}
+
+double VolatilityNotes::change_since(double since) const {
+    return std::max(inherited_at_ - since, 0.0) +
+           marks_.swings.change_since(std::max(since, inherited_at_));
 }
 
 double VolatilityNotes::stretch_with(double by_prices, double since) const {
-    return by_prices +
-           marks_.volatility_stretch_since(std::min(since, marks_.volatility_changes()));
+    return model::order_stretch(by_prices, change_since(since), marks_.swings.leverage());
 }
 
 void VolatilityNotes::note(double since, bool is_exact) {
     const double tolerance =
         office_.settings.price_threshold / threshold_scan_range * model::volatility_shock;
-    const double changes = marks_.volatility_changes();
     records::VolatilitiesNoted record;
-    if (changes - noted_at_ > tolerance || edition_ != marks_.edition()) {
+    if (off() > tolerance || edition_ != marks_.edition()) {
         record.volatilities = compare(tolerance / 2, volatilities_per_record);
     }
-    record.change = float_above((changes - std::min(since, changes)) + (changes - noted_at_));
-    const double off = std::abs(record.change - office_.books.noted_volatilities().change);
-    if (!record.volatilities.empty() || off > (is_exact ? 0 : tolerance)) office_.commit(record);
+    record.change = float_above(change_since(since) + off());
+    const double error = std::abs(record.change - office_.books.noted_volatilities().change);
+    if (!record.volatilities.empty() || error > (is_exact ? 0 : tolerance)) office_.commit(record);
 }
 
 }  // namespace headroom::ledger

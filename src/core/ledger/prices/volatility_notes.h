@@ -24,14 +24,19 @@ public:
     void note(double since, bool is_exact);
 
 private:
-    // Lists up to `most` that have changed by over `tolerance`, and leaves `noted_at_` right for
+    // Lists up to `most` that have changed by over `tolerance`, and leaves `left_` right for
     // books that have those.
     std::vector<records::Volatility> compare(double tolerance, std::size_t most);
 
+    [[nodiscard]] double change_since(double since) const;
+    // The noted ones are no further off than this.
+    [[nodiscard]] double off() const { return left_ + marks_.swings.change_since(compared_at_); }
+
     Office& office_;
     const Marks& marks_;
-    // The noted ones are no further off than Marks::volatility_changes() is from this.
-    double noted_at_ = 0;
+    double inherited_at_ = 0;  // These two are by Marks::volatility_changes().
+    double compared_at_ = 0;
+    double left_ = 0;
     std::uint32_t edition_ = 0;
     std::size_t next_ = 0;
 };
