@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
+#include <cstring>
+
 #include "protocol/loan.h"
 #include "rig.h"
 #include "runtime/clock.h"
@@ -71,7 +73,7 @@ TEST_F(Couriers, NothingCanBeReadOnTheWay) {
     ASSERT_EQ(poll(&arrival, 1, 30'000), 1);
     Buffer seen(2000);
     ASSERT_GT(recv(listener.get(), seen.data(), seen.size(), 0), 0);
-    EXPECT_TRUE(std::ranges::search(seen, wire::encode(ask.number)).empty());
+    EXPECT_EQ(memmem(seen.data(), seen.size(), &ask.number, sizeof ask.number), nullptr);
 }
 
 // Once the lender attends, a datagram to a port where nobody listens can arrive only through

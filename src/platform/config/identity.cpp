@@ -20,7 +20,7 @@ Result<ClusterId> read_stamp(const Path& folder) {
     const Path path = stamp_path(folder);
     return is_present(path).and_then([&](bool present) -> Result<ClusterId> {
         if (!present) return 0;
-        const auto cluster = read_file(path, 4096).map(parse_cluster);
+        auto cluster = read_file(path, 4096).map(parse_cluster);
         if (cluster != ClusterId{0}) return cluster;
         return failure("{} is damaged; if the folder is this cluster's, delete that file",
                        path.string());

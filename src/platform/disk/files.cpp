@@ -121,7 +121,7 @@ Result<> settle(const std::filesystem::path& folder, int folder_descriptor) {
 // The second look is for a mount that came meanwhile, under which the job's outcome is hidden.
 Result<> Files::perform(DiskJob& job) {
     if (auto placed = check_place(); !placed) return placed;
-    const Result<> outcome = act(job);
+    Result<> outcome = act(job);
     if (auto placed = check_place(); !placed) {
         job.absent = false;
         return placed;
