@@ -248,15 +248,18 @@ TEST_F(Decisions, AKillNeedsNoReferenceFilesAndFindsAnAddedGateway) {
 
 TEST_F(Decisions, NoCommandTakesAnAbsentExchangesOrdersForCancelled) {
     ASSERT_EQ(reason({}), "none");
-    ASSERT_TRUE(open_orders_become(1));
+    ASSERT_EQ(reason({.account = "A002", .handling = lasting}), "none");
+    ASSERT_TRUE(open_orders_become(2));
     const auto names = cluster_->file().nodes(Role::exchange);
     for (const NodeId node : names) must(cluster_->kill(node_name(node)));
     EXPECT_THAT(order("kill account A001 --cancel"), HasSubstr("may still be live"));
     EXPECT_THAT(refusal("revive account A001 --timeout 1"), HasSubstr("has not confirmed"));
     order("revive account A001 --confirm");
+    order("kill desk futures --cancel");
     act("close-day");
     EXPECT_THAT(refusal("open-day --timeout 1"), HasSubstr("has not confirmed"));
     for (const NodeId node : names) must(cluster_->start(node_name(node)));
+    order("revive desk futures");
     order("open-day");
     EXPECT_EQ(exchanges().open_orders, 0);
 }

@@ -44,6 +44,24 @@ bool may_have_orders(Session& session, AccountId id) {
     return !activity.orders.empty() || !activity.silent.empty();
 }
 
+// A shard's figures can miss a small order, so this is no proof that there is none.
+bool seems_to_have_orders(Session& session, const Command& revive) {
+    constexpr Money rounding{5'000};
+    if (revive.scope == Scope::gateway) {
+        const auto view = session.client().ask<GatewayView>({{Role::gateway, revive.target}},
+                                                            GatewayQuery{}, cancel_patience);
+        return !view || view->message.open_orders != 0;
+    }
+    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        const auto view = session.look({.shard = shard, .with_accounts = 1}, cancel_patience);
+        const auto has_some = [&](const AccountRow& row) {
+            return row.killed != 0 && row.exposure > rounding;
+        };
+        if (view && std::ranges::any_of(view->message.accounts, has_some)) return true;
+    }
+    return false;
+}
+
 }  // namespace
 
 std::vector<NodeId> exchanges_with_cancels_waiting(Session& session) {
@@ -56,7 +74,8 @@ std::vector<NodeId> exchanges_with_cancels_waiting(Session& session) {
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout) {
     const bool for_one = names_one_account(revive);
     const Instant deadline = runtime::now() + timeout;
-    Instant told_by = runtime::now() + (for_one ? cancels_repeated_within : Duration{});
+    const bool is_doubtful = for_one || seems_to_have_orders(session, revive);
+    Instant told_by = runtime::now() + (is_doubtful ? cancels_repeated_within : Duration{});
     while (!for_one || may_have_orders(session, account_in(revive))) {
         const bool are_done = exchanges_with_cancels_waiting(session).empty();
         if (!are_done) told_by = runtime::now() + cancels_repeated_within;
