@@ -8,9 +8,9 @@ outdated trim cancelled a new order.
 **Cause.** These cancels name an account, and said nothing of when they were decided.
 
 **Fix.** Each drop copy batch has the exchange's clock, from which the leader dates its cancels. One touches no order
-that arrived later. Arrival times are not saved, so an order from before a checkpoint counts as old.
+that arrived later.
 
 **Test.** `Cancels.ALateOneSparesTheOrdersThatCameAfterItWasDecided`.
 
-**Cost.** An order that arrives within a network delay of the decision waits for the next repeat, 200 ms for a kill. The
-protocol changes.
+**Cost.** An order that arrives within a network delay of the decision waits for the next repeat, 200 ms for a kill. The protocol changes,
+and version 4 of an exchange's books has each order's age.

@@ -27,6 +27,9 @@ TEST_F(Cancels, ALateOneSparesTheOrdersThatCameAfterItWasDecided) {
         const Instant decided = now_ - 1ms;
         closing.serial = ++serial;
         place(closing);
+        const Buffer books = exchange_->save(now_);
+        start();
+        ASSERT_TRUE(exchange_->restore(now_, books));
         cancel_as_of(decided, cancel);
         EXPECT_EQ(new_reports(), Lines{fmt::format("cancelled {} x10", serial - 1)});
         run_for(100ms);

@@ -60,16 +60,21 @@ void Book::remove(Slot slot) {
     entries_.remove(slot);
 }
 
-std::vector<OpenOrder> Book::orders() const {
-    std::vector<OpenOrder> orders;
-    orders.reserve(size());
+template <class Field>
+std::vector<Field> Book::list(Field Entry::*field) const {
+    std::vector<Field> all;
+    all.reserve(size());
     for (const Slot newest : newest_) {
         for (Slot slot = newest; slot != no_slot; slot = older(slot)) {
-            orders.push_back(entries_[slot].order);
+            all.push_back(entries_[slot].*field);
         }
     }
-    std::reverse(orders.begin(), orders.end());
-    return orders;
+    std::reverse(all.begin(), all.end());
+    return all;
 }
+
+std::vector<OpenOrder> Book::orders() const { return list(&Entry::order); }
+
+std::vector<Instant> Book::arrivals() const { return list(&Entry::arrived); }
 
 }  // namespace headroom::venue

@@ -62,7 +62,6 @@ public:
     }
     [[nodiscard]] Slot newest(AccountId account) const { return newest_[raw(account)]; }
     [[nodiscard]] Slot older(Slot slot) const { return entries_[slot].older; }
-    // It isn't saved: a restored order is older than any cancel.
     [[nodiscard]] Instant arrived(Slot slot) const { return entries_[slot].arrived; }
     // Newest first. Only the first call for an account passes over all its orders.
     std::vector<Slot> slots_in(AccountId account, InstrumentId instrument);
@@ -70,6 +69,7 @@ public:
     [[nodiscard]] std::size_t size() const { return entries_.size(); }
     // Each account's orders, oldest first.
     [[nodiscard]] std::vector<OpenOrder> orders() const;
+    [[nodiscard]] std::vector<Instant> arrivals() const;  // In the same order.
 
 private:
     // So that it lies in two cache lines, and never in three.
@@ -79,6 +79,9 @@ private:
         Slot newer = no_slot;
         Instant arrived;
     };
+    template <class Field>
+    std::vector<Field> list(Field Entry::*field) const;
+
     // An account's slots, oldest first. Those that have been emptied or used again stay in it, so
     // it is dropped once it has doubled.
     struct Index {

@@ -5,8 +5,8 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-// Two lists come first: the amends, since version 2, and the handlings, since version 3.
-constexpr std::uint32_t saved_version = 3;
+// Three lists come first: the amends since version 2, the handlings since 3, the ages since 4.
+constexpr std::uint32_t saved_version = 4;
 
 struct SavedExchange {
     std::vector<Logins::Saved> logins;
@@ -71,6 +71,7 @@ Buffer Counter::save(Instant now) const {
     SavedExchange saved{logins_.save(), clearing_.save(), orders().save(now)};
     orders().finish_lists_in(saved.clearing);
     wire::put(bytes, orders().save_handlings(saved.market));
+    wire::put(bytes, orders().save_ages(now));
     wire::put(bytes, saved);
     return bytes;
 }
@@ -94,8 +95,10 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
     }
     std::vector<RecentOrders::Amends> amends;
     std::vector<Handled> handlings;
+    std::vector<Duration> ages;
     const bool whole = (format.second < 2 || wire::take(bytes, amends)) &&
-                       (format.second < 3 || wire::take(bytes, handlings));
+                       (format.second < 3 || wire::take(bytes, handlings)) &&
+                       (format.second < 4 || wire::take(bytes, ages));
     const auto saved = wire::decode<SavedExchange>(bytes);
     if (!whole || !saved) return failure("the exchange's saved state is damaged");
     if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
@@ -107,7 +110,7 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
         logins_.restore(now, saved->logins[place], amends[place]);
     }
     clearing_.restore(saved->clearing);
-    if (orders().restore(now, saved->market, handlings)) return {};
+    if (orders().restore(now, saved->market, handlings, ages)) return {};
     return failure("the exchange's saved state has orders of unknown accounts or logins");
 }
 

@@ -411,12 +411,20 @@ std::vector<Handled> Orders::save_handlings(const Saved& saved) const {
     return handlings;
 }
 
-bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> handlings) {
+std::vector<Duration> Orders::save_ages(Instant now) const {
+    std::vector<Duration> ages;
+    for (const Instant arrived : book_.arrivals()) ages.push_back(std::min(now - arrived, age_max));
+    return ages;
+}
+
+bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> handlings,
+                     std::span<const Duration> ages) {
     orders_received_ = saved.orders_received;
     for (OpenOrder order : saved.orders) {
         if (order.login >= logins_.size() || raw(order.account) >= book_.accounts()) return false;
         order.due = now + order.due.time_since_epoch();
-        const Slot slot = add(Instant::min(), order);
+        const std::size_t index = book_.size();
+        const Slot slot = add(now - (index < ages.size() ? ages[index] : age_max), order);
         on_restored(slot);
         if (order.is_handled == 0) continue;
         if (handlings.empty()) return false;

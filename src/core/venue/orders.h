@@ -12,6 +12,9 @@ namespace headroom::venue {
 
 class Orders {
 public:
+    // An older order counts as this old, and so does one whose age an earlier release didn't save.
+    static constexpr Duration age_max = 24h;
+
     struct Saved {
         std::uint64_t orders_received = 0;
         std::vector<OpenOrder> orders;  // With `due` counted from the moment of saving.
@@ -49,8 +52,10 @@ public:
     [[nodiscard]] Saved save(Instant now) const;
     // For those of `saved` that have one, in the same order.
     [[nodiscard]] std::vector<Handled> save_handlings(const Saved& saved) const;
+    [[nodiscard]] std::vector<Duration> save_ages(Instant now) const;
     // False if an order's login, account or handling doesn't exist.
-    [[nodiscard]] bool restore(Instant now, const Saved& saved, std::span<const Handled> handlings);
+    [[nodiscard]] bool restore(Instant now, const Saved& saved, std::span<const Handled> handlings,
+                               std::span<const Duration> ages);
 
     // If not, the login takes no more orders, and its ledger will ask again.
     virtual bool may_close(const Login& /*login*/) { return true; }

@@ -4,7 +4,6 @@
 namespace headroom::venue {
 
 std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account) const {
-    constexpr Duration age_max = 24h;  // A restored order has no time of arrival.
     std::vector<RestingOrder> orders;
     if (raw(account) >= book_.accounts()) return orders;
     for (Slot slot = book_.newest(account); slot != no_slot && orders.size() < orders_answered_max;
