@@ -1,4 +1,4 @@
-# A cut of 0.8 s ended a gateway
+# A cut of 0.8 s ends a gateway (partly fixed)
 
 **Found by:** an outside test.
 
@@ -11,9 +11,10 @@ with it. The sessions then waited for their next message to find the gap.
 **Fix:** It is dialled at every sweep, each 20 ms. What was sent since the stall was noticed, up to 1 MiB, is
 sent again on the replacement, and the receiver drops repeats by their numbers.
 
-**Test:** `LoopTest.WhatIsSentLateInACutArrivesWithoutBeingRepeated`. With real cuts, 23 in a row passed, and
-then 2 failed at a load average of 116 on 32 cores; another run had 1 in 8. Two runs ended early, with one
-client refused as `lease_expired` for 5 s, which was not explained. So it is rarer, and not shown to be gone:
-a cut of 0.8 s leaves about 0.1 s for a dozen TLS handshakes.
+**Test:** `LoopTest.WhatIsSentLateInACutArrivesWithoutBeingRepeated`. With real cuts, on 32 cores at load
+averages of 60 to 140, the gateway was given up in 1 of 8, in 2 of 25, and in 21 of 42 with three such
+clusters on eight cores. Three more runs ended early, with a client refused as `lease_expired` for 5 s, as one
+is whose connection outlives its incarnation; their logs were not kept. No quiet machine was to be had, so the
+gain is not proved. A cut of 0.8 s leaves about 0.1 s for a dozen TLS handshakes.
 
 **Cost:** Up to 2 MiB for each stalled peer.
