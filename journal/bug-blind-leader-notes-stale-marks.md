@@ -10,6 +10,7 @@ their rise, and open orders came to 117% of equity.
 **Fix.** A leader that lacks prices which gateways have stops every account, and widens the range by a scan range each way. One
 that has never had prices leaves its predecessor's notes alone.
 
-**Test.** `StalePrices.ASuccessorAllowsForOrdersThatPassedUnderADeafLeader`.
+**Test.** `StalePrices.ADeafLeaderWithNoStandbyToTurnToStopsEveryAccount`. `ASuccessorAllowsForOrdersThatPassedUnderADeafLeader` plays
+the whole case, which the gateway's own guard now keeps within the limit even without the wider range.
 
 **Cost.** What a gateway holds counts about double if it falls silent in such a spell, until it reports or is reclaimed.

@@ -15,7 +15,7 @@ values each (`judge`). What prices have done counts only after a run. For blocks
 orders' need, and a room knows how much it overstates. Lowering the holds instead would let amends overspend, as they are charged
 against the token.
 
-**Test.** `DeficitProof.*` in `tests/simulation`.
+**Test.** `DeficitProof.*`, `AdoptedStop.*` and `LateRun.*` in `tests/simulation`.
 
 **Cost.** A deficit of open orders is found a round trip later, and not among the orders of an exchange that is away. Rulings are
 paced to about a tenth of a leader's time. Three new messages, and 8 bytes more in each report of use. Speed was not measured.

@@ -83,6 +83,24 @@ TEST_F(DeficitProof, OrdersAdoptedAtManyPricesMakeNoneAndBlockNothing) {
     }
 }
 
+class AdoptedStop : public DeficitProof {
+    void TearDown() override {}  // A history doesn't tell a stop from a limit order.
+};
+
+// Once adopted, it counts at its far price.
+TEST_F(AdoptedStop, ThatProtectsAShortHoldingIsNotCancelled) {
+    const AccountId account = add_account(blueprint.firm, 4000, {{alfa, 0, -8000}});
+    start();
+    Order stop = at(120, order(account, 8000));
+    stop.handling.stop_price = stop.price;
+    stop.closes = true;
+    rest(stop);
+    restart(gateway_node(0));
+    world().run_for(5s);
+    EXPECT_FALSE(has_alerted(account));
+    EXPECT_EQ(open_orders(), 1);
+}
+
 TEST_F(DeficitProof, NoTransferOrFailoverTurnsADipIntoOne) {
     blueprint.run_time = 60s;
     start();

@@ -123,6 +123,16 @@ TEST_F(StalePrices, AStartBeforeTheFeedCancelsNoOrder) {
     EXPECT_EQ(open_orders(), 2);
 }
 
+TEST_F(StalePrices, ADeafLeaderWithNoStandbyToTurnToStopsEveryAccount) {
+    start();
+    deafen_ledgers();
+    move_to(99.9);
+    world().run_for(500ms);
+    EXPECT_EQ(reason(0, order(roomy, 1)), Reason::price_move);
+    mend();
+    EXPECT_NE(insist(0, order(roomy, 1), 1s), nullptr);
+}
+
 // Sales at 96 need 16 each once the price is back at 100.
 TEST_F(StalePrices, ASuccessorAllowsForOrdersThatPassedUnderADeafLeader) {
     blueprint.settings.lease_term = 5s;

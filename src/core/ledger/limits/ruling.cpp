@@ -1,7 +1,7 @@
 #include "ledger/limits/ruling.h"
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <map>
-#include <ranges>
 
 namespace headroom::ledger {
 namespace {
@@ -126,7 +126,7 @@ model::Losses with_depth(const model::Losses& bare) {
 }
 
 // Takes the fullest scenario, cancels the newest orders that lose there until it fits, and so on.
-std::vector<Token> choose_cancels(std::span<Valued> orders, Load& load,
+std::vector<Token> choose_cancels(std::vector<Valued>& orders, Load& load,
                                   const Room::Unloaded& rooms) {
     model::Losses by_run = with_depth(rooms.by_run);
     const model::Losses present = with_depth(rooms.present);
@@ -134,7 +134,7 @@ std::vector<Token> choose_cancels(std::span<Valued> orders, Load& load,
     while (true) {
         const auto [over, scenario] = load.most_over(by_run);
         if (over <= excess_min) return cancels;
-        for (Valued& each : orders | std::views::reverse) {
+        for (Valued& each : boost::adaptors::reverse(orders)) {
             if (load.over(by_run, scenario) <= excess_min) break;
             if (each.is_cancelled || each.loss_in(scenario) <= 0 || each.is_spared_in(scenario))
                 continue;
@@ -160,8 +160,8 @@ Ruling judge(const Basis& basis, Marks& marks, std::span<const RestingOrder> ord
     std::vector<Valued> valued;
     valued.reserve(orders.size());
     Load load(basis.reference, std::move(rooms.groups));
-    for (const RestingOrder& order : orders | std::views::reverse) {
-        load.add(valued.emplace_back(valuer.value(order)), 1);
+    for (auto order = orders.rbegin(); order != orders.rend(); ++order) {
+        load.add(valued.emplace_back(valuer.value(*order)), 1);
     }
     const auto [by_run, scenario] = load.most_over(rooms.by_run);
     const double excess = std::min(by_run, load.most_over(rooms.present).first);

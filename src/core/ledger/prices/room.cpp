@@ -208,6 +208,26 @@ Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
     return moved;
 }
 
+Room::Filled Room::value_fills(const Basis& basis, Marks& marks, bool needs_gain,
+                               model::Losses& use) {
+    Filled filled{.gain = basis.proceeds()};
+    for (const Holding& holding : basis.book.holdings) {
+        const Quantity seen = basis.lots_of(holding);
+        if (holding.quantity == seen) continue;
+        const Contract contract =
+            marks.live(holding.instrument, basis.reference.contract(holding.instrument));
+        const auto lots = static_cast<double>(holding.quantity - seen);
+        add_lots(holding.instrument, contract, lots, marks, use);
+        if (is_capped_ || needs_gain) filled.gain += worth_of(contract, lots, marks);
+        filled.scan_range_max = std::max(filled.scan_range_max, contract.scan_range);
+        // A model that gives only a limit counts a trade that closes as more risk.
+        if (marks.model.source == model::Source::limit && (lots > 0) != (seen > 0) && seen != 0) {
+            overstated_ += 2 * worst_loss_of(contract, lots, marks);
+        }
+    }
+    return filled;
+}
+
 // There are two rooms, the run's and the one at present prices, and an order must fit both. Where
 // one is in deficit it may use what can't deepen that deficit, but not what only the other's
 // allows.
@@ -297,22 +317,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     groups_ = model::GroupSums(outcome);
     Moved moved = value_moves(basis, marks);
     model::Losses use{};
-    double gain = proceeds;  // On the fills. It is seldom needed.
-    double scan_range_max = 0;
-    for (const Holding& holding : book.holdings) {
-        const Quantity seen = basis.lots_of(holding);
-        if (holding.quantity == seen) continue;
-        const Contract contract =
-            marks.live(holding.instrument, basis.reference.contract(holding.instrument));
-        const auto lots = static_cast<double>(holding.quantity - seen);
-        add_lots(holding.instrument, contract, lots, marks, use);
-        if (is_capped_ || unloaded != nullptr) gain += worth_of(contract, lots, marks);
-        scan_range_max = std::max(scan_range_max, contract.scan_range);
-        // A model that gives only a limit counts a trade that closes as more risk.
-        if (outcome.source == model::Source::limit && (lots > 0) != (seen > 0) && seen != 0) {
-            overstated_ += 2 * worst_loss_of(contract, lots, marks);
-        }
-    }
+    const auto [gain, scan_range_max] = value_fills(basis, marks, unloaded != nullptr, use);
     // Under a cap, equity above it takes a loss first, and a gain buys no room.
     const double run_over_cap =
         is_capped_ ? to_double(outcome.equity + transfers - book.cap) : -HUGE_VAL;

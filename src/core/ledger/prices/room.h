@@ -96,9 +96,15 @@ private:
         double equity = 0;
     };
 
+    struct Filled {
+        double gain = 0;  // Only under a cap, or if it is asked for.
+        double scan_range_max = 0;
+    };
+
     void watch(Slopes& slopes, InstrumentId id, const Contract& contract, double lots,
                bool margin_counts, const Marks& marks);
     Moved value_moves(const Basis& basis, Marks& marks);
+    Filled value_fills(const Basis& basis, Marks& marks, bool needs_gain, model::Losses& use);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     void withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
