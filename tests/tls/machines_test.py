@@ -158,6 +158,12 @@ class TwoMachines(unittest.TestCase):
         with self.connect(BINARY_PORT) as link:
             self.assertEqual(struct.unpack_from("<HH", link.recv(100))[1], 1)  # The Greeting.
 
+    def test_a_host_that_is_an_address_has_a_permitted_name_too(self):
+        """Without one, GnuTLS holds the common name against the authority's constraints."""
+        for port in (BINARY_PORT, HTTP_PORT):
+            with self.connect(port) as link:
+                self.assertIn("DNS", dict(link.getpeercert()["subjectAltName"]))
+
     def test_a_fix_engine_trades_and_its_password_is_hidden(self):
         wait_for("QuickFIX", lambda: "Canceled" in run(
             BUILD / "example_fix", THERE, str(FIX_PORT), HEADROOM_SECRET=self.secret,

@@ -61,7 +61,8 @@ std::string name_constraints(const ClusterFile& file) {
 runtime::TlsCertificate issue_for(const Secret& secret, const runtime::Address& address) {
     const KeyHolder server = p256_holder("Headroom", derive_key(secret, "server " + address.host));
     const std::int64_t from_s = runtime::wall_ns() / 1'000'000'000 - backdated_s;
-    std::string names = alternative_name(address.host);
+    // With no DNS name, GnuTLS would hold the common name against the authority's constraints.
+    std::string names = alternative_name(address.host) + ",DNS:headroom.invalid";
     if (const std::string number = runtime::numeric_host(address); number != address.host) {
         names += "," + alternative_name(number);
     }
