@@ -9,6 +9,8 @@ exchange was down.
 
 **Fix.** Orders that have ended are followed for an hour. An order needs only its own exchange, once any order in its
 instrument has shown which that is.
+Still open: once the login is closed, an adapter books a late fill without its token, so that it frees no other order's
+charge. No look-up finds that one (`KnownIssue.ALateFillOfAReclaimedGatewaysOrderNamesIt`).
 
 **Test.** `FixMissed.AFillAfterTheOrdersEndAndARestartIsToldOnce`,
 `Inquests.AnOrderIsFollowedOnceItsOwnExchangeHasClosedTheLogin`.

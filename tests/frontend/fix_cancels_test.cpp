@@ -52,7 +52,8 @@ TEST_F(FixCancels, AMassCancelFindsItsOrdersAmongThoseOfAnEarlierProcessAndThisO
 }
 
 TEST_F(FixCancels, AnOrderIsReachedUnderItsInstrumentsNewSymbol) {
-    for (const std::string name : {"a", "b", "c"}) send('D', "11=" + name + "|38=10|" + terms);
+    for (const std::string name : {"a", "b", "c"})
+        send('D', fmt::format("11={}|38=10|{}", name, terms));
     replies();
     backend->instruments = {{"NEW", "stock"}, {"OTHER", "stock"}};
     send('F', "11=wrong|41=a|55=OTHER|");

@@ -112,7 +112,7 @@ TEST_F(FixDisk, ABatchThatAPowerCutToreCountsNotAtAll) {
 
 TEST_F(FixDisk, DamageCostsOnlyTheRecordsThatItHitAndTheFileIsKept) {
     for (const std::string name : {"first", "second", "third"})
-        send('D', "11=" + name + "|" + terms);
+        send('D', fmt::format("11={}|{}", name, terms));
     replies();
     std::string file = contents();
     file.replace(file.find("first"), 5, "xxxxx");
@@ -126,7 +126,8 @@ TEST_F(FixDisk, DamageCostsOnlyTheRecordsThatItHitAndTheFileIsKept) {
 TEST_F(FixDisk, AFileThatCannotBeReadIsNotTakenForAnEmptyOne) {
     const fix::LogPaths paths{folder / "other.fix", memory / "other.witness"};
     fs::create_directory(paths.log);
-    EXPECT_THAT(support::error_of(fix::Store::open(paths, true, {})), HasSubstr("other.fix"));
+    EXPECT_THAT(support::error_of(fix::Store::open(paths, true, {})),
+                HasSubstr("other.fix: Is a directory"));
     EXPECT_FALSE(fs::exists(folder / "other.fix.new"));
     fs::remove(paths.log);
     fs::create_symlink(paths.log, paths.log);

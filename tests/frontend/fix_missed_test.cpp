@@ -73,6 +73,7 @@ TEST_F(FixMissed, AFillAfterTheOrdersEndAndARestartIsToldOnce) {
 
 TEST_F(FixMissed, AnOrderThatWasSavedAgainDoesNotKeepOthersFromBeingForgotten) {
     backend->report(1, ReportKind::cancelled);
+    replies();
     send('D', "11=b|1=A0|55=XYZ|54=1|40=2|44=99.5|38=5000|");
     replies();
     session.reset();

@@ -10,9 +10,8 @@ using KnownIssue = Guest;
 TEST_F(KnownIssue, AGatewayWhoseClockStoodStillApprovesOnWaking) {
     start(/*own_exchange_connection=*/true);
     world().freeze(node);
-    run_for(3s);
+    world().run_for(3s);
     world().resume(node);
-    run_for({});
     support::known_issue("frozen-clock-approves",
                          [&] { EXPECT_NE(checker().check(order(roomy, 1)).reason, Reason::none); });
 }
