@@ -11,4 +11,4 @@ statement that had it.
 
 **Test.** `Unanswered.ThereIsNoRestWhileATradeMayBeUnbooked`.
 
-**Cost.** A load, split or expiry needs both sessions up, and every held report settled.
+**Cost.** A load, split or expiry needs the venue in step after the close, and every held report settled.

@@ -154,6 +154,9 @@ public:
     void report(const Event& event);
     // Events may have been lost for good, so every open order is to be asked about.
     void suspect_loss();
+    // The venue has sent all that it had, and ended its sessions. Its resting orders then don't
+    // hold up the night's work. It lasts until the state is `up` again.
+    void note_logout();
 
     // The link's own few bytes, such as its place in the venue's stream. After a crash they are
     // never ahead of the events that were reported before them.

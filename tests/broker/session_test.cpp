@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include "fix/tags.h"
@@ -133,6 +134,38 @@ TEST_F(VenueSession, ResetsIfTheVenueHasStartedTheDayByItself) {
     log_on(1, "Y");
     next("1");
     EXPECT_THAT(alerts_, HasSubstr("reset before it was in step"));
+}
+
+TEST_F(VenueSession, ResetsIfTheVenueKeepsHangingUpOnTheOldNumbers) {
+    wall_s_ = reset_s + 10;
+    start();
+    for (int count = 0; count < 3; ++count) {
+        ASSERT_FALSE(resets(next_logon()));
+        link_ = {};
+    }
+    EXPECT_TRUE(resets(next_logon()));
+}
+
+TEST_F(VenueSession, KnowsALogoutFromABreak) {
+    get_in_step();
+    EXPECT_FALSE(session_->was_logged_out());
+    say(52, {'5'});
+    EXPECT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+}
+
+TEST_F(VenueSession, OnlyAnUndeliveredOrderMakesItImpatient) {
+    const auto patience_ms = [&] {
+        unsigned value = 0;
+        socklen_t size = sizeof value;
+        getsockopt(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, &value, &size);
+        return value;
+    };
+    get_in_step();
+    session_->send({'F', {{tag::cl_ord_id, "A"}}}, false);
+    EXPECT_GT(patience_ms(), 1000);
+    session_->send({'D', {{tag::cl_ord_id, "B"}}}, true);
+    EXPECT_LT(patience_ms(), 1000);
+    EXPECT_TRUE(poll_until([&] { return patience_ms() > 1000; }));
 }
 
 TEST_F(VenueSession, KeepsItsNumbersUntilTheVenueAgreesToAReset) {

@@ -71,6 +71,26 @@ TEST_F(Unanswered, ADayOrderCountsUntilItsCancelStands) {
     }
 }
 
+TEST_F(Unanswered, AVenueMayShutOnceItWasInStepAfterTheClose) {
+    link(StateChanged{State::down});
+    link(ReferenceHeard{.day_closed = true});
+    link(LoggedOut{});
+    EXPECT_THAT(unrest(), HasSubstr("not in step"));
+    link(StateChanged{State::up});
+    link(StateChanged{State::down});
+    EXPECT_EQ(unrest(), "");
+
+    link(StateChanged{State::up});
+    place(order(1, 10), {.time_in_force = TimeInForce::good_till_cancelled});
+    hear({News::accepted, "1"});
+    link(StateChanged{State::down});
+    EXPECT_THAT(unrest(), HasSubstr("not in step"));
+    link(LoggedOut{});
+    EXPECT_EQ(unrest(), "");
+    link(ReferenceHeard{});
+    EXPECT_THAT(unrest(), HasSubstr("not in step"));
+}
+
 TEST_F(Unanswered, ThereIsNoRestWhileATradeMayBeUnbooked) {
     place(order(1, 10), {.time_in_force = TimeInForce::good_till_cancelled});
     hear({News::accepted, "1"});

@@ -219,6 +219,7 @@ void Adapter::watch(int descriptor) { parts_->watch(descriptor); }
 void Adapter::set_state(State state) { parts_->set_state(state); }
 void Adapter::report(const Event& event) { parts_->tell(broker::Reported{event}); }
 void Adapter::suspect_loss() { parts_->tell(broker::LossSuspected{}); }
+void Adapter::note_logout() { parts_->tell(broker::LoggedOut{}); }
 
 std::string Adapter::bookmark() const { return parts_->broker().bookmark(); }
 void Adapter::set_bookmark(std::string bookmark) {

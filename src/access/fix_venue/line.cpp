@@ -14,6 +14,7 @@ namespace headroom::fix_venue {
 // Through a cut the kernel would go on trying, and deliver an order seconds later, even if this
 // process is paused or dead. It counts from its first retransmission.
 constexpr unsigned delivery_patience_ms = 400;
+constexpr unsigned other_patience_ms = 10'000;
 
 // The future of std::async would wait for a slow name server when the call is given up.
 Line::Line(const SessionSettings& settings, std::function<void(int)> watch)
@@ -39,11 +40,6 @@ Result<bool> Line::connect() {
     getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     errno = error;
     if (error != 0) return failure("{}", last_error());
-    if (!settings_.is_drop_copy &&
-        setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &delivery_patience_ms,
-                   sizeof delivery_patience_ms) != 0) {
-        return failure("{}", last_error());
-    }
     watch_(socket_.get());
     stream_ = runtime::Stream(socket_.get());
     if (settings_.tls) stream_.start_tls(*settings_.tls, settings_.address.host);
@@ -61,18 +57,36 @@ Result<> Line::read(runtime::ByteQueue& input) {
     return {};
 }
 
-Result<> Line::write(runtime::ByteQueue& output) {
+Result<> Line::write(runtime::ByteQueue& output, bool has_order) {
+    if (has_order) {
+        if (!std::exchange(sent_after_order_, 0)) {
+            if (auto set = set_patience(delivery_patience_ms); !set) return set;
+        }
+    } else if (sent_after_order_ && undelivered() <= *sent_after_order_) {
+        sent_after_order_.reset();
+        if (auto set = set_patience(other_patience_ms); !set) return set;
+    }
     if (output.empty() && !stream_.awaits_room()) return {};
     const ssize_t count = stream_.send(output.bytes());
     if (count < 0) return last_failure();
     output.consume(count);
+    if (sent_after_order_ && !has_order) *sent_after_order_ += count;
     return {};
 }
 
-bool Line::has_undelivered() const {
-    int count = 0;
-    return is_connected_ && ioctl(socket_.get(), SIOCOUTQ, &count) == 0 && count > 0;
+Result<> Line::set_patience(unsigned milliseconds) {
+    if (setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+                   sizeof milliseconds) == 0)
+        return {};
+    return failure("{}", last_error());
 }
+
+int Line::undelivered() const {
+    int count = 0;
+    return is_connected_ && ioctl(socket_.get(), SIOCOUTQ, &count) == 0 ? count : 0;
+}
+
+bool Line::has_undelivered() const { return undelivered() > 0; }
 
 void Line::abandon_unsent() {
     const linger none{.l_onoff = 1, .l_linger = 0};

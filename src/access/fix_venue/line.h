@@ -19,14 +19,17 @@ public:
     Result<bool> connect();
     // Adds what has come to `input`.
     Result<> read(runtime::ByteQueue& input);
-    // Takes what it has sent from the front of `output`.
-    Result<> write(runtime::ByteQueue& output);
+    // Takes what it has sent from the front of `output`. The connection breaks unless an order is
+    // delivered soon, while anything else may wait for a venue that reads slowly.
+    Result<> write(runtime::ByteQueue& output, bool has_order);
     // The kernel holds bytes that the venue has not acknowledged.
     [[nodiscard]] bool has_undelivered() const;
     // What this machine has yet to deliver will never be.
     void abandon_unsent();
 
 private:
+    [[nodiscard]] int undelivered() const;
+    Result<> set_patience(unsigned milliseconds);
     [[nodiscard]] tl::unexpected<std::string> last_failure() const;
 
     const SessionSettings& settings_;
@@ -34,6 +37,7 @@ private:
     std::future<Result<sockaddr_in>> resolving_;
     Descriptor socket_;
     runtime::Stream stream_;
+    std::optional<std::int64_t> sent_after_order_;  // Bytes, while one may be undelivered.
     bool is_connected_ = false;
 };
 

@@ -99,6 +99,8 @@ private:
         State state = orders_.is_in_step() ? State::cancels_only : State::down;
         if (orders_.is_prompt() && drop_copy_.is_prompt()) state = State::up;
         adapter_.set_state(state);
+        const bool is_out = orders_.was_logged_out() && drop_copy_.was_logged_out();
+        if (std::exchange(is_logged_out_, is_out) != is_out && is_out) adapter_.note_logout();
     }
 
     void mark_places() {
@@ -153,6 +155,7 @@ private:
     Session orders_;
     Session drop_copy_;
     Instant quiet_until_;
+    bool is_logged_out_ = false;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace tag = fix::tag;
 
 constexpr int username_tag = 553;
 constexpr Duration logon_patience = 10s;
+constexpr int logons_before_reset = 3;
 constexpr Duration pause_min = 250ms;
 constexpr Duration pause_max = 5s;
 constexpr Duration answer_patience = 500ms;
@@ -103,9 +104,14 @@ void Session::receive(Instant now, fix::Incoming message) {
     heard_at_ = now;
     if (!is_logged_on_) note_answer_to_logon(message);
     note_skipped(message);
+    if (is_in_step_ && message.field(tag::msg_type) == "5") {
+        was_logged_out_ = fix::number_in(message, tag::msg_seq_num) == numbers_.next_incoming;
+    }
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
+    was_logged_out_ = false;
+    unanswered_logons_ = 0;
     test_at_ = now;
 }
 
@@ -228,7 +234,8 @@ void Session::flush() {
     if (order_unsent_since_ < runtime::now() - write_patience) {
         return on_disconnect("an order could not be sent in time");
     }
-    if (const auto written = line_->write(output_); !written) on_disconnect(written.error());
+    if (const auto written = line_->write(output_, order_unsent_since_ != Instant::max()); !written)
+        on_disconnect(written.error());
     if (output_.empty()) order_unsent_since_ = Instant::max();
 }
 
@@ -248,6 +255,11 @@ void Session::hang_up(Instant now) {
         fmt::format("{}: no session with {}: {}", name(), settings_.address.text(), *broken_);
     if (std::exchange(last_complaint_, complaint) != complaint && !is_stopping_) {
         listener_.log(adapter::Level::alert, complaint);
+    }
+    // Some venues refuse the last day's numbers without a word.
+    if (has_called_ && !is_logged_on_ && !before_reset_ && is_reset_due() &&
+        ++unanswered_logons_ % logons_before_reset == 0) {
+        may_reset_ = true;
     }
     if (before_reset_) {
         place_ = *std::exchange(before_reset_, std::nullopt);

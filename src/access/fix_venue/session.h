@@ -58,6 +58,8 @@ public:
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
     // It is in step, and has not left a request or a probe without a word for long.
     [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_; }
+    // The venue ended it with a Logout while it was in step, and no Logon has succeeded since.
+    [[nodiscard]] bool was_logged_out() const { return was_logged_out_; }
     // The recent request whose number the message refers to, or a blank one.
     [[nodiscard]] const Sent& refused_by(const fix::Incoming& message) const;
     // Whether messages of the venue may have been skipped since the last call of this.
@@ -100,6 +102,8 @@ private:
     bool may_reset_ = false;     // The last call got in step, or its old numbers were refused.
     bool left_in_step_ = false;  // For its daily reset.
     bool has_alerted_ = false;   // Of a loss, since the venue last answered a TestRequest.
+    bool was_logged_out_ = false;
+    int unanswered_logons_ = 0;  // In a row.
     bool has_called_ = false;
     bool is_logged_on_ = false;
     bool is_in_step_ = false;

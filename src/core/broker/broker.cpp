@@ -52,6 +52,9 @@ public:
     }
 
     Instant on_tick(Instant now) override {
+        circumstances_.closed_in_step =
+            circumstances_.heard.day_closed && (circumstances_.closed_in_step || orders_.is_up());
+        if (orders_.is_up()) circumstances_.is_logged_out = false;
         orders_.on_tick(now);
         held_.on_tick(now);
         if (!follows_v1_) stops_.tell_ledgers();
@@ -139,6 +142,7 @@ private:
         host_.dispatch<InUse>(frame, [&](auto) {
             clearing_.drop_copy(0).push({.account = any_account, .kind = DropKind::cleared});
         });
+        host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {

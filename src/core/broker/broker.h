@@ -44,6 +44,9 @@ struct ReferenceHeard {
 struct InUse {
     static constexpr MessageType type = 480;
 };
+struct LoggedOut {
+    static constexpr MessageType type = 482;
+};
 struct Siblings {
     static constexpr MessageType type = 481;
     std::uint32_t adapters = 0;  // A bit for each other exchange node that is one.

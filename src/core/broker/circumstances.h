@@ -8,7 +8,8 @@ namespace headroom::broker {
 struct Circumstances {
     Siblings siblings;
     ReferenceHeard heard;
-    std::uint8_t padding[2]{};
+    bool closed_in_step = false;  // It has been in step with its venue since the day was closed.
+    bool is_logged_out = false;
 };
 
 }  // namespace headroom::broker

@@ -117,7 +117,10 @@ std::uint64_t PlacedOrders::day_orders() const {
 }
 
 std::string PlacedOrders::doubt() const {
-    if (state_ != State::up) return "is not in step with its venue, which may have trades for it";
+    // Venues shut for the night. By then it has the day's trades, and no order of ours can add one.
+    const bool is_shut =
+        circumstances_.closed_in_step && (open_orders() == 0 || circumstances_.is_logged_out);
+    if (!is_up() && !is_shut) return "is not in step with its venue, which may have trades for it";
     const std::size_t count = tickets_.count_awaited(
         [](const Ticket& each) { return each.is_open() || each.lacks_fills(); });
     if (count == 0) return {};

@@ -41,6 +41,7 @@ public:
                  venue::ExchangeObserver& observer, const Surroundings& around);
 
     void set_state(adapter::State state);
+    [[nodiscard]] bool is_up() const { return state_ == adapter::State::up; }
     void ask_about_all(Instant now);
     void on_restart(Instant now);
     void on_tick(Instant now);
