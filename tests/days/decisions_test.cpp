@@ -3,6 +3,7 @@
 
 #include "days/days.h"
 #include "operate/changes.h"
+#include "operate/exchanges.h"
 #include "operate/plans.h"
 
 namespace headroom::operate {
@@ -244,6 +245,28 @@ TEST_F(Decisions, AKillNeedsNoReferenceFilesAndFindsAnAddedGateway) {
     append("cluster.toml", "[desk]\nwarn_at = 70\n");
     EXPECT_THAT(order("kill firm"), HasSubstr("warning: "));
     EXPECT_EQ(reason({"A003"}), "kill_switch");
+}
+
+TEST_F(Decisions, ADayWithAnExpiryCanBeOpenedWithoutAnExchange) {
+    write("new.csv",
+          "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,"
+          "volatility\nLAST,CHIP,,call,100,,,500,0,0.3\n");
+    order("import --instruments new.csv");
+    act("close-day");
+    must(cluster_->kill("exchange:0"));
+    ASSERT_EQ(run("open-day --confirm --why drill").exit_code, 0);
+    EXPECT_NE(contract("LAST").retired, 0);
+}
+
+// The ledgers' cancels never come, as the kill has reached no shard.
+TEST_F(Decisions, AnExchangeThatHasHadNoCancelHasNotConfirmedIt) {
+    ASSERT_EQ(reason({}), "none");
+    ASSERT_TRUE(open_orders_become(1));
+    EXPECT_EQ(who_has_not_cancelled(*session_, {.scope = Scope::account}), "an exchange");
+    EXPECT_EQ(who_has_not_cancelled(*session_, {.scope = Scope::firm}), "an exchange");
+    act("kill", {{"scope", "desk"}, {"target", "equities"}, {"cancel", "true"}});
+    EXPECT_TRUE(eventually(
+        [&] { return who_has_not_cancelled(*session_, {.scope = Scope::desk}).empty(); }));
 }
 
 TEST_F(Decisions, NoCommandTakesAnAbsentExchangesOrdersForCancelled) {

@@ -108,7 +108,8 @@ AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
     const auto held_fills = office_.books.held_counts().find(id);
     return {.account = id,
             .deficit = safety.deficit_since != Instant{},
-            .killed = office_.books.halt_of(id) != Halt::none,
+            .killed = raw(std::max(std::min(office_.books.halt_of(id), Halt::stop),
+                                   office_.books.own_halt_of(id))),
             .shocked = safety.is_shocked(std::max(office_.settings.price_threshold, storm_move)),
             .limit_pending = is_frozen || office_.books.is_outdated(id),
             .limit = book.limit,

@@ -168,7 +168,7 @@ struct CommandReply {
 struct AccountRow {
     AccountId account{};
     std::uint8_t deficit = 0;
-    std::uint8_t killed = 0;
+    std::uint8_t killed = 0;         // 2 if a kill also cancels its orders.
     std::uint8_t shocked = 0;        // Prices are past 2% and the threshold since its run.
     std::uint8_t limit_pending = 0;  // A lower limit waits for recalls.
     Money limit;

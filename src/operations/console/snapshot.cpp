@@ -159,7 +159,7 @@ void Totals::add(const AccountRow& row, const Levels& levels) {
     room += std::max(0.0, to_double(row.room));
     shortfall += std::max(0.0, -to_double(row.room));
     deficits += row.deficit;
-    killed += row.killed;
+    killed += row.killed != 0 ? 1 : 0;
     shocked += row.shocked;
     limits_pending += row.limit_pending;
     limit += to_double(row.limit);

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "ledger/books/account_book.h"
 #include "operate/account.h"
 #include "protocol/exchange.h"
 #include "runtime/clock.h"
@@ -30,64 +31,94 @@ std::vector<NodeId> ask_until(Session& session, const Query& query, Duration tim
     }
 }
 
-bool may_have_orders(Session& session, AccountId id) {
+enum class Left : std::uint8_t { none, unknown, some };
+
+Left orders_of(Session& session, AccountId id) {
     const auto details =
         session.details(session.file().settings.topology.shard_of(id), {id}, cancel_patience);
-    if (!details || !details->front().adopted.empty()) return true;
+    if (!details) return Left::unknown;
+    if (!details->front().adopted.empty()) return Left::some;
     std::set<NodeId> gateways;
+    bool has_lost_one = false;
     for (const HolderRow& holder : details->front().holders) {
-        if (holder.state == HolderState::adopted) continue;
-        if (holder.state != HolderState::leased) return true;
-        gateways.insert({Role::gateway, gateway_of(holder.incarnation)});
+        if (holder.state == HolderState::leased) {
+            gateways.insert({Role::gateway, gateway_of(holder.incarnation)});
+        } else if (holder.state != HolderState::adopted) {
+            has_lost_one = true;
+        }
     }
     const Activity activity = activity_of(session, id, {gateways.begin(), gateways.end()});
-    return !activity.orders.empty() || !activity.silent.empty();
+    if (!activity.orders.empty()) return Left::some;
+    return has_lost_one || !activity.silent.empty() ? Left::unknown : Left::none;
 }
 
-// A shard's figures can miss a small order, so this is no proof that there is none.
-bool seems_to_have_orders(Session& session, const Command& revive) {
-    constexpr Money rounding{5'000};
-    if (revive.scope == Scope::gateway) {
-        const auto view = session.client().ask<GatewayView>({{Role::gateway, revive.target}},
-                                                            GatewayQuery{}, cancel_patience);
-        return !view || view->message.open_orders != 0;
-    }
+// Of all the accounts whose orders are being cancelled. A shard's figures only say which to ask.
+Left orders_of_killed(Session& session) {
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         const auto view = session.look({.shard = shard, .with_accounts = 1}, cancel_patience);
-        const auto has_some = [&](const AccountRow& row) {
-            return row.killed != 0 && row.exposure > rounding;
-        };
-        if (view && std::ranges::any_of(view->message.accounts, has_some)) return true;
+        if (!view) return Left::unknown;
+        for (const AccountRow& row : view->message.accounts) {
+            if (row.killed != raw(ledger::Halt::stop_and_cancel) || row.exposure == Money{})
+                continue;
+            if (const Left left = orders_of(session, row.account); left != Left::none) return left;
+        }
     }
-    return false;
+    return Left::none;
+}
+
+// An exchange that the cancels have not reached has none waiting, so the orders themselves tell.
+Left orders_under(Session& session, const Command& halt) {
+    if (halt.scope == Scope::account) return orders_of(session, account_in(halt));
+    if (halt.scope == Scope::desk) return orders_of_killed(session);
+    if (halt.scope == Scope::gateway) {
+        const auto view = session.client().ask<GatewayView>({{Role::gateway, halt.target}},
+                                                            GatewayQuery{}, cancel_patience);
+        if (!view) return Left::unknown;
+        return view->message.open_orders != 0 ? Left::some : Left::none;
+    }
+    const std::vector<NodeId> exchanges = session.file().nodes(Role::exchange);
+    const auto views = session.client().ask_each<venue::ExchangeView>(
+        exchanges, venue::ExchangeControl{}, cancel_patience);
+    if (std::ranges::any_of(views, [](const auto& each) { return each.second.open_orders != 0; }))
+        return Left::some;
+    return views.size() == exchanges.size() ? Left::none : Left::unknown;
+}
+
+// Waits for the orders to end. If that can't be seen, it gives the exchanges `time_to_hear`.
+std::string who_has_not_confirmed(Session& session, const Command& halt, Duration timeout,
+                                  Duration time_to_hear) {
+    const Instant deadline = runtime::now() + timeout;
+    for (Instant heard_by = runtime::now() + time_to_hear;;) {
+        const Left left = orders_under(session, halt);
+        if (left == Left::none && halt.scope == Scope::account) return {};
+        const auto waiting = ask_until<venue::ExchangeView>(
+            session, venue::ExchangeControl{}, cancel_patience,
+            [](const auto& view) { return view.cancels_waiting == 0; });
+        const Instant now = runtime::now();
+        if (!waiting.empty()) {
+            heard_by = now + time_to_hear;
+        } else if (left == Left::none || (left == Left::unknown && now >= heard_by)) {
+            return {};
+        }
+        if (now >= deadline) return waiting.empty() ? "an exchange" : node_name(waiting.front());
+        std::this_thread::sleep_for(ask_again_after);
+    }
 }
 
 }  // namespace
 
-std::vector<NodeId> exchanges_with_cancels_waiting(Session& session) {
-    return ask_until<venue::ExchangeView>(
-        session, venue::ExchangeControl{}, cancel_patience,
-        [](const auto& view) { return view.cancels_waiting == 0; });
+std::string who_has_not_cancelled(Session& session, const Command& kill) {
+    return who_has_not_confirmed(session, kill, cancel_patience, {});
 }
 
-// An exchange that has just come back has had no cancel yet, and so has none waiting.
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout) {
-    const bool for_one = names_one_account(revive);
-    const Instant deadline = runtime::now() + timeout;
-    const bool is_doubtful = for_one || seems_to_have_orders(session, revive);
-    Instant told_by = runtime::now() + (is_doubtful ? cancels_repeated_within : Duration{});
-    while (!for_one || may_have_orders(session, account_in(revive))) {
-        const bool are_done = exchanges_with_cancels_waiting(session).empty();
-        if (!are_done) told_by = runtime::now() + cancels_repeated_within;
-        if (runtime::now() >= told_by) break;
-        if (runtime::now() >= deadline) {
-            return failure(
-                "an exchange has not confirmed the kill's cancels, and a revive would end them; "
-                "bring it back, or add --confirm");
-        }
-        std::this_thread::sleep_for(ask_again_after);
-    }
-    return {};
+    const std::string who =
+        who_has_not_confirmed(session, revive, timeout, cancels_repeated_within);
+    if (who.empty()) return {};
+    return failure(
+        "{} has not confirmed the kill's cancels, and a revive would end them; bring it back, or "
+        "add --confirm",
+        who);
 }
 
 Result<> wait_for_day_orders(Session& session, Duration timeout) {

@@ -5,8 +5,9 @@
 
 namespace headroom::operate {
 
-// Those that are silent, or whose venue has yet to confirm a cancel, after a short wait.
-std::vector<NodeId> exchanges_with_cancels_waiting(Session& session);
+// After a short wait, an exchange where the kill's orders may still be open. Empty if there is
+// none.
+std::string who_has_not_cancelled(Session& session, const Command& kill);
 
 // A kill's cancels are repeated only until its revive.
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout);

@@ -179,8 +179,8 @@ void Planner::wait_for_superseded_prices() {
 }
 
 Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> date,
-                      Duration timeout) {
-    Planner planner(session, timeout);
+                      Duration timeout, Rest rest) {
+    Planner planner(session, timeout, rest);
     if (auto begun = planner.begin(); !begun) return tl::unexpected(begun.error());
     if (planner.day_is_dated_) planner.wait_for_superseded_prices();
     const bool is_today = !date || *date == planner.reference_->date();

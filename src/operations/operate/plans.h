@@ -8,11 +8,16 @@
 
 namespace headroom::operate {
 
+// What the exchanges must confirm. A day's start needs less than all, as a fill that comes after an
+// expiry is settled like the others.
+enum class Rest : std::uint8_t { whole, no_day_orders, none };
+
 // Whatever needs a closed day first waits for its orders to end, but for the good-till-cancelled,
 // and for its fills to be booked.
 class Planner {
 public:
-    Planner(Session& session, Duration timeout) : session_(session), timeout_(timeout) {}
+    Planner(Session& session, Duration timeout, Rest rest = Rest::whole)
+        : session_(session), timeout_(timeout), rest_(rest) {}
 
     // With no date, the next weekday; or one day on, while the cluster knows no date.
     Result<Plan> next_day(std::optional<Date> date);
@@ -46,7 +51,7 @@ private:
     Result<> wait_for_rest(const std::vector<InstrumentId>& ending = {});
     Result<> wait_for_close(Instant deadline);
     // What is in the way, or nothing.
-    std::string unrest_at_exchanges(const std::vector<InstrumentId>& ending);
+    std::string unrest_at_exchanges(const std::vector<InstrumentId>& ending, Rest rest);
     // It waits until `has` is set in it, if that is given.
     Result<Market> market(bool Market::*has = nullptr);
     Result<std::vector<AccountDetail>> books();
@@ -64,17 +69,18 @@ private:
 
     Session& session_;
     Duration timeout_;
+    Rest rest_;
     std::shared_ptr<const Reference> reference_;
     std::vector<HaltRow> halts_;  // Of all but single accounts.
     bool day_closed_ = false;
     bool day_is_dated_ = false;
     bool has_no_order_on_its_way_ = false;
 
-    friend Result<> add_next_day(Session&, Command&, std::optional<Date>, Duration);
+    friend Result<> add_next_day(Session&, Command&, std::optional<Date>, Duration, Rest);
 };
 
 // Gives an open_day its revision, unless the day is open or a load has dated it.
 Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> date,
-                      Duration timeout);
+                      Duration timeout, Rest rest = Rest::no_day_orders);
 
 }  // namespace headroom::operate

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration rest_asked_every = 20ms;
 constexpr Duration exchange_patience = 1s;
+constexpr Duration rest_patience = 1s;  // Of a plan that can do with less than the whole.
 
 }  // namespace
 
@@ -52,17 +53,19 @@ Result<> Planner::wait_for_close(Instant deadline) {
     return {};
 }
 
-std::string Planner::unrest_at_exchanges(const std::vector<InstrumentId>& ending) {
+std::string Planner::unrest_at_exchanges(const std::vector<InstrumentId>& ending, Rest rest) {
     const std::vector<NodeId> exchanges = session_.file().nodes(Role::exchange);
     const RestQuery query{static_cast<std::uint64_t>(nanos(runtime::now())), ending};
     const auto answers =
         session_.client().ask_each<RestAnswer>(exchanges, query, exchange_patience);
+    if (rest == Rest::none) return {};
     for (const NodeId exchange : exchanges) {
         const auto answer = answers.find(exchange);
         if (answer == answers.end() || answer->second.id != query.id) {
             return node_name(exchange) + " doesn't say which orders are open";
         }
-        if (answer->second.unsettled != 0) return node_name(exchange) + " " + answer->second.cause;
+        if ((rest == Rest::whole ? answer->second.unsettled : answer->second.day_orders) != 0)
+            return node_name(exchange) + " " + answer->second.cause;
     }
     return {};
 }
@@ -73,10 +76,13 @@ Result<> Planner::wait_for_rest(const std::vector<InstrumentId>& ending) {
     if (!has_no_order_on_its_way_) {
         if (auto closed = wait_for_close(deadline); !closed) return closed;
     }
+    const Instant content_from = std::min(runtime::now() + rest_patience, deadline);
     while (true) {
-        const std::string unrest = unrest_at_exchanges(ending);
+        const bool is_last = runtime::now() >= deadline;
+        const std::string unrest =
+            unrest_at_exchanges(ending, runtime::now() < content_from ? Rest::whole : rest_);
         if (unrest.empty()) return {};
-        if (runtime::now() >= deadline) return tl::unexpected(unrest);
+        if (is_last) return tl::unexpected(unrest);
         std::this_thread::sleep_for(rest_asked_every);
     }
 }

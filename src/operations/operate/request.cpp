@@ -218,12 +218,13 @@ Result<> plan_day(Session& session, const Request& request, Command& open_day, D
     const auto reply = session.look({.brief = 1}, timeout);
     if (!reply) return tl::unexpected(reply.error());
     // A load has waited for them already.
-    if (reply->message.day_closed != 0 && reply->message.day_is_dated == 0 &&
-        !Fields(request.fields).flag("confirm")) {
+    const bool confirms = Fields(request.fields).flag("confirm");
+    if (reply->message.day_closed != 0 && reply->message.day_is_dated == 0 && !confirms) {
         session.repair();
         if (auto ended = wait_for_day_orders(session, timeout); !ended) return ended;
     }
-    return add_next_day(session, open_day, date_in(request), timeout);
+    return add_next_day(session, open_day, date_in(request), timeout,
+                        confirms ? Rest::none : Rest::no_day_orders);
 }
 
 Result<> let_cancels_finish(Session& session, const Request& request, const Command& revive,
@@ -282,7 +283,7 @@ Result<Receipt> give(Session& session, const Request& request, Command command, 
     }
     if (command.kind == CommandKind::kill && command.flag != 0 &&
         receipt.state == CommandState::in_force)
-        receipt.cancels_waiting = exchanges_with_cancels_waiting(session);
+        receipt.not_cancelled_at = who_has_not_cancelled(session, command);
     const bool undoes =
         command.kind == CommandKind::revive || command.kind == CommandKind::open_day;
     if (undoes && receipt.state == CommandState::in_force)

@@ -33,9 +33,8 @@ struct Receipt {
     Duration elapsed{};
     std::string still_stopped_by;    // After an undo: a wider stop that covers the same orders.
     std::vector<std::string> notes;  // Such as the closed accounts that an import replaces.
-    std::vector<NodeId>
-        cancels_waiting;        // After a kill that cancels: the exchanges that aren't done.
-    bool is_overtaken = false;  // See CommandReply.
+    std::string not_cancelled_at;    // After a kill that cancels: an exchange that isn't done.
+    bool is_overtaken = false;       // See CommandReply.
 };
 
 // One thread at a time.

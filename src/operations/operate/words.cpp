@@ -214,12 +214,10 @@ std::string describe(const Receipt& receipt) {
     if (*receipt.state == CommandState::rejected) return receipt.error;
     if (!receipt.still_stopped_by.empty())
         return "undone everywhere, but its orders stay blocked by " + receipt.still_stopped_by;
-    if (!receipt.cancels_waiting.empty()) {
-        std::vector<std::string> names;
-        std::ranges::transform(receipt.cancels_waiting, std::back_inserter(names), node_name);
+    if (!receipt.not_cancelled_at.empty()) {
         return fmt::format(
             "in force everywhere, but {} has not confirmed the cancels; orders may still be live",
-            fmt::join(names, ", "));
+            receipt.not_cancelled_at);
     }
     if (*receipt.state == CommandState::in_force)
         return fmt::format("in force everywhere after {:.1f} ms",
