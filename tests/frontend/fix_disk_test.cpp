@@ -77,6 +77,23 @@ TEST_F(FixDisk, ARequestDoesNotOvertakeTheCheckOfItsOrder) {
     EXPECT_TRUE(session->ended);
 }
 
+TEST_F(FixDisk, NoCancelWaitsForTheDisk) {
+    send('D', "11=rests|" + terms);
+    replies();
+    holds_syncs = true;
+    send('D', "11=a|" + terms);
+    send('F', "11=ca|41=a|");
+    send('D', "11=b|" + terms);
+    send('q', "11=all|530=7|");
+    run();
+    EXPECT_THAT(backend->cancelled, ElementsAre(backend->token(1)));
+    finish_syncs();
+    run();
+    run();
+    EXPECT_THAT(backend->cancelled,
+                ElementsAre(backend->token(1), backend->token(2), backend->token(3)));
+}
+
 TEST_F(FixDisk, ALogoutIsAnsweredBeforeTheConnectionCloses) {
     holds_syncs = true;
     send('5', "");

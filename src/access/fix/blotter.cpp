@@ -82,7 +82,8 @@ bool Blotter::on_request(const Incoming& message) {
 bool Blotter::must_wait(const Incoming& message) const {
     if (unchecked_.empty()) return false;
     const std::string& type = message.field(tag::msg_type);
-    const bool names_one = type == "D" || type == "F" || type == "G" || type == "H";
+    if (type == "F" || type == "q") return false;  // They go out once their orders have tokens.
+    const bool names_one = type == "D" || type == "G" || type == "H";
     if (!names_one || unchecked_.size() >= unchecked_max) return true;
     return std::ranges::any_of(std::array{tag::cl_ord_id, tag::orig_cl_ord_id}, [&](int tag) {
         const Ticket* ticket = store_.find(message.field(tag));

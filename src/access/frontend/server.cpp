@@ -59,6 +59,7 @@ std::size_t Server::turn(Duration wait) {
         if (peer->session) send(now, *peer);
         const bool worked = !peer->session && peer->service.on_turn();
         backlog_ = backlog_ || peer->backlog || worked;
+        if (peer->is_gone && !peer->backlog) peer->session->ended = true;
         const bool ended = peer->session && peer->session->ended;
         if (ended) {
             note_end(now, peer->session->complaint);
@@ -76,7 +77,7 @@ void Server::on_ready(Peer& peer) {
     const bool open = peer.socket.receive();
     serve(runtime::now(), peer);
     if (open) return;
-    peer.session->ended = true;
+    peer.is_gone = true;
     if (const auto problem = peer.socket.stream().problem(); !problem.empty()) {
         peer.session->refuse(std::string(problem));
     }
@@ -115,10 +116,11 @@ void Server::serve(Instant now, Peer& peer) {
 
 void Server::send(Instant now, Peer& peer) {
     Session& session = *peer.session;
+    if (peer.is_gone) return session.output.clear();
     if (session.output.empty() || now < peer.send_at) return;
     const bool open = peer.socket.send(session.output);
     if (!session.output.empty()) peer.send_at = now + send_again_after;
-    if (!open) session.ended = true;
+    if (!open) peer.is_gone = true;
     if (session.output.size() > output_bytes_max) session.refuse("it reads too slowly");
 }
 

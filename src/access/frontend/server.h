@@ -44,6 +44,7 @@ private:
         Instant accepted_at;
         Instant send_at;       // After the kernel has taken less than all.
         bool backlog = false;  // Its input holds more whole messages.
+        bool is_gone = false;  // It ends once that backlog has been served.
         bool widened = false;  // Its TCP window, which a stranger doesn't get.
     };
 
