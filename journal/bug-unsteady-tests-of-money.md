@@ -9,7 +9,7 @@ exposure of 10,059.40 for 66.
 to 198,685 in eight runs. The exposure was read just after a change of leader, when it is only an upper bound: the other 9,993.40 was the last
 leader's allotment to its lender, which counts until every gateway has reported. Restarting a leader shows the same amount.
 
-**Fix.** `feed.ticks_per_s = 0` holds the simulated feed still, and the tests of the risk desk and of days use it. `upgrade` waits until the exposure
+**Fix.** `feed.ticks_per_s = 0` holds the simulated feed still, and the tests of an account's figures and of days use it. `upgrade` waits until the exposure
 equals its proved part. No bound was changed.
 
 **Test.** Those two.

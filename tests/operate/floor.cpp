@@ -14,7 +14,9 @@ Floor::Floor(std::uint32_t ledgers, std::uint32_t archivers,
     file.settings.archivers = archivers;
     file.settings.tick = 2ms;
     file.settings.ring_records = 1 << 14;
+#ifndef PRICES_WANDER
     file.ticks_per_s = 0;  // Money is compared, so prices move only when a test says so.
+#endif
     if (adjust) adjust(file);
     must(csv::write_reference(cluster::sample_reference(), folder_ / "reference"));
     cluster_ = support::create_cluster(file, folder_.path());
