@@ -157,6 +157,18 @@ TEST_P(Rule, ASurvivingGatewayAcknowledgesEverything) {
     expect_if_planted("unacknowledged");
 }
 
+TEST_P(Rule, OnlyItsOwnRestartExcusesAGatewayFromAcknowledging) {
+    scene.order(10, 1, {.acknowledged = false});
+    scene.restart(pick(0, 1));
+    expect_if_planted("unacknowledged");
+}
+
+TEST_P(Rule, ARestartExcusesNoApprovalFromTheRecords) {
+    scene.order(10, 1, {.sent = false, .recorded = pick(true, false), .acknowledged = false});
+    scene.restart(0);
+    expect_if_planted("lost_approval");
+}
+
 TEST_P(Rule, ARepeatedIdGetsItsFirstToken) {
     const Placed first = scene.order(10, 500);
     scene.repeat(20, first);

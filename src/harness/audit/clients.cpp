@@ -32,6 +32,10 @@ Incarnation Client::incarnation_of(const OrderRecord& order) const {
     return Incarnation{mark_at(incarnations, &order - orders.records.data()).first};
 }
 
+bool Client::outlived(const OrderRecord& order) const {
+    return !incarnations.empty() && Incarnation{incarnations.back().first} != incarnation_of(order);
+}
+
 Mark Client::amend_of(const OrderRecord& order) const {
     return mark_at(amends, &order - orders.records.data());
 }

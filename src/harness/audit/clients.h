@@ -16,6 +16,8 @@ struct Client {
 
     // Each takes a reference into `orders`.
     [[nodiscard]] Incarnation incarnation_of(const history::OrderRecord& order) const;
+    // Whether its process has been told since that the approval's incarnation is over.
+    [[nodiscard]] bool outlived(const history::OrderRecord& order) const;
     [[nodiscard]] history::Mark amend_of(const history::OrderRecord& order) const;
     [[nodiscard]] Money charge_of(const history::OrderRecord& order) const;
     // On the log's own clock, or `never`. `hint` is where the last search ended.

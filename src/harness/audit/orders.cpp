@@ -152,7 +152,7 @@ private:
             evidence_.clients[check.client].acknowledged_ns(order, acknowledgement_hint_);
         if (saved_ns != never) {
             findings_.saved_ns.add(saved_ns - order.decided_ns - order.answered_after_ns);
-        } else if (!fate.killed) {
+        } else if (!fate.killed && !evidence_.clients[check.client].outlived(order)) {
             findings_.add(Violation::unacknowledged, approval.time_ns, "{}: token {} of gateway {}",
                           name(), order.serial, evidence_.clients[check.client].gateway());
         }

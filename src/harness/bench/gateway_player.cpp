@@ -64,7 +64,10 @@ private:
     void on_acknowledged(std::uint64_t serial) override {
         log_.acknowledged(nanos(runtime::now()), serial);
     }
-    void on_restart(Incarnation /*incarnation*/) override { connect(); }
+    void on_restart(Incarnation incarnation) override {
+        log_.restarted(incarnation);
+        connect();
+    }
 
     Gateway gateway_;
     std::vector<std::int64_t> called_ns_;

@@ -4,6 +4,7 @@
 
 #include "bench/spread.h"
 #include "runtime/clock.h"
+#include "runtime/ping.h"
 #include "venue/control.h"
 
 namespace headroom::bench {
@@ -55,6 +56,11 @@ Injector::Injector(cluster::LocalCluster& cluster, history::Recorder& recorder)
     : cluster_(cluster), log_(recorder.open<history::FaultRecord>(NodeId{Role::tool})) {}
 
 Result<> Injector::take_snapshots(const std::vector<workload::Fault>& faults) {
+    // The search for the leader has little time, so its connections are opened now.
+    if (std::ranges::count(faults, leader_name, &workload::Fault::node) != 0) {
+        std::ignore = cluster_.client().ask_each<runtime::Pong>(cluster_.file().replicas(0),
+                                                                runtime::Ping{}, 5s);
+    }
     std::set<std::string> nodes;
     for (const workload::Fault& fault : faults) {
         if (fault.action != Action::rollback) continue;

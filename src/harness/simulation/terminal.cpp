@@ -103,7 +103,10 @@ private:
         found->second->last_report = report.kind;
     }
 
-    void on_restart(Incarnation /*incarnation*/) override { connect(); }
+    void on_restart(Incarnation incarnation) override {
+        log_.restarted(incarnation);
+        connect();
+    }
 
     Terminal& terminal_;
     World& world_;

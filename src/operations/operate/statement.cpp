@@ -90,14 +90,13 @@ private:
             }
             if (!own) continue;
             const Contract& known = ours_.contract(*own);
-            if (!contract.is_option() || contract.has_own_root) {
+            if (!contract.is_option() || contract.has_own_root ||
+                (known.has_own_root && statement_.with_root.contains(symbol))) {
                 label(*own, symbol, sector);
             } else if (needs_root(contract, known)) {
                 const auto [root, is_new] = roots_.try_emplace(known.underlying);
                 if (is_new) root->second = unused_root(ours_, known.underlying);
                 label(*own, symbol, root->second);
-            } else if (known.has_own_root && statement_.with_root.contains(symbol)) {
-                label(*own, symbol, sector);
             } else {
                 label(*own, symbol, ours_.instrument(*own).sector);
             }

@@ -1,5 +1,7 @@
 #include "history/client_log.h"
 
+#include <utility>
+
 namespace headroom::history {
 namespace {
 
@@ -26,10 +28,7 @@ ClientLog::ClientLog(Recorder& recorder, std::uint32_t gateway, std::size_t orde
 void ClientLog::answered(const Order& order, const Answer& answer, Timing timing, Script script) {
     const std::uint8_t flags = flags_of(order, answer) | (answer.asked ? OrderRecord::asked : 0);
     // Marks go first, so that a kill in between leaves no order without its marks.
-    if (answer.reason == Reason::none && answer.token.incarnation != incarnation_) {
-        incarnation_ = answer.token.incarnation;
-        marks_.append({MarkKind::incarnation, orders_.size(), raw(incarnation_), 0});
-    }
+    if (answer.reason == Reason::none) restarted(answer.token.incarnation);
     if ((flags & OrderRecord::amend) != 0) {
         marks_.append(
             {MarkKind::amend, orders_.size(), order.replaces.token.serial, answer.charge.micros});
@@ -56,6 +55,11 @@ void ClientLog::answered(const Order& order, const Answer& answer, Timing timing
         .reason = answer.reason,
         .flags = flags,
     });
+}
+
+void ClientLog::restarted(Incarnation incarnation) {
+    if (std::exchange(incarnation_, incarnation) == incarnation) return;
+    marks_.append({MarkKind::incarnation, orders_.size(), raw(incarnation), 0});
 }
 
 void ClientLog::acknowledged(std::int64_t time_ns, std::uint64_t serial) {

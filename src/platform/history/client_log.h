@@ -28,6 +28,8 @@ public:
 
     // As Listener::on_acknowledged.
     void acknowledged(std::int64_t time_ns, std::uint64_t serial);
+    // As Listener::on_restart.
+    void restarted(Incarnation incarnation);
 
     [[nodiscard]] std::uint64_t size() const { return orders_.size(); }
 
