@@ -8,6 +8,7 @@
 #include "model/run.h"
 #include "publish/inbox.h"
 #include "records/v2/layout.h"
+#include "support/known_issue.h"
 #include "support/results.h"
 
 namespace headroom::operate {
@@ -217,6 +218,18 @@ TEST_F(Night, ARestartedFeedReplacesNoPriceOnceTheStockHasTraded) {
         inbox.take_ticks(ticks);
         EXPECT_EQ(ticks.at(0).price, price_near(published)) << heard;
     }
+}
+
+// Ledgers that have restarted with the feed have only the statement's price to tell it.
+TEST_F(Night, ARestartOfEverythingOnAnExDateReplacesNoLivePrice) {
+    found({});
+    load({"ACME,,tech,stock,1,95,0.12\n"});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    inbox.inherit_outlived(ours().opening_prices());
+    for (const double price : {100.6, 100.8, 101.0}) inbox.put_price({}, "ACME", price_near(price));
+    std::vector<prices::Tick> ticks;
+    inbox.take_ticks(ticks);
+    support::known_issue("ex-date-restart", [&] { EXPECT_EQ(ticks.at(0).price, price_near(101)); });
 }
 
 TEST_F(Night, ARiseAfterTheCloseIsNoDividend) {
