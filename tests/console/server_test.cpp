@@ -29,6 +29,8 @@ protected:
             {"127.0.0.1", ntohs(address_.sin_port)},
             [](const HttpRequest& /*request*/) { return HttpResponse{}; }, {},
             [](const std::string& token) { return token == "ann" ? keeps_connection : none; }));
+        // The library makes its statics now. The thread sanitizer can't see how it guards them.
+        ASSERT_EQ(status_of("GET / HTTP/1.1\r\n\r\n"), "HTTP/1.1 200");
     }
     Descriptor send_raw(const std::string& bytes) {
         Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
