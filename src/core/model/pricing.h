@@ -1,7 +1,9 @@
 // What one unit of an instrument is worth, now and under a shock.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "protocol/reference.h"
 
@@ -34,11 +36,29 @@ struct Valuation {
     double slope = 0;  // The value's derivative by `ratio`.
 };
 
-// A future can fall through zero, so its risk doesn't shrink with its price below this.
+// Contract::kept_floor is zero for none, or a power of two, counted from this many below one.
+inline constexpr int kept_floor_bias = 16;
+
+// A future can fall through zero, so its risk doesn't shrink with its price below this: half of its
+// opening price, or what it has kept from its listing. One that is listed at zero has a floor of
+// one.
 inline double price_floor(const Contract& contract) {
     const bool floored =
         contract.kind == InstrumentKind::future || (contract.is_option() && contract.on_future);
-    return floored ? std::abs(to_double(contract.opening_price)) / 2 : 0;
+    if (!floored) return 0;
+    const double half = std::abs(to_double(contract.opening_price)) / 2;
+    if (contract.kept_floor == 0) return half > 0 ? half : 1;
+    return std::max(half, static_cast<double>(1U << contract.kept_floor) / (1 << kept_floor_bias));
+}
+
+// A future keeps the floor that it was listed with, rounded down, when it gets a new opening price.
+inline Contract with_floor_of(const Contract& before, Contract after) {
+    after.kept_floor = before.kept_floor;
+    if (before.kind == InstrumentKind::future && before.kept_floor == 0 &&
+        before.opening_price != after.opening_price) {
+        after.kept_floor = std::clamp(std::ilogb(price_floor(before)) + kept_floor_bias, 1, 31);
+    }
+    return after;
 }
 
 // On its last day an option still has that day's trading ahead of it.

@@ -139,6 +139,7 @@ Result<InstrumentId> Reference::add(Instrument instrument) {
         }
         added.retired = std::max(added.retired, contract(added.underlying).retired);
         added.opening_price = contract(added.underlying).opening_price;
+        added.kept_floor = contract(added.underlying).kept_floor;
         added.sector = contract(added.underlying).sector;
         added.on_future = contract(added.underlying).kind == InstrumentKind::future;
     } else {
@@ -298,12 +299,13 @@ void Reference::take(const Edition& edition) {
         all.push_back({id, edition_of(id), contract(id)});
     }
     for (const Revised& each : edition.contracts) all.at(index_of(each.instrument)) = each;
-    // An option follows its underlying in these three.
+    // An option follows its underlying in these four.
     for (Revised& each : all) {
         const Revised& underlying = all[index_of(each.contract.underlying)];
         if (underlying.instrument != each.contract.underlying) continue;
         const Contract before = each.contract;
         each.contract.opening_price = underlying.contract.opening_price;
+        each.contract.kept_floor = underlying.contract.kept_floor;
         each.contract.sector = underlying.contract.sector;
         if (each.contract.retired == 0) each.contract.retired = underlying.contract.retired;
         if (each.contract != before) each.edition = edition.number;

@@ -36,7 +36,7 @@ struct Contract {
     bool pays_cash : 1 = false;     // Exercise delivers nothing. An underlying passes it on.
     bool has_own_root : 1 = false;  // See Reference::root_of().
     bool has_last_day : 1 = false;  // For a future: `expiry_days` counts.
-    std::uint8_t unused : 5 = 0;
+    std::uint8_t kept_floor : 5 = 0;  // See model::price_floor(). An underlying passes it on.
     double multiplier = 1;
     double scan_range = 0;
     Price opening_price;     // Of the underlying.

@@ -1,6 +1,7 @@
 #include "operate/plan.h"
 
 #include "client/names.h"
+#include "model/pricing.h"
 #include "model/run.h"
 
 namespace headroom::operate {
@@ -65,8 +66,9 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
     if (before.retired != after.retired) {
         parts.emplace_back(after.retired != 0 ? "stops trading" : "trades again");
     }
-    if (before == after) return;
-    plan.revision.contracts.push_back({.instrument = id, .contract = after});
+    const Contract next = model::with_floor_of(before, after);
+    if (before == next) return;
+    plan.revision.contracts.push_back({.instrument = id, .contract = next});
     if (!parts.empty())
         plan.differences.push_back(fmt::format("{}: {}", symbol, fmt::join(parts, ", ")));
 }
