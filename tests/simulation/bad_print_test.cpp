@@ -22,7 +22,9 @@ TEST_F(BadPrint, ALowVolatilityIsNoRoomForAWriter) {
     const InstrumentId far = blueprint.firm.add(Instrument{"FAR", "metals", call}).value();
     const AccountId writer = add_account(blueprint.firm, 3000, {{far, 0, -6000}});
     start();
+    const double offer = charge(sale(roomy, 1, far), 0.01);
     print(far, 0.03, 6s);
+    EXPECT_GE(charge(sale(roomy, 1, far), 0.01), 0.99 * offer);
     EXPECT_NE(reason(0, sale(writer, 1000), 20ms), Reason::none);
 }
 

@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include <list>
-#include <ranges>
 
 #include "base/descriptor.h"
 #include "base/invariant.h"
@@ -170,8 +169,9 @@ private:
     // As many runs as there are slots always get the whole timeout. If a program is slow to start,
     // all its copies are set aside, and these are the nearest to an answer.
     [[nodiscard]] bool is_eldest(const Run& run) const {
-        return std::ranges::any_of(runs_ | std::views::take(file_.risk_slots),
-                                   [&](const Run& each) { return &each == &run; });
+        const auto place =
+            std::ranges::find_if(runs_, [&](const Run& each) { return &each == &run; });
+        return std::distance(runs_.begin(), place) < std::ptrdiff_t{file_.risk_slots};
     }
 
     static void ask(Instant now, Run& run, std::uint64_t id) {

@@ -1,0 +1,30 @@
+#include "bad_print.h"
+#include "support/known_issue.h"
+
+namespace headroom::sim {
+namespace {
+
+using KnownIssuesPrints = BadPrint;
+
+TEST_F(KnownIssuesPrints, ABidAtAHighPrintIsChargedForWhatItOverpays) {
+    start();
+    print(alfa, 200, 50ms);
+    const double charged = charge(order(roomy, 1), 200);
+    support::known_issue("bid-at-a-bad-print", [&] { EXPECT_GE(charged, 112); });
+}
+
+TEST_F(KnownIssuesPrints, AnotherOptionsVolatilityCostsAHolderNothing) {
+    const AccountId writer = add_account(blueprint.firm, 20'000, {{alfa_call, 0, -500}});
+    start();
+    ASSERT_TRUE(insist(0, order(writer, 1, delta), 100ms));
+    int denials = 0;
+    for (int turn = 0; turn < 200; ++turn) {
+        cluster().market().set(alfa_put, price_near(turn % 2 == 0 ? 3 : 0.3));
+        world().run_for(1500us);
+        denials += ask(0, order(writer, 1, delta)).approved() ? 0 : 1;
+    }
+    support::known_issue("others-volatility-refuses-holders", [&] { EXPECT_EQ(denials, 0); });
+}
+
+}  // namespace
+}  // namespace headroom::sim
