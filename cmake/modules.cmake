@@ -34,9 +34,9 @@ function(headroom_live)
     set_tests_properties(${ARGN} PROPERTIES LABELS threads PROCESSORS 8)
 endfunction()
 
-# headroom_live_parts(NAME COUNT) runs a long live GoogleTest program as NAME, NAME_2 and so on, each
-# with a share of its tests. They start before the shorter ones.
-function(headroom_live_parts name count)
+# headroom_parts(NAME COUNT) runs a long GoogleTest program as NAME, NAME_2 and so on, each with a
+# share of its tests, and sets NAME_parts to those names. They start before the shorter ones.
+function(headroom_parts name count)
     foreach(part RANGE 1 ${count})
         set(test ${name})
         if(part GREATER 1)
@@ -44,8 +44,9 @@ function(headroom_live_parts name count)
             add_test(NAME ${test} COMMAND test_${name})
         endif()
         math(EXPR index "${part} - 1")
-        headroom_live(${test})
         set_tests_properties(${test} PROPERTIES COST 100 ENVIRONMENT
                              "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${index}")
+        list(APPEND tests ${test})
     endforeach()
+    set(${name}_parts ${tests} PARENT_SCOPE)
 endfunction()
