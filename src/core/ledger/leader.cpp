@@ -18,6 +18,7 @@ Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
       intake_(office_, sessions_, budgets_, recovery_, policies),
       runs_(office_, budgets_, policies),
       drop_copies_(office_, budgets_, node, now),
+      left_out_(office_, budgets_),
       commands_(office_, sessions_, budgets_),
       revisions_(office_, sessions_, budgets_, prices),
       views_(office_, budgets_, recovery_),
@@ -52,7 +53,8 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_command) ||
            take(now, from, frame, &Leader::on_shard_query) ||
            take(now, from, frame, &Leader::on_account_query) ||
-           recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame);
+           recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame) ||
+           left_out_.on_message(now, from, frame);
 }
 
 void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
@@ -125,6 +127,7 @@ Instant Leader::on_tick(Instant now) {
     if (now >= work_due_) {
         sessions_.on_tick(now);
         drop_copies_.book_held(now);
+        left_out_.on_tick(now);
         revisions_.on_tick(now);
         if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
         const bool opening = runs_.on_tick(now);

@@ -6,6 +6,7 @@
 #include "ledger/failover/detour.h"
 #include "ledger/intake.h"
 #include "ledger/leases/roll_call.h"
+#include "ledger/left_out.h"
 #include "ledger/limits/runs.h"
 #include "ledger/revisions.h"
 #include "ledger/views.h"
@@ -60,6 +61,7 @@ private:
     Intake intake_;
     Runs runs_;
     DropCopies drop_copies_;
+    LeftOutSearch left_out_;
     Commands commands_;
     Revisions revisions_;
     Views views_;

@@ -89,6 +89,10 @@ struct Dropped {
 struct HeldFillsBooked {
     std::vector<Money> unit_charges;
 };
+// The accounts that have a fill which version 1 left out. Each gets one held fill, for an operator.
+struct LeftOutHeld {
+    std::vector<AccountId> accounts;
+};
 // Takes the account's snapshot, and makes the results of its earlier ones stale.
 struct RunStarted {
     AccountId account{};
@@ -191,7 +195,7 @@ using ShardRecord =
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
-                 PricesArrived, HaltKept>;
+                 PricesArrived, HaltKept, LeftOutHeld>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

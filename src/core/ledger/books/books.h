@@ -109,6 +109,7 @@ public:
     void apply(const records::Sealed& record);
     void apply(const Command& command);
     void apply(const records::HeldFillsBooked& record);
+    void apply(const records::LeftOutHeld& record);
     void apply(const records::EditionConfirmed& record);
     void apply(const records::PriceArrived& record);
     void apply(const records::PricesArrived& record);
@@ -184,6 +185,9 @@ public:
         return held_counts_;
     }
 
+    // Version 1 may have left some out, and no leader has looked yet. See left_out.h.
+    [[nodiscard]] bool may_lack_old_fills() const { return may_lack_old_fills_; }
+
     // Imported accounts have no positions there.
     [[nodiscard]] const Reference& reference() const { return reference_; }
     [[nodiscard]] Extent founding() const { return founding_; }
@@ -209,6 +213,7 @@ private:
     // Each takes a checkpoint without its format byte, and is false if that is damaged.
     bool restore_current(Bytes bytes, bool is_v2);
     bool restore_v1(Bytes bytes);
+    [[nodiscard]] bool has_unbooked_fills() const;
 
     AccountBook& edit(AccountId id);
     void add_cash(AccountId id, WideMicros amount);
@@ -246,6 +251,7 @@ private:
     Extent founding_;
     std::map<AccountId, std::vector<Position>> unopened_;  // Its own imported accounts.
     std::map<AccountId, std::uint32_t> held_counts_;
+    bool may_lack_old_fills_ = false;
     Standing standing_;
     // By retired instrument: its underlying's price when positions in it were settled.
     std::map<InstrumentId, Price> final_prices_;

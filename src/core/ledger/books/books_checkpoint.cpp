@@ -117,6 +117,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           noted_volatilities_, pairs_of(final_prices_),
                           std::vector(just_split_.begin(), just_split_.end()),
                           pairs_of(standing_.nights)});
+    wire::put(out, static_cast<std::uint8_t>(may_lack_old_fills_));
     return true;
 }
 
@@ -125,7 +126,11 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     Sequel sequel;
     if (!(is_v2 ? take_fields_v2(bytes, state_) : wire::take(bytes, state_))) return false;
     if (!wire::take(bytes, rest)) return false;
-    if ((!is_v2 && !wire::take(bytes, sequel)) || !bytes.empty()) return false;
+    if (!is_v2 && !wire::take(bytes, sequel)) return false;
+    // Earlier checkpoints end here.
+    std::uint8_t may_lack = 0;
+    may_lack_old_fills_ = wire::take(bytes, may_lack) ? may_lack != 0 : has_unbooked_fills();
+    if (!bytes.empty()) return false;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;
     noted_volatilities_ = sequel.noted_volatilities;

@@ -117,6 +117,7 @@ void Books::apply(const records::Dropped& record) {
         }
         // Its gateway has reported it, and it must not count as on its way for ever.
         if (event.is_left_to_operator() || is_for_former_holder(event)) end_transit(event);
+        if (record.holds_fills == 0 && event.kind == DropKind::fill) may_lack_old_fills_ = true;
         if (record.holds_fills != 0 && can_hold(event)) {
             HeldFill& held = state_.held_fills.emplace_back(HeldFill{record.exchange, event});
             held.event.token = {};
@@ -136,6 +137,24 @@ void Books::apply(const records::HeldFillsBooked& record) {
         book(static_cast<std::uint32_t>(fill.exchange), fill.event);
         if (--held_counts_.at(fill.event.account) == 0) held_counts_.erase(fill.event.account);
     }
+}
+
+void Books::apply(const records::LeftOutHeld& record) {
+    may_lack_old_fills_ = false;
+    for (const AccountId id : record.accounts) {
+        if (reference_.generation_at(id) != 0) continue;
+        state_.held_fills.emplace_back(HeldFill{0, {.account = id}}).event.leave_to_operator();
+        ++held_counts_[id];
+    }
+}
+
+bool Books::has_unbooked_fills() const {
+    std::uint64_t seen = 0;
+    for (const DropCursor& each : state_.cursors) {
+        seen += each.fills_through + each.fills_ahead.size();
+    }
+    const auto is_fill = [](const HeldFill& each) { return each.event.kind == DropKind::fill; };
+    return seen > state_.fills + std::ranges::count_if(state_.held_fills, is_fill);
 }
 
 // Once an exchange has listed a login's orders, every later event there ends one of them.

@@ -138,6 +138,7 @@ bool Books::restore_v1(Bytes bytes) {
     }
     for (const auto& each : old.accounts) state.accounts.push_back(upgrade(each, reference_));
     state_ = std::move(state);
+    may_lack_old_fills_ = has_unbooked_fills();
     std::erase_if(unopened_, [&](const auto& each) {
         return !owns(each.first) || account(each.first).opened != 0;
     });
