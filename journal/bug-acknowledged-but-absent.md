@@ -13,4 +13,4 @@ one.
 **Test.** `Requests.AnApprovalThatOnlyTheNextIncarnationSavesIsNotAcknowledged`.
 
 **Cost.** A caller must drop its unacknowledged approvals at `on_restart`. The audit's `unacknowledged` demanded the wrong
-acknowledgement, and now ends there too. It still requires such an approval to be recorded.
+acknowledgement, and now [excuses what was unsaved](bug-saved-but-unacknowledged.md). It still requires such an approval to be recorded.

@@ -163,6 +163,19 @@ TEST_P(Rule, OnlyItsOwnRestartExcusesAGatewayFromAcknowledging) {
     expect_if_planted("unacknowledged");
 }
 
+TEST_P(Rule, ARestartExcusesOnlyWhatTheIncarnationHadNotSaved) {
+    const std::uint64_t serial = scene.order(10, 1, {.acknowledged = false}).answer.token.serial;
+    scene.restart(0, pick(serial - 1, serial));
+    expect_if_planted("unacknowledged");
+}
+
+TEST_P(Rule, TheNextIncarnationsAcknowledgementIsNoSubstitute) {
+    const std::uint64_t serial = scene.order(10, 1, {.acknowledged = false}).answer.token.serial;
+    scene.acknowledge(20, 0, pick(serial, serial + 1));
+    scene.restart(0, serial);
+    expect_if_planted("unacknowledged");
+}
+
 TEST_P(Rule, ARestartExcusesNoApprovalFromTheRecords) {
     scene.order(10, 1, {.sent = false, .recorded = pick(true, false), .acknowledged = false});
     scene.restart(0);

@@ -189,6 +189,17 @@ void Scene::reclaim(double ms, std::uint32_t gateway) {
     saved(ms, {{TraceKind::reclaimed, 0, {number_of(gateway)}}});
 }
 
+void Scene::restart(std::uint32_t gateway, std::uint64_t saved) {
+    const Trace ended =
+        make_trace(TraceKind::incarnation_ended, gateway, number_of(gateway), saved);
+    gateway_traces_.at(gateway).append({ns(100, first_gateway + gateway), ended});
+    clients_.at(gateway).restarted(Incarnation{12'345});
+}
+
+void Scene::acknowledge(double ms, std::uint32_t gateway, std::uint64_t serial) {
+    clients_.at(gateway).acknowledged(ns(ms, first_gateway + gateway), serial);
+}
+
 std::vector<Trace> Scene::start_run(double ms, Money error, AccountId account) {
     Book& book = books_[raw(account)];
     const std::int64_t run = ++book.run;

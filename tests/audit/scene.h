@@ -71,7 +71,9 @@ public:
     void saved(double ms, const std::vector<Trace>& events);
     void leader(double ms, const Trace& event);
     void reclaim(double ms, std::uint32_t gateway);
-    void restart(std::uint32_t gateway) { clients_.at(gateway).restarted(Incarnation{12'345}); }
+    // Its incarnation ends, having saved up to that serial, and its clients are told.
+    void restart(std::uint32_t gateway, std::uint64_t saved = 0);
+    void acknowledge(double ms, std::uint32_t gateway, std::uint64_t serial);
 
     // For the first account. Returns the run's events, to pass to saved() when it completes.
     std::vector<Trace> start_run(double ms, Money error = {}, AccountId account = {});

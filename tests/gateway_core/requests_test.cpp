@@ -102,6 +102,21 @@ TEST_F(Requests, AnApprovalThatOnlyTheNextIncarnationSavesIsNotAcknowledged) {
     EXPECT_GE(acknowledged, next.serial);
 }
 
+TEST_F(Requests, WhatAnIncarnationSavedIsAcknowledgedThoughItEndsBeforeThePoll) {
+    start();
+    const Token token = approve(order(roomy, 10));
+    world().run_for(50ms);
+    ASSERT_EQ(view().unsaved_records, 0U);
+    ASSERT_LT(acknowledged, token.serial);
+    world().pause(node);
+    world().run_for(3s);
+    world().resume(node);
+    world().run_for(1s);
+    ASSERT_NE(view().incarnation, token.incarnation);
+    poll();
+    EXPECT_GE(acknowledged, token.serial);
+}
+
 TEST_F(Requests, AnAmendOfALiveStopCannotTakeItsCollarToAStopFurtherOut) {
     start();
     const auto stop_order = [&](double stop, double price, Replaced replaces = {}) {

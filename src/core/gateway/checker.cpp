@@ -51,7 +51,7 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
       waiting_(std::min<std::size_t>(reserve_ / 2, 16384), Waiting{}),
       acknowledged_(ring.head()),
       announced_(board.incarnation.load()),
-      noted_(announced_) {
+      noted_(announced_.load()) {
     waiting_.clear();  // It was filled so that its pages are mapped before the first order.
 }
 
@@ -399,7 +399,9 @@ std::size_t Checker::poll(Listener& listener) {
     // An approval's answer must come before its acknowledgement, so this is read first.
     std::uint64_t saved = ring_.tail();
     // What a later incarnation saves of this one's ring never left, and the records call it absent.
-    if (board_.incarnation.load(std::memory_order_acquire) != announced_) saved = 0;
+    const bool has_ended = board_.incarnation.load(std::memory_order_acquire) != announced_;
+    if (has_ended) saved = saved_at_end_.load();
+    const std::uint64_t owed = saved;
     borrower_.collect();
     std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
     if (saved > acknowledged_ && answer_when_ != AnswerWhen::recorded) {
@@ -416,8 +418,8 @@ std::size_t Checker::poll(Listener& listener) {
     for (Report report; events < poll_batch && reports_.pop(report); ++events) {
         listener.on_report(report);
     }
-    const Incarnation incarnation = board_.incarnation.load(std::memory_order_acquire);
-    if (incarnation != announced_ && reports_.read_available() == 0) {
+    if (has_ended && acknowledged_ >= owed && reports_.read_available() == 0) {
+        const Incarnation incarnation = board_.incarnation.load(std::memory_order_acquire);
         announced_ = incarnation;
         note_incarnation(incarnation);
         acknowledged_ = std::max(acknowledged_, last_inherited_);

@@ -27,6 +27,10 @@ public:
 
     // For the agent.
     void set_business_date(Date date) { judge_.set_business_date(date); }
+    // Also for the agent, before the next incarnation begins.
+    void note_end(Incarnation ended) {
+        if (ended == announced_.load()) saved_at_end_.store(ring_.tail());
+    }
 
     void expect(const Order& order) const { warmer_.expect(order); }
     [[nodiscard]] Answer check(const Order& order);
@@ -102,7 +106,8 @@ private:
     std::uint32_t polls_ = 0;
     Instant timed_from_;
     std::uint64_t acknowledged_;
-    Incarnation announced_;
+    std::atomic<Incarnation> announced_;
+    std::atomic<std::uint64_t> saved_at_end_{0};  // By that incarnation itself, once it has ended.
     Incarnation noted_;
     std::uint64_t last_inherited_ = 0;  // No approval up to this serial is of that incarnation.
 };

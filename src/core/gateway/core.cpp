@@ -59,10 +59,14 @@ Instant Core::on_tick(Instant now) {
     const PriceGuard::Moved moved = market_.on_tick(now);
     life_->take_reports();
     if (life_->ended()) {
+        const Incarnation ended = board_.incarnation.load();
         around_.host.log(
             Severity::warning,
             fmt::format("incarnation {:016x} was given up for dead; starting a new one",
-                        raw(board_.incarnation.load())));
+                        raw(ended)));
+        around_.host.trace(
+            make_trace(TraceKind::incarnation_ended, index_, ended, around_.ring.tail()));
+        checker_.note_end(ended);
         const std::vector<OrderRequest> cancels = life_->waiting_cancels();
         life_.reset();
         life_ = begin_life();

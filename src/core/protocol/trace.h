@@ -39,6 +39,9 @@ enum class TraceKind : std::uint32_t {
     entry_applied = 11,
     // Saved. subject: account. values: a deposit, or a withdrawal if negative.
     transfer_saved = 12,
+    // Gateway, if its process lives on. subject: gateway. values: incarnation, the last serial that
+    // the keepers had told it was saved.
+    incarnation_ended = 13,
 };
 
 struct Trace {

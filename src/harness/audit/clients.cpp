@@ -45,10 +45,10 @@ Money Client::charge_of(const OrderRecord& order) const {
     return times(order.unit_charge, std::max(order.quantity, 0)).value_or(money_max);
 }
 
-std::int64_t Client::acknowledged_ns(const OrderRecord& order, std::size_t& hint) const {
+const Mark* Client::acknowledgement_of(const OrderRecord& order, std::size_t& hint) const {
     hint = partition_near(acknowledgements, hint,
                           [&](const Mark& mark) { return mark.first < order.serial; });
-    return hint == acknowledgements.size() ? never : acknowledgements[hint].second;
+    return hint == acknowledgements.size() ? nullptr : &acknowledgements[hint];
 }
 
 std::vector<Client> read_clients(const History& history, const Clocks& clocks) {

@@ -20,9 +20,9 @@ struct Client {
     [[nodiscard]] bool outlived(const history::OrderRecord& order) const;
     [[nodiscard]] history::Mark amend_of(const history::OrderRecord& order) const;
     [[nodiscard]] Money charge_of(const history::OrderRecord& order) const;
-    // On the log's own clock, or `never`. `hint` is where the last search ended.
-    [[nodiscard]] std::int64_t acknowledged_ns(const history::OrderRecord& order,
-                                               std::size_t& hint) const;
+    // The first that reaches its serial, or null. `hint` is where the last search ended.
+    [[nodiscard]] const history::Mark* acknowledgement_of(const history::OrderRecord& order,
+                                                          std::size_t& hint) const;
 };
 
 std::vector<Client> read_clients(const history::History& history, const Clocks& clocks);

@@ -167,8 +167,8 @@ private:
         out.integer(std::int64_t{order.called_before_ns} + order.answered_after_ns);
         out.integer(std::int64_t{order.intended_before_ns} + order.answered_after_ns);
         std::size_t hint = 0;
-        const std::int64_t saved_ns = is_approved ? client.acknowledged_ns(order, hint) : never;
-        saved_ns == never ? out.blank() : time(out, saved_ns + offset_ns);
+        const Mark* saved = is_approved ? client.acknowledgement_of(order, hint) : nullptr;
+        saved == nullptr ? out.blank() : time(out, saved->second + offset_ns);
         out.end_row();
     }
 

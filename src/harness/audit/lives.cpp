@@ -82,9 +82,13 @@ Lives::Lives(const Topology& topology, const std::vector<Source<TraceRecord>>& t
         fates_.push_back(find_fate(client, clients, outages));
     }
     for (const auto& log : traces) {
-        if (log.header->node.role == Role::gateway) continue;
         for (const TraceRecord& record : log.records) {
-            read(record.trace, record.time_ns + log.offset_ns);
+            const Trace& trace = record.trace;
+            if (log.header->node.role != Role::gateway) {
+                read(trace, record.time_ns + log.offset_ns);
+            } else if (trace.kind == TraceKind::incarnation_ended) {
+                life_of(static_cast<Incarnation>(trace.values[0])).saved_at_end = trace.values[1];
+            }
         }
     }
     for (Life& life : lives_) {

@@ -25,6 +25,8 @@ struct Life {
     Incarnation incarnation{};
     std::vector<Lease> leases;  // By shard.
     std::int64_t death_ns = never;
+    // If its process outlived it, the last serial that it saved itself.
+    std::uint64_t saved_at_end = UINT64_MAX;
 };
 
 // What became of the process behind a Client.

@@ -148,16 +148,19 @@ private:
         const OrderRecord& order = *check.order;
         const Approval& approval = orders_.approvals[check.approval];
         const Fate fate = evidence_.lives.fate_of(check.client);
-        const std::int64_t saved_ns =
-            evidence_.clients[check.client].acknowledged_ns(order, acknowledgement_hint_);
-        if (saved_ns != never) {
-            findings_.saved_ns.add(saved_ns - order.decided_ns - order.answered_after_ns);
-        } else if (!fate.killed && !evidence_.clients[check.client].outlived(order)) {
+        const Client& client = evidence_.clients[check.client];
+        const Mark* acknowledgement = client.acknowledgement_of(order, acknowledgement_hint_);
+        // A later incarnation's acknowledgement says nothing to the caller about this approval.
+        const std::uint64_t saved_at_end = evidence_.lives[approval.life].saved_at_end;
+        if (acknowledgement != nullptr && acknowledgement->first <= saved_at_end) {
+            findings_.saved_ns.add(acknowledgement->second - order.decided_ns -
+                                   order.answered_after_ns);
+        } else if (!fate.killed && !(order.serial > saved_at_end && client.outlived(order))) {
             findings_.add(Violation::unacknowledged, approval.time_ns, "{}: token {} of gateway {}",
-                          name(), order.serial, evidence_.clients[check.client].gateway());
+                          name(), order.serial, client.gateway());
         }
         if (approval.recorded) return;
-        if (saved_ns != never) {
+        if (acknowledgement != nullptr) {
             report_lost(approval.time_ns, approval, order.serial, "was acknowledged");
         } else if (approval.sent) {
             report_lost(approval.time_ns, approval, order.serial, "reached an exchange");
