@@ -21,9 +21,9 @@ using AdoptedClose = Scenario;
 
 TEST_F(AdoptedClose, GivesItsRightBackWhenItIsCancelledBesideAnOrdinarySale) {
     start();
-    ASSERT_EQ(reason(0, sale(investor, 1000), 100ms), Reason::none);
     const Ticket& close = ask(0, closing(investor, 1000), 100ms);
     ASSERT_TRUE(close.approved());
+    ASSERT_EQ(reason(0, sale(investor, 1000), 100ms), Reason::none);
     world().run_for(1s);
     cluster().apply(Fault::kill, gateway_node(0));
     cluster().apply(Fault::start, gateway_node(0));

@@ -14,6 +14,14 @@ protected:
         world().run_for(20ms);
         return ticket;
     }
+    const Ticket& offer(std::uint32_t gateway, Order order, double price, double stop = 0) {
+        order.price = price_near(price);
+        if (stop != 0) order.handling.stop_price = price_near(stop);
+        const Ticket& ticket = ask(gateway, order, 100ms);
+        EXPECT_TRUE(ticket.approved());
+        world().run_for(20ms);
+        return ticket;
+    }
     void sell(std::uint32_t gateway, Quantity quantity) {
         EXPECT_EQ(reason(gateway, filling(sale(investor, quantity)), 100ms), Reason::none);
     }
@@ -129,6 +137,60 @@ TEST_F(ReduceOnly, IsCancelledOnceOtherFillsLeaveTooLittle) {
     EXPECT_EQ(ordinary.last_report, std::nullopt);
 }
 
+TEST_F(ReduceOnly, OpensNoShortRightAfterAnOrdinarySale) {
+    start();
+    for (Order each : {sale(investor, 1000), closing(investor, 1000)}) {
+        each.venue_data = venue::fill_after(500'000, 1000);
+        cluster().gateway(0).send(each, 100ms);
+    }
+    // Both are due when it wakes, as if one buyer had taken them in turn.
+    const NodeId exchange{Role::exchange, 0};
+    world().run_for(450ms);
+    cluster().apply(Fault::pause, exchange);
+    world().run_for(100ms);
+    cluster().apply(Fault::resume, exchange);
+    world().run_for(2s);
+    EXPECT_EQ(position(investor), 0);
+}
+
+TEST_F(ReduceOnly, OpensNoShortAfterASaleThatTheLedgerHasNotHeardOf) {
+    start();
+    cluster().tool().control(0, {.action = venue::ExchangeAction::stall_fills, .stall = 30ms});
+    ask(1, closing(investor, 1000));
+    world().run_for(10ms);
+    sell(0, 1000);
+    world().run_for(5ms);
+    ASSERT_EQ(reason(1, filling(closing(investor, 1000))), Reason::none);
+    world().run_for(1s);
+    EXPECT_EQ(position(investor), 0);
+}
+
+TEST_F(ReduceOnly, IsCancelledOnceOrdersThatWouldTradeFirstLeaveTooLittle) {
+    start();
+    const Ticket& target = offer(0, closing(investor, 600), 105);
+    world().run_for(5s);
+    offer(1, sale(investor, 400), 104);
+    const Ticket& behind = offer(1, sale(investor, 1), 106);
+    offer(1, sale(investor, 1000), 105);
+    EXPECT_EQ(target.last_report, std::nullopt);
+    Order amend = sale(investor, 1);
+    amend.replaces = {behind.answer.value_or(Answer{}).token, 1};
+    offer(1, amend, 104);
+    EXPECT_EQ(target.last_report, ReportKind::cancelled);
+    EXPECT_EQ(open_orders(), 3U);
+}
+
+TEST_F(ReduceOnly, ATargetAndAStopBothRest) {
+    start();
+    offer(0, sale(investor, 1000), 105);
+    const Ticket& stop = offer(0, closing(investor, 1000), 100, 95);
+    offer(1, sale(investor, 1000), 89, 90);
+    world().run_for(1s);
+    EXPECT_EQ(open_orders(), 3U);
+    offer(1, sale(investor, 1), 95, 96);
+    EXPECT_EQ(stop.last_report, ReportKind::cancelled);
+}
+
 TEST_F(ReduceOnly, ItsOwnFillsCancelNothingThoughItsGatewayHasNotReportedThem) {
     start();
     Order halved = closing(investor, 600);
@@ -146,8 +208,7 @@ TEST_F(ReduceOnly, ItsOwnFillsCancelNothingThoughItsGatewayHasNotReportedThem) {
 TEST_F(ReduceOnly, StaysSoAfterItsGatewayAndItsLeaderHaveDied) {
     start();
     rest(0, 700);
-    ASSERT_EQ(reason(0, sale(investor, 2000), 100ms), Reason::none);
-    world().run_for(20ms);
+    offer(0, sale(investor, 2000), 105);
     const std::array lost{gateway_node(0), cluster().leader(0)};
     for (const NodeId node : lost) cluster().apply(Fault::wipe, node);
     world().run_for(3s);

@@ -97,6 +97,7 @@ private:
     void cancel_for(Instant now, Slot slot, venue::Login& asker, const Token& token) override;
     void answer_mass_cancel(venue::Login& asker, const Token& token,
                             std::span<const Slot> slots) override;
+    bool is_unanswered(Slot slot) override { return ticket_in(slot).stage == Stage::sent; }
 
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
     void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);

@@ -1,6 +1,13 @@
 #include "venue/clearing.h"
 
 namespace headroom::venue {
+namespace {
+
+std::uint64_t key_of(AccountId account, InstrumentId instrument) {
+    return std::uint64_t{raw(account)} << 32 | raw(instrument);
+}
+
+}  // namespace
 
 Clearing::Clearing(Host& host, const Topology& topology, ExchangeObserver& observer)
     : host_(host), topology_(topology), observer_(observer) {
@@ -37,7 +44,12 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
 }
 
 Quantity& Clearing::net_fill(AccountId account, InstrumentId instrument) {
-    return net_fills_[std::uint64_t{raw(account)} << 32 | raw(instrument)];
+    return net_fills_[key_of(account, instrument)];
+}
+
+Quantity Clearing::net_fills_of(AccountId account, InstrumentId instrument) const {
+    const Quantity* net = net_fills_.find(key_of(account, instrument));
+    return net != nullptr ? *net : 0;
 }
 
 bool Clearing::happens(double chance) {

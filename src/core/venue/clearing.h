@@ -36,6 +36,7 @@ public:
     [[nodiscard]] std::uint64_t fills() const;
     [[nodiscard]] std::uint64_t backlog() const;
     [[nodiscard]] std::vector<NetFill> net_fills() const;
+    [[nodiscard]] Quantity net_fills_of(AccountId account, InstrumentId instrument) const;
     [[nodiscard]] Saved save() const;
     // `saved` must have a drop copy for each shard.
     void restore(const Saved& saved);

@@ -51,11 +51,17 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<CancelForDeficit>(frame, [&](const CancelForDeficit& cancel) {
         for (const Token& token : cancel.tokens) orders().cancel_for_deficit(now, token);
     });
+    host_.dispatch<HeldPositions>(frame, [&](const HeldPositions& told) {
+        if (told.shard >= settings_.topology.shards) return host_.reject_frame();
+        orders().on_positions(now, told);
+        orders().guard_reduce_only(now);
+    });
     host_.dispatch<RestQuery>(frame, [&](const auto& query) { on_rest_query(now, from, query); });
     on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
 }
 
 void Counter::flush(Instant now) {
+    orders().guard_reduce_only(now);
     orders().continue_lists();
     logins_.flush(now, host_);
     clearing_.flush(now);
@@ -146,6 +152,7 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
                             has_own ? own->packed : std::string_view());
         ++login.requests_wanted;
     }
+    orders().guard_reduce_only(now);
 }
 
 void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {

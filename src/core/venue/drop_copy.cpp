@@ -30,6 +30,20 @@ void DropCopy::flush(Instant now, Host& host) {
     }
 }
 
+std::optional<std::vector<DropEvent>> DropCopy::fills_after(std::uint64_t id) const {
+    if (id > fills_ || fills_ - id > backlog()) return std::nullopt;
+    std::vector<DropEvent> found(fills_ - id);
+    std::size_t missing = found.size();
+    const auto take = [&](const DropEvent& event) {
+        if (event.kind != DropKind::fill || event.id <= id) return;
+        if (std::exchange(found.at(event.id - id - 1), event).id == 0) --missing;
+    };
+    for (const auto& [until, event] : held_) take(event);
+    const auto& sent = stream_.unconfirmed();
+    for (auto event = sent.rbegin(); event != sent.rend() && missing > 0; ++event) take(*event);
+    return missing == 0 ? std::optional(std::move(found)) : std::nullopt;
+}
+
 DropCopy::Saved DropCopy::save() const {
     Saved saved{epoch_, fills_, stream_.first()};
     saved.events.assign(stream_.unconfirmed().begin(), stream_.unconfirmed().end());

@@ -31,6 +31,8 @@ public:
     void flush(Instant now, Host& host);
 
     [[nodiscard]] std::uint64_t fills() const { return fills_; }
+    // Each fill with a higher id, once. Empty if some are no longer kept, or this id is unknown.
+    [[nodiscard]] std::optional<std::vector<DropEvent>> fills_after(std::uint64_t id) const;
     [[nodiscard]] std::uint64_t end() const { return stream_.end(); }
     [[nodiscard]] std::uint64_t unconfirmed() const { return stream_.unconfirmed().size(); }
     [[nodiscard]] std::uint64_t backlog() const { return unconfirmed() + held_.size(); }

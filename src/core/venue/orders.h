@@ -6,6 +6,7 @@
 #include "venue/book.h"
 #include "venue/clearing.h"
 #include "venue/handlings.h"
+#include "venue/known_positions.h"
 #include "venue/logins.h"
 
 namespace headroom::venue {
@@ -35,6 +36,9 @@ public:
     // These two are in orders_deficit.cpp.
     [[nodiscard]] std::vector<RestingOrder> resting_of(Instant now, AccountId account) const;
     void cancel_for_deficit(Instant now, const Token& token);
+    void on_positions(Instant now, const HeldPositions& told) { positions_.on_told(now, told); }
+    // Cancels the reduce-only orders that changes since the last call have left nothing to close.
+    void guard_reduce_only(Instant now);
     void cancel_on_disconnect(Instant now, const Login& login);
     // Of the orders that outlive a day, cancels those in `ending` and counts the others.
     std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
@@ -80,6 +84,8 @@ protected:
                {token, {}, static_cast<std::int32_t>(slots.size()), ReportKind::mass_cancelled});
     }
     virtual void close_for_the_day(Instant now, Slot slot) { cancel(now, slot); }
+    // It may have traded on arrival, for all that is known yet.
+    virtual bool is_unanswered(Slot /*slot*/) { return false; }
     virtual void on_restored(Slot /*slot*/) {}
 
     static void report(Login& login, const Report& report) {
@@ -136,6 +142,9 @@ private:
     [[nodiscard]] std::vector<Slot> slots_beyond(AccountId account, Instant arrived_max,
                                                  std::span<const Closable> limits,
                                                  bool only_reduce_only) const;
+    // These two are in orders_reduce_only.cpp.
+    std::vector<Slot> slots_that_would_open(Instant now, const KnownPositions::Key& key);
+    bool ends_unstarted(Instant now, Slot slot);
     Listing take_listing(const Login& login, std::uint32_t shard);
     template <class Push>
     void list_part(const Listing& listing, std::size_t end, Push&& push) const;
@@ -143,6 +152,7 @@ private:
     Duration remember_for_;
     Duration lease_term_;
     ExchangeObserver& observer_;
+    KnownPositions positions_{clearing_};
     std::vector<Listing> listings_;
     std::vector<Listing> unasked_;  // Of closed logins, for shards that have yet to ask.
     std::uint64_t orders_received_ = 0;

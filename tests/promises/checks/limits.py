@@ -333,10 +333,18 @@ def _positions_known(story, order, at):
     return [-model.SIGNS[order.sent["side"]] * each for each in positions[min(fewest, most):]]
 
 
+def _may_trade_first(other, order):
+    sign = model.SIGNS[order.sent["side"]]
+    return (max(sign * each.sent["price"] for each in other.chain)
+            >= min(sign * each.sent["price"] for each in order.chain))
+
+
 def _lots_maybe_open(story, order, at):
-    """Of the reduce-only orders on its side, itself among them."""
-    return sum(each.sent["quantity"] for each in story.orders_of[order.account]
-               if all(each.sent[key] == order.sent[key] for key in ("closes", "symbol", "side"))
+    """Of the orders on its side that are reduce-only or ahead of it, itself among them."""
+    return sum(max(request.sent["quantity"] for request in each.chain)
+               for each in story.orders_of[order.account]
+               if all(each.sent[key] == order.sent[key] for key in ("symbol", "side"))
+               and (each.sent["closes"] or _may_trade_first(each, order))
                and each.at_exchange and not each.was_rejected and each.sent["at"] < at
                and at <= min([each.arrived_by + each.sent["life_s"] + UNDER_WAY_S_MAX,
                               *(request.cancelled_at for request in each.chain)]))

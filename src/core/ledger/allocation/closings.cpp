@@ -115,6 +115,7 @@ Quantity Closings::order_max(const ClosingKey& key) const {
 void Closings::grant(Session& session, Quantity quantity, ClosingGrant grant) {
     if (quantity != 0) {
         office_.commit(records::ClosingMoved{grant.key, session.incarnation, quantity, 0});
+        if (grant.key.right == Right::close) teller_.on_granted(grant.key);
     }
     grant.granted = stake_of(office_.books, grant.key, session.incarnation).granted;
     session.closings.push_back(grant);
@@ -201,7 +202,9 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage) {
 }
 
 void Closings::on_position_changed(AccountId id) {
-    if (!office_.books.account(id).closings.empty()) due_[id] = {};
+    if (office_.books.account(id).closings.empty()) return;
+    due_[id] = {};
+    teller_.on_position_changed(id);
 }
 
 // The holders are told too, so that they spend no more of what they have.
@@ -243,6 +246,7 @@ void Closings::trim(Instant now) {
     for (auto& [id, limit] : limits_) {
         if (limit.counted_from <= sessions_.confirmed_by_all()) limit.counted_from = 0;
     }
+    teller_.tell(now);
     TrimReduceOnly trim;
     for (auto next = due_.begin(); next != due_.end();) {
         auto& [id, due] = *next;

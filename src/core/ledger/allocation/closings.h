@@ -4,7 +4,8 @@
 // The right to close is granted on request, and never levelled. It buys no room. If other fills
 // shrink the position below the rights that are out, the exchange is told how much may rest. It may
 // only seem so, since an order's own fill can be booked before its gateway gives the right back.
-// But the exchange has already taken that fill off the order, and so cancels nothing for it.
+// But the exchange has already taken that fill off the order, and so cancels nothing for it. It is
+// also told the position, since only it knows in time which orders would trade first.
 //
 // In an account with a position limit, every other order needs the right to trade. Both rights
 // count against the limit, as either order may fill last. A gateway that uses this right is kept
@@ -13,6 +14,7 @@
 
 #include <map>
 
+#include "ledger/allocation/position_teller.h"
 #include "ledger/leases/sessions.h"
 #include "protocol/exchange.h"
 
@@ -57,6 +59,7 @@ private:
 
     Office& office_;
     Sessions& sessions_;
+    PositionTeller teller_{office_};
     std::map<AccountId, Limit> limits_;
     std::map<AccountId, Instant> due_;  // Accounts whose rights may be beyond their positions.
 };

@@ -1,0 +1,42 @@
+#include "ledger/allocation/position_teller.h"
+
+namespace headroom::ledger {
+
+void PositionTeller::on_granted(const ClosingKey& key) {
+    due_.insert(key.account);
+    told_[key.account].erase(key.instrument);
+}
+
+void PositionTeller::tell(Instant now) {
+    if (now >= repeat_at_) {
+        repeat_at_ = now + positions_told_every;
+        for (const auto& [id, told] : std::exchange(told_, {})) due_.insert(id);
+    }
+    const Books& books = office_.books;
+    std::map<std::uint32_t, std::vector<HeldPosition>> by_exchange;
+    for (const AccountId id : std::exchange(due_, {})) {
+        const AccountBook& book = books.account(id);
+        for (const ClosingStake& stake : book.closings) {
+            const InstrumentId instrument = stake.key.instrument;
+            if (stake.key.right != Right::close || stake.held() <= 0 ||
+                !books.reference().is_listed(instrument)) {
+                continue;
+            }
+            const Quantity position = book.position_in(instrument);
+            const auto [told, is_new] = told_[id].try_emplace(instrument, position);
+            if (std::exchange(told->second, position) == position && !is_new) continue;
+            const std::uint32_t exchange = exchange_of(office_.settings.topology, instrument,
+                                                       books.reference().contract(instrument));
+            by_exchange[exchange].push_back({id, instrument, position});
+        }
+    }
+    for (auto& [exchange, positions] : by_exchange) {
+        const DropCursor& cursor = books.cursor(exchange);
+        const Instant clock = office_.routes[exchange].clock;
+        if (clock == Instant::max() || !cursor.fills_ahead.empty()) continue;
+        office_.tell_exchange(exchange, HeldPositions{office_.shard, clock, cursor.fills_through,
+                                                      std::move(positions)});
+    }
+}
+
+}  // namespace headroom::ledger

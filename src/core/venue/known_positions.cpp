@@ -1,0 +1,60 @@
+#include "venue/known_positions.h"
+
+namespace headroom::venue {
+namespace {
+
+constexpr std::size_t orders_without_rest_max = 256;
+constexpr Duration rest_per_order = 5us;
+
+}  // namespace
+
+void KnownPositions::on_told(Instant now, const HeldPositions& told) {
+    if (now >= sweep_at_) {
+        sweep_at_ = now + positions_believed_for;
+        std::erase_if(known_, [&](const auto& each) { return !of(now, each.first); });
+    }
+    // Such a time is from before this machine's last boot.
+    if (told.read_at > now) return;
+    const auto unbooked = clearing_.drop_copy(told.shard).fills_after(told.fills_through);
+    if (!unbooked) return;
+    std::map<Key, Quantity> since;
+    for (const DropEvent& fill : *unbooked) {
+        since[{fill.account, fill.instrument}] += signed_quantity(fill.side, fill.quantity);
+    }
+    for (const auto& [account, instrument, quantity] : told.positions) {
+        const Key key{account, instrument};
+        Known& known = known_[key];
+        if (told.read_at < known.read_at) continue;
+        known.read_at = told.read_at;
+        known.less_net_fills = quantity + since[key] - clearing_.net_fills_of(account, instrument);
+        due_.insert(key);
+    }
+}
+
+std::optional<Quantity> KnownPositions::of(Instant now, const Key& key) const {
+    const auto known = known_.find(key);
+    if (known == known_.end() || known->second.read_at < now - positions_believed_for) return {};
+    return known->second.less_net_fills + clearing_.net_fills_of(key.first, key.second);
+}
+
+std::vector<KnownPositions::Key> KnownPositions::take_due(Instant now) {
+    std::vector<Key> keys;
+    std::erase_if(due_, [&](const Key& key) {
+        if (is_resting(now, key)) return false;
+        keys.push_back(key);
+        return true;
+    });
+    return keys;
+}
+
+bool KnownPositions::is_resting(Instant now, const Key& key) const {
+    const auto known = known_.find(key);
+    return known != known_.end() && now < known->second.rests_until;
+}
+
+void KnownPositions::rest_after_look(Instant now, const Key& key, std::size_t orders) {
+    if (orders <= orders_without_rest_max) return;
+    known_.at(key).rests_until = now + static_cast<std::int64_t>(orders) * rest_per_order;
+}
+
+}  // namespace headroom::venue

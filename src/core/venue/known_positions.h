@@ -1,0 +1,47 @@
+// The positions that ledgers have told an exchange of, brought up to its own latest fill.
+//
+// They are not saved: a ledger soon tells them again.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/positions.h"
+#include "venue/clearing.h"
+
+namespace headroom::venue {
+
+class KnownPositions {
+public:
+    using Key = std::pair<AccountId, InstrumentId>;
+
+    explicit KnownPositions(Clearing& clearing) : clearing_(clearing) {}
+
+    // Each becomes due. The shard must exist.
+    void on_told(Instant now, const HeldPositions& told);
+    [[nodiscard]] std::optional<Quantity> of(Instant now, const Key& key) const;
+
+    // Its orders have changed, and need a look if the position is known.
+    void make_due(const Key& key) {
+        if (!known_.empty() && known_.contains(key)) due_.insert(key);
+    }
+    // Those that are due, and not resting.
+    std::vector<Key> take_due(Instant now);
+    [[nodiscard]] bool is_resting(Instant now, const Key& key) const;
+    // So that looks at very many orders take a small part of the exchange's time.
+    void rest_after_look(Instant now, const Key& key, std::size_t orders);
+
+private:
+    struct Known {
+        Quantity less_net_fills = 0;
+        Instant read_at;
+        Instant rests_until;
+    };
+
+    Clearing& clearing_;
+    std::map<Key, Known> known_;
+    std::set<Key> due_;
+    Instant sweep_at_;
+};
+
+}  // namespace headroom::venue

@@ -1,0 +1,123 @@
+// Keeps a reduce-only order from resting behind orders that would leave it nothing to close.
+//
+// One buyer can take several orders before any fill is booked, so a ledger's trim comes too late.
+// But only those count that the same move would trade first: a target and a stop must both rest.
+#include "venue/orders.h"
+
+namespace headroom::venue {
+namespace {
+
+enum class Line : std::uint8_t { live, stops, open, close };
+
+struct Queued {
+    Slot slot = no_slot;
+    Line line = Line::live;
+    std::int64_t rank = 0;  // Within a line, the lowest trades first,
+    std::size_t age = 0;    // and of those the oldest, which has the lowest here.
+    Quantity quantity = 0;
+    bool reduce_only = false;
+    bool may_rest = true;
+    bool may_trade_at_once = false;
+
+    [[nodiscard]] bool is_before(const Queued& other) const {
+        return std::tie(line, rank, age) < std::tie(other.line, other.rank, other.age);
+    }
+};
+
+Line line_of(const Handling& handling, bool waits) {
+    if (handling.time_in_force == TimeInForce::at_the_open) return Line::open;
+    if (handling.time_in_force == TimeInForce::at_the_close) return Line::close;
+    return waits ? Line::stops : Line::live;
+}
+
+// `orders` are of one side, and oldest first.
+std::vector<Slot> slots_past_zero(std::vector<Queued> orders, Quantity closable) {
+    std::vector<Slot> beyond;
+    // As in a ledger's trim, or the two would cancel different ones.
+    Quantity left = closable;
+    std::erase_if(orders, [&](const Queued& each) {
+        if (!each.reduce_only) return false;
+        if (each.quantity <= left) return left -= each.quantity, false;
+        return beyond.push_back(each.slot), true;
+    });
+    std::vector<Queued> hasty;
+    std::ranges::copy_if(orders, std::back_inserter(hasty), &Queued::may_trade_at_once);
+    std::ranges::sort(orders, &Queued::is_before);
+    std::map<Line, Quantity> ahead;
+    for (const Queued& order : orders) {
+        if (!order.reduce_only) {
+            if (order.may_rest || order.line != Line::live) ahead[order.line] += order.quantity;
+            continue;
+        }
+        Quantity first = ahead[order.line];
+        for (const Queued& other : hasty) {
+            if (order.line != Line::live || other.age > order.age) break;
+            if (!other.may_rest || !other.is_before(order)) first += other.quantity;
+        }
+        if (first + order.quantity > closable) {
+            beyond.push_back(order.slot);
+        } else {
+            ahead[order.line] += order.quantity;
+        }
+    }
+    return beyond;
+}
+
+}  // namespace
+
+// An order whose cancel has left is ahead of no order that follows that cancel.
+std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPositions::Key& key) {
+    const std::optional<Quantity> position = positions_.of(now, key);
+    if (!position || positions_.is_resting(now, key)) return {};
+    const std::vector<Slot> slots = book_.slots_in(key.first, key.second);
+    positions_.rest_after_look(now, key, slots.size());
+    std::vector<Slot> beyond;
+    for (const Side side : {Side::buy, Side::sell}) {
+        std::vector<Queued> orders;
+        for (auto slot = slots.rbegin(); slot != slots.rend(); ++slot) {
+            const OpenOrder& order = book_[*slot];
+            if (order.side != side || order.open_quantity() <= 0 ||
+                order.cause != raw(CancelCause::exchange)) {
+                continue;
+            }
+            const Handling handling = handling_of(*slot);
+            const Line line = line_of(handling, order.is_handled && handlings_.at(*slot).waits);
+            const bool is_hasty = order.reduce_only == 0 && line == Line::live &&
+                                  (order.is_market || !handling.may_rest() || is_unanswered(*slot));
+            orders.push_back(
+                {.slot = *slot,
+                 .line = line,
+                 .rank = signed_quantity(
+                     side, line == Line::stops ? handling.stop_price.micros : -order.price.micros),
+                 .age = orders.size(),
+                 .quantity = order.open_quantity(),
+                 .reduce_only = order.reduce_only != 0,
+                 .may_rest = handling.may_rest(),
+                 .may_trade_at_once = is_hasty});
+        }
+        if (std::ranges::none_of(orders, &Queued::reduce_only)) continue;
+        const Quantity closable = std::max<Quantity>(0, -signed_quantity(side, *position));
+        std::ranges::copy(slots_past_zero(std::move(orders), closable), std::back_inserter(beyond));
+    }
+    return beyond;
+}
+
+bool Orders::ends_unstarted(Instant now, Slot slot) {
+    OpenOrder& order = book_[slot];
+    const std::vector<Slot> beyond = slots_that_would_open(now, {order.account, order.instrument});
+    if (std::ranges::find(beyond, slot) == beyond.end()) return false;
+    note_cause(slot, CancelCause::position_closed);
+    release(now, order, EventKind::cancelled);
+    remove(slot);
+    return true;
+}
+
+void Orders::guard_reduce_only(Instant now) {
+    for (const KnownPositions::Key& key : positions_.take_due(now)) {
+        for (const Slot slot : slots_that_would_open(now, key)) {
+            cancel_because(now, slot, CancelCause::position_closed);
+        }
+    }
+}
+
+}  // namespace headroom::venue

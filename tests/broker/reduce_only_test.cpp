@@ -1,0 +1,81 @@
+// A reduce-only order goes to no venue behind orders or fills that leave it nothing to close.
+#include "broker/broker_fixture.h"
+#include "protocol/positions.h"
+
+namespace headroom::broker {
+namespace {
+
+// The books are not saved and restored between steps, as that forgets the positions.
+class ReduceOnlyAtAVenue : public BrokerTest {
+protected:
+    void hold(Quantity quantity, std::uint64_t fills_through = 0, Duration age = {}) {
+        tell(venue::ledger, HeldPositions{0, now_ - age, fills_through, {{{}, {}, quantity}}});
+    }
+    static OrderRequest sale(std::uint64_t serial, double price, std::uint8_t flags = 0) {
+        OrderRequest request = order(serial, 100);
+        request.side = Side::sell;
+        request.price = price_near(price);
+        request.flags = flags;
+        return request;
+    }
+    static OrderRequest close(std::uint64_t serial, double price) {
+        return sale(serial, price, OrderRequest::reduce_only);
+    }
+    Lines sent_for(const OrderRequest& one) {
+        request({one});
+        run_for(5ms);
+        return new_requests();
+    }
+    void venue_says(Event event) {
+        event.id = books_ + event.id;
+        tell(self, Reported{event});
+    }
+    void sell_all() {
+        sent_for(sale(1, 100));
+        venue_says({.news = News::fill, .id = "1", .quantity = 100, .trade = "T"});
+    }
+};
+
+TEST_F(ReduceOnlyAtAVenue, AFillThatNoLedgerHasBookedCounts) {
+    hold(100);
+    sell_all();
+    EXPECT_EQ(sent_for(close(2, 99)), Lines{});
+    hold(100);
+    EXPECT_EQ(sent_for(close(3, 99)), Lines{});
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x100", "cancelled 2 x100", "cancelled 3 x100"}));
+}
+
+TEST_F(ReduceOnlyAtAVenue, AFillThatIsBookedCountsOnce) {
+    hold(200);
+    sell_all();
+    hold(100, 1);
+    EXPECT_EQ(sent_for(close(2, 99)), Lines{"order 2"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, AnOrderThatTheVenueHasNotAnsweredMayHaveTraded) {
+    hold(100);
+    sent_for(sale(1, 100));
+    EXPECT_EQ(sent_for(close(2, 99)), Lines{});
+    venue_says({News::accepted, "1"});
+    EXPECT_EQ(sent_for(close(3, 99)), Lines{"order 2"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, AnOrderWhoseCancelHasLeftIsAheadOfNone) {
+    hold(100);
+    sent_for(sale(1, 101));
+    sent_for(cancel(1));
+    EXPECT_EQ(sent_for(close(2, 102)), Lines{"order 2"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, APositionThatIsOldOrOvertakenCancelsNothing) {
+    run_for(10s);
+    hold(0, 0, positions_believed_for + 1ms);
+    EXPECT_EQ(sent_for(close(1, 102)), Lines{"order 1"});
+    hold(100);
+    hold(0, 0, 1ms);
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{});
+}
+
+}  // namespace
+}  // namespace headroom::broker
