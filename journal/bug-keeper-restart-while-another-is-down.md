@@ -13,6 +13,7 @@ Telling the two apart needs a fourth witness of B's last write: five copies, or 
 memory would cover the restart of a process but not of a machine, and would be a second way to rejoin, outside the
 model of recovery. It was not built.
 
-Two slow disks are the same kind of limit: an entry is saved at two, so it waits for the faster of them.
+Two slow disks are the same kind of limit. A fill counts once it is saved at two of three keepers, and any two include a
+slow one. Counting it at one would lose it with that disk, and choosing other keepers needs a quorum of these first.
 
 **Test:** `KnownIssues.AKeeperThatRestartsWhileAnotherIsDownSavesAgain`, which is expected to fail.

@@ -1,8 +1,10 @@
 // Archiving and trimming in a simulated cluster. Each test ends with an audit, which reads every
 // approval back, and so from the archive.
+#include "archive/pack.h"
 #include "journal/messages.h"
 #include "journal/users.h"
 #include "lookup/inquests.h"
+#include "records/shard_records.h"
 #include "simulation/scenario.h"
 
 namespace headroom::sim {
@@ -388,6 +390,26 @@ TEST_F(Archiving, ThePacksOfAnotherClusterAreNotServed) {
     EXPECT_FALSE(read_whole(gateways_journal()));
     cluster().disk(archiver).set_cluster(1);
     restart(archiver, packs());
+}
+
+TEST_F(Archiving, PacksThatNameNoClusterAreServedOnlyIfTheKeepersKnowTheirEpochs) {
+    start();
+    trade(8s);
+    const JournalId shard = journal::journal_of_shard(0);
+    ASSERT_GT(info(shard).dropped, 0);
+    const auto entries = read_whole(shard);
+    ASSERT_TRUE(entries);
+    // Another cluster's shard, whose packs sort after ours.
+    auto files = packs();
+    archive::PackWriter strangers(0);
+    archive::Draft draft;
+    ASSERT_TRUE(draft.add(shard, {1ULL << 32 | 12345, 1}, Buffer{records::shard_format}));
+    strangers.add(shard, draft);
+    const Buffer pack = strangers.finish(0);
+    files[archive::pack_file(1ULL << 60)] = {pack, pack.size()};
+    cluster().disk(archiver).set_cluster(1);
+    restart(archiver, files);
+    EXPECT_GE(read_whole(shard), entries);
 }
 
 TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {

@@ -110,6 +110,22 @@ TEST_F(Founding, AnotherClustersFolderIsRefusedAndSoIsItsWholeDataFolder) {
                 HasSubstr("the cluster that founding.toml names"));
 }
 
+TEST_F(Founding, WhatAnEarlierReleaseStoredIsExpectedOnlyInItsDataFolderAndIsNotClaimedUnseen) {
+    ClusterFile file = loaded();
+    must(found(file));
+    EXPECT_FALSE(must(predates_ids(file)));
+    write("data/founding.toml", "version = 1\n");
+    must(found(file));
+    EXPECT_TRUE(must(predates_ids(file)));
+
+    write("old/ledger-0000000000.log", "");
+    for (const std::string name : {"old", "new"}) {
+        must(claim_keepers_folder(folder_ / name, 7));
+        EXPECT_EQ(exists(folder_ / name / "cluster-id"), name == "new");
+    }
+    EXPECT_THAT(error_of(claim_keepers_folder(folder_ / "new", 8)), HasSubstr("another cluster"));
+}
+
 TEST_F(Founding, ASecretThatCantBeLookedAtIsNotReplaced) {
     ClusterFile file = loaded();
     must(found(file));

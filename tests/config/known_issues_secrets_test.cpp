@@ -17,11 +17,5 @@ TEST(KnownIssues, AGatewayDoesNotHoldTheKeyOfAKeeper) {
     support::known_issue("one_shared_secret", [&] { EXPECT_NE(gateways, keepers); });
 }
 
-TEST(KnownIssues, TheRingsAreNotWhereALogoutRemovesThem) {
-    const std::string rings = ClusterFile{}.rings_root();
-    support::known_issue("logout_removes_rings",
-                         [&] { EXPECT_FALSE(rings.starts_with("/dev/shm/")); });
-}
-
 }  // namespace
 }  // namespace headroom::config

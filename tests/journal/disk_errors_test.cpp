@@ -1,5 +1,6 @@
 // Disk errors that pass, on every disk at once, as when the nodes share one.
 #include "journal/messages.h"
+#include "journal/record.h"
 #include "journal/site.h"
 
 namespace headroom::journal {
@@ -109,6 +110,31 @@ TEST_F(Checkpointed, AFailedReadIsRepeated) {
     world.start(ledger(1));
     world.run_for(1s);
     EXPECT_NE(site.ledger_node(1)->shard(0).digest(), 0);
+}
+
+TEST_F(Checkpointed, TheBooksAndTheirCheckpointsOutlastWhicheverOperationFails) {
+    const JournalId shard = journal_of_shard(0);
+    for (const DiskAction action : {read, replace}) {
+        for (const int spared : {0, 1}) {
+            for (std::uint32_t index = 0; index < 3; ++index) {
+                site.disk(ledger(index))
+                    .fail_when([=, this, until = world.now() + 2s,
+                                seen = 0](const DiskRequest& job) mutable {
+                        return job.action == action && seen++ >= spared && world.now() < until;
+                    });
+                site.restart(ledger(index));
+            }
+            // Each replica checks that every entry follows from its state.
+            world.run_for(4s);
+            ASSERT_TRUE(site.advances(shard, 2s)) << raw(action) << " " << spared;
+            for (const std::uint32_t index : {1, 2}) {
+                const auto files = site.disk(ledger(index)).snapshot();
+                ASSERT_TRUE(parse_record(files.at("shard-0.checkpoint").written, 0));
+            }
+        }
+    }
+    EXPECT_TRUE(site.logged("Can't save a checkpoint"));
+    EXPECT_TRUE(site.reads_back(shard));
 }
 
 TEST_F(Checkpointed, OneThatIsAheadOfTheKeepersForAMomentRaisesNoAlert) {

@@ -46,12 +46,12 @@ public:
           settings_(settings),
           sizes_(sizes),
           client_(host.random()),
-          shelves_(host, disk),
+          shelves_(host, disk, settings.topology),
           recalls_(host, shelves_),
           trimmer_(host, settings, index) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        if (!loaded_) return;
+        if (!loaded_) return shelves_.on_message(now, from, frame);
         const auto recall = [&](journal::Recall& got) { on_recall(from, std::move(got)); };
         const auto query = [&](const ArchiveQuery& got) { on_query(now, from, got); };
         const auto listing = [&](const journal::Listing& got) { on_listing(got); };

@@ -7,18 +7,22 @@ namespace headroom::archive {
 using journal::DiskAction;
 using journal::Lane;
 
-Shelves::Shelves(Host& host, journal::Disk& disk)
+Shelves::Shelves(Host& host, journal::Disk& disk, const Topology& topology)
     : host_(host),
       disk_(disk),
       write_(host, disk),
       loading_(disk.start({.action = DiskAction::list})),
-      rereader_(host, disk, "restore that pack from a backup, or move it away") {}
+      rereader_(host, disk, "restore that pack from a backup, or move it away"),
+      kinship_(host, topology) {}
 
 bool Shelves::load(Instant now) {
     if (!loading_) return true;
     if (!rereader_.settled(now, loading_)) return false;
-    stage_ == Stage::listing ? on_listed() : on_read();
-    if (stage_ == Stage::reading_contents) return false;
+    if (stage_ == Stage::listing) {
+        on_listed();
+    } else if (!on_read(now)) {
+        return false;
+    }
     if (unread_.empty()) {
         if (foreign_ != 0) {
             host_.log(
@@ -51,7 +55,7 @@ void Shelves::on_listed() {
     stage_ = Stage::reading_offset;
 }
 
-void Shelves::on_read() {
+bool Shelves::on_read(Instant now) {
     const journal::FileInfo& file = unread_.front();
     std::optional<PackEnd> end;
     if (stage_ == Stage::reading_contents) {
@@ -63,9 +67,13 @@ void Shelves::on_read() {
                                 .file = file.name,
                                 .offset = std::min(*offset, file.size),
                                 .size = file.size});
-        return;
+        return false;
     }
-    if (end && !disk_.owns(end->cluster)) {
+    std::optional is_ours = !end || disk_.owns(end->cluster);
+    if (end && end->cluster == 0 && disk_.cluster() != 0)
+        is_ours = kinship_.is_ours(now, end->contents);
+    if (!is_ours) return false;
+    if (!*is_ours) {
         ++foreign_;
     } else if (end) {
         const auto place = static_cast<std::uint32_t>(numbers_.size() - unread_.size());
@@ -79,6 +87,7 @@ void Shelves::on_read() {
     }
     unread_.pop_front();
     stage_ = Stage::reading_offset;
+    return true;
 }
 
 const Catalog* Shelves::find(JournalId journal) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/catalog.h"
+#include "archive/kinship.h"
 #include "journal/log.h"
 #include "journal/rereader.h"
 
@@ -9,10 +10,13 @@ namespace headroom::archive {
 
 class Shelves {
 public:
-    Shelves(Host& host, journal::Disk& disk);
+    Shelves(Host& host, journal::Disk& disk, const Topology& topology);
 
-    // Reads the packs' contents. Nothing else may be called until this has returned true.
+    // Reads the packs' contents. Only the next may be called until this has returned true.
     bool load(Instant now);
+    void on_message(Instant now, NodeId from, Frame frame) {
+        kinship_.on_message(now, from, frame);
+    }
 
     [[nodiscard]] Catalog& catalog(JournalId journal) { return catalogs_[journal]; }
     [[nodiscard]] const Catalog* find(JournalId journal) const;
@@ -32,7 +36,8 @@ private:
     enum class Stage : std::uint8_t { listing, reading_offset, reading_contents };
 
     void on_listed();
-    void on_read();
+    // True once it is done with the pack.
+    bool on_read(Instant now);
 
     Host& host_;
     journal::Disk& disk_;
@@ -45,6 +50,7 @@ private:
     journal::Job loading_;
     journal::Rereader rereader_;
     std::deque<journal::FileInfo> unread_;  // The last of `numbers_`.
+    Kinship kinship_;
     std::size_t foreign_ = 0;
 };
 

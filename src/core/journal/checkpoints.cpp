@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstring>
+
 namespace headroom::journal {
 
 namespace {
@@ -73,7 +75,7 @@ void Checkpoints::keep(Buffer record) {
     }
 }
 
-bool Checkpoints::adopt(Bytes record) {
+bool Checkpoints::adopt(Bytes record, bool may_be_unnamed) {
     const auto parsed = parse_record(record, 0);
     if (!parsed || parsed->size() != record.size() || parsed->header.version != format_version ||
         parsed->header.kind != RecordKind::checkpoint ||
@@ -82,7 +84,7 @@ bool Checkpoints::adopt(Bytes record) {
                   fmt::format("Ignoring {}: it is damaged or of another version", file_));
         return false;
     }
-    if (!disk_.owns(parsed->header.saved)) {
+    if (!disk_.owns(parsed->header.saved) || (parsed->header.saved == 0 && !may_be_unnamed)) {
         host_.log(Severity::alert, fmt::format("Ignoring {}: it is another cluster's", file_));
         return false;
     }
@@ -98,7 +100,7 @@ void Checkpoints::finish_reading(Instant now) {
     if (stage_ == Stage::reading) stage_ = Stage::starting;
     if (!rereader_.settled(now, reading_)) return;
     const Job job = std::move(reading_);
-    if (job->absent || !adopt(job->data)) return;
+    if (job->absent || !adopt(job->data, disk_.owner().predates_ids)) return;
     record_ = {job, &job->data};
     on_disk_ = index_;
 }
@@ -183,7 +185,12 @@ void Checkpoints::on_part(Instant now, NodeId from, const CheckpointPart& part) 
     retries_ = 0;
     if (pulled_.size() < part.size) return pull(now);
     stage_ = Stage::idle;
-    if (adopt(pulled_)) keep(std::exchange(pulled_, {}));
+    if (!adopt(pulled_, true)) return;
+    // A peer's may be from an earlier release.
+    const std::uint64_t cluster = disk_.cluster();
+    std::memcpy(pulled_.data() + offsetof(RecordHeader, saved), &cluster, sizeof cluster);
+    close_record(pulled_, 0);
+    keep(std::exchange(pulled_, {}));
 }
 
 }  // namespace headroom::journal

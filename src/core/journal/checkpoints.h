@@ -49,7 +49,7 @@ private:
     void answer(NodeId from, const CheckpointQuery& query);
     void on_part(Instant now, NodeId from, const CheckpointPart& part);
     void pull(Instant now);
-    bool adopt(Bytes record);
+    bool adopt(Bytes record, bool may_be_unnamed);
     void keep(Buffer record);
     [[nodiscard]] Bytes record() const { return record_ ? Bytes(*record_) : Bytes{}; }
 

@@ -68,13 +68,22 @@ struct DiskJob : DiskRequest {
 };
 using Job = std::shared_ptr<DiskJob>;
 
+// The cluster that a folder belongs to.
+struct Owner {
+    std::uint64_t cluster = 0;
+    // A release that named no cluster in its files may have run on this machine.
+    bool predates_ids = true;
+};
+// It holds the id, in 16 hexadecimal digits.
+inline constexpr std::string_view owner_file = "cluster-id";
+
 class Disk {
 public:
     virtual ~Disk() = default;
     // Never blocks.
     virtual Job start(DiskRequest request) = 0;
-    // The id of the cluster that the folder belongs to, or zero.
-    [[nodiscard]] virtual std::uint64_t cluster() const { return 0; }
+    [[nodiscard]] virtual Owner owner() const { return {}; }
+    [[nodiscard]] std::uint64_t cluster() const { return owner().cluster; }
     // Whether a file that names this cluster, or with zero none, may be used here.
     [[nodiscard]] bool owns(std::uint64_t named) const { return named == 0 || named == cluster(); }
 };

@@ -49,6 +49,8 @@ public:
           topology_(settings.topology),
           hangup_silence_(settings.leader_timeout - 2 * settings.leader_heartbeat),
           self_{Role::keeper, index},
+          cluster_(disk.cluster()),
+          claim_(host, disk),
           store_(host, disk, sizes),
           loader_(std::in_place, host, disk, store_, [this](JournalId id) { return holds(id); }),
           fetches_(host, disk, store_),
@@ -59,7 +61,7 @@ public:
           }) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        if (loader_) return void(peers_.on_message(now, from, frame));
+        if (loader_ || is_unproven_) return void(peers_.on_message(now, from, frame));
         const auto if_held = [&](JournalId journal) {
             const bool held = holds(journal);
             if (!held) host_.reject_frame();
@@ -101,9 +103,12 @@ public:
         if (loader_) {
             peers_.on_tick(now);
             if (!loader_->on_tick(now, peers_.all_loaded())) return now + loading_tick;
+            is_unproven_ = loader_->found_no_owner();
             loader_.reset();
             peers_.on_loaded();
         }
+        if (is_unproven_ && !prove(now)) return now + loading_tick;
+        if (claim_.busy()) claim_.finish(now);
         for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
         fetches_.on_tick(now);
         peers_.on_tick(now);
@@ -115,6 +120,22 @@ public:
 private:
     [[nodiscard]] bool holds(JournalId journal) const {
         return Placement(topology_, journal).copy_on(self_).has_value();
+    }
+
+    // An earlier release's folder may be another cluster's. So nothing is served from it until the
+    // peers have reported on the shards, which they do only with journals that begin the same.
+    bool prove(Instant now) {
+        peers_.on_tick(now);
+        for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+            const JournalId journal = journal_of_shard(shard);
+            if (holds(journal) && !peers_.may_acknowledge(journal)) return false;
+        }
+        is_unproven_ = false;
+        const std::string text = fmt::format("{:016x}\n", cluster_);
+        claim_.start({.action = DiskAction::replace,
+                      .file = std::string(owner_file),
+                      .data = {text.begin(), text.end()}});
+        return true;
     }
 
     void on_append(Instant now, NodeId from, const Append& append) {
@@ -239,6 +260,9 @@ private:
     Topology topology_;
     Duration hangup_silence_;
     NodeId self_;
+    std::uint64_t cluster_;
+    bool is_unproven_ = false;
+    StubbornJob claim_;
     Store store_;
     std::optional<Loader> loader_;
     Fetches fetches_;

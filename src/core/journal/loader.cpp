@@ -66,6 +66,16 @@ void Loader::on_listed(const DiskJob& job) {
         // A summary whose segment was deleted must not be taken for a later one's.
         while (names.contains(log.summary_file(next_numbers_[id]))) ++next_numbers_[id];
     }
+    found_no_owner_ = disk_.cluster() != 0 && !segments_.empty() && !names.contains(owner_file);
+    if (found_no_owner_ && !disk_.owner().predates_ids) {
+        refused_ = true;
+        host_.log(
+            Severity::alert,
+            fmt::format(
+                "Can't start: the folder names no cluster, so it is older than this data folder; "
+                "move it away or, if it is this cluster's, write {:016x} into its file {}",
+                disk_.cluster(), owner_file));
+    }
 }
 
 void Loader::read_next() {

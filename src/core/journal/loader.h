@@ -22,6 +22,8 @@ public:
     // True once the store is ready. It never is if the files are of another version, or hold
     // a journal that doesn't belong on this keeper.
     bool on_tick(Instant now, bool peers_have_loaded);
+    // The folder has segments, and doesn't say whose they are.
+    [[nodiscard]] bool found_no_owner() const { return found_no_owner_; }
 
 private:
     struct Segment {
@@ -50,6 +52,7 @@ private:
     Rereader rereader_;
     std::deque<Segment> segments_;
     std::array<std::uint32_t, log_count> next_numbers_{};
+    bool found_no_owner_ = false;
     bool refused_ = false;
 };
 

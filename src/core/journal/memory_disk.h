@@ -44,8 +44,10 @@ public:
     void set_full(bool full) { full_ = full; }
     // Each job for which this is true fails, as in a passing fault, and harms nothing.
     void fail_when(std::function<bool(const DiskRequest&)> fails) { fails_ = std::move(fails); }
-    void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
-    [[nodiscard]] std::uint64_t cluster() const override { return cluster_; }
+    void set_cluster(std::uint64_t cluster, bool predates_ids = true) {
+        owner_ = {cluster, predates_ids};
+    }
+    [[nodiscard]] Owner owner() const override { return owner_; }
 
     // The next three drop all unfinished jobs, so destroy the node with them.
     // For any crash: each lane's running job is lost, done or torn, sector by sector.
@@ -78,7 +80,7 @@ private:
     Instant idle_at_;  // Under the cap.
     bool full_ = false;
     std::function<bool(const DiskRequest&)> fails_;
-    std::uint64_t cluster_ = 0;
+    Owner owner_;
 };
 
 }  // namespace headroom::journal

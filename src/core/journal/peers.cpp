@@ -117,6 +117,24 @@ void Peers::on_survey(Instant now, NodeId from, const Survey& survey) {
     host_.send(from, report);
 }
 
+// A shard's first saved entry has an epoch with 32 random bits, which all copies keep for good.
+bool Peers::is_from_stranger(NodeId from, const Report& report) {
+    const auto begins_otherwise = [&](const std::pair<JournalId, CopyState>& theirs) {
+        const auto& [journal, state] = theirs;
+        const Copy* own = is_shard(journal) ? store_.find(journal) : nullptr;
+        return own != nullptr && own->state.saved != 0 && state.saved != 0 &&
+               own->state.lineage.epoch_at(1) != state.lineage.epoch_at(1);
+    };
+    const bool is_stranger = std::ranges::any_of(report.copies, begins_otherwise);
+    if (!std::exchange(peer(from.index).is_stranger, is_stranger) && is_stranger) {
+        host_.log(Severity::alert,
+                  fmt::format("The shards' journals on keeper:{} and on this one are of different "
+                              "clusters; move away the folder of the keeper that two others name",
+                              from.index));
+    }
+    return is_stranger;
+}
+
 void Peers::on_report(Instant now, NodeId from, Report& report) {
     Peer& other = peer(from.index);
     if (report.nonce != other.nonce) return;
@@ -131,6 +149,8 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
         other.ask_at = std::min(other.ask_at, now + first_survey_interval);
         return;
     }
+
+    if (is_from_stranger(from, report)) return;
 
     const bool of_everything = other.changes == 0;
     other.changes = report.changes + 1;

@@ -49,6 +49,7 @@ private:
     struct Peer {
         Boot boot = 0;
         bool reported = false;
+        bool is_stranger = false;
         std::uint64_t nonce = 0;
         std::uint64_t changes = 0;
         Instant ask_at;
@@ -58,6 +59,7 @@ private:
     Peer& peer(std::uint32_t index);
     void on_survey(Instant now, NodeId from, const Survey& survey);
     void on_report(Instant now, NodeId from, Report& report);
+    bool is_from_stranger(NodeId from, const Report& report);
     [[nodiscard]] std::optional<std::size_t> shared_copy(JournalId journal, NodeId other) const;
 
     Host& host_;

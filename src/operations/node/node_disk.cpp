@@ -10,10 +10,14 @@ namespace headroom::node {
 Result<> with_disk(const config::ClusterFile& file, runtime::Loop& loop,
                    const std::function<void(journal::Disk&)>& run, std::uint64_t reserve_bytes) {
     const config::Path folder = file.disk_folder(loop.self());
+    const auto is_old = config::predates_ids(file);
+    if (!is_old) return tl::unexpected(is_old.error());
+    const auto claim =
+        loop.self().role == Role::keeper ? config::claim_keepers_folder : config::claim_folder;
     const auto opened = config::cluster_id(file).and_then([&](config::ClusterId cluster) {
-        return config::claim_folder(folder, cluster).and_then([&] {
-            return disk::open_file_disk(
-                folder, [&loop] { return loop.disk_delay(); }, reserve_bytes, cluster);
+        return claim(folder, cluster).and_then([&] {
+            return disk::open_file_disk(folder, [&loop] { return loop.disk_delay(); },
+                                        reserve_bytes, {cluster, *is_old});
         });
     });
     if (!opened) return tl::unexpected(opened.error());

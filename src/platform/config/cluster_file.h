@@ -55,8 +55,8 @@ struct ClusterFile {
     Path data_folder = "data";
     Path reference_folder = "reference";  // instruments.csv, accounts.csv and positions.csv.
     Path history_folder;                  // Empty: no history is recorded.
-    Path ring_folder;  // Empty: a folder under /dev/shm that is named after the data folder.
-    Path secret_file;  // Empty: cluster.key in secrets_folder().
+    Path ring_folder;                     // Empty: see ring_place.h.
+    Path secret_file;                     // Empty: cluster.key in secrets_folder().
 
     std::string host = "127.0.0.1";  // Of every node that names no other.
     // Nodes take fixed offsets from it. With zero, found() picks a free range and remembers it.

@@ -9,6 +9,7 @@
 #include "base/system_failure.h"
 #include "config/files.h"
 #include "config/free_ports.h"
+#include "config/ring_place.h"
 #include "config/secrets.h"
 #include "config/toml_text.h"
 #include "csv/reader.h"
@@ -17,6 +18,7 @@ namespace headroom::config {
 namespace {
 
 constexpr std::int64_t pins_version = 1;
+constexpr std::string_view named_key = "cluster_named_from_the_start";
 
 Path pins_path(const Path& data_folder) { return data_folder / "founding.toml"; }
 
@@ -96,6 +98,7 @@ Result<> pin_cluster(const ClusterFile& file, toml::table& pins) {
 }
 
 Result<> prepare_folders(const ClusterFile& file) {
+    remove_rings_of_other_boots(file.data_folder, {});
     for (const Path& folder : {file.data_folder, file.secrets_folder(), file.run_folder(),
                                file.data_folder / "logs", file.rings_root()}) {
         if (auto created = create_private_folder(folder); !created) return created;
@@ -127,6 +130,8 @@ Result<Descriptor> found(ClusterFile& file) {
     if (!before) return tl::unexpected(before.error());
     toml::table pins = *before;
     if (auto pinned = pin(file, pins); !pinned) return tl::unexpected(pinned.error());
+
+    if (before->empty()) pins.insert(named_key, true);
 
     // A secret that is kept elsewhere outlives its cluster too, and gives the next one the same id.
     const bool may_be_heir = !file.secret_file.empty() && file.is_on_one_machine();
@@ -222,6 +227,12 @@ Result<ClusterId> cluster_id(const ClusterFile& file) {
     return read_pins(file.data_folder).and_then([&](const toml::table& pins) -> Result<ClusterId> {
         if (const ClusterId pinned = pinned_cluster(pins); pinned != 0) return pinned;
         return read_cluster_of_secret(file.secret_path());
+    });
+}
+
+Result<bool> predates_ids(const ClusterFile& file) {
+    return read_pins(file.data_folder).map([](const toml::table& pins) {
+        return !pins.contains(named_key);
     });
 }
 

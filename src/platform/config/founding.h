@@ -20,6 +20,8 @@ Result<Descriptor> found(ClusterFile& file);
 bool is_founded(const ClusterFile& file);
 // The pinned one or, on a machine that has no pin, the secret's.
 Result<ClusterId> cluster_id(const ClusterFile& file);
+// Whether a release that named no cluster in its files may have used this data folder.
+Result<bool> predates_ids(const ClusterFile& file);
 // Checks the reference files against their pin, if this machine has one, and writes nothing.
 Result<> check_reference(ClusterFile& file);
 // By row, if this machine's pins are from a release that knew no other way.

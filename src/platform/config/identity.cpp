@@ -61,6 +61,20 @@ Result<> claim_folder(const Path& folder, ClusterId cluster) {
     });
 }
 
+Result<> claim_keepers_folder(const Path& folder, ClusterId cluster) {
+    return read_stamp(folder).and_then([&](ClusterId stamped) -> Result<> {
+        std::error_code error;
+        for (std::filesystem::directory_iterator at(folder, error), end; !error && at != end;
+             at.increment(error)) {
+            if (stamped == 0 && at->path().extension() == ".log") return {};
+        }
+        if (error && error != std::errc::no_such_file_or_directory) {
+            return failure("{}: {}", folder.string(), error.message());
+        }
+        return claim_folder(folder, cluster);
+    });
+}
+
 Result<> claim_rings(const ClusterFile& file, ClusterId cluster) {
     const Path root = file.rings_root();
     return read_stamp(root).and_then([&](ClusterId stamped) -> Result<> {

@@ -9,7 +9,7 @@
 
 namespace headroom::config {
 
-// Public, and never zero. What an earlier release stored has no id, and is taken to be ours.
+// Public, and never zero. What an earlier release stored has no id.
 using ClusterId = std::uint64_t;
 
 std::string cluster_text(ClusterId cluster);
@@ -18,6 +18,8 @@ ClusterId parse_cluster(std::string_view text);
 
 // Writes the id into a node's folder, which it makes if need be. Fails if another's is there.
 Result<> claim_folder(const Path& folder, ClusterId cluster);
+// The same, but a folder that has segments and no id gets none: its keeper must compare them first.
+Result<> claim_keepers_folder(const Path& folder, ClusterId cluster);
 
 // Writes the id into the ring folder, and first sets aside the rings of any other cluster, whose
 // unsaved approvals would otherwise be salvaged into this one's records.

@@ -1,11 +1,11 @@
 // Where each node listens and keeps its files.
-#include <sodium.h>
 #include <unistd.h>
 
 #include "config/cluster_file.h"
 #include "config/fault_hooks.h"
 #include "config/founding.h"
 #include "config/ports.h"
+#include "config/ring_place.h"
 #include "config/secrets.h"
 #include "config/terms.h"
 
@@ -35,16 +35,6 @@ Address place(const ClusterFile& file, const std::string& name, std::uint16_t Pl
 Address place(const ClusterFile& file, NodeId node, std::uint16_t Placement::*chosen,
               std::uint32_t nth) {
     return place(file, node_name(node), chosen, ports_of(node.role).offset(node.index) + nth);
-}
-
-template <class Number>
-Number digest(std::string_view text) {
-    std::array<std::uint8_t, crypto_hash_sha256_BYTES> hash{};
-    crypto_hash_sha256(hash.data(), reinterpret_cast<const std::uint8_t*>(text.data()),
-                       text.size());
-    Number number = 0;
-    std::memcpy(&number, hash.data(), sizeof number);
-    return number;
 }
 
 }  // namespace
@@ -186,9 +176,7 @@ Path ClusterFile::clients_path() const {
 
 Path ClusterFile::rings_root() const {
     if (!ring_folder.empty()) return ring_folder;
-    return fmt::format(
-        "/dev/shm/headroom-{}-{:016x}", geteuid(),
-        digest<std::uint64_t>(std::filesystem::weakly_canonical(data_folder).string()));
+    return default_rings_root(data_folder, {.user = geteuid()});
 }
 
 Path ClusterFile::gateway_ring_folder(std::uint32_t gateway) const {

@@ -81,13 +81,13 @@ private:
 class ThreadedDisk final : public FileDisk {
 public:
     ThreadedDisk(std::filesystem::path folder, Descriptor locked, Descriptor wake, Delay delay,
-                 std::uint64_t reserve_bytes, std::uint64_t cluster)
+                 std::uint64_t reserve_bytes, journal::Owner owner)
         : folder_(std::move(folder)),
           locked_(std::move(locked)),
           wake_(std::move(wake)),
           delay_(std::move(delay)),
           reserve_(folder_, reserve_bytes),
-          cluster_(cluster) {}
+          owner_(owner) {}
 
     Job start(journal::DiskRequest request) override {
         auto& worker = workers_.at(raw(request.lane));
@@ -100,7 +100,7 @@ public:
     }
 
     [[nodiscard]] int wake_descriptor() const override { return wake_.get(); }
-    [[nodiscard]] std::uint64_t cluster() const override { return cluster_; }
+    [[nodiscard]] journal::Owner owner() const override { return owner_; }
     [[nodiscard]] bool is_displaced() const override {
         return std::ranges::any_of(workers_,
                                    [](const auto& each) { return each && each->is_displaced(); });
@@ -112,7 +112,7 @@ private:
     Descriptor wake_;
     Delay delay_;
     Reserve reserve_;
-    std::uint64_t cluster_;
+    journal::Owner owner_;
     std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
 };
 
@@ -132,7 +132,7 @@ Result<> create_durably(const std::filesystem::path& folder) {
 
 Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder, Delay delay,
                                                  std::uint64_t reserve_bytes,
-                                                 std::uint64_t cluster) {
+                                                 journal::Owner owner) {
     if (auto created = create_durably(std::filesystem::absolute(folder)); !created) {
         return tl::unexpected(created.error());
     }
@@ -147,7 +147,7 @@ Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& fo
     Descriptor wake(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
     if (!wake) return system_failure("eventfd");
     return std::make_unique<ThreadedDisk>(folder, std::move(locked), std::move(wake),
-                                          std::move(delay), reserve_bytes, cluster);
+                                          std::move(delay), reserve_bytes, owner);
 }
 
 }  // namespace headroom::disk

@@ -26,6 +26,6 @@ using Delay = std::function<Duration()>;
 // see reserve.h.
 Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder,
                                                  Delay delay = {}, std::uint64_t reserve_bytes = 0,
-                                                 std::uint64_t cluster = 0);
+                                                 journal::Owner owner = {});
 
 }  // namespace headroom::disk

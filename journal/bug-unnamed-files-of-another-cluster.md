@@ -1,0 +1,23 @@
+# Another cluster's files from an earlier release were taken for ours
+
+**Found by:** a review.
+
+**How it showed:** A keeper's folder, a pack or a checkpoint that names no cluster was used by whichever cluster had it.
+
+**Cause:** Only the id was checked, and earlier releases wrote none.
+
+**Fix:** A shard's epochs have 32 random bits, and the keepers keep them for good. A keeper ignores a peer whose shard
+journals begin with another epoch, and serves nothing from an unnamed folder, nor names it, until both peers agree. An
+archiver passes over an unnamed pack whose shards' epochs the keepers don't know. A data folder that this release
+founded takes no unnamed keeper's folder or checkpoint at all.
+
+**Test:** `Unnamed.*`, `Archiving.PacksThatNameNoClusterAreServedOnlyIfTheKeepersKnowTheirEpochs` and
+`Founding.WhatAnEarlierReleaseStoredIsExpectedOnlyInItsDataFolderAndIsNotClaimedUnseen`.
+
+**Still open:** an upgraded cluster takes another's old checkpoint, if both have the same reference files
+(`AnUpgradedClusterIgnoresAStrangersOldCheckpoint`). It has an index but no epoch, and a gateway that it names need not
+have a journal. Distrusting every old checkpoint would make each upgrade replay the whole archive, and fail where packs
+have been moved away. The folders of exchanges, FIX gateways and keepers that hold no shard have nothing to compare either.
+
+**Cost:** A key in `founding.toml`. An archiver with old packs starts only once the keepers answer. A keeper's old
+folder that is moved to a new machine before its first start needs its `cluster-id` written by hand.
