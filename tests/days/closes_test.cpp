@@ -36,6 +36,31 @@ TEST_F(Closes, OptionsExpireAtACrashsPriceOnceItIsConfirmed) {
     EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
 }
 
+TEST_F(Closes, AnImportOnALaterDayHasItsEquityAtTheLastClose) {
+    ASSERT_EQ(run("move-prices 1.19 ACME").exit_code, 0);
+    const std::size_t acme = index_of(id_of("ACME"));
+    wait_for([&](const ShardView& view) { return view.prices[acme] == price_near(119); });
+    order("close-day");
+    wait_for([](const ShardView& view) { return view.has_closes != 0; });
+    order("open-day");
+    write("new.csv", "account,desk,kind,equity\nLONG,d,client,20000\nCALLS,d,client,20000\n");
+    write("held.csv", "account,symbol,quantity\nLONG,ACME,1000\nCALLS,ACME-C100,5\n");
+    order("import --accounts new.csv --positions held.csv");
+    EXPECT_NEAR(cash("LONG"), 20'000 - 119'000, 0.01);
+    for (const char* name : {"LONG", "CALLS"}) {
+        ASSERT_TRUE(eventually([&] { return account(name).row.valued != 0; }));
+        EXPECT_NEAR(to_double(account(name).row.equity), 20'000, 0.01) << name;
+    }
+}
+
+TEST_F(Closes, AHolderIsNotImportedAtACloseThatMayBeASplits) {
+    close_after_a_crash();
+    write("new.csv", "account,desk,kind,equity\nLONG,d,client,20000\n");
+    write("held.csv", "account,symbol,quantity\nLONG,ACME,1000\n");
+    EXPECT_THAT(refusal("import --accounts new.csv --positions held.csv"),
+                HasSubstr("ACME, which closed as if it had split"));
+}
+
 TEST_F(Closes, ACloseThatWasABadPrintExpiresNothing) {
     close_after_a_crash();
     ASSERT_EQ(run("move-prices 2.2 ACME").exit_code, 0);

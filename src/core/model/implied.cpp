@@ -7,6 +7,7 @@ namespace {
 
 constexpr double volatility_min = 1e-4;
 constexpr double volatility_max = 10;
+constexpr double half_a_cent = 0.005;
 
 }  // namespace
 
@@ -24,6 +25,17 @@ std::optional<double> implied_volatility(Contract option, Price underlying_price
         (is_dearer_at(middle) ? high : low) = middle;
     }
     return std::round(high * 1e4) / 1e4;
+}
+
+double volatility_at_mark(Contract option, Price underlying_price, Price mark) {
+    if (const auto implied = implied_volatility(option, underlying_price, mark)) return *implied;
+    const double stated = option.volatility;
+    option.volatility = volatility_min;
+    const double least = value_of(option, underlying_price);
+    const auto faint =
+        implied_volatility(option, underlying_price, price_near(least + half_a_cent));
+    if (!faint) return stated;  // Its value doesn't depend on one.
+    return mark > price_near(least) ? volatility_max : std::min(stated, *faint);
 }
 
 }  // namespace headroom::model

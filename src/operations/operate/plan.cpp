@@ -18,7 +18,8 @@ Market::Market(const Reference& reference, const ShardView& view)
     : heard(view.prices),
       closes(reference.opening_prices()),
       is_fresh(view.prices_fresh != 0),
-      has_closes(view.has_closes != 0) {
+      has_closes(view.has_closes != 0),
+      has_had_a_close(!view.closes.empty()) {
     const std::vector<Price> openings = closes;
     heard.resize(closes.size());
     for (const UnderlyingPrice& each : view.closes)

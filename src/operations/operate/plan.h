@@ -30,6 +30,7 @@ struct Market {
     std::set<InstrumentId> doubted_closes;
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
+    bool has_had_a_close = false;
 };
 
 // The cluster, as a plan finds it.

@@ -37,6 +37,9 @@ public:
     // In plans_load.cpp. A snapshot is in the form of a load, at present prices.
     Result<Plan> load(const config::Path& folder, Date date);
     Result<Reference> snapshot();
+    // An import states equities as the day began, and the books take them at the contracts' prices,
+    // which only a load or a split renews. `all` has the import's instruments too.
+    Result<> restate_equities(std::span<Account> imported, const Reference& all);
     // For an import that has more accounts than there are unused places.
     Result<Revision> replace_closed(Revision import);
 

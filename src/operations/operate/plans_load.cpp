@@ -74,6 +74,33 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
         });
 }
 
+Result<> Planner::restate_equities(std::span<Account> imported, const Reference& all) {
+    const auto prices = begin().and_then([&](const Plan&) { return market(); });
+    if (!prices) return tl::unexpected(prices.error());
+    for (Account& account : imported) {
+        double gained = 0;
+        for (const Position& each : account.positions) {
+            Contract contract = all.contract(each.instrument);
+            const InstrumentId underlying = contract.underlying;
+            if (!reference_->is_listed(underlying)) continue;
+            if (prices->doubted_closes.contains(underlying)) {
+                return failure(
+                    "'{}' holds {}, which closed as if it had split; give the `split`, or "
+                    "`unrestrict` it, first",
+                    account.name, all.instrument(underlying).symbol);
+            }
+            const double listed = model::value_of(contract, contract.opening_price);
+            // No volatility is noted at a close, and the feed's is nearer to it than the files'.
+            if (prices->has_had_a_close && reference_->is_listed(each.instrument))
+                contract = model::at_tick(contract, prices->heard[index_of(each.instrument)]);
+            gained += static_cast<double>(each.quantity) * contract.multiplier *
+                      (model::value_of(contract, prices->closes[index_of(underlying)]) - listed);
+        }
+        account.equity = account.equity - money_above(gained);
+    }
+    return {};
+}
+
 Result<Revision> Planner::replace_closed(Revision import) {
     const auto plan = begin();
     const auto ours = plan.and_then([&](const Plan&) { return books(); });

@@ -375,6 +375,8 @@ Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& fi
     accounts.kind = CommandKind::add_accounts;
     accounts.target = static_cast<std::uint32_t>(base->accounts().size());
     accounts.accounts.assign(all->accounts().begin() + accounts.target, all->accounts().end());
+    if (auto done = Planner(session, timeout).restate_equities(accounts.accounts, *all); !done)
+        return tl::unexpected(done.error());
 
     if (accounts.accounts.size() > unused_places(session)) {
         return Planner(session, timeout)

@@ -139,8 +139,7 @@ private:
     void take_mark(InstrumentId id, Contract& option) const {
         const auto mark = mark_of(id);
         if (!mark || !held_.contains(id) || option.retired != 0) return;
-        option.volatility = model::implied_volatility(option, option.opening_price, *mark)
-                                .value_or(option.volatility);
+        option.volatility = model::volatility_at_mark(option, option.opening_price, *mark);
     }
 
     Result<> load_instruments() {

@@ -31,8 +31,8 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
     model::Portfolio portfolio{.cash = book.cash};
     for (const Position& position : book.positions()) {
         const Contract& contract = office_.books.reference().contract(position.instrument);
-        const Price price =
-            prices.empty() ? contract.opening_price : prices[index_of(contract.underlying)];
+        const Price price = prices.empty() ? office_.books.close_of(contract.underlying)
+                                           : prices[index_of(contract.underlying)];
         const Price tick = prices.empty() ? Price{} : prices[index_of(position.instrument)];
         portfolio.holdings.push_back({.instrument = position.instrument,
                                       .quantity = position.quantity,
