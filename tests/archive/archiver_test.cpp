@@ -427,6 +427,39 @@ TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {
     EXPECT_GT(dropped_of_gateway(), 1000);
 }
 
+TEST_F(Archiving, BothArchiversMayBeReplacedEachOnceTheOtherSaysThatItIsWhole) {
+    blueprint.settings.archivers = 2;
+    blueprint.archiver_sizes.pack_age_max = 60s;
+    blueprint.archiver_sizes.pack_bytes = 32 << 20;
+    start();
+    const auto is_whole = [&](NodeId node, std::uint8_t hurry = 0) {
+        const NodeId tool{Role::tool, 999};
+        archive::ArchiveView view;
+        world().on_send = [&](NodeId, NodeId to, Frame frame) {
+            if (to == tool) view = wire::decode<archive::ArchiveView>(frame.body).value_or(view);
+            return true;
+        };
+        world().host(tool).send(node, archive::ArchiveQuery{hurry});
+        world().run_for(5ms);
+        world().on_send = {};
+        return view.is_whole != 0;
+    };
+    for (int step = 0; step < 6; ++step) {
+        trade(500ms);
+        for (const NodeId node : {archiver, second_archiver}) EXPECT_TRUE(is_whole(node, 1));
+    }
+    ASSERT_GT(dropped_of_gateway(), 100);
+    for (const NodeId node : {archiver, second_archiver}) {
+        restart(node, {});
+        int asked = 0;
+        while (!is_whole(node)) ASSERT_LT(++asked, 1000);
+    }
+    for (const NodeId node : {archiver, second_archiver}) {
+        restart(node, cluster().disk(node).snapshot());
+    }
+    EXPECT_TRUE(read_whole(gateways_journal()));
+}
+
 TEST_F(Archiving, KeepersWhoseDisksAreFullAreFreedByADrop) {
     start();
     world().pause(archiver);

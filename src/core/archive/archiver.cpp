@@ -17,6 +17,7 @@ constexpr Duration trim_interval = 500ms;
 constexpr Duration busy_tick = 10ms;
 constexpr Duration hurry_for = 1s;
 constexpr Duration hurried_pack_age = 100ms;
+constexpr Duration copied_pack_age = 1s;  // Of one with entries that the keepers no longer have.
 // So that readers' questions don't wait behind a long backlog.
 constexpr std::size_t bytes_per_tick_max = 512 << 10;
 
@@ -35,6 +36,9 @@ struct Source {
 
     [[nodiscard]] Index entries_behind() const {
         return listed.saved + 1 - std::min(listed.saved + 1, cursor->next_index());
+    }
+    [[nodiscard]] bool lacks_dropped() const {
+        return !stopped && taken < listed.dropped && cursor->next_index() <= listed.dropped;
     }
 };
 
@@ -98,23 +102,25 @@ private:
 
     void on_query(Instant now, NodeId from, const ArchiveQuery& query) {
         if (query.hurry != 0) hurry_until_ = now + hurry_for;
-        ArchiveView view;
+        ArchiveView view{.is_whole = has_listing_ && !has_copies_ && !writes_copies_};
         for (const auto& [journal, source] : sources_) {
             view.safe.emplace_back(journal, trimmer_.safe(journal));
             view.entries_behind += source.entries_behind();
+            if (source.lacks_dropped()) view.is_whole = 0;
         }
         host_.send(from, view);
     }
 
     void list(Instant now) {
         list_at_ = now + list_interval;
-        const bool in_full = lists_++ % full_list_one_in == 0;
+        const bool in_full = lists_++ % full_list_one_in == 0 || !has_listing_;
         for (std::uint32_t keeper = 0; keeper < settings_.topology.keepers; ++keeper) {
             host_.send({Role::keeper, keeper}, journal::List{client_, in_full});
         }
     }
 
     void on_listing(const journal::Listing& listing) {
+        has_listing_ = has_listing_ || listing.caught_up != 0;
         for (const journal::ListedJournal& row : listing.journals) {
             if (!sources_.contains(row.journal) && !open_source(row)) continue;
             journal::ListedJournal& known = sources_.at(row.journal).listed;
@@ -198,6 +204,7 @@ private:
             return stop(source, added.error());
         }
         source.taken = item.stamp.index;
+        has_copies_ = has_copies_ || source.taken <= source.listed.dropped;
         if (!oldest_unpacked_) oldest_unpacked_ = now;
     }
 
@@ -209,7 +216,9 @@ private:
 
     [[nodiscard]] bool is_pack_due(Instant now) const {
         if (!oldest_unpacked_ || shelves_.is_writing()) return false;
-        const Duration age_max = now < hurry_until_ ? hurried_pack_age : sizes_.pack_age_max;
+        const Duration age_max = now < hurry_until_ ? hurried_pack_age
+                                 : has_copies_      ? std::min(copied_pack_age, sizes_.pack_age_max)
+                                                    : sizes_.pack_age_max;
         return shelves_.unpacked_bytes() >= sizes_.pack_bytes || now - *oldest_unpacked_ >= age_max;
     }
 
@@ -219,10 +228,12 @@ private:
             source.in_pack = source.taken;
         }
         oldest_unpacked_.reset();
+        writes_copies_ = std::exchange(has_copies_, false);
         shelves_.write_pack();
     }
 
     void note_safe(Instant now) {
+        writes_copies_ = false;
         for (const auto& [journal, source] : sources_) {
             if (source.unchecked || source.stopped) continue;
             trimmer_.note_safe(now, journal, source.in_pack);
@@ -251,6 +262,10 @@ private:
     std::map<JournalId, Source> sources_;
     JournalId served_last_{};
     bool loaded_ = false;
+    bool has_listing_ = false;
+    // The open pack, and the one being written, have entries that came from another archiver.
+    bool has_copies_ = false;
+    bool writes_copies_ = false;
     std::uint64_t lists_ = 0;
     std::optional<Instant> oldest_unpacked_;
     Instant list_at_;

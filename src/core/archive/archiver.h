@@ -26,6 +26,8 @@ struct ArchiveView {
     // For each journal that the keepers still hold: all up to here is synced to this archive.
     std::vector<std::pair<journal::JournalId, std::uint64_t>> safe;
     std::uint64_t entries_behind = 0;  // Saved, and not yet read.
+    // All that the keepers have dropped, and that any archiver has, is on this one's disk.
+    std::uint64_t is_whole = 0;
 };
 
 std::unique_ptr<Node> make_archiver(Host& host, journal::Disk& disk, const Settings& settings,

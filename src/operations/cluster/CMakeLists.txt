@@ -1,1 +1,1 @@
-headroom_module(cluster hr_directory hr_csv hr_frontend)
+headroom_module(cluster hr_archive hr_directory hr_csv hr_frontend)

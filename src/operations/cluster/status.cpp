@@ -1,10 +1,13 @@
 #include "cluster/status.h"
 
 #include <future>
+#include <thread>
 
+#include "archive/archiver.h"
 #include "cluster/probes.h"
 #include "config/serving.h"
 #include "directory/directory.h"
+#include "runtime/clock.h"
 #include "runtime/ping.h"
 
 namespace headroom::cluster {
@@ -45,6 +48,17 @@ std::string describe(const runtime::DiskSpace& disk) {
                        static_cast<double>(disk.size_bytes) / gib, disk.is_low() ? " (LOW)" : "");
 }
 
+// One that has just started needs a moment to hear from the keepers.
+bool has_whole_archive(runtime::Client& client, NodeId archiver) {
+    for (const Instant deadline = runtime::now() + 2 * patience; runtime::now() < deadline;) {
+        auto views =
+            client.ask_each<archive::ArchiveView>({archiver}, archive::ArchiveQuery{}, patience);
+        if (views[archiver].is_whole != 0) return true;
+        std::this_thread::sleep_for(50ms);
+    }
+    return false;
+}
+
 void add_nodes(Status& status, runtime::Client& client,
                const std::map<NodeId, runtime::Address>& addresses) {
     std::vector<NodeId> nodes, gateways;
@@ -68,8 +82,10 @@ void add_nodes(Status& status, runtime::Client& client,
         detail += describe(pong->second.disk);
         const bool is_gateway = node.role == Role::gateway;
         if (is_gateway) detail += fmt::format(", {} open orders", views[node].open_orders);
+        const bool is_copying = node.role == Role::archiver && !has_whole_archive(client, node);
+        if (is_copying) detail += ", may lack records that only the other archiver has";
         add_row(status, node_name(node), address,
-                is_gateway && !views[node].ready ? "not ready" : "up", detail);
+                is_copying || (is_gateway && !views[node].ready) ? "not ready" : "up", detail);
     }
 }
 
