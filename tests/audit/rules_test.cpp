@@ -289,6 +289,21 @@ TEST_P(Rule, OnlyFaultsOfThoseThatBookAFillExcuseIt) {
     expect_if_planted("fill_late");
 }
 
+TEST_P(Rule, TwoFaultsExcuseALateFillOnlyUntilSoonAfterTheirRepair) {
+    for (const std::uint32_t keeper : {0, 1}) {
+        scene.fault(100, FaultAction::pause, FaultTarget::keeper, keeper);
+        scene.fault(200, FaultAction::resume, FaultTarget::keeper, keeper);
+    }
+    scene.fill(20, scene.order(10, 5), 5, 1, pick(4100, 4300));
+    expect_if_planted("fill_late");
+}
+
+TEST_P(Rule, OnlyAFaultOfItsOwnExchangeExcusesALateFill) {
+    scene.fault(100, FaultAction::pause, FaultTarget::exchange, pick(0, 1));
+    scene.fill(20, scene.order(10, 5), 5, 1, 3000);
+    expect_if_planted("fill_late");
+}
+
 TEST_P(Rule, EveryOrderIsAnswered) {
     scene.order(10, 1);
     scene.orders_dropped = pick(0, 1);

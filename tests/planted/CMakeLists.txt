@@ -2,6 +2,8 @@
 # the libraries, so it takes the original's place, and the simulator must then report the problem
 # named on the patch's "Caught as:" line. A patch that no longer applies fails the build.
 # A bug that seeds hardly ever meet names a file and a test of tests/simulation on a "Script:" line.
+# One that needs the faults of later seeds has a "First seed:" line. One that a second guard
+# would hide has NAME.also, which patches another file.
 if(HEADROOM_SANITIZE)
     return()
 endif()
@@ -15,19 +17,26 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patches})
 foreach(patch ${patches})
     get_filename_component(name ${patch} NAME_WE)
     file(READ ${patch} text)
-    string(REGEX MATCH "Caught as: ([^\n]+)\n.*\n--- a/([^\n]+)" header "${text}")
+    string(REGEX MATCH "Caught as: ([^\n]+)" header "${text}")
     set(expected "${CMAKE_MATCH_1}")
-    set(source ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_2})
 
-    add_custom_command(
-        OUTPUT ${name}.cpp
-        COMMAND ${PATCH} --quiet --forward --ignore-whitespace --reject-file=-
-                --output=${name}.patched ${source} ${patch}
-        COMMAND ${CMAKE_COMMAND} -E rename ${name}.patched ${name}.cpp
-        DEPENDS ${source} ${patch}
-        COMMENT "Planting tests/planted/${name}.patch (if it fails, adapt it to the changed source)"
-        VERBATIM)
-    add_executable(planted_${name} ${name}.cpp)
+    add_executable(planted_${name})
+    file(GLOB second ${name}.also)
+    foreach(part ${patch} ${second})
+        get_filename_component(copy ${part} NAME)
+        file(READ ${part} hunks)
+        string(REGEX MATCH "--- a/([^\n]+)" header "${hunks}")
+        set(source ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_1})
+        add_custom_command(
+            OUTPUT ${copy}.cpp
+            COMMAND ${PATCH} --quiet --forward --ignore-whitespace --reject-file=-
+                    --output=${copy}.patched ${source} ${part}
+            COMMAND ${CMAKE_COMMAND} -E rename ${copy}.patched ${copy}.cpp
+            DEPENDS ${source} ${part}
+            COMMENT "Planting tests/planted/${copy} (if it fails, adapt it to the changed source)"
+            VERBATIM)
+        target_sources(planted_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${copy}.cpp)
+    endforeach()
     target_compile_options(planted_${name} PRIVATE -Wno-unused)
     set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
     add_dependencies(planted planted_${name})
@@ -39,6 +48,10 @@ foreach(patch ${patches})
         set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "${expected}")
     else()
         target_link_libraries(planted_${name} PRIVATE planted_main)
-        add_test(NAME planted_${name} COMMAND planted_${name} --until "${expected}")
+        set(first_seed 1)
+        if(text MATCHES "\nFirst seed: ([0-9]+)")
+            set(first_seed ${CMAKE_MATCH_1})
+        endif()
+        add_test(NAME planted_${name} COMMAND planted_${name} --until "${expected}" ${first_seed})
     endif()
 endforeach()

@@ -16,7 +16,7 @@ using headroom::sim::run_campaign;
 constexpr std::uint64_t seeds_max = 5000;
 
 // A bug may also do other harm, in an earlier seed. Only the expected kind of failure counts.
-int run_until(const std::string& kind) {
+int run_until(const std::string& kind, std::uint64_t first_seed) {
     const std::regex expected("(seed [0-9]+ failed: .*|:[0-9]+: )(" + kind + ")");
     // Seeds fail in child processes, which say how only in their output.
     const int shown = dup(STDOUT_FILENO);
@@ -27,8 +27,8 @@ int run_until(const std::string& kind) {
         return 2;
     }
     for (std::uint64_t done = 0; done < seeds_max;) {
-        const auto tally =
-            run_campaign({.first_seed = done + 1, .seeds = seeds_max - done, .failures_max = 1});
+        const auto tally = run_campaign(
+            {.first_seed = first_seed + done, .seeds = seeds_max - done, .failures_max = 1});
         if (!tally) {
             dprintf(shown, "%s\n", tally.error().c_str());
             return 2;
@@ -49,11 +49,15 @@ int run_until(const std::string& kind) {
 }  // namespace
 
 // With a number, it runs that many seeds whatever they find, which measures the rate of catching.
+// The first seed may come last.
 int main(int argument_count, char** arguments) {
-    if (argument_count == 3 && std::string_view(arguments[1]) == "--until") {
-        return run_until(arguments[2]);
+    const auto first_seed = [&](int place) -> std::uint64_t {
+        return argument_count > place ? std::strtoull(arguments[place], nullptr, 10) : 1;
+    };
+    if (argument_count >= 3 && std::string_view(arguments[1]) == "--until") {
+        return run_until(arguments[2], first_seed(3));
     }
-    Campaign campaign{.seeds = seeds_max, .failures_max = 1};
+    Campaign campaign{.first_seed = first_seed(2), .seeds = seeds_max, .failures_max = 1};
     if (argument_count > 1) {
         campaign.failures_max = campaign.seeds = std::strtoull(arguments[1], nullptr, 10);
     }

@@ -24,5 +24,11 @@ TEST(Seed, SlackIsLentInFullAgainAfterAStorm) {
 // An order that prices have left far through the market is amended to many more lots at the market.
 TEST(Seed, AnAmendAwayFromAStalePriceIsNoOverspend) { EXPECT_EQ(simulate(3556).problem, ""); }
 
+TEST(Seed, NodesWithoutPricesBreakNoPromiseAndEveryDeficitIsTrue) {
+    for (std::uint64_t seed = first_blinding_seed; seed < first_blinding_seed + 40; ++seed) {
+        EXPECT_EQ(simulate(seed).problem, "") << seed;
+    }
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -46,19 +46,21 @@ std::vector<Outage> read_outages(const History& history, const Clocks& clocks) {
     return outages;
 }
 
-bool beyond_one_fault(std::span<const Outage> outages, std::int64_t from_ns, std::int64_t to_ns) {
+std::int64_t unbookable_until_ns(std::span<const Outage> outages, std::uint32_t exchange,
+                                 std::int64_t from_ns, std::int64_t to_ns) {
+    std::int64_t until_ns = -never;
     for (const Outage& one : outages) {
         if (!one.overlaps(from_ns, to_ns)) continue;
-        if (one.target == FaultTarget::exchange) return true;
+        if (one.hits(FaultTarget::exchange, exchange)) until_ns = std::max(until_ns, one.to_ns);
         for (const Outage& other : outages) {
             if (!books_fills(one) || !books_fills(other) || other.hits(one.target, one.index))
                 continue;
             if (other.overlaps(std::max(from_ns, one.from_ns), std::min(to_ns, one.to_ns))) {
-                return true;
+                until_ns = std::max({until_ns, one.to_ns, other.to_ns});
             }
         }
     }
-    return false;
+    return until_ns;
 }
 
 }  // namespace headroom::audit

@@ -8,6 +8,8 @@ namespace {
 using namespace history;
 
 constexpr std::int64_t fill_lag_ns_max = 2'000'000'000;
+// After an outage, keepers must rejoin, a leader must be elected and the backlog worked off.
+constexpr std::int64_t lag_after_outage_ns_max = 2 * fill_lag_ns_max;
 
 struct Sighting {
     EntryStart entry;
@@ -125,8 +127,9 @@ void check_saved(const Evidence& evidence, const Fill& fill, Findings& findings)
     }
     const std::int64_t lag_ns = fill.saved_ns - fill.time_ns;
     findings.fill_lag_ns.add(lag_ns);
-    if (lag_ns > fill_lag_ns_max + evidence.clocks.doubt_ns &&
-        !beyond_one_fault(evidence.outages, fill.time_ns, fill.saved_ns)) {
+    if (lag_ns <= fill_lag_ns_max + evidence.clocks.doubt_ns) return;
+    if (fill.saved_ns - lag_after_outage_ns_max >
+        unbookable_until_ns(evidence.outages, record.exchange, fill.time_ns, fill.saved_ns)) {
         findings.add(Violation::fill_late, fill.time_ns, "{}: fill {} of exchange {} took {} ms",
                      evidence.name_of(record.account), record.id, record.exchange,
                      lag_ns / 1'000'000);

@@ -23,8 +23,12 @@ history::FaultTarget target_of(Role role) {
 class TimedExchangeLog final : public venue::ExchangeObserver {
 public:
     TimedExchangeLog(Cluster& cluster, history::Recorder& recorder, std::uint32_t index,
-                     std::vector<Accepted>& accepted)
-        : cluster_(cluster), log_(recorder, index), accepted_(accepted) {}
+                     std::vector<Accepted>& accepted, std::deque<ExchangeEvent>& events)
+        : cluster_(cluster),
+          index_(index),
+          log_(recorder, index),
+          accepted_(accepted),
+          events_(events) {}
 
     void on_event(Instant /*now*/, const venue::Event& event) override {
         constexpr std::array kinds{"accepted", "rejected",  "amended", "amend_rejected", "fill",
@@ -34,6 +38,7 @@ public:
                                  raw(event.token.incarnation), event.token.serial,
                                  to_double(event.token.unit_charge));
         log_.on_event(history_time(cluster_.world().now()), event);
+        events_.push_back({cluster_.world().now(), index_, event});
         if (event.kind == venue::EventKind::accepted || event.kind == venue::EventKind::amended) {
             accepted_.push_back({cluster_.world().now(), event.token});
         }
@@ -41,8 +46,10 @@ public:
 
 private:
     Cluster& cluster_;
+    std::uint32_t index_;
     history::ExchangeLog log_;
     std::vector<Accepted>& accepted_;
+    std::deque<ExchangeEvent>& events_;
 };
 
 }  // namespace
@@ -51,9 +58,9 @@ private:
 class Cluster::Venues final : public venue::FeedObserver {
 public:
     Venues(Cluster& cluster, history::Recorder& recorder)
-        : world_(cluster.world()), feed_(recorder) {
+        : world_(cluster.world()), feed_(recorder), tape_(cluster.tape_) {
         for (std::uint32_t index = 0; index < cluster.settings().topology.exchanges; ++index) {
-            exchanges.emplace_back(cluster, recorder, index, cluster.accepted_);
+            exchanges.emplace_back(cluster, recorder, index, cluster.accepted_, cluster.events_);
         }
     }
 
@@ -62,6 +69,7 @@ public:
             world_.narrate("feed: underlying {} at {}", raw(tick.underlying),
                            to_double(tick.price));
         }
+        tape_.push_back({world_.now(), {ticks.begin(), ticks.end()}});
         feed_.on_played(history_time(world_.now()), ticks);
     }
 
@@ -70,6 +78,7 @@ public:
 private:
     World& world_;
     history::FeedLog feed_;
+    std::vector<Played>& tape_;
 };
 
 Settings small_settings() {

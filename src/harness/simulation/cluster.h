@@ -51,6 +51,17 @@ struct Accepted {
     Token token;
 };
 
+struct ExchangeEvent {
+    Duration time{};
+    std::uint32_t exchange = 0;
+    venue::Event event;
+};
+
+struct Played {
+    Duration time{};
+    std::vector<prices::Tick> ticks;
+};
+
 class Cluster {
 public:
     using Fault = history::FaultAction;
@@ -64,6 +75,7 @@ public:
     [[nodiscard]] Post* post() { return post_ ? &*post_ : nullptr; }
     [[nodiscard]] Market& market() { return market_; }
     [[nodiscard]] Operator& tool() { return *tool_; }
+    [[nodiscard]] const Operator& tool() const { return *tool_; }
     [[nodiscard]] Terminal& gateway(std::uint32_t index) { return terminals_.at(index); }
     [[nodiscard]] journal::MemoryDisk& disk(NodeId node) { return disks_.at(node); }
     // The last node to have led the shard.
@@ -71,6 +83,8 @@ public:
     [[nodiscard]] const std::vector<Traced>& traces() const { return traces_; }
     [[nodiscard]] const std::vector<std::string>& alerts() const { return alerts_; }
     [[nodiscard]] const std::vector<Accepted>& accepted() const { return accepted_; }
+    [[nodiscard]] const std::deque<ExchangeEvent>& exchange_events() const { return events_; }
+    [[nodiscard]] const std::vector<Played>& tape() const { return tape_; }
 
     // Until every shard has done its opening runs and every gateway is ready.
     [[nodiscard]] Result<> wait_until_ready(Duration timeout = 5s);
@@ -112,6 +126,8 @@ private:
     std::vector<Traced> traces_;
     std::vector<std::string> alerts_;
     std::vector<Accepted> accepted_;
+    std::deque<ExchangeEvent> events_;
+    std::vector<Played> tape_;
     std::vector<NodeId> leaders_;
     std::set<NodeId> rejoining_;
     std::map<NodeId, journal::MemoryDisk> disks_;

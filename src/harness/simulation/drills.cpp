@@ -1,8 +1,10 @@
 #include "simulation/drills.h"
 
+#include "base/invariant.h"
 #include "gateway/tuning.h"
 #include "model/lot.h"
 #include "model/run.h"
+#include "protocol/threshold.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -69,7 +71,8 @@ public:
         for (std::size_t place = 0; place < detail_.positions.size(); ++place) {
             const InstrumentId id = firm_.contract(detail_.positions[place].instrument).underlying;
             const Price then = detail_.run_prices.at(place);
-            if (then == Price{} || model::move_between(then, price(id)) > threshold) return;
+            const double move_max = threshold_for(threshold, firm_.contract(id).scan_range);
+            if (then == Price{} || model::move_between(then, price(id)) > move_max) return;
             at_run[raw(id)] = then;
         }
         prices_ = std::move(at_run);
@@ -163,13 +166,16 @@ Result<> require_denials(Cluster& cluster, const Order& order) {
         cluster.firm().account(order.account).name);
 }
 
-// For the feed, a relay, the gateway and its wait for the shard's word. A lost price is sent again
-// only after a ping.
-Duration reaction_max(Cluster& cluster) {
-    const Network& network = cluster.world().network();
-    if (network.loss_chance > 0) return 120ms;
-    return Market::feed_interval + gateway::tuning::word_wait +
-           3 * cluster.settings().gateway_tick() + 2 * network.delay_max;
+// For the feed, a relay, the gateway and its wait for the shard's word. If they lose messages, it
+// is the promise's 50 ms from when the feed has published the move.
+void wait_for_reaction(Cluster& cluster) {
+    World& world = cluster.world();
+    if (world.network().loss_chance > 0) {
+        INVARIANT(world.run_until([&] { return cluster.market().is_played(); }, 1s));
+        return world.run_for(50ms);
+    }
+    world.run_for(Market::feed_interval + gateway::tuning::word_wait +
+                  3 * cluster.settings().gateway_tick() + 2 * world.network().delay_max);
 }
 
 void deafen(Cluster& cluster, NodeId gateway) {
@@ -307,7 +313,7 @@ Result<> require_prices_to_be_guarded(Cluster& cluster, const Traders& traders, 
     for (const InstrumentId id : cluster.market().underlyings()) {
         cluster.market().set(id, paper.price(id));
     }
-    cluster.world().run_for(reaction_max(cluster));
+    wait_for_reaction(cluster);
     Result<> denied =
         require_denials(cluster, order_for(traders, detail.row.account, usual_stock, lots));
     cluster.apply(Cluster::Fault::heal, victim);

@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "simulation/cluster.h"
+#include "simulation/traders.h"
 
 namespace headroom::sim {
 
@@ -14,6 +14,8 @@ class Faults {
 public:
     explicit Faults(Cluster& cluster);
 
+    // Half of the faults are then those of faults_prices.cpp.
+    void add_blinding_kinds(Traders& traders);
     // Starts about `count` faults within `length`. All are repaired by its end.
     void inject(Duration length, std::uint32_t count);
     [[nodiscard]] std::uint32_t injected() const { return injected_; }
@@ -44,9 +46,16 @@ private:
     void disturb_fills(Duration length);
     void ambush_loan(Duration length);
     void change_drift(Duration length);
+    void deafen_successor(Duration length);
+    void restart_without_feed(Duration length);
+    void restart_under_ladder(Duration length);
+    void stop_feed_and_restart(Duration length);
+    void rest_ladders();
+    [[nodiscard]] Duration stretched(Duration length);
 
     Cluster& cluster_;
     World& world_;
+    Traders* traders_ = nullptr;
     Random random_;
     NodeId unreliable_keeper_;
     std::vector<void (Faults::*)(Duration)> kinds_;

@@ -52,6 +52,7 @@ std::uint64_t Operator::command(Command command) {
         post({CommandReply::type, shard, command.id}, replicas_of(shard),
              CommandRequest{shard, command});
     }
+    given_.push_back({command, world_.now()});
     return command.id;
 }
 
@@ -126,7 +127,13 @@ void Operator::on_message(Instant /*now*/, NodeId from, Frame frame) {
         key = {frame.type, from.index, view.id};
     });
     host.dispatch<CommandReply>(frame, [&](const CommandReply& reply) {
-        if (reply.state != CommandState::saved) key = {frame.type, reply.shard, reply.id};
+        if (reply.state == CommandState::saved) return;
+        key = {frame.type, reply.shard, reply.id};
+        for (Given& each : given_) {
+            if (each.command.id != reply.id || !requests_.contains(key)) continue;
+            each.finished_at = world_.now();
+            each.is_rejected = reply.state == CommandState::rejected;
+        }
     });
     requests_.erase(key);
     if (key != awaited_) return;

@@ -13,6 +13,13 @@ class Operator final : public Node {
 public:
     static constexpr NodeId id{Role::tool, 0};
 
+    struct Given {
+        Command command;
+        Duration given_at{};
+        Duration finished_at = Duration::max();
+        bool is_rejected = false;
+    };
+
     Operator(World& world, const Topology& topology) : world_(world), topology_(topology) {}
 
     // These return at once.
@@ -22,6 +29,7 @@ public:
     // Every shard concerned has said that the command is in force, or has rejected it.
     [[nodiscard]] bool finished(std::uint64_t command) const;
     [[nodiscard]] bool idle() const { return requests_.empty(); }
+    [[nodiscard]] const std::vector<Given>& given() const { return given_; }
 
     // These run the world until the answer comes, so don't call them from one of its events.
     std::optional<ShardView> shard(std::uint32_t shard);
@@ -53,6 +61,7 @@ private:
     World& world_;
     Topology topology_;
     std::map<Key, Request> requests_;
+    std::vector<Given> given_;
     Buffer view_;  // The last one that was waited for.
     std::optional<Key> awaited_;
     std::uint64_t next_id_ = 1;

@@ -4,6 +4,7 @@
 
 #include "simulation/archiving.h"
 #include "simulation/checks.h"
+#include "simulation/deficit_watch.h"
 #include "simulation/drills.h"
 #include "simulation/faults.h"
 #include "simulation/firm.h"
@@ -23,6 +24,7 @@ std::uint32_t archivers_of(std::uint64_t seed) { return seed % 3 != 0 ? 0 : seed
 bool has_lenders(std::uint64_t seed) { return seed % 7 < 4; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
+bool blinds(std::uint64_t seed) { return seed >= first_blinding_seed && seed % 13 < 9; }
 
 Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
     Blueprint blueprint;
@@ -106,6 +108,22 @@ Result<> require_approvals(Cluster& cluster, Traders& traders) {
     return {};
 }
 
+// The opening prices, which are all that a node has at its start, are then far from the market's.
+void leave_the_opening(Cluster& cluster, Random& random) {
+    for (const InstrumentId id : cluster.market().underlyings()) {
+        const double scan_ranges = random.between(-1.0, 1.0);
+        cluster.market().move({id}, std::exp(scan_ranges * cluster.firm().contract(id).scan_range));
+    }
+    cluster.world().run_for(random.between(100ms, 2s));
+}
+
+Result<> test_deficits(Cluster& cluster, Duration still_at) {
+    cluster.world().run_for(std::max(still_at - cluster.world().now(), Duration{}));
+    cluster.tool().confirm_doubted_prices();
+    cluster.world().run_for(2s);  // For the last scripted fills, and the doubt in prices to end.
+    return require_deficits_to_be_found(cluster);
+}
+
 Result<> run_drills(Cluster& cluster, const Traders& traders, Random& random, Duration still_at) {
     const auto settle = [&] {
         return cluster.settle().map_error(
@@ -136,6 +154,11 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     Traders traders(cluster, cluster.settings().topology.shards);
     Faults faults(cluster);
+    const DeficitWatch deficits(cluster);
+    if (blinds(seed)) {
+        faults.add_blinding_kinds(traders);
+        leave_the_opening(cluster, random);
+    }
     // A few runs are long enough for the slowest timeouts, such as that of a risk run.
     const Duration stormy_time = random.chance(0.04) ? 24s : 4s;
     harass_archivers(cluster, random, stormy_time);
@@ -159,7 +182,9 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
     const Duration still_at = cluster.world().now() + Market::shock_length_max - shock_margin;
     return check_inner_rules(cluster)
         .and_then([&] { return require_approvals(cluster, traders); })
+        .and_then([&] { return blinds(seed) ? test_deficits(cluster, still_at) : Result<>{}; })
         .and_then([&] { return run_drills(cluster, traders, random, still_at); })
+        .and_then([&] { return deficits.check_cancels(); })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge);
 }

@@ -20,6 +20,9 @@ struct Outcome {
     std::uint64_t fingerprint = 0;  // The same for every run of a seed.
 };
 
+// From here on, most seeds also leave nodes without prices, and test every deficit.
+inline constexpr std::uint64_t first_blinding_seed = 1'000'000;
+
 // `log`, if given, gets every fault, order, exchange event, log line and trace.
 Outcome simulate(std::uint64_t seed, std::FILE* log = nullptr);
 

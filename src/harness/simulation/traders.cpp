@@ -121,6 +121,22 @@ void Traders::send_new(Terminal& terminal) {
     terminal.send(order, random_.chance(0.1) ? 30ms : 0ms);
 }
 
+void Traders::rest_ladder(Terminal& terminal) {
+    const AccountId account = unspared_account();
+    const InstrumentId instrument = random_instrument();
+    const double scan_range = cluster_.firm().contract(instrument).scan_range;
+    const Side side = random_side();
+    // Halving sizes fill whatever room there is. The rungs come first, while they fit.
+    for (Quantity quantity : {1, 1, 1, 2, 2, 4096, 2048, 1024, 512, 256, 128, 64, 32, 16, 8}) {
+        Order order = plain_order(account, instrument, side, quantity);
+        const double through =
+            quantity > 2 ? -0.1 * random_.fraction() : random_.between(-2.0, 1.2);
+        const double factor = std::exp(sign_of(side) * through * scan_range);
+        order.price = price_near(to_double(order.price) * factor);
+        terminal.send(order, 100ms);
+    }
+}
+
 void Traders::send_closing(Terminal& terminal) {
     const AccountId account = random_account();
     const std::vector<Position>& positions = cluster_.firm().account(account).positions;

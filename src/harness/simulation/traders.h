@@ -14,6 +14,8 @@ public:
     void trade(Duration length, Duration mean_gap);
     // Each account also takes up a strategy, and follows it meanwhile.
     void follow_strategies(Duration length, Duration mean_gap);
+    // One account rests orders in one instrument, from far behind the market to well through it.
+    void rest_ladder(Terminal& terminal);
     // Gives one command now. A kill, a restriction or a closed day is lifted `lasting` later.
     void command(Duration lasting);
     [[nodiscard]] bool commands_lifted() const { return undos_due_ == 0 && cluster_.tool().idle(); }
