@@ -13,6 +13,7 @@ namespace headroom::bench {
 namespace {
 
 constexpr Duration answer_patience = 5s;
+constexpr Duration rereading_patience = 10s;
 constexpr Duration collect_patience = 300s;
 constexpr std::size_t accounts_per_query = 1000;
 
@@ -51,7 +52,8 @@ Result<> gateways_at_rest(const config::ClusterFile& file, runtime::Client& clie
 }
 
 // A dead incarnation still looks leased until its term is over, and then there is one too many.
-Result<> shards_at_rest(const config::ClusterFile& file, runtime::Client& client) {
+Result<Epochs> shards_at_rest(const config::ClusterFile& file, runtime::Client& client) {
+    Epochs epochs;
     for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
         const auto reply =
             cluster::ask_shard(client, file, {.shard = shard, .with_accounts = 1}, answer_patience);
@@ -70,8 +72,9 @@ Result<> shards_at_rest(const config::ClusterFile& file, runtime::Client& client
                 return failure("shard {} is still recovering a life of gateway:{}", shard, gateway);
             }
         }
+        epochs.push_back(reply->message.epoch);
     }
-    return {};
+    return epochs;
 }
 
 Result<> take_shard_books(const config::ClusterFile& file, runtime::Client& client,
@@ -92,6 +95,26 @@ Result<> take_shard_books(const config::ClusterFile& file, runtime::Client& clie
                   std::back_inserter(books.accounts));
     }
     return {};
+}
+
+Result<history::Books> read_books(const config::ClusterFile& file, runtime::Client& client,
+                                  std::size_t accounts) {
+    history::Books books{.asked_ns = nanos(runtime::now())};
+    // Before the shards and after, since budget may move either way in between.
+    const auto take_gateway_books = [&] {
+        for (auto& [gateway, view] : client.ask_each<GatewayView>(
+                 file.nodes(Role::gateway), GatewayQuery{.with_accounts = 1}, answer_patience)) {
+            books.gateways.push_back(std::move(view));
+        }
+    };
+    take_gateway_books();
+    for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
+        if (auto taken = take_shard_books(file, client, shard, accounts, books); !taken) {
+            return tl::unexpected(taken.error());
+        }
+    }
+    take_gateway_books();
+    return books;
 }
 
 Result<std::uint64_t> collect_part(const config::ClusterFile& file, std::uint32_t part,
@@ -141,7 +164,8 @@ Result<> settle(const config::ClusterFile& file, runtime::Client& client, Durati
     for (int quiet_looks = 0; quiet_looks < quiet_looks_needed;) {
         Result<> rest = exchanges_at_rest(file, client)
                             .and_then([&] { return gateways_at_rest(file, client); })
-                            .and_then([&] { return shards_at_rest(file, client); });
+                            .and_then([&] { return shards_at_rest(file, client); })
+                            .map([](const Epochs&) {});
         if (!rest && runtime::now() > deadline) return rest;
         quiet_looks = rest ? quiet_looks + 1 : 0;
         std::this_thread::sleep_for(file.settings.lease_renewal + 2 * file.link_delay);
@@ -149,25 +173,28 @@ Result<> settle(const config::ClusterFile& file, runtime::Client& client, Durati
     return {};
 }
 
+Result<history::Books> read_at_rest(const std::function<Result<Epochs>()>& look,
+                                    const std::function<Result<history::Books>()>& read,
+                                    Instant deadline) {
+    while (runtime::now() < deadline) {
+        const Result<Epochs> before = look();
+        if (!before) continue;
+        auto books = read();
+        if (!books || look() == before) return books;
+        fmt::print(stderr, "A shard changed its leader while the books were read.\n");
+    }
+    return read();
+}
+
 Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
                                    std::size_t accounts, history::Recorder& recorder) {
-    history::Books books{.asked_ns = nanos(runtime::now())};
-    // Before the shards and after, since budget may move either way in between.
-    const auto take_gateway_books = [&] {
-        for (auto& [gateway, view] : client.ask_each<GatewayView>(
-                 file.nodes(Role::gateway), GatewayQuery{.with_accounts = 1}, answer_patience)) {
-            books.gateways.push_back(std::move(view));
-        }
-    };
-    take_gateway_books();
-    for (std::uint32_t shard = 0; shard < file.settings.topology.shards; ++shard) {
-        if (auto taken = take_shard_books(file, client, shard, accounts, books); !taken) {
-            return tl::unexpected(taken.error());
-        }
-    }
-    take_gateway_books();
-    recorder.write(books);
-    return collect_approvals(file);
+    return read_at_rest([&] { return shards_at_rest(file, client); },
+                        [&] { return read_books(file, client, accounts); },
+                        runtime::now() + rereading_patience)
+        .and_then([&](const history::Books& books) {
+            recorder.write(books);
+            return collect_approvals(file);
+        });
 }
 
 }  // namespace headroom::bench

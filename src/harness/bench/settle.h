@@ -2,6 +2,8 @@
 // books that the audit balances.
 #pragma once
 
+#include <functional>
+
 #include "bench/prepare.h"
 #include "config/cluster_file.h"
 #include "history/history.h"
@@ -13,6 +15,16 @@ history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepare
 
 // Fails with what is still moving at the deadline. The books can be taken all the same.
 Result<> settle(const config::ClusterFile& file, runtime::Client& client, Duration patience);
+
+// Each shard's epoch, if all are at rest.
+using Epochs = std::vector<std::uint64_t>;
+
+// A shard may be handed back after the cluster has come to rest, and for a round trip its new
+// leader holds all that the old one had allotted. So this reads until the same leaders are at rest
+// before and after. Past the deadline, the reading stands as it is.
+Result<history::Books> read_at_rest(const std::function<Result<Epochs>()>& look,
+                                    const std::function<Result<history::Books>()>& read,
+                                    Instant deadline);
 
 // Also reads every approval back from the keepers. Returns the size of the gateways' journals.
 Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
