@@ -107,6 +107,8 @@ TEST_F(Floor, AnAccountListsItsOpenOrdersAndWhatEachDenialLacked) {
     EXPECT_EQ(report.activity.orders[0].second.open, 7);
     const DenialRow& denial = report.activity.denials.front();
     EXPECT_EQ(denial.charge, denied.charge);
+    EXPECT_GE(denial.room, report.detail.row.room) << "it is an upper bound";
+    EXPECT_GE(told, report.detail.row.room);
     const double room = to_double(report.detail.row.room);
     EXPECT_NEAR(to_double(denial.room), room, 0.02 * room);
     EXPECT_NEAR(to_double(told), room, 0.02 * room);

@@ -376,8 +376,19 @@ TEST_P(FaultInAFallAtAnyPhase, ALeaderThatIsKilledStopsAnAccountWithNoOrderYetOn
     start();
     world().run_for(GetParam() * 1ms);
     const NodeId leader = cluster().leader(0);
+    const Duration killed_at = world().now() + 100ms;
     world().after(100ms, [&] { cluster().apply(Fault::kill, leader); });
     EXPECT_LE(trade_through_the_fall(), 12U);
+    // Only from when the promise forbids trusting the last word, and until the successor's first.
+    const Duration from = killed_at + blueprint.settings.blind_max - Market::feed_interval;
+    const Duration until = traced(TraceKind::leading, killed_at).at(0).time + 1ms;
+    for (const std::uint32_t gateway : {1, 2}) {
+        for (const Ticket& ticket : cluster().gateway(gateway).tickets()) {
+            if (ticket.order.account != investor || ticket.approved()) continue;
+            EXPECT_GE(ticket.sent_at, from);
+            EXPECT_LE(ticket.sent_at, until);
+        }
+    }
     EXPECT_EQ(reason(1, sale(geared, 1000), 100ms), Reason::none);
     cluster().apply(Fault::start, leader);
 }
