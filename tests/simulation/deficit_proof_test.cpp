@@ -1,4 +1,5 @@
 // An upper bound may refuse an order. Only a lower bound may block it, find a deficit or cancel.
+#include "protocol/deficit.h"
 #include "scenario.h"
 
 namespace headroom::sim {
@@ -141,6 +142,25 @@ TEST_F(DeficitProof, OneIsFoundHoweverLongGatewaysWereAway) {
         cluster().apply(Fault::start, gateway_node(each));
     world().run_for(3s);
     EXPECT_TRUE(has_alerted(tight));
+    EXPECT_EQ(open_orders(), 0);
+}
+
+TEST_F(DeficitProof, OneIsNotForgottenWhenTheExchangeMissesAQuestion) {
+    blueprint.run_time = 60s;
+    start();
+    rest(order(tight, 100));
+    const auto lose = [&](MessageType type) {
+        world().on_send = [type](NodeId, NodeId, Frame frame) { return frame.type != type; };
+    };
+    lose(CancelForDeficit::type);
+    transfer(tight, -700);
+    world().run_for(1s);
+    ASSERT_EQ(detail(tight).row.deficit, 1);
+    lose(OrdersQuery::type);
+    world().run_for(500ms);
+    ASSERT_EQ(open_orders(), 1);
+    world().on_send = nullptr;
+    world().run_for(500ms);
     EXPECT_EQ(open_orders(), 0);
 }
 

@@ -150,6 +150,9 @@ Result<> DeficitWatch::check_cancels() const {
 Result<> require_deficits_to_be_found(Cluster& cluster) {
     World& world = cluster.world();
     const Duration since = world.now();
+    Network lossless = world.network();
+    lossless.loss_chance = 0;
+    world.set_network(lossless);
     const auto count = static_cast<std::uint32_t>(cluster.firm().accounts().size());
     std::set<AccountId> run;
     while (run.size() < count && world.now() < since + run_wait_max) {

@@ -116,7 +116,8 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
         ruling = {excess, marks_.model.probes[probe]};
     }
     safety.inquest_at = now;
-    safety.run_at = {};
+    // What an exchange has not listed is still to be judged, at prices that count as they do now.
+    safety.run_at = counts && !evidence.is_whole ? now : Instant{};
     if (evidence.is_whole) safety.judged_at = evidence.asked_at;
     if (ruling.excess > 0) set_deficit(each, ruling.excess);
     const bool is_by_positions = safety.room.by_run().least_without_adopted < 0;
