@@ -7,10 +7,10 @@ account spent its old room.
 
 **Cause.** Only the order session was watched for gaps and silence.
 
-**Fix.** A gap fill or unplanned reset raises an alert, and every open order is asked about. A trade that the venue
-won't resend names no account, so none can be stopped. A silent drop copy is probed, and orders are refused if it
+**Fix.** A gap fill or unplanned reset raises an alert, and every open order is asked about. [A later fix](bug-drop-copy-gap.md)
+also stops the accounts. A silent drop copy is probed, and orders are refused if it
 doesn't answer.
 
-**Test.** `VenueSession.AGapInTheDropCopyRaisesAnAlert`, `VenueSession.ASilentDropCopyIsProbed`.
+**Test.** `VenueSession.AGapInTheDropCopyIsALoss`, `VenueSession.ASilentDropCopyIsProbed`.
 
-**Cost.** A TestRequest every 0.75 s on a quiet drop copy, and an alert also for a gap that held only heartbeats.
+**Cost.** A TestRequest every 0.75 s on a quiet drop copy.

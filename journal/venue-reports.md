@@ -53,4 +53,4 @@ change beside the resolver's thread. So twenty years of resets are worked out wh
 
 ## Not known
 
-Still no real venue has been tried. A spread whose summary and only some legs arrive goes unnoticed, as does an outside trade that a reset has lost.
+Still no real venue has been tried. A spread whose summary and only some legs arrive goes unnoticed.

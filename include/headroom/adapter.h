@@ -62,6 +62,8 @@ enum class News : std::uint8_t {
     unreadable,  // It may be a trade. It is held, and its account stopped.
     unknown,     // A cancel found no such open order. The second of these ends it.
     rumour,      // The order may have changed, and is to be asked about.
+    // Trades of any account may be lost for good. It is held, and all accounts are stopped.
+    missed,
 };
 
 constexpr bool is_trade(News news) { return news >= News::fill && news <= News::unreadable; }
@@ -95,7 +97,7 @@ struct Event {
     Quantity filled = 0;         // For a trade: all that the order has filled with it.
     std::int32_t day = 0;        // Of a trade, such as 20270319.
     std::int64_t time_s = 0;     // Of a trade, since 1970.
-    std::string cause;           // Why it is unreadable.
+    std::string cause;           // Why it is unreadable, or what was missed.
     bool may_be_repeat = false;  // The venue says so of this trade, and gives no time.
     // For `accepted`: it answers an amend or a status request, or restates the order. Any other may
     // be older than a bust that has come by another way.
@@ -152,7 +154,8 @@ public:
     // It starts as `down`. Leave that state only once the venue has sent what it kept meanwhile.
     void set_state(State state);
     void report(const Event& event);
-    // Events may have been lost for good, so every open order is to be asked about.
+    // Events may have been lost for good, so every open order is to be asked about. If they may be
+    // trades of no such order, report `missed` too.
     void suspect_loss();
     // The venue has sent all that it had, and ended its sessions. Its resting orders then don't
     // hold up the night's work. It lasts until the state is `up` again.

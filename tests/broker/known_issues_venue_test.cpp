@@ -7,12 +7,6 @@ namespace {
 
 using KnownIssues = BrokerTest;
 
-TEST_F(KnownIssues, AGapInTheDropCopyStopsTrading) {
-    link(LossSuspected{});
-    ask(order(1, 10));
-    support::known_issue("drop-copy-gap", [&] { EXPECT_EQ(new_requests(), Lines{}); });
-}
-
 TEST_F(KnownIssues, AKillReachesTheOrdersOfLostBooks) {
     ask(order(1, 10));
     new_requests();

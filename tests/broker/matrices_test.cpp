@@ -531,5 +531,32 @@ TEST_F(Matrices, HeldTradesAreBookedAFewAtATime) {
     EXPECT_FALSE(is_stopped());
 }
 
+TEST_F(Matrices, AGapInTheDropCopyStopsTradingUntilItIsDismissed) {
+    const auto stopped = [&] {
+        std::set<AccountId> accounts;
+        for (const DropEvent& each : drops_[0]) {
+            if (each.kind == DropKind::doubted) accounts.insert(each.account);
+            if (each.kind == DropKind::cleared) accounts.erase(each.account);
+        }
+        return accounts.size();
+    };
+    for (int copy = 0; copy < 2; ++copy) link(Reported{{.news = News::missed, .cause = "a gap"}});
+    ask(order(2, 10));
+    EXPECT_EQ(new_requests(), Lines{});
+    EXPECT_EQ(stopped(), 1);
+    const Extent before = listed_.extent();
+    for (const char* name : {"B", "C"}) ASSERT_TRUE(listed_.add(Account{name, "desk"}));
+    link(Learned{listed_.since(before)});
+    EXPECT_EQ(stopped(), 2);  // B is on the other shard.
+    EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr("a gap")));
+    EXPECT_EQ(alerts_, 1);
+    ask(cancel(1));
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+    EXPECT_EQ(command(VenueAction::dismiss, "1").count, 1);
+    EXPECT_EQ(stopped(), 0);
+    ask(order(3, 10));
+    EXPECT_EQ(new_requests(), Lines{"order 2"});
+}
+
 }  // namespace
 }  // namespace headroom::broker

@@ -206,12 +206,6 @@ TEST_F(VenueTest, AnOrderThatTheBooksLackIsFoundAtTheStartAndCancelled) {
 
 TEST_F(VenueTest, AHeldReportStopsItsAccountUntilAnOperatorDismissesIt) {
     const auto held = [&] { return must(session.details(0, {first_account}, 30s)).at(0).row; };
-    const auto command = [&](const char* words) {
-        const std::string line =
-            fmt::format("'{}/headroom' venue {} --cluster '{}' >/dev/null 2>&1", BUILD_FOLDER,
-                        words, live.nodes->file().path.string());
-        return std::system(line.c_str()) == 0;
-    };
     venue("outside 7 1=A001|55=BOLT|167=WAR|54=1|44=2");
     EXPECT_TRUE(wait([&] { return held().held_fills == 1 && held().stop == Reason::recalled; }));
     EXPECT_TRUE(command("list"));
@@ -219,6 +213,23 @@ TEST_F(VenueTest, AHeldReportStopsItsAccountUntilAnOperatorDismissesIt) {
     EXPECT_TRUE(command("dismiss 1 --why warrants"));
     expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
     EXPECT_TRUE(wait([&] { return booked() == "A001,EMBR,2;"; }));
+}
+
+TEST_F(VenueTest, AGapThatNothingExplainsStopsEveryAccountUntilItIsDismissed) {
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    venue("refuse drop_copy");
+    venue("lose drop_copy");
+    venue("admit drop_copy");
+    for (std::uint32_t id = 0; id < 6; ++id) {
+        const auto shard = session.file().settings.topology.shard_of(AccountId{id});
+        EXPECT_TRUE(wait([&] {
+            return must(session.details(shard, {AccountId{id}}, 30s)).at(0).row.stop ==
+                   Reason::recalled;
+        }));
+    }
+    restart_adapter();
+    EXPECT_TRUE(command("dismiss 1 --why compared"));
+    expect_agreement();
 }
 
 TEST_F(VenueTest, TlsTakesOnlyACertificateThatNamesTheVenue) {

@@ -100,6 +100,14 @@ protected:
         must(live.nodes->start("exchange:0"));
     }
 
+    // Whether `headroom venue` succeeds.
+    bool command(const std::string& words) {
+        const std::string line =
+            fmt::format("'{}/headroom' venue {} --cluster '{}' >/dev/null 2>&1", BUILD_FOLDER,
+                        words, live.nodes->file().path.string());
+        return std::system(line.c_str()) == 0;
+    }
+
     std::string log() { return must(config::read_file(live.nodes->file().log_file("exchange:0"))); }
 
     bool wait(const std::function<bool()>& done) {

@@ -1,1 +1,1 @@
-headroom_module(fix_venue hr_adapter hr_fix)
+headroom_module(fix_venue hr_adapter hr_fix hr_history)

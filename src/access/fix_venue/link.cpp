@@ -20,12 +20,16 @@ namespace tag = fix::tag;
 struct Places {
     Place orders;
     Place drop_copy;
+    GapNotes gaps;  // The drop copy's. Earlier releases have none.
 };
 
 Places places_in(const std::string& bookmark) {
     if (bookmark.empty()) return {};
-    const auto places = wire::decode<Places>(
-        {reinterpret_cast<const std::uint8_t*>(bookmark.data()), bookmark.size()});
+    const Bytes bytes{reinterpret_cast<const std::uint8_t*>(bookmark.data()), bookmark.size()};
+    if (const auto two = wire::decode<std::pair<Place, Place>>(bytes)) {
+        return {two->first, two->second, GapNotes::unrecorded()};
+    }
+    const auto places = wire::decode<Places>(bytes);
     if (!places) throw std::runtime_error("the node's books belong to another kind of adapter");
     return *places;
 }
@@ -45,7 +49,7 @@ public:
           price_step_(file.price_step),
           whole_symbols_(file.whole_symbols),
           orders_(file.orders, places.orders, *this),
-          drop_copy_(file.drop_copy, places.drop_copy, *this) {
+          drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)) {
         // These books may be a backup's. The venue's list shows the orders that they lack.
         constexpr int mass_status_req_id = 584;
         constexpr int mass_status_req_type = 585;
@@ -104,13 +108,18 @@ private:
     }
 
     void mark_places() {
-        const Buffer bytes = wire::encode(Places{orders_.place(), drop_copy_.place()});
+        const Buffer bytes =
+            wire::encode(Places{orders_.place(), drop_copy_.place(), drop_copy_.gap_notes()});
         adapter_.set_bookmark({bytes.begin(), bytes.end()});
     }
 
     void save_places() override {
         mark_places();
         adapter_.save();
+    }
+
+    void on_loss(const std::string& cause) override {
+        adapter_.report({.news = News::missed, .cause = cause});
     }
 
     void watch(int descriptor) override { adapter_.watch(descriptor); }

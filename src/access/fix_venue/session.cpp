@@ -1,6 +1,8 @@
 #include "fix_venue/session.h"
 
+#include "base/parse.h"
 #include "fix/messages.h"
+#include "history/clock_id.h"
 #include "runtime/clock.h"
 
 namespace headroom::fix_venue {
@@ -21,14 +23,27 @@ constexpr Duration write_patience = 100ms;
 // and costs one gap fill after a crash.
 constexpr int numbers_set_aside = 256;
 
+// A TestReqID is a round and the request's own number.
+std::optional<int> test_answered_by(const fix::Incoming& message) {
+    const std::string_view id = message.field(tag::test_req_id);
+    const std::size_t dash = id.find('-');
+    if (message.field(tag::msg_type) != "0" || dash == std::string_view::npos) return std::nullopt;
+    return parse_number<int>(id.substr(dash + 1));
+}
+
+bool is_sequence_reset(const fix::Incoming* message) {
+    return message != nullptr && message->field(tag::msg_type) == "4";
+}
+
 }  // namespace
 
-Session::Session(SessionSettings settings, Place place, Listener& listener)
+Session::Session(SessionSettings settings, Place place, Listener& listener, GapNotes notes)
     : settings_(std::move(settings)),
       listener_(listener),
       place_(place),
       engine_(settings_.sender, settings_.target, numbers_, *this,
-              [&listener] { return listener.wall_us(); }) {
+              [&listener] { return listener.wall_us(); }),
+      gaps_(std::move(notes), settings_.heartbeat, history::this_machine_clock().id, wall_ms()) {
     numbers_.next_incoming = place.next_incoming;
     numbers_.next_outgoing = place.unused_from;
 }
@@ -45,8 +60,9 @@ void Session::poll() {
     if (line_ && !is_logged_on_ && now - dial_at_ > logon_patience) on_disconnect("no answer");
     if (order_unsent_since_ < now - write_patience) on_disconnect("it has stopped reading");
     if (is_in_step_ && is_reset_due() && engine_.is_logged_on()) {
-        may_reset_ = left_in_step_ = true;
-        engine_.log_out("the daily reset");
+        may_reset_ = true;
+        gaps_.on_leaving_in_step();
+        send_logout("the daily reset");
         is_in_step_ = false;
     }
     if (broken_) hang_up(now);
@@ -72,13 +88,17 @@ void Session::dial(Instant now) {
     if (!*connected) return;
     has_called_ = true;
     const bool may_reset = std::exchange(may_reset_, false) || place_.logon_s == 0;
-    const bool resets = settings_.reset_on_logon || (may_reset && is_reset_due());
+    // A drop copy's old numbers may still bring the trades that were missed.
+    const bool resets =
+        (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && wants_reset());
     if (resets) {
         before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
         saved_unused_from_ = 0;
         sent_.clear();
     }
+    gaps_.on_call(wall_ms());
+    if (settings_.is_drop_copy) saved_unused_from_ = 0;
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});
 }
@@ -87,11 +107,15 @@ void Session::read(Instant now) {
     const auto status = line_->read(input_);
     std::string_view rest(reinterpret_cast<const char*>(input_.bytes().data()), input_.size());
     while (!broken_) {
+        const int first = numbers_.next_incoming;
+        bool skips = is_sequence_reset(engine_.next_early());
         if (!engine_.catch_up()) {
             fix::Framer::Cut cut = framer_.take(rest);
             if (!cut.complete) break;
+            skips = cut.message && is_sequence_reset(&*cut.message);
             if (cut.message) receive(now, std::move(*cut.message));
         }
+        if (skips && numbers_.next_incoming > first) note_skipped(first, numbers_.next_incoming);
         place_.next_incoming = numbers_.next_incoming;
     }
     input_.consume(input_.size() - rest.size());
@@ -102,14 +126,24 @@ void Session::receive(Instant now, fix::Incoming message) {
     unanswered_since_ = Instant::max();
     is_slow_ = false;
     heard_at_ = now;
-    if (!is_logged_on_) note_answer_to_logon(message);
-    note_skipped(message);
-    if (is_in_step_ && message.field(tag::msg_type) == "5") {
-        was_logged_out_ = fix::number_in(message, tag::msg_seq_num) == numbers_.next_incoming;
+    const std::string& type = message.field(tag::msg_type);
+    const bool is_next = fix::number_in(message, tag::msg_seq_num) == numbers_.next_incoming;
+    if (settings_.is_drop_copy) note_answer(message);
+    if (!is_logged_on_) {
+        note_answer_to_logon(message);
+    } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
+        if (is_in_step_ && gaps_.notes().seen.empty()) gaps_.on_leaving_in_step();
+        note_reset();
+    }
+    if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
+    if (is_in_step_ && type == "5") {
+        was_logged_out_ = is_next;
+        if (is_next) gaps_.on_leaving_in_step();
     }
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
+    gaps_.on_logon();
     was_logged_out_ = false;
     unanswered_logons_ = 0;
     test_at_ = now;
@@ -121,45 +155,63 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
     const bool is_behind = fix::number_in(message, tag::msg_seq_num) < numbers_.next_incoming;
     if (!is_logon || (is_behind && !is_reset)) {
         // The venue may have started the day's numbers by itself.
-        may_reset_ = !before_reset_ && is_reset_due();
+        may_reset_ = !before_reset_ && wants_reset();
         return;
     }
-    if (is_reset) {
-        suspects_loss_ = true;
-        if (place_.logon_s != 0 && !std::exchange(left_in_step_, false)) {
-            suspect_loss("its numbers were reset before it was in step");
-        }
-    }
+    if (is_reset) note_reset();
     if (is_reset || !is_reset_due()) place_.logon_s = listener_.wall_us() / 1'000'000;
     if (std::exchange(before_reset_, std::nullopt)) saved_unused_from_ = 0;
-    left_in_step_ = false;
 }
 
-// A gap fill should cover only heartbeats and the like, but nothing proves that it does.
-void Session::note_skipped(const fix::Incoming& message) {
-    const int next = numbers_.next_incoming;
-    const int sequence = fix::number_in(message, tag::msg_seq_num);
-    if (message.field(tag::msg_type) != "4") {
-        if (sequence > next && gap_ends_at_ <= next) gap_ends_at_ = sequence;
-        return;
-    }
+void Session::note_answer(const fix::Incoming& message) {
+    gaps_.on_message(message, numbers_.next_incoming);
+    if (const auto sequence = test_answered_by(message)) gaps_.on_answered(*sequence);
+    if (message.field(tag::msg_type) == "5") gaps_.on_answered(logout_sequence_);
+}
+
+void Session::note_reset() {
     suspects_loss_ = true;
-    const int after = fix::number_in(message, tag::new_seq_no);
-    const bool is_gap_fill = message.field(tag::gap_fill_flag) == "Y";
-    const bool was_seen = is_gap_fill && sequence == gap_ends_at_ && after == sequence + 1;
-    if (after > next && !was_seen && (!is_gap_fill || sequence >= next)) {
-        suspect_loss(fmt::format("the venue has skipped its messages {} to {}",
-                                 is_gap_fill ? sequence : next, after - 1));
-    }
+    if (gaps_.on_reset() || place_.logon_s == 0 || !settings_.is_drop_copy) return;
+    report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms);
 }
 
-// The venue can be asked about our own orders, but only the drop copy tells of other trades.
-void Session::suspect_loss(std::string_view what) {
-    if (!settings_.is_drop_copy || std::exchange(has_alerted_, true)) return;
-    listener_.log(adapter::Level::alert,
-                  fmt::format("{}: {}; a trade from outside may be lost, so compare the positions "
-                              "with the venue's",
-                              name(), what));
+void Session::note_skipped(int first, int end) {
+    suspects_loss_ = true;
+    if (!settings_.is_drop_copy) return;
+    for (const fix::Incoming& early : gaps_.on_skipped(first, end)) on_application(early);
+    if (is_in_step_ && gaps_.notes().skipped != 0) begin_round();
+}
+
+bool Session::judge_gaps(int test_sequence) {
+    const GapNotes before = gaps_.notes();
+    const Gaps::Finding finding = gaps_.judge(test_sequence, wall_ms());
+    if (finding == Gaps::Finding::ask) {
+        const std::string report = std::to_string(before.last_report);
+        engine_.send({'2', {{tag::begin_seq_no, report}, {tag::end_seq_no, report}}});
+        begin_round();
+    } else if (finding == Gaps::Finding::loss) {
+        report_loss(fmt::format("the venue has skipped {} of its messages", before.skipped),
+                    before.heard_ms);
+    } else if (finding == Gaps::Finding::unproven) {
+        listener_.log(adapter::Level::warning,
+                      fmt::format("{}: the venue has skipped {} of its messages, which are taken "
+                                  "for the heartbeats of a dead line",
+                                  name(), before.skipped));
+    }
+    return finding != Gaps::Finding::ask;
+}
+
+void Session::report_loss(std::string_view what, std::int64_t since_ms) {
+    const std::string since =
+        since_ms == 0 ? "its last session" : fix::timestamp_of(since_ms * 1000);
+    listener_.on_loss(fmt::format("{}: {}, between {} and {} UTC", name(), what, since,
+                                  fix::timestamp_of(listener_.wall_us())));
+}
+
+void Session::begin_round() {
+    is_in_step_ = false;
+    ++round_;
+    test_at_ = {};
 }
 
 void Session::test(Instant now) {
@@ -167,32 +219,37 @@ void Session::test(Instant now) {
     is_slow_ = unanswered_since_ < now - answer_patience;
     const bool probes = settings_.is_drop_copy && now - heard_at_ > probe_after;
     if ((is_prompt() && !probes) || now < test_at_) return;
+    const int sequence = numbers_.next_outgoing;
+    if (settings_.is_drop_copy) {
+        // After a crash, its answer would be a gap that nothing explains.
+        gaps_.await(sequence);
+        listener_.save_places();
+        now = runtime::now();
+    }
     test_at_ = now + answer_patience;
     if (probes) unanswered_since_ = std::min(unanswered_since_, now);
-    engine_.send({'1', {{tag::test_req_id, std::to_string(round_)}}});
+    engine_.send({'1', {{tag::test_req_id, fmt::format("{}-{}", round_, sequence)}}});
 }
 
 void Session::on_session(const fix::Incoming& message) {
     const std::string& type = message.field(tag::msg_type);
     if (type == "3") return listener_.on_message(*this, message);
-    if (type == "0") has_alerted_ = false;
-    if (type == "2") {
-        is_in_step_ = false;
-        ++round_;
-        test_at_ = {};
-    } else if (message.field(tag::test_req_id) == std::to_string(round_) && !is_in_step_) {
-        if (first_question_ && questioned_in_ != round_) {
-            engine_.send(*first_question_);
-            questioned_in_ = ++round_;
-            test_at_ = {};
-            return;
-        }
-        first_question_.reset();
-        is_in_step_ = true;
-        pause_ = {};
-        last_complaint_.clear();
-        listener_.log(adapter::Level::info, name() + ": in step with " + settings_.address.text());
+    if (type == "2") return begin_round();
+    const auto answered = test_answered_by(message);
+    if (!answered || !message.field(tag::test_req_id).starts_with(fmt::format("{}-", round_)))
+        return;
+    if (!judge_gaps(*answered) || is_in_step_) return;
+    if (first_question_ && questioned_in_ != round_) {
+        engine_.send(*first_question_);
+        begin_round();
+        questioned_in_ = round_;
+        return;
     }
+    first_question_.reset();
+    is_in_step_ = true;
+    pause_ = {};
+    last_complaint_.clear();
+    listener_.log(adapter::Level::info, name() + ": in step with " + settings_.address.text());
 }
 
 bool Session::on_application(const fix::Incoming& message) {
@@ -257,7 +314,7 @@ void Session::hang_up(Instant now) {
         listener_.log(adapter::Level::alert, complaint);
     }
     // Some venues refuse the last day's numbers without a word.
-    if (has_called_ && !is_logged_on_ && !before_reset_ && is_reset_due() &&
+    if (has_called_ && !is_logged_on_ && !before_reset_ && wants_reset() &&
         ++unanswered_logons_ % logons_before_reset == 0) {
         may_reset_ = true;
     }
@@ -268,7 +325,8 @@ void Session::hang_up(Instant now) {
         saved_unused_from_ = 0;
     }
     line_.reset();
-    gap_ends_at_ = 0;
+    gaps_.on_hang_up(now - dial_at_ < logon_patience / 2);
+    logout_sequence_ = 0;
     broken_.reset();
     framer_ = {};
     input_ = {};
@@ -283,8 +341,14 @@ void Session::hang_up(Instant now) {
 void Session::log_out() {
     is_stopping_ = true;
     if (!engine_.is_logged_on()) return;
-    engine_.log_out({});
+    send_logout({});
     flush();
+}
+
+void Session::send_logout(const std::string& cause) {
+    logout_sequence_ = numbers_.next_outgoing;
+    if (settings_.is_drop_copy) gaps_.await(logout_sequence_);
+    engine_.log_out(cause);
 }
 
 void Session::close() { place_.unused_from = numbers_.next_outgoing; }

@@ -13,6 +13,7 @@
 
 #include "fix/engine.h"
 #include "fix/framing.h"
+#include "fix_venue/gaps.h"
 #include "fix_venue/line.h"
 #include "fix_venue/reports.h"
 
@@ -32,14 +33,16 @@ public:
         virtual ~Listener() = default;
         // Every application message, and every Reject.
         virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
-        // Its place() must be on disk before this returns.
+        // Its place() and gap_notes() must be on disk before this returns.
         virtual void save_places() = 0;
+        // A drop copy may have lost trades for good. `cause` says how, and since when.
+        virtual void on_loss(const std::string& cause) = 0;
         virtual void watch(int descriptor) = 0;
         virtual void log(adapter::Level level, std::string_view text) = 0;
         virtual std::int64_t wall_us() = 0;
     };
 
-    Session(SessionSettings settings, Place place, Listener& listener);
+    Session(SessionSettings settings, Place place, Listener& listener, GapNotes notes = {});
 
     void poll();
     // The place() as of the last poll() must be on disk. An order that can't be written at once is
@@ -55,6 +58,7 @@ public:
 
     [[nodiscard]] const std::string& name() const { return settings_.name; }
     [[nodiscard]] Place place() const { return before_reset_.value_or(place_); }
+    [[nodiscard]] const GapNotes& gap_notes() const { return gaps_.notes(); }
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
     // It is in step, and has not left a request or a probe without a word for long.
     [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_; }
@@ -70,12 +74,20 @@ private:
     void read(Instant now);
     void receive(Instant now, fix::Incoming message);
     void note_answer_to_logon(const fix::Incoming& message);
-    void note_skipped(const fix::Incoming& message);
-    void suspect_loss(std::string_view what);
+    void note_answer(const fix::Incoming& message);
+    void note_reset();
+    void note_skipped(int first, int end);
+    // False if the answer to another TestRequest is needed first.
+    bool judge_gaps(int test_sequence);
+    void report_loss(std::string_view what, std::int64_t since_ms);
+    void begin_round();
+    void send_logout(const std::string& cause);
     void test(Instant now);
     void flush();
     void hang_up(Instant now);
     [[nodiscard]] bool is_reset_due() const;
+    [[nodiscard]] bool wants_reset() const { return settings_.reset_on_logon || is_reset_due(); }
+    [[nodiscard]] std::int64_t wall_ms() const { return listener_.wall_us() / 1000; }
 
     void write(const std::string& text) override;
     void on_disconnect(std::string cause) override;
@@ -89,6 +101,7 @@ private:
     int saved_unused_from_ = 0;
     fix::Numbering numbers_;
     fix::Engine engine_;
+    Gaps gaps_;  // Only a drop copy's count: the venue can be asked about our own orders.
     std::optional<Line> line_;
     fix::Framer framer_;
     runtime::ByteQueue input_;
@@ -98,10 +111,8 @@ private:
     boost::circular_buffer<Sent> sent_{16'384};
     std::optional<fix::Outgoing> first_question_;
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
-    int gap_ends_at_ = 0;                       // The number that showed the latest gap.
-    bool may_reset_ = false;     // The last call got in step, or its old numbers were refused.
-    bool left_in_step_ = false;  // For its daily reset.
-    bool has_alerted_ = false;   // Of a loss, since the venue last answered a TestRequest.
+    int logout_sequence_ = 0;
+    bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
     bool was_logged_out_ = false;
     int unanswered_logons_ = 0;  // In a row.
     bool has_called_ = false;

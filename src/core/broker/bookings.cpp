@@ -80,6 +80,7 @@ std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
 
 Result<> Bookings::book(Instant now, const Arrival& arrival) {
     const Event& event = arrival.event;
+    if (event.news == News::missed) return tl::unexpected(event.cause);
     const Tickets::Named order = orders_.find(event);
     if (order.ticket == nullptr) {
         const Result<bool> is_theirs = is_for_sibling(event);
@@ -390,12 +391,18 @@ void Bookings::post(Instant now, const Trade& trade, bool reversed) {
 }
 
 void Bookings::dismiss(const Arrival& arrival) {
+    if (arrival.event.news == News::missed) return;
     Trade trade = record_of(arrival, orders_.find(arrival.event).ticket);
     trade.is_dismissed = 1;
     trades_.add(trade);
 }
 
 std::vector<AccountId> Bookings::accounts_of(const Event& event) {
+    if (event.news == News::missed) {
+        std::vector<AccountId> all(reference_.accounts().size());
+        for (std::uint32_t id = 0; id < all.size(); ++id) all[id] = AccountId{id};
+        return all;
+    }
     std::set<AccountId> accounts;
     if (const auto stated = reference_.find_account(event.account)) accounts.insert(*stated);
     if (const Ticket* ticket = orders_.find(event).ticket) {

@@ -164,8 +164,11 @@ private:
     }
 
     void on(Instant now, const Reported& reported) {
-        if (!adapter::is_trade(reported.event.news)) return orders_.on_event(now, reported.event);
-        held_.on_report(now, {reported.event, reference_.date(), reference_.edition()});
+        const adapter::Event& event = reported.event;
+        if (!adapter::is_trade(event.news) && event.news != adapter::News::missed) {
+            return orders_.on_event(now, event);
+        }
+        held_.on_report(now, {event, reference_.date(), reference_.edition()});
     }
 
     void on(Instant now, const Learned& news) {

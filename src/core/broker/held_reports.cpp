@@ -11,6 +11,12 @@ constexpr int retries_per_tick_max = 256;
 
 std::string text_of(const HeldReports::Held& held) {
     const Event& event = held.arrival.event;
+    if (event.news == adapter::News::missed) {
+        return fmt::format(
+            "report {} is held, and stops every account, as trades from outside may be lost ({}); "
+            "ask the venue for them, `correct` the positions, and dismiss it",
+            held.number, held.cause);
+    }
     constexpr std::array kinds{"fill", "bust", "correction", "trade"};
     const adapter::Security& security = event.security;
     std::string instrument = security.symbol;
@@ -51,7 +57,8 @@ void HeldReports::on_report(Instant now, const Arrival& arrival) {
 bool HeldReports::has_copy(const Event& event) const {
     const auto gist = [](const Event& each) {
         return std::tuple(each.news, each.day, each.quantity, each.price, each.side, each.account,
-                          each.id, wire::encode(each.security));
+                          each.id, wire::encode(each.security),
+                          each.news == adapter::News::missed ? each.cause : "");
     };
     return std::ranges::any_of(under(by_key_, Trades::key_of(event.trade)), [&](const auto& entry) {
         const Event& other = held_.at(entry.second).arrival.event;
@@ -126,8 +133,9 @@ void HeldReports::remove(Place place) {
 
 // An account stays stopped even if the ticket that named it is forgotten.
 void HeldReports::stop(Held& held, const std::vector<AccountId>& accounts) {
+    const std::set<AccountId> before(held.stopped.begin(), held.stopped.end());
     for (const AccountId account : accounts) {
-        if (std::ranges::count(held.stopped, account) != 0) continue;
+        if (before.contains(account)) continue;
         held.stopped.push_back(account);
         stops_.count(account, 1);
     }

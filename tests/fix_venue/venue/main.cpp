@@ -22,6 +22,7 @@
 //   deaf SESSION            loses what comes in, until the connection ends
 //   mute SESSION            loses what goes out, likewise
 //   skip SESSION            loses the next message that comes in
+//   lose SESSION            uses up a number for a message that it neither sends nor keeps
 //   forget SESSION          hangs up, and forgets its numbers and stored messages
 //   refuse SESSION, admit SESSION     hangs up and takes no call, or takes them again
 //   tls FILE                later calls need TLS; the file has its certificate and key
@@ -161,6 +162,10 @@ bool obey_at(Door& door, const std::string& verb) {
     if (verb == "deaf") return door.is_deaf = true;
     if (verb == "mute") return door.is_mute = true;
     if (verb == "skip") return door.skips = true;
+    if (verb == "lose") {
+        door.session->setNextSenderMsgSeqNum(door.session->getExpectedSenderNum() + 1);
+        return true;
+    }
     if (verb == "refuse" || verb == "admit") door.refuses = verb == "refuse";
     if (verb == "hangup" || verb == "refuse" || verb == "forget") door.session->disconnect();
     if (verb == "forget") door.session->reset();

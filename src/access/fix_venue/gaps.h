@@ -1,0 +1,79 @@
+// Tells a drop copy's harmless gaps from those that may hide a trade.
+//
+// FIX gives a gap fill for heartbeats the same form as one for trades that the venue won't resend,
+// and most reconnections have one. So the skipped numbers are counted against the session messages
+// that the venue is known to have sent: those that were seen ahead of the gap, and its answers to
+// what it has read of ours. A few more may be from its timers, while it didn't know that the line
+// was dead. Those pass, unless the venue fails to resend an earlier report.
+#pragma once
+
+#include <map>
+
+#include "base/units.h"
+#include "fix/codec.h"
+
+namespace headroom::fix_venue {
+
+// What outlives the process. It is in step with the session's Place.
+struct GapNotes {
+    std::vector<std::int32_t> awaited;  // Our numbers, whose answers have not been seen.
+    // The first and last of each run of session messages that came ahead of a gap.
+    std::vector<std::pair<std::int32_t, std::int32_t>> seen;
+    std::int64_t skipped = 0;      // Since it was last in step, other than those.
+    std::int32_t possible = 0;     // What the venue may have said to calls that got no answer.
+    std::int32_t last_report = 0;  // Its number, as of when it was last in step.
+    std::int64_t heard_ms = 0;     // When that was, since 1970.
+    std::uint64_t boot = 0;        // Of this machine, at the last Logon.
+    bool was_cut = false;          // The venue may have gone on writing to a dead line.
+    bool left_in_step = false;     // By the venue's Logout, or for the daily reset.
+
+    // For a Place that an earlier release stored alone.
+    static GapNotes unrecorded() { return {.possible = 4}; }
+};
+
+class Gaps {
+public:
+    enum class Finding : std::uint8_t {
+        none,
+        unproven,  // The venue's timers may explain it.
+        ask,       // It depends on whether last_report() is resent. Ask, and judge again.
+        loss,
+    };
+
+    Gaps(GapNotes notes, Duration heartbeat, std::uint64_t boot, std::int64_t wall_ms);
+
+    void on_call(std::int64_t wall_ms);
+    // For a TestRequest or a Logout of ours.
+    void await(int sequence) { notes_.awaited.push_back(sequence); }
+    void on_answered(int sequence) { std::erase(notes_.awaited, sequence); }
+    // Before the engine has it, while that expects `next`.
+    void on_message(const fix::Incoming& message, int next);
+    void on_heard_in_step(const fix::Incoming& message, std::int64_t wall_ms);
+    void on_logon();
+    // Gives the application messages among them that had come early.
+    std::vector<fix::Incoming> on_skipped(int first, int end);
+    void on_leaving_in_step() { notes_.left_in_step = true; }
+    // The numbers start again. True if nothing is missing under the old ones.
+    bool on_reset();
+    // `is_prompt`: the venue ended the call before it could be taken for dead.
+    void on_hang_up(bool is_prompt);
+
+    // Once our TestRequest `sequence` is answered, and all before that answer has been read.
+    Finding judge(int sequence, std::int64_t wall_ms);
+
+    [[nodiscard]] const GapNotes& notes() const { return notes_; }
+
+private:
+    [[nodiscard]] std::int64_t timer_messages(std::int64_t wall_ms) const;
+
+    GapNotes notes_;
+    Duration heartbeat_;
+    std::uint64_t boot_;
+    std::map<int, fix::Incoming> early_;
+    bool is_calling_ = false;
+    bool is_catching_up_ = false;
+    bool has_asked_ = false;
+    bool was_resent_ = false;
+};
+
+}  // namespace headroom::fix_venue

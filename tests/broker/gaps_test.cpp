@@ -1,0 +1,147 @@
+// Which gaps of a drop copy pass for heartbeats, and which are reported as a loss.
+#include "broker/session_fixture.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+class DropCopyGaps : public VenueSession {
+protected:
+    DropCopyGaps() {
+        settings_.is_drop_copy = true;
+        wall_s_ = reset_s - 1000;
+        get_in_step();
+    }
+
+    void fill_gap(int first, int end) {
+        say(first, {'4',
+                    {{tag::poss_dup_flag, "Y"},
+                     {tag::gap_fill_flag, "Y"},
+                     {tag::new_seq_no, std::to_string(end)}}});
+    }
+    // It answers each TestRequest, and gives `on_resend` each ResendRequest.
+    void settle(const std::function<void()>& on_resend = [] {}) {
+        ASSERT_TRUE(poll_until([&] {
+            const auto message = take_message();
+            const std::string type = message ? message->field(tag::msg_type) : "";
+            if (type == "2") on_resend();
+            if (type == "1")
+                say(next_++, {'0', {{tag::test_req_id, message->field(tag::test_req_id)}}});
+            return session_->is_in_step();
+        }));
+    }
+    // The venue has numbered so many messages that never came, and fills their gap.
+    void reconnect(
+        int missed, const std::function<void()>& before_filling = [] {}) {
+        link_ = {};
+        next_logon();
+        const int first = next_;
+        next_ += missed;
+        log_on(next_++);
+        next("2");
+        before_filling();
+        fill_gap(first, next_);
+    }
+    void report() {
+        say(next_++, {'8'});
+        ASSERT_TRUE(poll_until([&] { return reports_ == 1; }));
+    }
+    void restart() { session_.emplace(settings_, saved_.first, listener(), saved_.second); }
+
+    int next_ = 52;
+};
+
+TEST_F(DropCopyGaps, OneThatNothingExplainsIsALoss) {
+    reconnect(1);
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
+}
+
+TEST_F(DropCopyGaps, ACrashBeforeItIsInStepDoesNotHideTheLoss) {
+    reconnect(1);
+    ASSERT_TRUE(poll_until([&] { return session_->place().next_incoming == next_; }));
+    listener().save_places();
+    restart();
+    reconnect(1);  // The answer to the TestRequest that followed its Logon.
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("skipped 2 of"));
+}
+
+TEST_F(DropCopyGaps, TheAnswerToAProbeIsNoLossEvenAfterAPowerCut) {
+    next("1");
+    restart();
+    reconnect(1);
+    settle();
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, AProbeThatTheVenueNeverReadExplainsNothing) {
+    const std::string unread = next("1").field(tag::msg_seq_num);
+    reconnect(1, [&] {
+        say(next_++, {'2', {{tag::begin_seq_no, unread}, {tag::end_seq_no, "0"}}});
+    });
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
+}
+
+TEST_F(DropCopyGaps, AReportThatCameAheadOfTheGapIsTaken) {
+    next("1");
+    reconnect(1, [&] { say(next_++, {'8'}); });
+    settle();
+    EXPECT_EQ(reports_, 1);
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, TheHeartbeatsOfALongCutAreNoLoss) {
+    next("1");
+    next("1");
+    wall_s_ += 100;
+    reconnect(6);
+    settle();
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, AVenueThatSawTheLineEndHasSentNoHeartbeats) {
+    wall_s_ += 100;
+    reconnect(1);
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
+}
+
+TEST_F(DropCopyGaps, WhatTimersMayExplainPassesIfAnEarlierReportIsResent) {
+    report();
+    wall_s_ += 100;
+    reconnect(3);
+    settle([&] {
+        say(52, {'8', {{tag::poss_dup_flag, "Y"}, {tag::orig_sending_time, "20270101-00:00:00"}}});
+    });
+    EXPECT_EQ(losses_, "");
+    EXPECT_EQ(reports_, 1);
+}
+
+TEST_F(DropCopyGaps, AndIsALossIfThatIsNot) {
+    report();
+    wall_s_ += 100;
+    reconnect(3);
+    settle([&] { fill_gap(52, 53); });
+    EXPECT_THAT(losses_, HasSubstr("skipped 3 of"));
+}
+
+TEST_F(DropCopyGaps, AResetAfterTheVenuesLogoutIsALossOnlyIfItHasNumberedMore) {
+    for (const int first_of_the_day : {1, 2}) {
+        say(next_, {'5'});
+        ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+        listener().save_places();
+        settings_.reset_on_logon = true;
+        restart();
+        ASSERT_FALSE(resets(next_logon()));
+        log_on(first_of_the_day);
+        ASSERT_TRUE(resets(next_logon()));
+        log_on(1, "Y");
+        next_ = 2;
+        settle();
+        EXPECT_EQ(losses_.empty(), first_of_the_day == 1);
+    }
+}
+
+}  // namespace
+}  // namespace headroom::fix_venue
