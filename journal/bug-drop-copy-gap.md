@@ -10,7 +10,8 @@ and 90,000 more was approved.
 **Fix.** The drop copy counts the skipped messages against those that the venue is known to have sent. Its
 ResendRequest says which of our TestRequests it has read, and so has answered. That count is synced before each
 TestRequest, and survives a crash. The few heartbeats of a dead line pass if the venue still resends an older report.
-Anything else is held as a report that stops every account until it is dismissed.
+Anything else is held as a report that stops every account until it is dismissed, or until as many overdue fills of
+our own orders have come.
 
 Two ways to get the trades come first. A report that came ahead of a gap is booked even if the gap fill covers it. And
 with `reset_on_logon`, a drop copy tries its old numbers before it resets.
@@ -18,7 +19,7 @@ with `reset_on_logon`, a drop copy tries its old numbers before it resets.
 What is left can't be told in FIX: a venue that drops a trade among the heartbeats of a long cut, and keeps older ones
 or has sent none. That logs a warning.
 
-**Test.** `DropCopyGaps.*`, `Matrices.AGapInTheDropCopyStopsTradingUntilItIsDismissed`,
+**Test.** `DropCopyGaps.*`, `Matrices.AGapIsSettledByAsManyOverdueFills`, `Matrices.AGapInTheDropCopyStopsTradingUntilItIsDismissed`,
 `VenueTest.AGapThatNothingExplainsStopsEveryAccountUntilItIsDismissed`.
 
 **Cost.** One sync for each TestRequest on the drop copy, which is every 0.75 s while it is quiet. The firm stops for an

@@ -63,6 +63,7 @@ enum class News : std::uint8_t {
     unknown,     // A cancel found no such open order. The second of these ends it.
     rumour,      // The order may have changed, and is to be asked about.
     // Trades of any account may be lost for good. It is held, and all accounts are stopped.
+    // `quantity` is the most that there can be, if that is known, and `time_s` the latest.
     missed,
 };
 

@@ -558,5 +558,22 @@ TEST_F(Matrices, AGapInTheDropCopyStopsTradingUntilItIsDismissed) {
     EXPECT_EQ(new_requests(), Lines{"order 2"});
 }
 
+TEST_F(Matrices, AGapIsSettledByAsManyOverdueFills) {
+    link(Reported{{.news = News::missed, .quantity = 2}});
+    says("150=F|39=1|32=1|31=100|14=1|151=9");
+    says("150=I|39=1|14=5|151=5");
+    step(2s);
+    for (int copy = 0; copy < 2; ++copy) says("17=a|150=F|39=1|32=2|31=100|14=3|151=7");
+    EXPECT_EQ(command(VenueAction::list).count, 1);
+    says("150=F|39=1|32=2|31=100|14=5|151=5");
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, ARejectGoesByItsNameRatherThanItsNumber) {
+    ask(order(2, 10));
+    says("35=j|45=7|372=D|379=@2|380=0", {7, 'D', books_ + "1"});
+    EXPECT_EQ(new_reports(), Lines{"rejected 2 x10"});
+}
+
 }  // namespace
 }  // namespace headroom::broker

@@ -98,7 +98,7 @@ private:
         ++reports_;
     }
     void save_places() override { saved_ = {session_->place(), session_->gap_notes()}; }
-    void on_loss(const std::string& cause) override { losses_ += cause; }
+    void on_loss(const std::string& cause, std::int64_t /*count*/) override { losses_ += cause; }
     void watch(int descriptor) override { socket_ = descriptor; }
     void log(adapter::Level /*level*/, std::string_view /*text*/) override {}
     std::int64_t wall_us() override { return wall_s_ * 1'000'000; }

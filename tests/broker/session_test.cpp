@@ -137,5 +137,30 @@ TEST_F(VenueSession, AnOrderIsNotDeliveredAfterACut) {
     EXPECT_EQ(::poll(&own, 1, 5000), 1);
 }
 
+TEST_F(VenueSession, IsNotPromptWhileAGapIsOpen) {
+    get_in_step();
+    say(53, {'8'});
+    next("2");
+    EXPECT_FALSE(session_->is_prompt());
+    EXPECT_TRUE(session_->is_in_step());
+    say(52, {'8', {{tag::poss_dup_flag, "Y"}}});
+    EXPECT_TRUE(poll_until([&] { return session_->is_prompt(); }));
+    EXPECT_EQ(reports_, 2);
+}
+
+TEST_F(VenueSession, ARejectAfterAResetNamesNoRequestFromBeforeIt) {
+    get_in_step();
+    session_->send({'D', {{tag::cl_ord_id, "OLD"}}}, true);
+    const fix::Incoming reject{{{tag::ref_seq_num, next("D").field(tag::msg_seq_num)}}};
+    EXPECT_EQ(session_->refused_by(reject).id, "OLD");
+    say(1,
+        {'A',
+         {{tag::encrypt_method, "0"}, {tag::heart_bt_int, "30"}, {tag::reset_seq_num_flag, "Y"}}});
+    next("A");
+    EXPECT_EQ(session_->refused_by(reject).id, "");
+    answer_test(2);
+    EXPECT_TRUE(poll_until([&] { return session_->is_prompt(); }));
+}
+
 }  // namespace
 }  // namespace headroom::fix_venue

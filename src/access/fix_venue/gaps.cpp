@@ -106,16 +106,19 @@ std::int64_t Gaps::timer_messages(std::int64_t wall_ms) const {
     return std::min<std::int64_t>(heartbeats, heartbeats_max) + parting_messages;
 }
 
+std::int64_t Gaps::unexplained(int sequence) const {
+    return notes_.skipped -
+           std::ranges::count_if(notes_.awaited, [&](int each) { return each <= sequence; });
+}
+
 Gaps::Finding Gaps::judge(int sequence, std::int64_t wall_ms) {
-    const auto is_earlier = [&](int each) { return each <= sequence; };
-    const std::int64_t unexplained =
-        notes_.skipped - std::ranges::count_if(notes_.awaited, is_earlier);
-    Finding finding = unexplained > 0 ? Finding::loss : Finding::none;
-    if (unexplained > 0 && unexplained <= notes_.possible + timer_messages(wall_ms)) {
+    const std::int64_t count = unexplained(sequence);
+    Finding finding = count > 0 ? Finding::loss : Finding::none;
+    if (count > 0 && count <= notes_.possible + timer_messages(wall_ms)) {
         if (notes_.last_report != 0 && !std::exchange(has_asked_, true)) return Finding::ask;
         if (notes_.last_report == 0 || was_resent_) finding = Finding::unproven;
     }
-    std::erase_if(notes_.awaited, is_earlier);
+    std::erase_if(notes_.awaited, [&](int each) { return each <= sequence; });
     notes_.skipped = notes_.possible = 0;
     notes_.heard_ms = wall_ms;
     notes_.was_cut = is_catching_up_ = has_asked_ = was_resent_ = false;

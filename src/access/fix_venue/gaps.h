@@ -58,6 +58,8 @@ public:
     // `is_prompt`: the venue ended the call before it could be taken for dead.
     void on_hang_up(bool is_prompt);
 
+    // What has been skipped, less the answers to our messages up to `sequence`.
+    [[nodiscard]] std::int64_t unexplained(int sequence) const;
     // Once our TestRequest `sequence` is answered, and all before that answer has been read.
     Finding judge(int sequence, std::int64_t wall_ms);
 

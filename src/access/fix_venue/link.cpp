@@ -118,8 +118,11 @@ private:
         adapter_.save();
     }
 
-    void on_loss(const std::string& cause) override {
-        adapter_.report({.news = News::missed, .cause = cause});
+    void on_loss(const std::string& cause, std::int64_t count) override {
+        adapter_.report({.news = News::missed,
+                         .quantity = count,
+                         .time_s = wall_us() / 1'000'000,
+                         .cause = cause});
     }
 
     void watch(int descriptor) override { adapter_.watch(descriptor); }

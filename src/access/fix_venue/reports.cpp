@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "broker/tickets.h"
 #include "client/names.h"
 #include "fix/tags.h"
 
@@ -260,8 +261,10 @@ std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
 std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& refused) {
     const char stated = letter_in(message, tag::ref_msg_type);
     const char type = stated != 0 ? stated : refused.type;
-    const std::string& id =
-        type == refused.type ? refused.id : message.field(tag::business_reject_ref_id);
+    // A name is surer than a number, which comes again after a reset.
+    const std::string& named = message.field(tag::business_reject_ref_id);
+    const bool goes_by_name = type != refused.type || broker::RequestName::parse(named);
+    const std::string& id = goes_by_name ? named : refused.id;
     if (is_among(type, "DG")) return {{News::rejected, id}};
     if (message.field(tag::business_reject_reason) != "1" || type != refused.type) return {};
     return {{News::unknown, type == 'F' ? refused.replaces : refused.id}};

@@ -18,6 +18,8 @@ constexpr Duration pause_max = 5s;
 constexpr Duration answer_patience = 500ms;
 // A silent drop copy must be told from a cut one well within a fill's 2 s.
 constexpr Duration probe_after = 750ms;
+constexpr Duration gap_patience = 2s;
+constexpr Duration gap_patience_before_reset = 10s;
 constexpr Duration write_patience = 100ms;
 // An outgoing number must be on disk before it is used. Setting many aside saves a sync for each,
 // and costs one gap fill after a crash.
@@ -54,6 +56,7 @@ void Session::poll() {
     if (!broken_ && has_called_) {
         read(now);
         engine_.tick(now);
+        watch_gap(now);
         test(now);
         flush();
     }
@@ -132,9 +135,13 @@ void Session::receive(Instant now, fix::Incoming message) {
     if (!is_logged_on_) {
         note_answer_to_logon(message);
     } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
-        if (is_in_step_ && gaps_.notes().seen.empty()) gaps_.on_leaving_in_step();
+        if (is_in_step_ && !has_gap()) gaps_.on_leaving_in_step();
         note_reset();
+        sent_.clear();
+        begin_round();
     }
+    if (type != "4")
+        highest_seen_ = std::max(highest_seen_, fix::number_in(message, tag::msg_seq_num));
     if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
     if (is_in_step_ && type == "5") {
         was_logged_out_ = is_next;
@@ -170,9 +177,10 @@ void Session::note_answer(const fix::Incoming& message) {
 }
 
 void Session::note_reset() {
+    highest_seen_ = 0;
     suspects_loss_ = true;
     if (gaps_.on_reset() || place_.logon_s == 0 || !settings_.is_drop_copy) return;
-    report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms);
+    report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms, 0);
 }
 
 void Session::note_skipped(int first, int end) {
@@ -184,6 +192,7 @@ void Session::note_skipped(int first, int end) {
 
 bool Session::judge_gaps(int test_sequence) {
     const GapNotes before = gaps_.notes();
+    const std::int64_t unexplained = gaps_.unexplained(test_sequence);
     const Gaps::Finding finding = gaps_.judge(test_sequence, wall_ms());
     if (finding == Gaps::Finding::ask) {
         const std::string report = std::to_string(before.last_report);
@@ -191,7 +200,7 @@ bool Session::judge_gaps(int test_sequence) {
         begin_round();
     } else if (finding == Gaps::Finding::loss) {
         report_loss(fmt::format("the venue has skipped {} of its messages", before.skipped),
-                    before.heard_ms);
+                    before.heard_ms, unexplained);
     } else if (finding == Gaps::Finding::unproven) {
         listener_.log(adapter::Level::warning,
                       fmt::format("{}: the venue has skipped {} of its messages, which are taken "
@@ -201,11 +210,32 @@ bool Session::judge_gaps(int test_sequence) {
     return finding != Gaps::Finding::ask;
 }
 
-void Session::report_loss(std::string_view what, std::int64_t since_ms) {
+void Session::report_loss(std::string_view what, std::int64_t since_ms, std::int64_t count) {
     const std::string since =
         since_ms == 0 ? "its last session" : fix::timestamp_of(since_ms * 1000);
     listener_.on_loss(fmt::format("{}: {}, between {} and {} UTC", name(), what, since,
-                                  fix::timestamp_of(listener_.wall_us())));
+                                  fix::timestamp_of(listener_.wall_us())),
+                      count);
+}
+
+// A message that is garbled each time it is sent holds up all that follow, until a reset.
+void Session::watch_gap(Instant now) {
+    const int awaited = has_gap() ? numbers_.next_incoming : 0;
+    if (std::exchange(stuck_at_, awaited) != awaited) {
+        stuck_since_ = now;
+        has_told_of_gap_ = false;
+    }
+    if (awaited == 0 || now - stuck_since_ < gap_patience) return;
+    if (!std::exchange(has_told_of_gap_, true)) {
+        listener_.log(
+            adapter::Level::alert,
+            fmt::format("{}: the venue's message {} is missing or garbled, and new orders "
+                        "are refused until it comes",
+                        name(), awaited));
+    }
+    if (now - stuck_since_ < gap_patience_before_reset || !wants_reset()) return;
+    may_reset_ = true;
+    on_disconnect("a gap was not filled");
 }
 
 void Session::begin_round() {
@@ -326,7 +356,7 @@ void Session::hang_up(Instant now) {
     }
     line_.reset();
     gaps_.on_hang_up(now - dial_at_ < logon_patience / 2);
-    logout_sequence_ = 0;
+    logout_sequence_ = highest_seen_ = stuck_at_ = 0;
     broken_.reset();
     framer_ = {};
     input_ = {};

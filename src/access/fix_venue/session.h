@@ -35,8 +35,9 @@ public:
         virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
         // Its place() and gap_notes() must be on disk before this returns.
         virtual void save_places() = 0;
-        // A drop copy may have lost trades for good. `cause` says how, and since when.
-        virtual void on_loss(const std::string& cause) = 0;
+        // A drop copy may have lost trades for good. `cause` says how, and since when. `count`
+        // is of the messages that nothing explains, or zero if that isn't known.
+        virtual void on_loss(const std::string& cause, std::int64_t count) = 0;
         virtual void watch(int descriptor) = 0;
         virtual void log(adapter::Level level, std::string_view text) = 0;
         virtual std::int64_t wall_us() = 0;
@@ -60,8 +61,8 @@ public:
     [[nodiscard]] Place place() const { return before_reset_.value_or(place_); }
     [[nodiscard]] const GapNotes& gap_notes() const { return gaps_.notes(); }
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
-    // It is in step, and has not left a request or a probe without a word for long.
-    [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_; }
+    // It is in step, has no gap, and has not left a request or a probe without a word for long.
+    [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_ && !has_gap(); }
     // The venue ended it with a Logout while it was in step, and no Logon has succeeded since.
     [[nodiscard]] bool was_logged_out() const { return was_logged_out_; }
     // The recent request whose number the message refers to, or a blank one.
@@ -79,13 +80,15 @@ private:
     void note_skipped(int first, int end);
     // False if the answer to another TestRequest is needed first.
     bool judge_gaps(int test_sequence);
-    void report_loss(std::string_view what, std::int64_t since_ms);
+    void report_loss(std::string_view what, std::int64_t since_ms, std::int64_t count);
+    void watch_gap(Instant now);
     void begin_round();
     void send_logout(const std::string& cause);
     void test(Instant now);
     void flush();
     void hang_up(Instant now);
     [[nodiscard]] bool is_reset_due() const;
+    [[nodiscard]] bool has_gap() const { return highest_seen_ > numbers_.next_incoming; }
     [[nodiscard]] bool wants_reset() const { return settings_.reset_on_logon || is_reset_due(); }
     [[nodiscard]] std::int64_t wall_ms() const { return listener_.wall_us() / 1000; }
 
@@ -112,6 +115,10 @@ private:
     std::optional<fix::Outgoing> first_question_;
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
     int logout_sequence_ = 0;
+    int highest_seen_ = 0;
+    int stuck_at_ = 0;     // The number that a gap has waited for,
+    Instant stuck_since_;  // and since when.
+    bool has_told_of_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
     bool was_logged_out_ = false;
     int unanswered_logons_ = 0;  // In a row.

@@ -390,6 +390,11 @@ void Bookings::post(Instant now, const Trade& trade, bool reversed) {
                             .side = reversed ? other : trade.side});
 }
 
+bool Bookings::is_overdue(const Event& event) {
+    const Ticket* ticket = event.news == News::fill ? orders_.find(event).ticket : nullptr;
+    return ticket != nullptr && ticket->is_overdue;
+}
+
 void Bookings::dismiss(const Arrival& arrival) {
     if (arrival.event.news == News::missed) return;
     Trade trade = record_of(arrival, orders_.find(arrival.event).ticket);

@@ -26,6 +26,8 @@ public:
 
     // A repeat succeeds too.
     Result<> book(Instant now, const Arrival& arrival);
+    // It is a fill of an order whose fills the venue has counted, but has long failed to send.
+    bool is_overdue(const adapter::Event& event);
     // It then counts as booked, with nothing traded.
     void dismiss(const Arrival& arrival);
     // Those whose positions it may bear on.

@@ -42,8 +42,11 @@ auto under(const Index& index, std::uint64_t key) {
 
 void HeldReports::on_report(Instant now, const Arrival& arrival) {
     if (follows_v1_ && has_copy(arrival.event)) return;
+    const bool was_overdue = !held_.empty() && bookings_.is_overdue(arrival.event);
+    const Trades::Number next = bookings_.trades().next();
     const Result<> booked = bookings_.book(now, arrival);
     if (booked) {
+        if (was_overdue && bookings_.trades().next() != next) count_as_found(arrival.event);
         wake_related(arrival.event);
         if (follows_v1_ && !due_.empty()) retry_all(now);
     } else if (!has_copy(arrival.event)) {
@@ -64,6 +67,20 @@ bool HeldReports::has_copy(const Event& event) const {
         const Event& other = held_.at(entry.second).arrival.event;
         return other.trade == event.trade && (follows_v1_ || gist(other) == gist(event));
     });
+}
+
+// The drop copy has every fill of our orders, so one that it left out was in its gap.
+void HeldReports::count_as_found(const Event& fill) {
+    const auto gap = std::ranges::find_if(held_, [&](const auto& each) {
+        const Event& event = each.second.arrival.event;
+        return event.news == adapter::News::missed && event.quantity > 0 &&
+               fill.time_s <= event.time_s;
+    });
+    if (gap == held_.end() || --gap->second.arrival.event.quantity > 0) return;
+    host_.log(
+        Severity::info,
+        fmt::format("report {} is settled, as the trades that were missed have come", gap->first));
+    remove(gap);
 }
 
 void HeldReports::wake_related(const Event& event) {

@@ -50,6 +50,7 @@ private:
     void stop(Held& held, const std::vector<AccountId>& accounts);
     void retry(Instant now, Place place);
     void retry_all(Instant now);
+    void count_as_found(const adapter::Event& fill);
     void wake_related(const adapter::Event& event);
 
     Host& host_;
