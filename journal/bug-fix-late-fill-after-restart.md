@@ -9,10 +9,11 @@ exchange was down.
 
 **Fix.** Orders that have ended are followed for an hour. An order needs only its own exchange, once any order in its
 instrument has shown which that is.
-Still open: once the login is closed, an adapter books a late fill without its token, so that it frees no other order's
-charge. No look-up finds that one (`KnownIssue.ALateFillOfAReclaimedGatewaysOrderNamesIt`).
+Once the login was closed, an adapter also left a late fill's token out, so that it would free no other order's charge.
+It now keeps the token and marks the fill as surplus. The ledger books that as a fill of no order, and look-ups find it.
 
 **Test.** `FixMissed.AFillAfterTheOrdersEndAndARestartIsToldOnce`,
-`Inquests.AnOrderIsFollowedOnceItsOwnExchangeHasClosedTheLogin`.
+`Inquests.AnOrderIsFollowedOnceItsOwnExchangeHasClosedTheLogin`, `BrokerTest.ALateFillOfAReclaimedGatewaysOrderNamesIt`,
+`Shard.ASurplusFillFreesNoOrderOfItsLogin`.
 
-**Cost.** None.
+**Cost.** A bit of a fill's record that earlier releases left zero.

@@ -9,8 +9,10 @@ its collar to the new stop. A reduce-only one locked in any loss for a charge of
 earlier price has triggered it.
 
 **Fix.** The simulated exchange, which knows, rejects an amend of a triggered stop to a worse price if its stop is ahead
-of the market. For a reduce-only stop the gateway's agent does so too, whatever the venue.
+of the market. The gateway's agent watches every stop and does so too, whatever the venue. It can miss a touch that is over
+within one of its turns, or that only the venue's own prices show.
 
-**Test.** `Requests.AnAmendOfALiveStopCannotTakeItsCollarToAStopFurtherOut`, `LiveStop.CannotBeMovedAwayForNothing`.
+**Test.** `Requests.AnAmendOfALiveStopCannotTakeItsCollarToAStopFurtherOut`, `LiveStop.CannotBeMovedAwayForNothing`,
+`LiveStop.AnOrdinaryOneKeepsItsCollarWhateverTheVenue`.
 
-**Cost.** Such an order must be cancelled and sent anew.
+**Cost.** Such an order must be cancelled and sent anew. Two entries in the agent's maps for each stop, and none in the check.

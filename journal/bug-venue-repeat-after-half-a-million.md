@@ -7,8 +7,10 @@
 **Cause.** An unknown name was taken for a new trade, though only 500,000 are remembered.
 
 **Fix.** Once that memory is full, a trade is held if it is no later than the oldest there, or has PossResend and may
-be. A repeat with neither a time nor that flag still can't be told.
+be. A trade with no time leaves a fingerprint of its name and terms, kept for five business dates, and whatever matches
+one is held too.
 
-**Test.** `Matrices.WhatMayRepeatAForgottenTradeIsHeld`.
+**Test.** `Matrices.WhatMayRepeatAForgottenTradeIsHeld`, `BrokerTest.AnUnmarkedRepeatOfAForgottenTradeCountsOnce`.
 
-**Cost.** Such a replay stops its accounts until it is dismissed.
+**Cost.** Such a replay stops its accounts until it is dismissed. Version 3 of the books, with 8 bytes for each forgotten
+trade of a venue that gives no TransactTime.

@@ -65,8 +65,12 @@ enum class News : std::uint8_t {
     // Trades of any account may be lost for good. It is held, and all accounts are stopped.
     // `quantity` is the most that there can be, if that is known, and `time_s` the latest.
     missed,
+    // As `accepted`, from a report that may only echo `id`, such as a status. It is taken for no
+    // amend's acceptance while it has the former quantity and limit.
+    described,
 };
 
+constexpr bool is_open(News news) { return news == News::accepted || news == News::described; }
 constexpr bool is_trade(News news) { return news >= News::fill && news <= News::unreadable; }
 
 // A spread is booked by its legs. Its summary is held until one of them has come.

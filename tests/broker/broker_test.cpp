@@ -1,5 +1,6 @@
 // The races between a venue and the cluster.
 #include "broker/broker_fixture.h"
+#include "broker/trades.h"
 
 namespace headroom::broker {
 namespace {
@@ -100,7 +101,9 @@ TEST_F(BrokerTest, AClosedLoginIsListedWithItsLastTerms) {
     hear({News::rejected, "2"});
     fill("1-1", "a", 25);
     EXPECT_EQ(new_drops(), (Lines{"resting 2 x10", "resting 3 x20", "login_closed 0 x0",
-                                  "released 2 x10", "fill 3 x20", "fill 0 x5"}));
+                                  "released 2 x10", "fill 3 x20", "fill 3 x5"}));
+    EXPECT_EQ(std::ranges::count_if(drops_[0], &DropEvent::is_surplus), 1);
+    EXPECT_TRUE(drops_[0].back().is_surplus());
 }
 
 TEST_F(BrokerTest, BustsAndCorrectionsCountOnceInAnyOrder) {
@@ -208,6 +211,35 @@ TEST_F(BrokerTest, EmptyOrOlderBooksDoNotPassForOnesThatHaveSentAnOrder) {
         tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
         EXPECT_EQ(losses_, count);
     }
+}
+
+TEST_F(BrokerTest, ALateFillOfAReclaimedGatewaysOrderNamesIt) {
+    ask(order(1, 10));
+    hear({News::accepted, "1"});
+    ask(cancel(1));
+    hear({News::ended, "1"});
+    close_login();
+    new_drops();
+    fill("1", "a", 4);
+    EXPECT_EQ(new_drops(), Lines{"fill 1 x4"});
+    EXPECT_TRUE(drops_[0].back().is_surplus());
+}
+
+TEST_F(BrokerTest, AnUnmarkedRepeatOfAForgottenTradeCountsOnce) {
+    constexpr std::size_t count = Trades::remembered + 70'000;
+    Event trade{.quantity = 1, .price = price_near(100), .account = "A", .security = {"S"}};
+    const auto report = [&](std::size_t number) {
+        trade.trade = std::to_string(number);
+        tell(self, Reported{trade});
+    };
+    for (std::size_t number = 0; number < count; ++number) report(number);
+    for (const std::size_t number : {0, 69'999}) report(number);
+    EXPECT_EQ(control().fills, count);
+    const Buffer books = exchange_->save(now_);
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    ASSERT_TRUE(exchange_->restore(now_, books));
+    for (const std::size_t number : {std::size_t{1}, std::size_t{69'998}, count}) report(number);
+    EXPECT_EQ(control().fills, count + 1);
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ TEST(Translate, OnlyWhatTheVenueHasSettledIsNews) {
         EXPECT_TRUE(news_in(pending).empty()) << pending;
     }
     EXPECT_EQ(news_in("150=I|39=8|"), std::vector{News::rejected});
-    EXPECT_EQ(news_in("150=I|39=1|"), std::vector{News::accepted});
+    EXPECT_EQ(news_in("150=I|39=1|"), std::vector{News::described});
     EXPECT_EQ(news_in("150=3|39=3|"), std::vector{News::day_ended});
     EXPECT_EQ(news_in("150=2|39=2|32=1|31=2|54=1|"), (std::vector{News::fill, News::ended}));
     EXPECT_THAT(read("150=F|32=1.5|31=2|54=1|").at(0).cause, HasSubstr("tag 32"));

@@ -1,5 +1,4 @@
 #include "broker/broker_fixture.h"
-#include "broker/trades.h"
 #include "support/known_issue.h"
 
 namespace headroom::broker {
@@ -15,16 +14,6 @@ TEST_F(KnownIssues, AKillReachesTheOrdersOfLostBooks) {
     tell(venue::ledger, MassCancel{{{.charge = money_max}}});
     support::known_issue("lost-adapter-books",
                          [&] { EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"}); });
-}
-
-TEST_F(KnownIssues, AnUnmarkedRepeatOfAForgottenTradeCountsOnce) {
-    constexpr std::size_t count = Trades::remembered + 1;
-    Event trade{.quantity = 1, .price = price_near(100), .account = "A", .security = {"S"}};
-    for (std::size_t number = 0; number <= count; ++number) {
-        trade.trade = std::to_string(number % count);
-        tell(self, Reported{trade});
-    }
-    support::known_issue("unmarked-repeat", [&] { EXPECT_EQ(control().fills, count); });
 }
 
 }  // namespace

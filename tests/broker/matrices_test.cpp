@@ -575,5 +575,74 @@ TEST_F(Matrices, ARejectGoesByItsNameRatherThanItsNumber) {
     EXPECT_EQ(new_reports(), Lines{"rejected 2 x10"});
 }
 
+TEST_F(Matrices, AFillUnderAPendingAmendsNameDoesNotAcceptIt) {
+    ask(amend(2, 1, 5));
+    says("11=@1-1|41=@1|150=F|39=E|32=1|31=100|14=1");
+    says("11=@1-1|150=F|39=1|32=1|31=100|14=2|151=8");
+    says("11=@1-1|150=I|39=1|14=2|151=8|44=100");
+    says("35=9|11=@1-1|41=@1|434=2|39=1");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x1", "fill 1 x1", "amend_rejected 2 x5"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AStatusUnderARefusedAmendsNameDoesNotRenameTheOrder) {
+    ask(amend(2, 1, 5));
+    says("35=9|11=@1-1|41=@1|434=2|39=0");
+    says("11=@1-1|150=I|39=0|151=10|44=100");
+    new_requests();
+    ask(cancel(1));
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-2 1"});
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AStatusWithAnAmendsTermsAcceptsIt) {
+    ask(amend(2, 1, 5));
+    says("11=@1-1|150=I|39=0|151=5|44=100");
+    EXPECT_EQ(new_reports(), Lines{"amended 2 x5"});
+}
+
+TEST_F(Matrices, ACorrectionOrBustThatLagsBehindAFillCancelsNothing) {
+    says("17=a|150=F|39=1|32=2|31=100|14=2|151=8");
+    says("150=F|39=1|32=3|31=100|14=5|151=5");
+    is_copy_ = true;
+    says("17=b|19=a|150=G|39=1|32=2|31=99|14=2|151=8");
+    says("19=b|150=H|39=0|14=0|151=8");
+    EXPECT_THAT(new_requests(), testing::Each(HasSubstr("status")));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AFillThatOvertookABustIsBookedOnTheVenuesWord) {
+    says("17=a|150=F|39=1|32=1|31=100|14=1|151=9");
+    says("17=b|150=F|39=1|32=5|31=100|14=5|151=4");
+    says("17=c|150=F|39=1|32=2|31=100|14=7|151=2");
+    is_copy_ = true;
+    says("19=a|150=H|39=0|14=0|151=9");
+    says("17=b|150=F|39=1|32=5|31=100|14=5|151=4");
+    EXPECT_EQ(new_requests(), Lines{"status 1"});
+    is_copy_ = false;
+    says("150=I|39=1|14=7|151=2");
+    EXPECT_EQ(position(), 7);
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, AnOverfillIsBookedWholeAndEndsItsOrder) {
+    says("150=F|39=1|32=6|31=100|14=6|151=4");
+    says("150=F|39=2|32=7|31=100|14=13|151=0");
+    says("150=F|39=2|32=2|31=100|14=15|151=0");
+    step(5s);
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x6", "fill 1 x7", "fill 1 x2"}));
+    EXPECT_EQ(position(), 15);
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, AnOverfillUnderAClosedLoginFreesOnlyWhatWasOpen) {
+    close_login();
+    new_drops();
+    says("150=F|39=2|32=13|31=100|14=13|151=0");
+    EXPECT_EQ(new_drops(), (Lines{"fill 1 x10", "fill 1 x3"}));
+    EXPECT_EQ(std::ranges::count_if(drops_[0], &DropEvent::is_surplus), 1);
+    EXPECT_TRUE(drops_[0].back().is_surplus());
+}
+
 }  // namespace
 }  // namespace headroom::broker

@@ -4,9 +4,14 @@
 // - A has an order for 10 ACME, of which 4 fill and are corrected to 6.
 // - From outside, A buys 7, and a trade of 1 that never came is busted.
 // - B1 (later B2) buys 3, and is then imported. A buys NEW1 (later NEW2), which never is.
+//
+// v1/busts.bin is also its own. A has three orders for 10 ACME, YJJGNA-1 to 3, and 4 of each have
+// filled. Those of the first and the third were busted, with 6 left open. The third is only in the
+// inputs.
 #include "adapter/durable_exchange.h"
 #include "broker/broker_fixture.h"
 #include "broker/control.h"
+#include "broker/tickets.h"
 #include "support/results.h"
 #include "support/temporary_folder.h"
 
@@ -60,6 +65,92 @@ TEST_F(BrokerTest, TheFirstBooksOpenWithTheSameFillsUnderTheSameNumbers) {
     send(self, Reported{{.id = "CSOYHL-1", .quantity = 6, .trade = "V1/T9"}});
     EXPECT_EQ(view().net_fills.at(0).quantity, 16);
     EXPECT_EQ(view().open_orders, 1);
+}
+
+class FirstBooksWithBusts : public BrokerTest {
+protected:
+    FirstBooksWithBusts() {
+        const support::TemporaryFolder folder;
+        std::filesystem::copy_file(V1_FOLDER "/busts.bin", folder / "books");
+        settings_.topology.shards = settings_.topology.exchanges = 1;
+        reference_ = {};
+        must(reference_.add(
+            {"ACME", "tech", {.scan_range = 0.12, .opening_price = price_near(100)}}));
+        must(reference_.add(Account{"A", "d"}));
+        Broker* latest = nullptr;
+        const auto books = must(adapter::DurableExchange::open(
+            *this, now_, settings_, folder / "books", [&](Host& host, const Settings& then) {
+                auto made = make_broker(host, then, self, reference_, *this);
+                latest = made.get();
+                return made;
+            }));
+        exchange_ = make_broker(*this, settings_, self, reference_, *this);
+        must(exchange_->restore(now_, latest->save(now_)));
+        link(Restarted{});
+        new_requests();
+    }
+
+    void says(Event event, int number) {
+        event.id = fmt::format("YJJGNA-{}", number);
+        event.is_verbatim = true;
+        link(Reported{event});
+    }
+    void says_status(int number, Quantity filled, Quantity open) {
+        says({.news = News::described, .quantity = filled, .open = open, .is_latest = true},
+             number);
+    }
+    void says_fill(int number, Quantity quantity, Quantity filled) {
+        says({.quantity = quantity,
+              .price = price_near(100),
+              .trade = fmt::format("V{}/N{}", number, filled),
+              .filled = filled},
+             number);
+    }
+    void amend_first_to(std::int32_t quantity) {
+        tell({Role::tool, 1}, OrdersQuery{});
+        const auto resting = wire::decode<OrdersAnswer>(tool_got_).value().orders;
+        const Token token = std::ranges::min(resting, {}, &RestingOrder::token).token;
+        tell(venue::gateway, OrderBatch{token.incarnation});
+        step();
+        const std::uint64_t next = report_batches_.back().requests_wanted;
+        tell(venue::gateway,
+             OrderBatch{token.incarnation,
+                        0,
+                        next,
+                        {amend(100 + next, token.serial, quantity)},
+                        {{next, {.time_in_force = TimeInForce::good_till_cancelled}}}});
+        step();
+    }
+};
+
+TEST_F(FirstBooksWithBusts, TheNextFillIsBookedWhetherOrNotAStatusComesFirst) {
+    EXPECT_EQ(control().net_fills.at(0).quantity, 4);
+    says_status(1, 0, 6);
+    says_fill(1, 2, 2);
+    says_fill(3, 2, 2);
+    says_fill(2, 2, 6);
+    EXPECT_EQ(control().net_fills.at(0).quantity, 10);
+    EXPECT_EQ(control().open_orders, 3);
+    EXPECT_EQ(alerts_, 0);
+    says_fill(3, 2, 1);
+    says_fill(2, 2, 5);
+    EXPECT_EQ(control().net_fills.at(0).quantity, 10);
+}
+
+TEST_F(FirstBooksWithBusts, AnAmendWaitsForTheCountAndLeavesTheBustedLotsOut) {
+    amend_first_to(12);
+    EXPECT_EQ(new_requests(), Lines{});
+    says_status(1, 0, 6);
+    amend_first_to(12);
+    EXPECT_EQ(new_requests(), Lines{"amend 1-1 1"});
+    EXPECT_EQ(last_quantity_, 8);
+}
+
+// As after a restore of a backup of these books.
+TEST_F(FirstBooksWithBusts, ALaterOrderUnderTheirLettersIsCancelled) {
+    ASSERT_FALSE(RequestName::is_signed("YJJGNA-7"));
+    says_status(7, 0, 5);
+    EXPECT_EQ(new_requests(), Lines{"cancel 7-1 7"});
 }
 
 }  // namespace

@@ -60,6 +60,17 @@ TEST_F(Shard, AFillCountsOnceInWhateverOrderItComes) {
     EXPECT_TRUE(books.cursor(0).fills_ahead.empty());
 }
 
+TEST_F(Shard, ASurplusFillFreesNoOrderOfItsLogin) {
+    drop(DropKind::resting, 10);
+    for (const std::uint32_t exchange : {0, 1}) drop(DropKind::login_closed, 0, 0, exchange);
+    DropEvent late{.token = token, .price = price_near(100), .id = 1, .quantity = 4};
+    late.mark_surplus();
+    late.set_generation(0);
+    books.apply(Dropped{0, {late}});
+    EXPECT_EQ(book().positions().at(0).quantity, 4);
+    EXPECT_EQ(adopted(), 10);
+}
+
 struct Successor : Shard {
     void hand_over() {
         const Revision revision{.extent = books.reference().extent(),

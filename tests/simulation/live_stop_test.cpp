@@ -47,5 +47,31 @@ TEST_F(LiveStop, CannotBeMovedAwayForNothing) {
     EXPECT_EQ(moved->last_report, ReportKind::amend_rejected);
 }
 
+// A real venue would take the amend, so the exchange is paused before it can refuse it.
+TEST_F(LiveStop, AnOrdinaryOneKeepsItsCollarWhateverTheVenue) {
+    start();
+    const auto ordinary = [&](double price, const Ticket* old) {
+        Order stop = sale(roomy, 10);
+        stop.price = stop.handling.stop_price = price_near(price);
+        if (old != nullptr) stop.replaces = {old->answer->token, 10};
+        return stop;
+    };
+    const Ticket* first = insist(0, ordinary(99.5, nullptr), 500ms);
+    ASSERT_NE(first, nullptr);
+    const Ticket* live = insist(0, ordinary(99, first), 500ms);
+    ASSERT_NE(live, nullptr);
+    move_to(100);
+    EXPECT_EQ(live->last_report, ReportKind::amended);
+    move_to(98.5);
+    move_to(100);
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.exchanges; ++index) {
+        world().pause({Role::exchange, index});
+    }
+    const Ticket* moved = insist(0, ordinary(50, live), 100ms);
+    ASSERT_NE(moved, nullptr);
+    world().run_for(100ms);
+    EXPECT_EQ(moved->last_report, ReportKind::amend_rejected);
+}
+
 }  // namespace
 }  // namespace headroom::sim

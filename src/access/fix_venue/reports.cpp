@@ -145,6 +145,11 @@ Event trade_in(const fix::Incoming& message, News news) {
     if (news == News::bust || news == News::correction) {
         trade.undoes = trade.venue_id + "/" + message.field(tag::exec_ref_id);
     }
+    // Under Pending Replace an amend's ClOrdID proves nothing, so the trade gets the order's first.
+    if (const auto name = broker::RequestName::parse(trade.id);
+        name && message.field(tag::ord_status) == "E") {
+        trade.id = broker::RequestName{name->books, name->number}.text();
+    }
     trade.part = part_in(message);
     trade.filled = quantity_in(message, tag::cum_qty).value_or(0);
     trade.day = parse_number<std::int32_t>(message.field(tag::trade_date)).value_or(0);
@@ -192,7 +197,8 @@ std::optional<News> state_in(const fix::Incoming& message, char type, bool undoe
     if ((!undoes && is_among(type, "4C")) || is_among(status, "24C")) return News::ended;
     if (type == '3' || is_among(status, "3B")) return News::day_ended;
     const bool is_open = is_among(status, "01579D") && !is_among(type, "6AE");
-    if (is_among(type, "05D") || is_open) return News::accepted;
+    if (is_among(type, "05")) return News::accepted;
+    if (type == 'D' || is_open) return News::described;
     return std::nullopt;
 }
 
@@ -212,7 +218,7 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     const int filled_tag = is_whole ? tag::order_qty : tag::cum_qty;
     state.quantity = (micros_in(message, filled_tag).value_or(0) + one_lot - 1) / one_lot;
     state.price = {micros_in(message, tag::price).value_or(0)};
-    if (message.field(tag::leaves_qty).empty() && news == News::accepted) {
+    if (message.field(tag::leaves_qty).empty() && adapter::is_open(*news)) {
         state.open = std::max<Quantity>(
             0, quantity_in(message, tag::order_qty).value_or(0) - state.quantity);
     }

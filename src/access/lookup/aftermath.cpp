@@ -61,7 +61,9 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         resting = std::max<Quantity>(0, resting - event.quantity);
     } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
         Trading& trading = trading_[event.token.serial];
-        trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
+        if (!event.is_surplus()) {
+            trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
+        }
         trading.filled += event.quantity;
         trading.value += event.quantity * to_double(event.price);
     }

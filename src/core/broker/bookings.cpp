@@ -166,6 +166,7 @@ bool Bookings::may_be_forgotten(const Arrival& arrival) const {
     const Event& event = arrival.event;
     const Trade* oldest = trades_.horizon();
     if (oldest == nullptr || follows_v1_) return false;
+    if (!follows_v2_ && trades_.forgotten().has(record_of(arrival, nullptr))) return true;
     if (event.time_s != 0 && oldest->time_s != 0) return event.time_s <= oldest->time_s;
     if (event.day != 0 && oldest->day != 0) return event.may_be_repeat && event.day <= oldest->day;
     return event.may_be_repeat && arrival.business_date == oldest->business_date;
@@ -216,6 +217,9 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
         }
         if (!follows_v1_ && has_outlived_its_shares(ticket, reference_)) {
             return failure("its instrument has been split or loaded since its order ended");
+        }
+        if (event.filled >= event.quantity) {
+            orders_.take_first_count(*order.ticket, event.filled - event.quantity);
         }
         if (event.filled != 0 &&
             ticket.booked() + event.quantity > std::max(event.filled, ticket.reported)) {
@@ -270,7 +274,7 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
         }
         post(now, stated, true);
         trades_.add(record);
-        if (named != nullptr) orders_.on_put_back(now, named->number, event.open);
+        if (named != nullptr) orders_.on_put_back(now, named->number, event, true);
         return {};
     }
     Trade& fill = trades_[*found];
@@ -288,7 +292,7 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
         part.quantity -= orders_.on_undone(now, ticket, fill, *after, event);
     }
     post(now, part);
-    if (is_ours) orders_.on_put_back(now, ticket, event.open);
+    if (is_ours) orders_.on_put_back(now, ticket, event, after->quantity < fill.quantity);
     fill = *after;
     record.fill_back = static_cast<std::uint32_t>(trades_.next() - *found);
     record.account = fill.account;

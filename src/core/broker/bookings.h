@@ -39,6 +39,7 @@ public:
     [[nodiscard]] const Trades& trades() const { return trades_; }
     // See v1.h.
     void follow_v1() { follows_v1_ = true; }
+    void follow_v2() { follows_v2_ = true; }
 
 private:
     enum class Likeness : std::uint8_t { same, other, unclear };
@@ -66,6 +67,7 @@ private:
     const Circumstances& circumstances_;
     Trades trades_;
     bool follows_v1_ = false;
+    bool follows_v2_ = false;
 };
 
 // For Trade::first_terms.

@@ -5,6 +5,14 @@
 namespace headroom::broker {
 namespace {
 
+std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince3& added) {
+    if (version == 1) return v1::decode_saved(bytes);
+    Saved saved;
+    const bool is_whole =
+        wire::take(bytes, saved) && (version < 3 || wire::take(bytes, added)) && bytes.empty();
+    return is_whole ? std::optional(std::move(saved)) : std::nullopt;
+}
+
 class VenueBroker final : public Broker {
 public:
     VenueBroker(Host& host, const Settings& settings, NodeId self, const Reference& founding,
@@ -74,6 +82,7 @@ public:
                                bookmark_,
                                circumstances_,
                                {unchecked_ends_.begin(), unchecked_ends_.end()}});
+        wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
         return bytes;
     }
 
@@ -89,18 +98,22 @@ public:
                            format.second, saved_version);
         }
         follows_v1_ = format.second == 1;
-        auto saved = follows_v1_ ? v1::decode_saved(bytes) : wire::decode<Saved>(bytes);
+        follows_v2_ = format.second <= 2;
+        SavedSince3 added;
+        auto saved = decode_saved(format.second, bytes, added);
         if (saved) {
             if (auto restored = Counter::restore(now, saved->counter); !restored) return restored;
             stops_.restore(saved->stopped);
         }
         if (!saved || !learn(saved->reference) ||
-            !orders_.take_back(now, std::move(saved->orders), follows_v1_)) {
+            !orders_.take_back(now, std::move(saved->orders), added.uncounted, format.second)) {
             return failure("the adapter's books are damaged");
         }
         unchecked_ends_ = {saved->unchecked_ends.begin(), saved->unchecked_ends.end()};
         circumstances_ = saved->circumstances;
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
+        bookings_.trades().forgotten().restore(std::move(added.forgotten));
+        if (follows_v2_) bookings_.follow_v2();
         held_.restore(std::move(saved->held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
         bookmark_ = std::move(saved->bookmark);
@@ -147,7 +160,7 @@ private:
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
             if (std::exchange(circumstances_.heard, heard).may_miss_a_split()) {
-                held_.on_reference_changed(now);
+                held_.try_again(now);
             }
         });
         host_.dispatch<Bookmarked>(frame, [&](const auto& set) { bookmark_ = set.bookmark; });
@@ -165,10 +178,12 @@ private:
 
     void on(Instant now, const Reported& reported) {
         const adapter::Event& event = reported.event;
-        if (!adapter::is_trade(event.news) && event.news != adapter::News::missed) {
-            return orders_.on_event(now, event);
+        if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
+            return held_.on_report(now, {event, reference_.date(), reference_.edition()});
         }
-        held_.on_report(now, {event, reference_.date(), reference_.edition()});
+        orders_.on_event(now, event);
+        // A fill that was held as a repeat may be among them.
+        if (!follows_v2_ && orders_.lacks_fills(event)) held_.try_again(now);
     }
 
     void on(Instant now, const Learned& news) {
@@ -179,7 +194,7 @@ private:
         }
         if (!learn(news)) return host_.reject_frame();
         if (!gone.empty()) orders_.forget(gone), bookings_.trades().dismiss_all_of(gone);
-        held_.on_reference_changed(now);
+        held_.try_again(now);
     }
 
     VenueAnswer carry_out(Instant now, const VenueCommand& command) {
@@ -217,6 +232,7 @@ private:
     std::string bookmark_;
     VenueAnswer last_answer_;
     bool follows_v1_ = false;
+    bool follows_v2_ = false;
     // Of the drop copies whose shards have not confirmed since a start, as they were then.
     std::map<std::uint32_t, std::uint64_t> unchecked_ends_;
 };

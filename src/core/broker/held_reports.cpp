@@ -90,7 +90,7 @@ void HeldReports::wake_related(const Event& event) {
     }
 }
 
-void HeldReports::on_reference_changed(Instant now) {
+void HeldReports::try_again(Instant now) {
     untried_ = held_.size();
     if (follows_v1_) retry_all(now);
 }

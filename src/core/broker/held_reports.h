@@ -26,7 +26,7 @@ public:
     // Books it, or holds it.
     void on_report(Instant now, const Arrival& arrival);
     // They are tried again a few at a time, so that no order waits behind thousands.
-    void on_reference_changed(Instant now);
+    void try_again(Instant now);
     void on_tick(Instant now);
     [[nodiscard]] bool has_work() const { return !due_.empty() || untried_ != 0; }
 

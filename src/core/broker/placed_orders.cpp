@@ -21,6 +21,19 @@ bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity 
            (event.price == Price{} || beyond <= 1);
 }
 
+// A venue may put an amend's name on a report while it holds that amend, or has refused it. `limit`
+// is zero if the report has none.
+bool shows_terms_in_force(const Ticket& ticket, Quantity filled, Quantity open, Price limit) {
+    const OrderRequest& terms = ticket.terms.request;
+    const auto is_limit_of = [&](const OrderRequest& each) {
+        return limit != Price{} && std::abs(limit.micros - each.price.micros) <= 1;
+    };
+    if (open == 0 || filled + open != terms.quantity - ticket.undone) return false;
+    if (!ticket.is_amending()) return limit == Price{} || is_limit_of(terms);
+    const OrderRequest& amend = ticket.amend.request;
+    return amend.quantity != terms.quantity || (is_limit_of(terms) && !is_limit_of(amend));
+}
+
 std::string_view doubt_about(const Ticket& ticket) {
     if (ticket.lacks_fills()) return "has filled more than the venue has sent trades for";
     if (ticket.stage == Stage::stray || ticket.is_uncharged)
@@ -73,7 +86,8 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling, bool fits) {
     Ticket& ticket = ticket_in(slot);
     if (!ticket.is_amending()) name_also(slot, request.serial);
-    if (!fits || ticket.is_amending() || ticket.wants_cancel || ticket.has_ended) {
+    if (!fits || ticket.is_amending() || ticket.wants_cancel || ticket.has_ended ||
+        uncounted_.contains(ticket.number)) {
         return answer(now, logins_[ticket.login], request, EventKind::amend_rejected);
     }
     ticket.amend = {request, handling, ++ticket.last_version};
@@ -266,10 +280,14 @@ Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ti
 void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     const auto [found, version] = find(event);
     if (found == nullptr) {
-        if (event.news == News::accepted && sibling_of(event)) return;
+        if (adapter::is_open(event.news) && sibling_of(event)) return;
         return orphans_.on_event(event, tickets_.is_an_adapters(event.id));
     }
     Ticket& ticket = *found;
+    const bool is_only_a_name =
+        event.news == News::described && ticket.is_open() && version > ticket.terms.version &&
+        version <= ticket.last_version &&
+        shows_terms_in_force(ticket, event.quantity, event.open, event.price);
     ticket.last_version = std::max(ticket.last_version, version);
     const bool lasts = ticket.terms.handling.outlives_the_day();
     if (event.news == News::rumour) {
@@ -291,17 +309,24 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
             on_ended(now, ticket);
         }
     } else {
-        // The drop copy may have been ahead of this. Only an answer or a bust lowers the count.
-        const bool may_lower = ticket.is_overdue || !event.undoes.empty();
-        ticket.reported = std::max(event.quantity, may_lower ? 0 : ticket.reported);
-        ticket.was_unknown = false;
-        tickets_.set_venue_id(ticket, event.venue_id);
-        on_accepted(now, ticket, event.news == News::accepted ? version : 0);
-        if (event.news == News::accepted && version == ticket.terms.version) {
-            check_charge(now, ticket, event);
-        }
+        on_open(now, ticket, is_only_a_name ? ticket.terms.version : version, event);
     }
     review(now, ticket);
+}
+
+void PlacedOrders::on_open(Instant now, Ticket& ticket, std::uint64_t version,
+                           const adapter::Event& event) {
+    if (event.is_latest) take_first_count(ticket, event.quantity);
+    if (!event.is_verbatim) uncounted_.erase(ticket.number);
+    // The drop copy may have been ahead of this. Only an answer or a bust lowers the count.
+    const bool is_answer = follows_v2_ || event.is_latest || !event.is_verbatim;
+    const bool may_lower = (ticket.is_overdue && is_answer) || !event.undoes.empty();
+    ticket.reported = std::max(event.quantity, may_lower ? 0 : ticket.reported);
+    ticket.was_unknown = false;
+    tickets_.set_venue_id(ticket, event.venue_id);
+    const bool has_terms = adapter::is_open(event.news);
+    on_accepted(now, ticket, has_terms ? version : 0);
+    if (has_terms && version == ticket.terms.version) check_charge(now, ticket, event);
 }
 
 void PlacedOrders::on_accepted(Instant now, Ticket& ticket, std::uint64_t version) {
@@ -400,6 +425,7 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
 
 void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     const Slot slot = slot_of(ticket);
+    uncounted_.erase(ticket.number);
     const OpenOrder& order = book_[slot];
     const std::int32_t left = order.open_quantity();
     const std::vector<Asker> askers = std::exchange(ticket.askers, {});
@@ -428,8 +454,10 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     Ticket& ticket = *order.ticket;
     // The drop copy may be ahead of the answers.
     if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
-    if (ticket.is_amending() && order.version == ticket.amend.version)
+    if (ticket.is_amending() && order.version == ticket.amend.version &&
+        (follows_v2_ || !shows_terms_in_force(ticket, fill.filled, fill.open, {}))) {
         settle_amend(now, ticket, true);
+    }
     ticket.reported = std::max(ticket.reported, fill.filled);
     count_fill(now, ticket,
                {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)});
@@ -444,15 +472,16 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
     const std::int32_t within = std::min(fill.quantity, order ? order->open_quantity() : 0);
     // Under a closed login's token, a fill would free the charge of that much of its open orders.
     const std::int32_t covered = login.session ? fill.quantity : within;
-    for (const bool has_token : {true, false}) {
-        const DropEvent part{.token = has_token ? fill.token : Token{},
-                             .price = fill.price,
-                             .account = terms.account,
-                             .instrument = terms.instrument,
-                             .quantity = has_token ? covered : fill.quantity - covered,
-                             .connection = has_token && order != nullptr && order->reduce_only != 0,
-                             .side = terms.side,
-                             .short_sale = terms.short_sale};
+    for (const bool is_covered : {true, false}) {
+        DropEvent part{.token = fill.token,
+                       .price = fill.price,
+                       .account = terms.account,
+                       .instrument = terms.instrument,
+                       .quantity = is_covered ? covered : fill.quantity - covered,
+                       .connection = is_covered && order != nullptr && order->reduce_only != 0,
+                       .side = terms.side,
+                       .short_sale = terms.short_sale};
+        if (!is_covered) part.mark_surplus();
         if (part.quantity > 0) clearing_.on_fill(now, part);
     }
     ticket.filled += fill.quantity;
@@ -480,20 +509,55 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     if (before.quantity > 0) report(login, word(ReportKind::busted, before.price, before.quantity));
     if (added > 0) count_fill(now, *ticket, word(ReportKind::fill, after.price, added));
     if (replaces) report(login, word(ReportKind::corrected, after.price, after.quantity - added));
-    ticket->undone += before.quantity - (after.quantity - added);
-    ticket->reported =
-        event.is_verbatim ? event.filled : std::min(ticket->reported, ticket->booked());
+    const Quantity undone = before.quantity - (after.quantity - added);
+    ticket->undone += undone;
+    const Quantity least = follows_v2_ ? 0 : ticket->reported - undone;
+    ticket->reported = event.is_verbatim ? std::max(event.filled, least)
+                                         : std::min(ticket->reported, ticket->booked());
+    // The other session is ahead, and its count may or may not have these lots.
+    if (event.is_verbatim && least > event.filled && state_ != State::down) {
+        send(Ask::status, *ticket, ticket->terms, ticket->terms.version);
+    }
     review(now, *ticket);
     return added;
 }
 
 // What was undone is no longer charged as open, so it must not trade again.
-void PlacedOrders::on_put_back(Instant now, std::uint64_t number, Quantity open) {
+void PlacedOrders::on_put_back(Instant now, std::uint64_t number, const adapter::Event& event,
+                               bool undid_lots) {
     Ticket* ticket = tickets_.find(number);
     if (ticket == nullptr || ticket->is_uncharged) return;
-    if (open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
+    if (event.open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
+    // It may only be older than a fill or an end that has come by the other session.
+    const bool adds_up = ticket->is_open() && event.filled + event.open <=
+                                                  ticket->terms.request.quantity - ticket->undone;
+    if (!follows_v2_ && event.is_verbatim && (!undid_lots || adds_up)) {
+        if (ticket->is_open() && !tickets_.is_awaited(*ticket)) tickets_.await(now, *ticket);
+        return;
+    }
     give_up(now, *ticket, "has been put back by a bust or correction");
     review(now, *ticket);
+}
+
+bool PlacedOrders::lacks_fills(const adapter::Event& event) {
+    const Ticket* ticket = find(event).ticket;
+    return ticket != nullptr && ticket->lacks_fills();
+}
+
+std::vector<std::uint64_t> PlacedOrders::uncounted() const {
+    if (!follows_v2_) return {uncounted_.begin(), uncounted_.end()};
+    std::vector<std::uint64_t> numbers;
+    for (const auto& [number, ticket] : tickets_.all()) {
+        const bool is_v1 = follows_v1_ || !RequestName::is_signed(Tickets::id_of(ticket, 0));
+        if (ticket.is_open() && ticket.filled > 0 && is_v1) numbers.push_back(number);
+    }
+    return numbers;
+}
+
+void PlacedOrders::take_first_count(Ticket& ticket, Quantity filled) {
+    if (uncounted_.erase(ticket.number) == 0) return;
+    ticket.undone += std::max<Quantity>(0, ticket.booked() - filled);
+    ticket.reported = std::min(ticket.reported, filled);
 }
 
 bool PlacedOrders::end(Instant now, std::string_view id) {
@@ -548,12 +612,15 @@ PlacedOrders::Kept PlacedOrders::keep() const {
             {mass_cancels_.begin(), mass_cancels_.end()}};
 }
 
-bool PlacedOrders::take_back(Instant now, Kept kept, bool is_v1) {
+bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
+                             std::uint32_t version) {
     tickets_.restore(now, std::move(kept.tickets));
     closing_ = {kept.closing.begin(), kept.closing.end()};
     state_ = kept.state;
     mass_cancels_ = {kept.mass_cancels.begin(), kept.mass_cancels.end()};
-    follows_v1_ = is_v1;
+    uncounted_ = {uncounted.begin(), uncounted.end()};
+    follows_v1_ = version == 1;
+    follows_v2_ = version <= 2;
     orphans_.restore(std::move(kept.orphans));
     for (auto& [number, ticket] : tickets_.all()) {
         if (ticket.login >= logins_.size()) return false;
@@ -561,7 +628,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, bool is_v1) {
             const Slot slot = slot_of(ticket);
             if (slot == venue::no_slot) return false;
             numbers_[slot] = number;
-            if (is_v1) ticket.filled = book_[slot].filled;
+            if (follows_v1_) ticket.filled = book_[slot].filled;
         }
         if (ticket.stops) stops_.count(ticket.terms.request.account, 1);
         if (ticket.is_amending()) ++amends_[ticket.login];

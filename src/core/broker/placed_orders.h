@@ -62,8 +62,16 @@ public:
     // Tells the order's gateway. Lots that a correction adds are booked as a fill, and returned.
     std::int32_t on_undone(Instant now, std::uint64_t number, const Trade& before,
                            const Trade& after, const adapter::Event& event);
-    // The venue has so much of the order open after a bust or correction.
-    void on_put_back(Instant now, std::uint64_t number, Quantity open);
+    // For what a bust or correction says is open of the order.
+    void on_put_back(Instant now, std::uint64_t number, const adapter::Event& event,
+                     bool undid_lots);
+    // Whether the event's order has filled more, by the venue's word, than is booked.
+    bool lacks_fills(const adapter::Event& event);
+
+    // The open orders whose busts version 1 of the books may have had, as it didn't count those.
+    [[nodiscard]] std::vector<std::uint64_t> uncounted() const;
+    // For such an order, whatever the venue's count lacks was undone.
+    void take_first_count(Ticket& ticket, Quantity filled);
 
     // On an operator's word. False unless the order waits for the venue.
     bool end(Instant now, std::string_view id);
@@ -82,7 +90,8 @@ public:
 
     [[nodiscard]] Kept keep() const;
     // After the orders themselves. False if they don't fit.
-    [[nodiscard]] bool take_back(Instant now, Kept kept, bool is_v1);
+    [[nodiscard]] bool take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
+                                 std::uint32_t version);
 
 private:
     using Slot = venue::Slot;
@@ -99,6 +108,7 @@ private:
                             std::span<const Slot> slots) override;
     bool is_unanswered(Slot slot) override { return ticket_in(slot).stage == Stage::sent; }
 
+    void on_open(Instant now, Ticket& ticket, std::uint64_t version, const adapter::Event& event);
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
     void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);
     void give_up(Instant now, Ticket& ticket, std::string_view why);
@@ -132,7 +142,9 @@ private:
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
     std::map<Token, MassCancelWait> mass_cancels_;
     std::uint64_t strays_ = 0;
+    std::set<std::uint64_t> uncounted_;
     bool follows_v1_ = false;
+    bool follows_v2_ = false;
     adapter::State state_ = adapter::State::down;
 };
 

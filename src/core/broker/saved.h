@@ -1,5 +1,6 @@
 // An adapter's books, as they are stored. A change of any type in them, adapter::Event included,
-// needs a new version.
+// needs a new version. So does a change of what a stored input does: those that follow an older
+// checkpoint are replayed by the rules of their time, until the next one. See v1.h.
 #pragma once
 
 #include "broker/held_reports.h"
@@ -7,7 +8,7 @@
 namespace headroom::broker {
 
 inline constexpr std::uint64_t saved_magic = 0x5245'4b4f'5242'5248;  // "HRBROKER"
-inline constexpr std::uint32_t saved_version = 2;
+inline constexpr std::uint32_t saved_version = 3;
 
 struct Saved {
     Buffer counter;
@@ -19,6 +20,12 @@ struct Saved {
     std::string bookmark;
     Circumstances circumstances;
     std::vector<std::pair<std::uint32_t, std::uint64_t>> unchecked_ends;
+};
+
+// Follows it since version 3.
+struct SavedSince3 {
+    std::vector<std::uint64_t> uncounted;
+    std::vector<ForgottenTrades::Day> forgotten;
 };
 
 }  // namespace headroom::broker

@@ -109,6 +109,7 @@ public:
     Ticket* find(std::uint64_t number);
     Ticket& at(std::uint64_t number) { return tickets_.at(number); }
     std::map<std::uint64_t, Ticket>& all() { return tickets_; }
+    [[nodiscard]] const std::map<std::uint64_t, Ticket>& all() const { return tickets_; }
     static std::string id_of(const Ticket& ticket, std::uint64_t version);
     // The version may be one that only the books which a backup has replaced gave out.
     Named find(std::string_view id);

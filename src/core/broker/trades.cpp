@@ -43,6 +43,7 @@ void Trades::add(const Trade& trade) {
         const auto found = latest_[which].find(entries_.front().trade.keys[which]);
         if (found != latest_[which].end() && found->second == first_) latest_[which].erase(found);
     }
+    forgotten_.add(entries_.front().trade);
     entries_.pop_front();
     ++first_;
 }

@@ -11,6 +11,7 @@
 
 #include "base/date.h"
 #include "base/units.h"
+#include "broker/forgotten_trades.h"
 
 namespace headroom::broker {
 
@@ -60,6 +61,8 @@ public:
     void add(const Trade& trade);
     void dismiss_all_of(const std::set<AccountId>& accounts);
     [[nodiscard]] std::vector<Trade> save() const;
+    ForgottenTrades& forgotten() { return forgotten_; }
+    [[nodiscard]] const ForgottenTrades& forgotten() const { return forgotten_; }
 
 private:
     struct Entry {
@@ -70,6 +73,7 @@ private:
     std::deque<Entry> entries_;
     Number first_ = 1;
     std::array<boost::unordered_flat_map<std::uint64_t, Number>, 2> latest_;
+    ForgottenTrades forgotten_;
 };
 
 }  // namespace headroom::broker

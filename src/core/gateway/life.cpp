@@ -340,6 +340,7 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
         if (!around_.own_exchange_connection) return reject_amend(serial, record);
         orders_.add_unfitting_amend(serial, claim);
     }
+    if (record.has_handling) note_stop(serial, record);
     const auto parcel = [&] {
         return Router::Parcel{Router::request_for(serial, record, expiry_of(record)),
                               around_.ring.handling_at(serial - 1), recorder_.venue_labels()};
@@ -363,7 +364,11 @@ bool Life::is_shielded(std::uint64_t serial, const RingRecord& approval) const {
 
 // The check has charged it as if it still waited for its stop.
 bool Life::worsens_live_stop(std::uint64_t serial, const RingRecord& amend) const {
-    const OpenOrder* old = is_shielded(serial, amend) ? orders_.find(amend.related) : nullptr;
+    if (!amend.has_handling) return false;
+    const bool is_ahead = way_to_stop(around_.ring.handling_at(serial - 1), amend.side,
+                                      around_.board.value_of(amend.instrument)) > 0;
+    const bool is_live = amend.closes || triggers_.is_triggered(amend.related);
+    const OpenOrder* old = is_ahead && is_live ? orders_.find(amend.related) : nullptr;
     return old != nullptr && old->price != shielded_price(old->side) &&
            (old->side == Side::buy ? amend.price > old->price : amend.price < old->price);
 }
@@ -384,12 +389,22 @@ const RingRecord& Life::as_marked(std::uint64_t serial, const RingRecord& approv
     return marked_;
 }
 
+void Life::note_stop(std::uint64_t serial, const RingRecord& approval) {
+    const Handling handling = around_.ring.handling_at(serial - 1);
+    if (!handling.is_stop()) return;
+    const double value = around_.board.value_of(approval.instrument);
+    triggers_.add(serial, approval.related, approval.instrument, approval.side, handling.stop_price,
+                  way_to_stop(handling, approval.side, value) == 0,
+                  [this](std::uint64_t each) { return orders_.find(each) != nullptr; });
+}
+
 void Life::watch_stops() {
     const FeedPlace place = around_.market.place();
     if (std::exchange(stops_seen_at_, place) == place) return;
     const auto value_of = [this](InstrumentId id) { return around_.board.value_of(id); };
     for (const auto& stop : stops_.take_reached(value_of))
         orders_.unshield(stop.serial, stop.worst_price);
+    triggers_.watch(value_of, [this](std::uint64_t each) { return orders_.find(each) != nullptr; });
 }
 
 void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
@@ -556,7 +571,7 @@ void Life::before_prices() {
 }
 
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {
-    if (!stops_.empty()) watch_stops();
+    if (!stops_.empty() || triggers_.has_waiting()) watch_stops();
     const Duration turn = now - std::exchange(turned_at_, now);
     due_class_ = std::max(due_class_, moved.due_class);
     if (due_class_ >= 0) {

@@ -13,6 +13,7 @@
 #include "gateway/recorder.h"
 #include "gateway/router.h"
 #include "gateway/shard_link.h"
+#include "gateway/triggered_stops.h"
 
 namespace headroom::gateway {
 
@@ -72,6 +73,7 @@ private:
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     [[nodiscard]] bool is_shielded(std::uint64_t serial, const RingRecord& approval) const;
     [[nodiscard]] bool worsens_live_stop(std::uint64_t serial, const RingRecord& amend) const;
+    void note_stop(std::uint64_t serial, const RingRecord& approval);
     void watch_stops();
     const RingRecord& as_marked(std::uint64_t serial, const RingRecord& approval);
     void on_shortage(std::uint64_t serial, const RingRecord& record);
@@ -104,6 +106,7 @@ private:
     Closings closings_;
     RingRecord marked_;
     ProtectiveStops stops_;
+    TriggeredStops triggers_;
     FeedPlace stops_seen_at_;
     OpenOrders orders_;
     Recorder recorder_;

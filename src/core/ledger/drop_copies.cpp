@@ -75,6 +75,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
                    ? cursor.note_fill(event.id)
                    : event.kind == DropKind::released || event.kind >= DropKind::doubted;
     });
+    for (DropEvent& event : news) event = event.as_booked();
     office_.commit(record);
     for (const auto& [incarnation, seat] : closing) {
         if (!books.seat_of(incarnation)) budgets_.on_reclaimed(seat);
@@ -122,7 +123,8 @@ void DropCopies::prepare(DropEvent& event) {
     }
     if (!books.can_book(event)) return alert_unbooked(event);
     const Incarnation incarnation = event.token.incarnation;
-    if (books.seat_of(incarnation) || books.was_reclaimed(incarnation)) return;
+    if (event.is_surplus() || books.seat_of(incarnation) || books.was_reclaimed(incarnation))
+        return;
     event.token = {.unit_charge = unit_charge_of(event)};
 }
 

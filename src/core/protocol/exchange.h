@@ -200,18 +200,29 @@ struct DropEvent {
     }
     [[nodiscard]] std::uint16_t asker() const { return static_cast<std::uint16_t>(replaces >> 8); }
 
-    // A fill replaces nothing, and has two notes in the bits that no serial reaches. An adapter
+    // A fill replaces nothing, and has three notes in the bits that no serial reaches. An adapter
     // says which holder of the account's place it means, as it hears of a new one before or after
     // the shard does. And the shard's leader marks a fill that only an operator can book.
+    static constexpr std::uint64_t surplus = 1ULL << 36;
     static constexpr int generation_shift = 37;
     static constexpr std::uint64_t for_operator = 1ULL << 45;
     void set_generation(std::uint8_t generation) {
-        replaces = (generation + 1ULL) << generation_shift;
+        replaces = (replaces & surplus) | (generation + 1ULL) << generation_shift;
     }
     [[nodiscard]] std::optional<std::uint8_t> generation() const {
         const auto stated = static_cast<std::uint8_t>(std::uint64_t{replaces} >> generation_shift);
         if (kind != DropKind::fill || stated == 0) return std::nullopt;
         return static_cast<std::uint8_t>(stated - 1);
+    }
+    // It is beyond what its closed login had open, so its token only names it, and frees nothing.
+    void mark_surplus() { replaces |= surplus; }
+    [[nodiscard]] bool is_surplus() const {
+        return kind == DropKind::fill && (replaces & surplus) != 0;
+    }
+    [[nodiscard]] DropEvent as_booked() const {
+        DropEvent event = *this;
+        if (is_surplus()) event.token = {.unit_charge = token.unit_charge};
+        return event;
     }
     void leave_to_operator() { replaces |= for_operator; }
     [[nodiscard]] bool is_left_to_operator() const {

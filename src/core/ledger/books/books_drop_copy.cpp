@@ -98,8 +98,8 @@ void Books::prefetch_for(std::span<const DropEvent> events) const {
 void Books::apply(const records::Dropped& record) {
     DropCursor& cursor = state_.cursors.at(record.exchange);
     cursor.position += record.events.size();
-    for (const DropEvent& event : record.events) {
-        const std::size_t index = &event - record.events.data();
+    for (std::size_t index = 0; index < record.events.size(); ++index) {
+        const DropEvent event = record.events[index].as_booked();
         if (index % events_prefetched_max == 0)
             prefetch_for(std::span(record.events).subspan(index));
         if (closes_login(event.kind)) {
