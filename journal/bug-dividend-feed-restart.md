@@ -6,7 +6,7 @@
 
 **Cause.** Only the feed's memory knew that the stock had traded since.
 
-**Fix.** A new feed takes that from the ledger's last price. It is still lost if the feed, the relays and shard 0's ledgers all restart.
+**Fix.** A new feed takes that from the ledger's last price. [The books](bug-ex-date-restart.md) keep it too.
 
 **Test.** `Night.ARestartedFeedReplacesNoPriceOnceTheStockHasTraded`.
 

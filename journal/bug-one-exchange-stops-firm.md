@@ -13,5 +13,4 @@ was booked. Both need all exchanges.
 
 **Test.** `AbsentExchange.*ScanRange*` in `tests/simulation`.
 
-**Cost.** The shard still waits if more than scan ranges and volatilities have changed, or if its leader changes within about a
-second of the command.
+**Cost.** Not measured. [Other changes](bug-new-day-waits-for-exchange.md) are scaled too.

@@ -9,6 +9,20 @@ class Closes : public Days {
 protected:
     // On the last day of puts at 80, of which NEW is short 20, ACME falls from 100 to 45.
     void close_after_a_crash() {
+        open_the_last_day();
+        ASSERT_EQ(run("move-prices 0.45 ACME").exit_code, 0);
+        wait_for([](const ShardView& view) { return !view.awaited.empty(); });
+        close();
+    }
+    // To 60, which is no split's.
+    void close_after_a_jump() {
+        open_the_last_day();
+        ASSERT_EQ(run("move-prices 0.6 ACME").exit_code, 0);
+        const std::size_t acme = index_of(id_of("ACME"));
+        wait_for([&](const ShardView& view) { return view.prices[acme] == price_near(60); });
+        close();
+    }
+    void open_the_last_day() {
         order("close-day");
         wait_for([](const ShardView& view) { return view.has_closes != 0; });
         order("open-day --date 2027-03-19");
@@ -16,8 +30,8 @@ protected:
         write("new.csv", "account,desk,kind,equity\nNEW,d,client,1000000\n");
         write("held.csv", "account,symbol,quantity\nNEW,P80,-20\n");
         order("import --instruments puts.csv --accounts new.csv --positions held.csv");
-        ASSERT_EQ(run("move-prices 0.45 ACME").exit_code, 0);
-        wait_for([](const ShardView& view) { return !view.awaited.empty(); });
+    }
+    void close() {
         order("close-day");
         wait_for([](const ShardView& view) { return view.has_closes != 0; });
     }
@@ -67,6 +81,23 @@ TEST_F(Closes, ACloseThatWasABadPrintExpiresNothing) {
     wait_for([](const ShardView& view) { return view.awaited.empty(); });
     order("open-day");
     EXPECT_EQ(positions("NEW"), Lots{});
+}
+
+TEST_F(Closes, NothingExpiresAtAJumpThatTheFeedCorrects) {
+    close_after_a_jump();
+    EXPECT_THAT(refusal("open-day"), HasSubstr("closed at 60, which may be a bad print"));
+    ASSERT_EQ(run("move-prices 1.65 ACME").exit_code, 0);
+    wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), Lots{});
+}
+
+TEST_F(Closes, OptionsExpireAtAJumpOnceItIsConfirmed) {
+    close_after_a_jump();
+    order("unrestrict ACME");
+    wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
 }
 
 TEST_F(Closes, ASmallSplitThatALoadBroughtNeedsConfirmingByWhoeverHasSeenTheCheck) {

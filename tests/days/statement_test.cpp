@@ -8,7 +8,6 @@
 #include "model/run.h"
 #include "publish/inbox.h"
 #include "records/v2/layout.h"
-#include "support/known_issue.h"
 #include "support/results.h"
 
 namespace headroom::operate {
@@ -220,16 +219,24 @@ TEST_F(Night, ARestartedFeedReplacesNoPriceOnceTheStockHasTraded) {
     }
 }
 
-// Ledgers that have restarted with the feed have only the statement's price to tell it.
+// Ledgers that have restarted with the feed have no price to tell it, but their books know.
 TEST_F(Night, ARestartOfEverythingOnAnExDateReplacesNoLivePrice) {
     found({});
     load({"ACME,,tech,stock,1,95,0.12\n"});
+    books_->apply(records::StocksFollowed{.outlived = {{id_of("ACME"), 0, price_near(100)}}});
+    const Buffer checkpoint = ledger::checkpoint_of(*books_);
+    books_ = new_books();
+    must(books_->restore(checkpoint));
     publish::Inbox inbox(std::make_shared<Reference>(ours()));
-    inbox.inherit_outlived(ours().opening_prices());
+    inbox.inherit_outlived(ours().opening_prices(), books_->noted_figures().live_stocks());
     for (const double price : {100.6, 100.8, 101.0}) inbox.put_price({}, "ACME", price_near(price));
     std::vector<prices::Tick> ticks;
     inbox.take_ticks(ticks);
-    support::known_issue("ex-date-restart", [&] { EXPECT_EQ(ticks.at(0).price, price_near(101)); });
+    EXPECT_EQ(ticks.at(0).price, price_near(101));
+
+    books_->apply(Command{.kind = CommandKind::revise,
+                          .revision = {{ours().extent(), ours().edition(), 1, 1, monday + 1}}});
+    EXPECT_THAT(books_->noted_figures().live_stocks(), IsEmpty());
 }
 
 TEST_F(Night, ARiseAfterTheCloseIsNoDividend) {

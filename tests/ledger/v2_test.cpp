@@ -23,7 +23,12 @@ Buffer without_closes(Books books) {
 
 TEST(Version2, ACheckpointGivesAllOfTheBooksThatWereWritten) {
     Books expected = story::new_books();
-    story::tell_v2([&](const auto& record) { expected.apply(record); });
+    story::tell_v2([&]<class Record>(Record record) {
+        if constexpr (std::is_same_v<Record, Command>) {
+            for (Revision& revision : record.revision) revision.is_v2 = 1;
+        }
+        expected.apply(record);
+    });
     EXPECT_EQ(without_closes(restored()), without_closes(expected));
 }
 

@@ -29,13 +29,13 @@ protected:
         cluster().apply(Fault::pause, absent);
         world().run_for(1s);
     }
-    void set_scan_range(InstrumentId id, double range) {
+    void set_scan_range(InstrumentId id, double range, Duration then = 2s) {
         Contract contract = blueprint.firm.contract(id);
         contract.scan_range = range;
         command(
             {.kind = CommandKind::revise,
              .revision = {{.extent = blueprint.firm.extent(), .contracts = {{id, 0, contract}}}}});
-        world().run_for(2s);
+        world().run_for(then);
     }
 };
 
@@ -66,6 +66,26 @@ TEST_F(AbsentExchange, ADeadGatewaysOrdersThereCountByTheNewScanRange) {
     EXPECT_EQ(insist(1, order(tight, 1), 1s), nullptr);
     cluster().apply(Fault::kill, cluster().leader(0));
     EXPECT_EQ(insist(1, order(tight, 1), 3s), nullptr);
+}
+
+TEST_F(AbsentExchange, ANewDayStopsNoAccountThatHasRoomForIt) {
+    start();
+    command({.kind = CommandKind::close_day});
+    lose_exchange_and_restart_gateway();
+    command({.kind = CommandKind::open_day,
+             .revision = {{.extent = blueprint.firm.extent(), .starts_day = 1, .days = 3}}});
+    world().run_for(2s);
+    EXPECT_NE(insist(1, order(investor, 10), 200ms), nullptr);
+    EXPECT_NE(insist(0, order(roomy_too, 10), 200ms), nullptr);
+}
+
+TEST_F(AbsentExchange, ALeaderThatBeginsJustAfterANewScanRangeDoesNotWaitForIt) {
+    start();
+    lose_exchange_and_restart_gateway();
+    set_scan_range(delta, 0.11, 0s);
+    cluster().apply(Fault::kill, cluster().leader(0));
+    world().run_for(3s);
+    EXPECT_NE(insist(1, order(investor, 10), 200ms), nullptr);
 }
 
 TEST_F(AbsentExchange, AFillThatIsStuckThereHoldsUpNoNewScanRange) {

@@ -28,6 +28,58 @@ TEST_F(BadPrint, ALowVolatilityIsNoRoomForAWriter) {
     EXPECT_NE(reason(0, sale(writer, 1000), 20ms), Reason::none);
 }
 
+// At the true price it has 26,000 for a fall of ALFA's sector, which a purchase of BRAVO loses in.
+TEST_F(BadPrint, AFalseDeficitLendsNoMoreSlackThanThereIs) {
+    const AccountId seller = add_account(blueprint.firm, 2000, {{alfa, 0, -1000}});
+    start();
+    print(alfa, 1000, 4s);
+    ASSERT_LT(detail(seller).row.limit, Money{});
+    EXPECT_FALSE(insist(0, order(seller, 6000, bravo), 500ms));
+    EXPECT_TRUE(insist(0, order(seller, 100, bravo), 500ms));
+}
+
+TEST_F(BadPrint, AShortCanBeClosedAfterARealJump) {
+    const AccountId seller = add_account(blueprint.firm, 2000, {{alfa, 0, -1000}});
+    start();
+    print(alfa, 150, 4s);
+    Order close = order(seller, 1000);
+    close.closes = true;
+    EXPECT_EQ(reason(0, close, 500ms), Reason::none);
+}
+
+// With its calls it could sell 2,000 shares for next to nothing.
+TEST_F(BadPrint, OptionsThatAreSoldAtAPrintHedgeNoMore) {
+    const AccountId holder =
+        add_account(blueprint.firm, 8000, {{alfa_call, 0, 200}, {alfa_put, 0, 200}});
+    start();
+    const Order at_true_price = filling(closing(holder, 200, alfa_call));
+    print(alfa, 70, 1s);
+    ASSERT_TRUE(insist(0, at_true_price, 500ms));
+    world().run_for(300ms);
+    Order offer = sale(holder, 1000);
+    offer.price = price_near(100);
+    EXPECT_FALSE(insist(0, offer, 500ms));
+    offer.quantity = 10;
+    EXPECT_TRUE(insist(0, offer, 500ms));
+}
+
+// Each run takes in a gain of under 1%.
+TEST_F(BadPrint, SmallGainsDoNotAddUpOverRuns) {
+    blueprint.settings.gain_wait = 60s;
+    const AccountId buyer = add_account(blueprint.firm, 100'000);
+    start();
+    print(alfa, 200, 100ms);
+    for (int turn = 1; turn <= 12; ++turn) {
+        Order small = filling(order(buyer, 8));
+        small.price = price_near(100);
+        ASSERT_TRUE(insist(0, small, 100ms));
+        world().run_for(2500ms);
+    }
+    ASSERT_GT(detail(buyer).row.limit, money_below(106'000));
+    EXPECT_FALSE(insist(0, order(buyer, 13'600, delta), 500ms));
+    EXPECT_TRUE(insist(0, order(buyer, 12'000, delta), 500ms));
+}
+
 // At 50 it has 3,000 of room.
 class OldPrice : public BadPrint {
 protected:

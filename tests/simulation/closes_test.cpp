@@ -1,5 +1,5 @@
-// What a ledger takes for a split when its books have no closing prices.
-#include "scenario.h"
+// What a ledger takes for a split when its books have no closing prices, and which it doubts.
+#include "bad_print.h"
 
 namespace headroom::sim {
 namespace {
@@ -28,6 +28,32 @@ TEST_F(Closes, AStockThatHasDoubledSinceTheFoundingHasNotSplit) {
     world().run_for(2s);
     command({.kind = CommandKind::open_day});
     EXPECT_TRUE(insist(0, order(roomy, 1, delta), 3s));
+}
+
+class DoubtedClose : public BadPrint {
+protected:
+    void close_at_a_jump() {
+        start();
+        print(alfa, 140, 100ms);
+        command({.kind = CommandKind::close_day});
+        world().run_for(100ms);
+        EXPECT_EQ(doubted(), std::vector{alfa});
+    }
+    std::vector<InstrumentId> doubted() {
+        return cluster().tool().shard(0).value_or(ShardView{}).doubted_closes;
+    }
+};
+
+TEST_F(DoubtedClose, StaysSoThroughAFailoverUntilItHasLasted) {
+    close_at_a_jump();
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::power_loss, leader);
+    world().run_for(2s);
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(doubted(), std::vector{alfa});
+    world().run_for(gain_wait);
+    EXPECT_TRUE(doubted().empty());
+    command({.kind = CommandKind::open_day});
 }
 
 }  // namespace

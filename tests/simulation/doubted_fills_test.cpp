@@ -33,11 +33,41 @@ TEST_F(DoubtedFills, AShortKeepsItsMargin) {
     EXPECT_NE(reason(0, sale(trader, 1000, delta), 20ms), Reason::none);
 }
 
-TEST_F(DoubtedFills, ThoseAfterARealJumpHaveGainedNothingToWithhold) {
+TEST_F(DoubtedFills, AGainHidesNoLossThroughAFailover) {
+    start();
+    trade(order(trader, 1000));
+    trade(order(trader, 1000, bravo));
+    print(bravo, 80, 100ms);
+    print(alfa, 90, 100ms);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::power_loss, leader);
+    world().run_for(1500ms);
+    EXPECT_FALSE(may_spend(trader));
+    print(alfa, 100, 100ms);
+    EXPECT_TRUE(insist(0, order(trader, 100, delta), 100ms));
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(DoubtedFills, NorIfAnotherAccountHasTradedAtThePrint) {
+    start();
+    trade(order(trader, 1000));
+    trade(order(trader, 1000, bravo));
+    print(bravo, 80, 100ms);
+    trade(order(roomy, 1, bravo));
+    print(alfa, 90, 100ms);
+    EXPECT_FALSE(may_spend(trader));
+}
+
+// If the print is bad, the shares have lost 20,000 and need 4,800.
+TEST_F(DoubtedFills, ThoseAtAJumpKeepTheirChargeUntilItHasLasted) {
     start();
     print(alfa, 150, 100ms);
-    trade(order(trader, 1000));
-    world().run_for(300ms);
+    trade(order(trader, 400));
+    for (int turn = 0; turn < 6; ++turn) {
+        EXPECT_FALSE(may_spend(trader)) << turn;
+        world().run_for(1s);
+    }
+    world().run_for(gain_wait - 5s);
     EXPECT_TRUE(may_spend(trader));
 }
 

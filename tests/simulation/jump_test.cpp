@@ -104,6 +104,28 @@ TEST_F(RevisedJump, APriceThatTheChangeStatesIsNoJump) {
     EXPECT_TRUE(may_spend(geared));
 }
 
+TEST_F(RevisedJump, AStockThatHasTradedOnItsExDateIsKnownAfterARestartOfEverything) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    command({.kind = CommandKind::close_day});
+    Command load = revising_alfa(price_near(95));
+    load.revision[0].contracts[0].contract.strike = 100;
+    command(load);
+    command({.kind = CommandKind::open_day});
+    const auto outlived = [&] { return cluster().tool().shard(0).value_or(ShardView{}).outlived; };
+    for (const double price : {100.25, 95.0}) print(price, 100ms);
+    EXPECT_TRUE(outlived().empty());
+    for (const double price : {97.0, 100.6}) print(price, 100ms);
+    cluster().apply(Fault::pause, Market::feed);
+    for (const NodeId node : world().nodes()) {
+        if (node.role != Role::ledger && node.role != Role::prices) continue;
+        cluster().apply(Fault::kill, node);
+        cluster().apply(Fault::start, node);
+    }
+    world().run_for(3s);
+    EXPECT_EQ(outlived(), std::vector{alfa});
+}
+
 TEST_F(Jump, FillsSinceTheRunEarnNothingByIt) {
     blueprint.run_time = 3s;
     start();
@@ -164,6 +186,45 @@ TEST_F(MorningJump, ASplitIsNoRoomThoughNobodyLedWhenItCame) {
     EXPECT_FALSE(may_spend(geared));
     cluster().apply(Fault::start, leader);
     print(100);
+}
+
+class MorningFailover : public MorningJump {
+protected:
+    void slide_by_a_third() {
+        begin_second_day();
+        for (int step = 1; step <= 67; ++step) print(100 - 0.5 * step, 20ms);
+        ASSERT_TRUE(insist(0, order(roomy, 1), 1s));
+    }
+    void lose_the_leader(std::optional<double> price = {}) {
+        const NodeId leader = cluster().leader(0);
+        cluster().apply(Fault::power_loss, leader);
+        if (price) cluster().market().set(alfa, price_near(*price));
+        world().run_for(2s);
+        cluster().apply(Fault::start, leader);
+    }
+};
+
+TEST_F(MorningFailover, ANewLeaderTakesNoSlideForASplit) {
+    slide_by_a_third();
+    lose_the_leader();
+    EXPECT_TRUE(insist(0, order(roomy, 1), 1s));
+}
+
+TEST_F(MorningFailover, ASplitAfterASlideIsFoundThoughNobodyLed) {
+    slide_by_a_third();
+    lose_the_leader(133);
+    EXPECT_EQ(reason(0, order(roomy, 1), 100ms), Reason::restricted);
+    print(66.5);
+}
+
+TEST_F(MorningFailover, AMoveThatAnOperatorHasConfirmedIsNotDoubtedAgain) {
+    begin_second_day();
+    print(50, 1s);
+    ASSERT_EQ(reason(0, order(roomy, 1), 100ms), Reason::restricted);
+    command({.kind = CommandKind::restrict, .flag = raw(Restriction::none), .target = raw(alfa)});
+    world().run_for(100ms);
+    lose_the_leader();
+    EXPECT_TRUE(insist(0, order(roomy, 1), 1s));
 }
 
 TEST_F(MorningJump, ATakeoverStopsNobody) {

@@ -6,11 +6,13 @@ namespace {
 
 using KnownIssuesPrints = BadPrint;
 
-TEST_F(KnownIssuesPrints, ABidAtAHighPrintIsChargedForWhatItOverpays) {
+// Each alone is within its holding, and so passes as a sale in a real crash must.
+TEST_F(KnownIssuesPrints, SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess) {
     start();
-    print(alfa, 200, 50ms);
-    const double charged = charge(order(roomy, 1), 200);
-    support::known_issue("bid-at-a-bad-print", [&] { EXPECT_GE(charged, 112); });
+    print(alfa, 50, 50ms);
+    ASSERT_FALSE(std::isnan(charge(sale(investor, 1000), 50)));
+    const double charged = charge(sale(investor, 100), 50);
+    support::known_issue("sales-beyond-a-holding", [&] { EXPECT_GE(charged, 100 * 62); });
 }
 
 TEST_F(KnownIssuesPrints, AnotherOptionsVolatilityCostsAHolderNothing) {

@@ -179,12 +179,13 @@ TEST_F(LeftOutFills, AreSoughtFromACheckpointThatDoesNotSayButNotTwice) {
         EXPECT_TRUE(copy.restore(Bytes(bytes).first(bytes.size() - bytes_left_off)));
         return copy.may_lack_old_fills();
     };
+    constexpr std::size_t newer_bytes = 1 + 4 * 4 + 8;  // Its own, and an empty Postscript.
     ledger::Books books(settings_, 0, firm_);
     const auto apply = [&](const auto& record) { books.apply(record); };
     ASSERT_TRUE(records::for_each_record(fill(1, 1, 0), apply));
-    EXPECT_FALSE(restored(books, 1));
+    EXPECT_FALSE(restored(books, newer_bytes));
     ASSERT_TRUE(records::for_each_record(fill(2, 0, 1), apply));
-    EXPECT_TRUE(restored(books, 1));
+    EXPECT_TRUE(restored(books, newer_bytes));
     EXPECT_TRUE(restored(books, 0));
     books.apply(records::LeftOutHeld{{AccountId{0}}});
     EXPECT_FALSE(restored(books, 0));

@@ -9,11 +9,65 @@ TEST_F(BadPrint, ASaleIsChargedForThePriceThatHadLasted) {
     const double call = charge(sale(roomy, 1, alfa_call), 5);
     print(alfa, 10, 50ms);
     EXPECT_NEAR(charge(sale(roomy, 1), 100), 12, 0.01);
-    EXPECT_NEAR(charge(sale(roomy, 1), 10), 12, 0.01);
+    EXPECT_NEAR(charge(sale(roomy, 1), 10), 102, 0.01);
     EXPECT_NEAR(charge(sale(roomy, 1, alfa_call), 5), call, 0.01 * call);
     EXPECT_NEAR(charge(order(roomy, 1), 10), 1.2, 0.01);
     world().run_for(gain_wait + 1s);
     EXPECT_NEAR(charge(sale(roomy, 1), 10), 1.2, 0.01);
+}
+
+TEST_F(BadPrint, ABidAtAHighPrintIsChargedForWhatItOverpays) {
+    start();
+    print(alfa, 200, 50ms);
+    EXPECT_NEAR(charge(order(roomy, 1), 200), 112, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 210), 122, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 150), 62, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 100), 24, 0.01);
+    world().run_for(gain_wait + 1s);
+    EXPECT_NEAR(charge(order(roomy, 1), 200), 24, 0.01);
+}
+
+TEST_F(BadPrint, ABidAtAHighVolatilityIsChargedForWhatItOverpays) {
+    start();
+    const double at_true_volatility = charge(order(roomy, 1, alfa_call), 20);
+    print(alfa_call, 2, 50ms);
+    EXPECT_GE(charge(order(roomy, 1, alfa_call), 20), 0.99 * at_true_volatility);
+}
+
+// The bid may overpay by 10,000, and needs 2,400 besides.
+TEST_F(BadPrint, ADeadGatewaysBidAtAHighPrintStaysCharged) {
+    const AccountId buyer = add_account(blueprint.firm, 15'000);
+    start();
+    print(alfa, 200, 50ms);
+    ASSERT_FALSE(std::isnan(charge(order(buyer, 100), 200)));
+    world().run_for(50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(4s);
+    ASSERT_EQ(open_orders(), 1);
+    EXPECT_FALSE(may_spend(buyer));
+    EXPECT_TRUE(insist(0, order(buyer, 100, delta), 100ms));
+}
+
+// The offer needs 12,000.
+TEST_F(BadPrint, ADeadGatewaysOfferStaysChargedAtALowPrint) {
+    const AccountId seller = add_account(blueprint.firm, 15'000);
+    start();
+    ASSERT_TRUE(insist(0, sale(seller, 1000), 100ms));
+    world().run_for(50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(4s);
+    print(alfa, 10, 2s);
+    EXPECT_FALSE(insist(1, sale(seller, 1000, delta), 500ms));
+    EXPECT_TRUE(insist(1, sale(seller, 100, delta), 100ms));
+}
+
+TEST_F(BadPrint, ACrashOfTheWholeMarketAddsOnlyTheOldMargin) {
+    start();
+    cluster().market().move({alfa, bravo, corn, delta}, 0.6, 100ms);
+    world().run_for(300ms);
+    EXPECT_NEAR(charge(sale(roomy, 1), 60), 12, 0.1);
 }
 
 TEST_F(BadPrint, AnOptionIsChargedForTheVolatilityThatHadLasted) {

@@ -77,6 +77,26 @@ TEST_F(StalePrices, ADeafLeaderHandsOverToAStandbyThatHasThem) {
     mend();
 }
 
+// Its first leader reaches the relays only after `time`. Gives the number of its leaders.
+std::size_t leaders_of_a_new_shard(Blueprint blueprint, Duration time) {
+    blueprint.settings.topology.shards = 1;
+    Cluster cluster(1, blueprint);
+    World& world = cluster.world();
+    const NodeId first{Role::ledger, 0};
+    for (const NodeId node : world.nodes()) {
+        if (node.role == Role::prices) world.cut(node, first);
+    }
+    world.after(time, [&] { world.heal(first); });
+    EXPECT_TRUE(cluster.wait_until_ready(10s));
+    return std::ranges::count_if(
+        cluster.traces(), [](const Traced& each) { return each.trace.kind == TraceKind::leading; });
+}
+
+TEST_F(StalePrices, ANewShardsLeaderIsGivenTimeToReachTheRelays) {
+    EXPECT_EQ(leaders_of_a_new_shard(blueprint, 3s), 1);
+    EXPECT_EQ(leaders_of_a_new_shard(blueprint, 60s), 2);
+}
+
 TEST_F(StalePrices, AnOutageOfTheFeedChangesNoLeaderAndTradingResumes) {
     start();
     move_to(99);

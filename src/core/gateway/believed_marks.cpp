@@ -6,27 +6,68 @@ namespace {
 // The check keeps an instrument's line in its cache, so a belief that wanders is not written there.
 constexpr float ranges_ignored = 0.1;
 
-}  // namespace
-
-float loss_where_believed(const model::Specification& specification, model::Mark mark,
-                          model::Mark believed, Side side) {
-    model::RiskArray risks;
-    const model::LotQuote marked = model::quote_of(specification, mark, side, risks);
+// Each way in which `believed` may be right where it makes a figure of `mark` doubtful.
+void for_each_truth(const model::Specification& specification, model::Mark mark,
+                    model::Mark believed, auto visit) {
     const auto doubted = [&](model::Mark alone) {
         return may_be_misprinted(specification, alone, believed);
     };
     const bool doubts_price = doubted({mark.underlying, believed.volatility});
     const bool doubts_volatility = doubted({believed.underlying, mark.volatility});
-    double loss = 0;
-    const auto consider = [&](bool is_possible, model::Mark truth) {
-        if (!is_possible) return;
-        const model::LotQuote quote = model::quote_of(specification, truth, side, risks);
-        // A bid high enough to trade there is already charged for all that it is above the mark.
-        if (side == Side::sell || quote.value < marked.value) loss = std::max(loss, quote.loss);
+    if (doubts_price) visit(model::Mark{believed.underlying, mark.volatility});
+    if (doubts_volatility) visit(model::Mark{mark.underlying, believed.volatility});
+    if (doubts_price && doubts_volatility) visit(believed);
+}
+
+// A stated price may be months old, and a whole market's move is no lone print.
+model::Mark before_lone_jump(const Board& board, InstrumentId id, model::Mark mark) {
+    const float price = read_shared(board.before_jump[index_of(id)].underlying);
+    const float volatility = read_shared(board.before_jump[index_of(id)].volatility);
+    const bool is_market_wide = board.market_way.load() == (mark.underlying < price ? -1 : 1);
+    return {is_market_wide ? mark.underlying : price, volatility};
+}
+
+// The account's room has then lost the jump on these lots already.
+bool is_within_holding(const Board& board, const InstrumentLine& line, const Order& order) {
+    const model::Specification specification = line.specification();
+    const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
+    const bool is_bearish =
+        (order.side == Side::sell) != (specification.kind == InstrumentKind::put);
+    const double against = is_bearish ? fall : rise;
+    const double with = is_bearish ? rise : fall;
+    const double held = std::min(against / (1 + specification.scan_range), against - with);
+    return static_cast<double>(order.quantity) * line.multiplier() <= held * 1.0001;
+}
+
+}  // namespace
+
+float loss_where_believed(const Board& board, model::Mark mark, const Order& order) {
+    const InstrumentLine& line = board.instruments[index_of(order.instrument)];
+    const model::Specification specification = line.specification();
+    model::RiskArray risks;
+    const auto quote_at = [&](model::Mark at) {
+        return model::quote_of(specification, at, order.side, risks);
     };
-    consider(doubts_price, {believed.underlying, mark.volatility});
-    consider(doubts_volatility, {mark.underlying, believed.volatility});
-    consider(doubts_price && doubts_volatility, believed);
+    const model::LotQuote marked = quote_at(mark);
+    double loss = 0;
+    for_each_truth(specification, mark, line.believed(), [&](model::Mark truth) {
+        const model::LotQuote quote = quote_at(truth);
+        // A bid high enough to trade there is already charged for all that it is above the mark.
+        if (order.side == Side::sell || quote.value < marked.value)
+            loss = std::max(loss, quote.loss);
+    });
+    // A thin book may fill it at its own price, however far that is from the true one.
+    const double sign = sign_of(order.side);
+    const double price = order.price == market_price ? marked.value : to_double(order.price);
+    double overpaying = 0;
+    for_each_truth(specification, mark, before_lone_jump(board, order.instrument, mark),
+                   [&](model::Mark truth) {
+                       const model::LotQuote quote = quote_at(truth);
+                       const double over =
+                           std::min(sign * price, sign * marked.value) - sign * quote.value;
+                       if (over > 0) overpaying = std::max(overpaying, quote.loss + over);
+                   });
+    if (overpaying > loss && !is_within_holding(board, line, order)) loss = overpaying;
     return loss > marked.loss ? float_above(loss) : 0;
 }
 
@@ -42,6 +83,9 @@ void BelievedMarks::publish(std::uint32_t index, const Contract& contract) {
     };
     const model::Band price = band_of(index_of(contract.underlying));
     const model::Band volatility = contract.is_option() ? band_of(index) : model::Band{};
+    write_shared(board_.before_jump[index].underlying,
+                 figures_[index_of(contract.underlying)].seen.centre);
+    write_shared(board_.before_jump[index].volatility, figures_[index].seen.centre);
     InstrumentLine& line = board_.instruments[index];
     const model::Mark shown = line.believed();
     if (is_off(price, shown.underlying) || is_off(volatility, shown.volatility)) {
@@ -68,8 +112,22 @@ void BelievedMarks::revise(const Reference& reference, std::span<const Instrumen
 void BelievedMarks::on_tick(Instant now, const Reference& reference, std::span<const Price> ticks,
                             bool are_fresh) {
     for (const std::uint32_t index : figures_.age(now, wait_, reference, ticks, are_fresh)) {
-        publish(index, reference.contract(reference.id_at(index)));
+        const Contract& contract = reference.contract(reference.id_at(index));
+        publish(index, contract);
+        count(index, contract, ticks[index]);
     }
+}
+
+void BelievedMarks::count(std::uint32_t index, const Contract& contract, Price tick) {
+    if (!contract.is_option() && tick != contract.opening_price) {
+        const int leaning = figures_[index].seen.leaning(to_double(tick));
+        ++breadth_.ticked;
+        breadth_.fallen += leaning < 0 ? 1 : 0;
+        breadth_.risen += leaning > 0 ? 1 : 0;
+    }
+    if (index + 1 < figures_.size()) return;
+    gateway::publish(board_.market_way, breadth_.has_gone(-1) ? -1 : int{breadth_.has_gone(1)});
+    breadth_ = {};
 }
 
 }  // namespace headroom::gateway

@@ -19,18 +19,16 @@ inline bool may_be_misprinted(const model::Specification& specification, model::
                 ranges * float{model::volatility_shock} * believed.volatility);
 }
 
-float loss_where_believed(const model::Specification& specification, model::Mark mark,
-                          model::Mark believed, Side side);
+float loss_where_believed(const Board& board, model::Mark mark, const Order& order);
 
-// The worst loss of one unit, if a figure of `mark` is in doubt and the believed one is right. Zero
-// unless that is more than at `mark`. The order would then trade at the true market or better, so
-// it locks in no loss there. One that only reduces a position must pass in a real crash too.
-inline float loss_if_misprinted(const InstrumentLine& line, model::Mark mark, const Order& order) {
-    const model::Specification specification = line.specification();
-    const model::Mark believed = line.believed();
-    if (!may_be_misprinted(specification, mark, believed) || order.closes) [[likely]]
+// What one unit must be charged on top of its distance through `mark`, if a figure of that is in
+// doubt and the believed one is right. Zero unless that is more than its worst loss at `mark`. An
+// order that only reduces a position must pass in a real crash too.
+inline float loss_if_misprinted(const Board& board, const InstrumentLine& line, model::Mark mark,
+                                const Order& order) {
+    if (!may_be_misprinted(line.specification(), mark, line.believed()) || order.closes) [[likely]]
         return 0;
-    return loss_where_believed(specification, mark, believed, order.side);
+    return loss_where_believed(board, mark, order);
 }
 
 // `ticks` are by index.
@@ -51,11 +49,13 @@ public:
 
 private:
     void publish(std::uint32_t index, const Contract& contract);
+    void count(std::uint32_t index, const Contract& contract, Price tick);
 
     Board& board_;
     Duration wait_{};
     model::LastingFigures figures_;
     Extent known_;
+    model::Breadth breadth_;  // Of the pass over the instruments that is under way.
 };
 
 }  // namespace headroom::gateway

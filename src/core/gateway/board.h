@@ -120,6 +120,7 @@ struct Board {
           besides(accounts_max),
           instruments(instruments_max),
           closable(instruments_max),
+          before_jump(instruments_max),
           shards(topology.shards),
           lenders(topology.shards),
           moves(topology.shards, instruments_max),
@@ -137,6 +138,8 @@ struct Board {
     Table<InstrumentLine> instruments;
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
+    // By index: the last figures that had lasted, or else the first that were seen.
+    Table<model::Mark> before_jump;
     std::vector<ShardLine> shards;
     std::vector<LenderLine> lenders;  // By shard.
     std::atomic<std::uint32_t> account_count{0};
@@ -152,6 +155,7 @@ struct Board {
     std::atomic<bool> exchanges_tried{false};
     std::atomic<bool> foreign_cancels_full{false};
     std::atomic<std::uint32_t> contracts_version{0};  // It grows after any has changed.
+    std::atomic<int> market_way{0};  // -1 or 1 once most names have gone far down or up.
     MoveTable moves;
     SheetTable sheets;
     ClosingTable closings;

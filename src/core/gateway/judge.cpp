@@ -90,7 +90,7 @@ inline Judge::Basis Judge::basis_of(const Order& order) const {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const float guess = read_shared(board_.moves.guesses[instrument.slot.load(relaxed)]);
     const model::Mark mark = board_.mark_of(instrument);
-    return {mark, guess, loss_if_misprinted(instrument, mark, order), version};
+    return {mark, guess, loss_if_misprinted(board_, instrument, mark, order), version};
 }
 
 // A quiet name is charged for the worse of its last price and the guess.

@@ -12,6 +12,8 @@ constexpr auto release = std::memory_order_release;
 
 // More than a sum of floats can be off by, as a part of its terms' sizes.
 constexpr float rounding = 1e-3;
+// A few microseconds of the check.
+constexpr std::uint32_t rows_searched_max = 8192;
 
 // One lane for the copy of prices before the look, and one for the copy after.
 using Pair = float __attribute__((vector_size(16)));
@@ -137,6 +139,20 @@ std::optional<double> SheetTable::loss(AccountId account, const MoveTable& moves
                                 [](const auto& number) { return read_shared(number); });
     if (version % 2 != 0 || line.version.load(acquire) != version) return std::nullopt;
     return loss;
+}
+
+Sensitivity SheetTable::sensitivity(AccountId account, std::uint32_t slot) const {
+    const Line& line = lines_[raw(account)];
+    const std::uint32_t version = line.version.load(acquire);
+    const std::uint32_t count = line.count.load(acquire);
+    if (count > rows_searched_max) return {};
+    Sensitivity sum{slot};
+    for (const Sensitivity& row : std::span(line.rows.load(acquire), count)) {
+        if (read_shared(row.slot) != slot) continue;
+        sum.fall += read_shared(row.fall);
+        sum.rise += read_shared(row.rise);
+    }
+    return version % 2 == 0 && line.version.load(acquire) == version ? sum : Sensitivity{};
 }
 
 }  // namespace headroom::gateway

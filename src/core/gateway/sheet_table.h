@@ -33,6 +33,8 @@ public:
     // being replaced, or it is large and the agent has not kept that loss.
     [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
                                              MoveTable::Look look, bool unshared) const;
+    // Of all that it has on one underlying. Zero if that can't be told now.
+    [[nodiscard]] Sensitivity sensitivity(AccountId account, std::uint32_t slot) const;
 
 private:
     static constexpr std::uint32_t none = UINT32_MAX;

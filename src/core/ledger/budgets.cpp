@@ -21,6 +21,18 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       turn_due_(now),
       reviews_max_(std::min(reviews_per_call, policies.slice_max)) {
     on_standing_changed(now);
+    marks_.beliefs.inherit(office.books.noted_figures(), office.books.reference(), marks_.ticks());
+}
+
+void Budgets::age_prices(Instant now) {
+    const Books& books = office_.books;
+    records::BeliefsNoted record =
+        marks_.beliefs.age(now, office_.settings.gain_wait, books.reference(), marks_.ticks(),
+                           now < market_.fresh_until(), books.noted_figures());
+    // The belief of a stock that waits is in the old shares.
+    std::erase_if(record.figures,
+                  [&](const records::Figure& each) { return books.is_awaited(each.instrument); });
+    if (!record.figures.empty()) office_.commit(record);
 }
 
 void Budgets::on_standing_changed(Instant /*now*/) {
@@ -138,8 +150,6 @@ void Budgets::on_run(Instant now, records::RunCompleted run) {
 
 // A fill uses up some of the time until the next look: its charge, and as much again for a move.
 void Budgets::on_booked(Instant now, const DropEvent& event) {
-    if (event.kind == DropKind::fill)
-        marks_.beliefs.on_fill(office_.books.reference(), event, marks_.ticks());
     Safety& safety = edit(event.account).safety;
     limits_.on_booked(now, event, safety);
     if (event.kind == DropKind::fill) closings_.on_position_changed(event.account);

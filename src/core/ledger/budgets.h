@@ -30,10 +30,7 @@ public:
         marks_.move(market_.prices(), changed, market_.place());
         marks_.keep_fresh(market_.fresh_until());
     }
-    void age_prices(Instant now) {
-        marks_.beliefs.age(now, office_.settings.gain_wait, office_.books.reference(),
-                           marks_.ticks(), now < market_.fresh_until());
-    }
+    void age_prices(Instant now);
     // An operator has said that its price is real.
     void believe(InstrumentId id) {
         marks_.beliefs.confirm(id, office_.books.reference(), marks_.ticks());

@@ -8,6 +8,12 @@ namespace {
 constexpr int early_moves = 10;
 // They must fit in one journal entry.
 constexpr std::size_t closes_max = 200'000;
+constexpr std::size_t followed_at_once = 16'384;
+
+// Near enough to count a step from.
+bool is_about(Price one, Price other) {
+    return to_double(std::max(one, other)) <= 1.05 * to_double(std::min(one, other));
+}
 
 }  // namespace
 
@@ -23,24 +29,63 @@ bool NightWatch::on_tick(Instant now) {
     if (!is_fresh) return false;
 
     bool has_changed = settles_leftovers();
-    if (std::exchange(seen_, market_.place()) != market_.place()) {
-        for (auto& [stock, watched] : watched_) {
-            const Price price = market_.prices()[index_of(stock)];
-            if (price == watched.last) continue;
-            has_changed |=
-                doubts(stock, std::exchange(watched.last, price), watched.moves_left > 0);
-            if (!standing.day_closed && watched.moves_left > 0) --watched.moves_left;
-        }
-    }
+    records::StocksFollowed record;
+    if (std::exchange(awaited_, standing.turnover.awaited.size()) != awaited_) seen_.reset();
+    if (std::exchange(seen_, market_.place()) != market_.place())
+        has_changed |= follow_stocks(record);
+    follow_superseded(record);
+    if (!record.prices.empty() || !record.outlived.empty()) office_.commit(record);
     if (standing.day_closed && !standing.has_closes && standing.turnover.day_is_dated == 0) {
         note_closes();
     }
     mend_closes();
+    settle_doubted_closes();
     return has_changed;
 }
 
+bool NightWatch::follow_stocks(records::StocksFollowed& record) {
+    const Books& books = office_.books;
+    bool has_doubted = false;
+    for (auto& [stock, watched] : watched_) {
+        const Price price = market_.prices()[index_of(stock)];
+        if (price != watched.last) {
+            has_doubted |=
+                doubts(stock, std::exchange(watched.last, price), watched.moves_left > 0);
+            if (!books.standing().day_closed && watched.moves_left > 0) --watched.moves_left;
+        }
+        if (is_about(price, watched.noted) || books.is_awaited(stock)) continue;
+        if (record.prices.size() == followed_at_once) {
+            seen_.reset();
+        } else if (books.reference().is_listed(stock)) {
+            record.prices.push_back({stock, 0, watched.noted = price});
+        }
+    }
+    return has_doubted;
+}
+
+void NightWatch::follow_superseded(records::StocksFollowed& record) {
+    const Reference& reference = office_.books.reference();
+    if (std::exchange(superseded_in_, reference.edition()) != reference.edition()) {
+        superseded_ = reference.ids_beyond({});
+        std::erase_if(superseded_, [&](InstrumentId id) {
+            return reference.contract(id).superseded_price() == Price{} ||
+                   office_.books.noted_figures().outlived.contains(id);
+        });
+    }
+    std::erase_if(superseded_, [&](InstrumentId id) {
+        const Contract& stock = reference.contract(id);
+        if (record.outlived.size() == followed_at_once ||
+            !leaves_superseded(stock, market_.prices()[index_of(id)])) {
+            return false;
+        }
+        record.outlived.push_back({id, 0, stock.superseded_price()});
+        return true;
+    });
+}
+
 // A node that has heard no price for a stock has its opening price, which may be months old. A new
-// leader counts from the close, as the step may have come while nobody led.
+// leader counts from the close, or from where the last one had followed the stock to, as the step
+// may have come while nobody led.
 void NightWatch::list_stocks(bool is_fresh) {
     const Reference& reference = office_.books.reference();
     const Standing& standing = office_.books.standing();
@@ -56,8 +101,13 @@ void NightWatch::list_stocks(bool is_fresh) {
         if (!standing.day_closed && !price_among(standing.closes, id)) continue;
         const Price price = market_.prices()[index];
         const bool is_heard = is_fresh || price != contract.opening_price;
-        const Price last = knows_closes ? office_.books.close_of(id) : Price{};
-        const Watched first{is_heard && awaits_closes ? price : last};
+        Price last = knows_closes ? office_.books.close_of(id) : Price{};
+        const auto& followed = office_.books.noted_figures().followed;
+        if (const auto found = followed.find(id);
+            found != followed.end() && !is_about(found->second, last)) {
+            last = found->second;
+        }
+        const Watched first{is_heard && awaits_closes ? price : last, last};
         watched_.try_emplace(id, first).first->second.moves_left = early_moves;
     }
     seen_.reset();
@@ -74,6 +124,35 @@ void NightWatch::note_closes() {
     }
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
     office_.commit(record);
+    records::ClosesDoubted doubted;
+    for (const auto& [id, padding, close] : record.closes) {
+        if (beliefs_.is_lone_jump(id, close)) doubted.underlyings.push_back(id);
+    }
+    if (doubted.underlyings != office_.books.noted_figures().doubted_closes)
+        office_.commit(doubted);
+}
+
+// A close that may be a bad print stands once it is believed, and gives way to a price that is.
+void NightWatch::settle_doubted_closes() {
+    const Books& books = office_.books;
+    const Standing& standing = books.standing();
+    if (standing.day_closed && !standing.has_closes) return;
+    records::ClosesDoubted doubted;
+    records::ClosesNoted mended;
+    for (const InstrumentId id : books.noted_figures().doubted_closes) {
+        const Price price = market_.prices()[index_of(id)];
+        if (!books.reference().is_listed(id) || !beliefs_.is_lone_jump(id, books.close_of(id)))
+            continue;
+        if (beliefs_.is_lone_jump(id, price)) {
+            doubted.underlyings.push_back(id);
+            continue;
+        }
+        if (mended.closes.empty()) mended.closes = standing.closes;
+        std::ranges::lower_bound(mended.closes, id, {}, &UnderlyingPrice::underlying)->price =
+            price;
+    }
+    if (!mended.closes.empty()) office_.commit(mended);
+    if (doubted.underlyings != books.noted_figures().doubted_closes) office_.commit(doubted);
 }
 
 // A close that was noted in doubt stands if an operator confirms it, but not if the price returns.

@@ -8,13 +8,15 @@
 #pragma once
 
 #include "ledger/office.h"
+#include "ledger/prices/beliefs.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
 
 class NightWatch {
 public:
-    NightWatch(Office& office, const prices::Client& market) : office_(office), market_(market) {}
+    NightWatch(Office& office, const prices::Client& market, const Beliefs& beliefs)
+        : office_(office), market_(market), beliefs_(beliefs) {}
 
     // True if it has made some stock or account wait.
     [[nodiscard]] bool on_tick(Instant now);
@@ -22,20 +24,28 @@ public:
 private:
     struct Watched {
         Price last;
+        Price noted;         // About where a successor would count from.
         int moves_left = 0;  // Until it is no longer early in its day.
     };
 
     void list_stocks(bool is_fresh);
+    bool follow_stocks(records::StocksFollowed& record);
+    void follow_superseded(records::StocksFollowed& record);
     void note_closes();
     void mend_closes();
+    void settle_doubted_closes();
     bool doubts(InstrumentId stock, Price last, bool is_early);
     bool settles_leftovers();
 
     Office& office_;
     const prices::Client& market_;
+    const Beliefs& beliefs_;
     boost::unordered_flat_map<InstrumentId, Watched> watched_;
     std::optional<std::pair<std::uint32_t, Extent>> listed_for_;  // The day that the night follows.
     std::optional<FeedPlace> seen_;
+    std::size_t awaited_ = 0;               // How many were, when prices were last followed.
+    std::vector<InstrumentId> superseded_;  // Stocks that have yet to leave such a price,
+    std::uint32_t superseded_in_ = 0;       // in this edition.
     std::size_t turns_ = 0;
 };
 

@@ -10,6 +10,8 @@ namespace headroom::ledger {
 namespace {
 
 constexpr Duration unexpectant_time = 60s;
+// Long enough for a link whose first handshake hangs to be made again.
+constexpr Duration first_prices_time = 4s;
 
 // What the shards of one node share.
 struct Premises {
@@ -184,10 +186,14 @@ private:
                                      shard_, *this, premises_.sizes);
     }
 
-    // Only a standby with fresh prices accepts, so an outage of the feed changes no leader.
+    // Only a standby with fresh prices accepts, so an outage of the feed changes no leader. Before
+    // a shard's first run nobody trades, and its nodes may still be finding the relays.
     void offer_if_deaf(Instant now) {
         const Settings& settings = premises_.settings;
-        if (!leader_->is_deaf()) deaf_offer_at_ = now + settings.leader_timeout;
+        if (!leader_->is_deaf()) {
+            const bool is_new = books_->runs() == 0 && premises_.prices.fresh_until() == Instant{};
+            deaf_offer_at_ = now + settings.leader_timeout + (is_new ? first_prices_time : 0s);
+        }
         if (now < deaf_offer_at_) return;
         deaf_offer_at_ = now + settings.leader_timeout;
         const Topology& topology = settings.topology;

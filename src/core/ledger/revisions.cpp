@@ -1,42 +1,19 @@
 #include "ledger/revisions.h"
 
-#include "model/lot.h"
-
 namespace headroom::ledger {
-
-// The most that new scan ranges and volatilities add to any order, as a part of its charge. None if
-// anything else has changed.
-static std::optional<double> growth_between(const Reference& before, const Reference& after) {
-    double growth = 0;
-    for (const Revised& each : after.revised_since(before.edition()).contracts) {
-        if (!before.is_listed(each.instrument)) return std::nullopt;
-        const Contract& old = before.contract(each.instrument);
-        Contract same = each.contract;
-        const double widening = std::exchange(same.scan_range, old.scan_range) - old.scan_range;
-        const double volatility = std::exchange(same.volatility, old.volatility);
-        if (same != old) return std::nullopt;
-        const double by_range = model::staleness(old.scan_range) * std::max(widening, 0.0);
-        const double by_volatility =
-            old.is_option()
-                ? model::volatility_stretch(model::volatility_change(old.volatility, volatility))
-                : 0;
-        growth = std::max(growth, (1 + by_range) * (1 + by_volatility) - 1);
-    }
-    return growth;
-}
 
 // While an exchange is away, a dead gateway can't be reclaimed and a fill may be stuck. What they
 // hold is then scaled up instead, so that only accounts without room for that stay stopped.
 bool Revisions::is_confirmed(Instant now) {
     if (version_ <= sessions_.confirmed_by_all() && old_fills_are_booked()) return true;
-    if (!confirmed_ || version_ > sessions_.confirmed_version() || now < scale_at_ ||
+    const double growth = office_.books.unconfirmed_growth();
+    if (!std::isfinite(growth) || version_ > sessions_.confirmed_version() || now < scale_at_ ||
         !budgets_.marks().are_fresh(now)) {
         return false;
     }
     scale_at_ = now + sessions_.silence_max();
-    const auto growth = growth_between(*confirmed_, office_.books.reference());
     old_fills_.reset();  // More may have been reported since they were listed.
-    return growth && budgets_.blind_spots().allow_for(version_, *growth, !old_fills_are_booked());
+    return budgets_.blind_spots().allow_for(version_, growth, !old_fills_are_booked());
 }
 
 // Only a gateway knows which instruments its open orders are in. It reports what new contracts have
@@ -51,11 +28,6 @@ void Revisions::on_tick(Instant now) {
     }
     bool changed = turnover.unconfirmed != 0 && is_confirmed(now);
     if (changed) office_.commit(records::EditionConfirmed{edition});
-    const Reference& reference = office_.books.reference();
-    if (turnover.unconfirmed == 0 && (!confirmed_ || confirmed_->edition() != edition ||
-                                      confirmed_->extent() != reference.extent())) {
-        confirmed_ = reference;
-    }
     changed |= watch_.on_tick(now);
     records::PricesArrived arrived;
     for (const AwaitedPrice& each : turnover.awaited) {
@@ -107,6 +79,8 @@ void Revisions::add_to(Instant /*now*/, ShardView& view, bool exchanges_heard) c
         view.edition = reference.revised_since(view.query.edition);
         view.restated = reference.restated_since(view.query.edition);
     }
+    view.outlived = office_.books.noted_figures().live_stocks();
+    view.doubted_closes = office_.books.noted_figures().doubted_closes;
     if (view.query.with_market == 0) return;
     view.at_rest = exchanges_heard && is_at_rest();
     const auto prices = market_.prices().first(reference.instruments().size());

@@ -14,7 +14,7 @@ public:
           sessions_(sessions),
           budgets_(budgets),
           market_(market),
-          watch_(office, market) {}
+          watch_(office, market, budgets.marks().beliefs) {}
 
     void on_tick(Instant now);
     void add_to(Instant now, ShardView& view, bool exchanges_heard) const;
@@ -29,7 +29,6 @@ private:
     Budgets& budgets_;
     const prices::Client& market_;
     NightWatch watch_;
-    std::optional<Reference> confirmed_;  // Unless the term began with an edition in doubt.
     Instant scale_at_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;  // Gateways that have confirmed it have that edition.

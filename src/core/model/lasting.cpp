@@ -63,6 +63,11 @@ std::span<const std::uint32_t> LastingFigures::age(Instant now, Duration wait,
     return aged_;
 }
 
+void LastingFigures::inherit(std::uint32_t index, const Contract& contract, double figure) {
+    beliefs_[index].seen = Band::around(contract, figure, doubted_beyond);
+    stays_[index].stage = Stage::seen;
+}
+
 void LastingFigures::confirm(std::uint32_t index, const Contract& contract, Price tick) {
     const Band band = Band::around(contract, figure_of(contract, tick), doubted_beyond);
     beliefs_[index] = {band, band};

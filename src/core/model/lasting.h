@@ -1,7 +1,7 @@
 // Which prices and volatilities may be bad prints: those far from the last that had lasted.
 //
-// Each node works this out for itself, and nothing is journalled. Until it has seen a figure last,
-// it has two to go by, and either may be wrong: the contract's own, and the first that it saw.
+// Until a node has seen a figure last, it has two to go by, and either may be wrong: the contract's
+// own, and the first that it saw. A shard's leader also has the word of the one before.
 #pragma once
 
 #include <span>
@@ -27,6 +27,26 @@ struct Band {
     // So many times as far as the widest scenarios go.
     [[nodiscard]] static Band around(const Contract& contract, double centre, double ranges);
     [[nodiscard]] bool has(double value) const { return std::abs(value - centre) <= reach; }
+    // For a band of `doubted_beyond`: the whole scan ranges from its centre, up to two either way.
+    [[nodiscard]] int leaning(double value) const {
+        const double move = value - centre;
+        const int ranges = int{std::abs(move) > reach / doubted_beyond} + int{!has(value)};
+        return move < 0 ? -ranges : ranges;
+    }
+};
+
+// Of the underlyings that have ticked, how many lean either way.
+struct Breadth {
+    int ticked = 0;
+    int fallen = 0;
+    int risen = 0;
+
+    // Most have gone far the way of this move, as in a crash. It is then no lone print.
+    [[nodiscard]] bool has_gone(double move) const {
+        constexpr int names_min = 3;
+        const int names = move < 0 ? fallen : risen;
+        return names >= names_min && 2 * names >= ticked;
+    }
 };
 
 // `ticks` are by index.
@@ -48,6 +68,8 @@ public:
     // Looks at the next few instruments, and gives their indexes. A stale figure doesn't last.
     std::span<const std::uint32_t> age(Instant now, Duration wait, const Reference& reference,
                                        std::span<const Price> ticks, bool are_fresh);
+    // In place of the first that this node sees.
+    void inherit(std::uint32_t index, const Contract& contract, double figure);
     void confirm(std::uint32_t index, const Contract& contract, Price tick);
 
     [[nodiscard]] std::size_t size() const { return beliefs_.size(); }

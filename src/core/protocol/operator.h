@@ -275,6 +275,8 @@ struct ShardView {
     std::vector<RestatedAccount> restated;
     std::uint8_t day_is_dated = 0;  // The day is closed, and the next one's date is set.
     std::vector<AwaitedPrice> awaited;
+    std::vector<InstrumentId> outlived;        // Stocks that have left their superseded prices.
+    std::vector<InstrumentId> doubted_closes;  // They may be bad prints.
     // Only with_market: the day is closed, with no order open and no fill on its way,
     std::uint8_t at_rest = 0;
     std::vector<Price> prices;  // and the underlyings' prices by id, even if they are stale.

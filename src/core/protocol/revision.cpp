@@ -146,6 +146,13 @@ bool looks_like_split(Price from, Price to) {
     return halves_or_doubles(from, to) || std::abs(factor - 1.5) < 0.03;
 }
 
+bool leaves_superseded(const Contract& stock, Price price) {
+    const auto distance = [&](Price other) {
+        return std::abs(other.micros - stock.superseded_price().micros);
+    };
+    return price != stock.opening_price && 4 * distance(price) >= distance(stock.opening_price);
+}
+
 AwaitedPrice awaiting(InstrumentId stock, Price before, Price after) {
     return {.underlying = stock,
             .is_below = after < before ? 1U : 0U,

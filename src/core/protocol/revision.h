@@ -124,6 +124,9 @@ Contract aged(Contract contract, std::uint32_t days);
 // Whether the move from one price of a stock to the next is more likely a split than a market's.
 [[nodiscard]] bool looks_like_split(Price from, Price to);
 
+// Whether a feed's price for a stock that has a superseded one is more than a repeat of that.
+[[nodiscard]] bool leaves_superseded(const Contract& stock, Price price);
+
 // For a stock whose price goes from `before` to about `after`.
 [[nodiscard]] AwaitedPrice awaiting(InstrumentId stock, Price before, Price after);
 

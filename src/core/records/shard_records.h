@@ -190,12 +190,32 @@ struct VolatilitiesNoted {
     float change = 0;
 };
 
+struct Figure {
+    InstrumentId instrument{};
+    float figure = 0;
+};
+// The last prices and volatilities that had lasted, or else the first that were seen, where those
+// have changed. See model::LastingFigures.
+struct BeliefsNoted {
+    std::vector<Figure> figures;
+};
+
+struct StocksFollowed {
+    std::vector<UnderlyingPrice> prices;    // Where they have come to by no step like a split's.
+    std::vector<UnderlyingPrice> outlived;  // Superseded prices that the market has left behind.
+};
+
+// All the underlyings whose noted closes may be bad prints, ascending.
+struct ClosesDoubted {
+    std::vector<InstrumentId> underlyings;
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
-                 PricesArrived, HaltKept, LeftOutHeld>;
+                 PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

@@ -17,6 +17,7 @@ constexpr double small_amount = 100;
 Market::Market(const Reference& reference, const ShardView& view)
     : heard(view.prices),
       closes(reference.opening_prices()),
+      jumped_closes(view.doubted_closes.begin(), view.doubted_closes.end()),
       is_fresh(view.prices_fresh != 0),
       has_closes(view.has_closes != 0),
       has_had_a_close(!view.closes.empty()) {
@@ -102,9 +103,22 @@ void keep_superseded_prices(Revision& revision, const Reference& reference) {
     }
 }
 
+Result<> check_close(InstrumentId underlying, const Reference& reference, const Market& market) {
+    if (!market.jumped_closes.contains(underlying)) return {};
+    return failure(
+        "'{}' closed at {}, which may be a bad print; wait until that has lasted for gain_wait or "
+        "the feed has corrected it, or `unrestrict` it if the move is real",
+        reference.instrument(underlying).symbol,
+        client::decimal_of(market.closes[index_of(underlying)].micros));
+}
+
 Result<> check_settlements(const Plan& plan, const Reference& reference, const Market& market) {
     for (const auto& [id, padding, price] : plan.revision.settlements) {
-        if (!market.doubted_closes.contains(id) || price != market.closes[index_of(id)]) continue;
+        if (price != market.closes[index_of(id)]) continue;
+        if (!market.doubted_closes.contains(id)) {
+            if (auto lasted = check_close(id, reference, market); !lasted) return lasted;
+            continue;
+        }
         return failure(
             "options on '{}' expire, but it closed at {} as if it had split; enter the `split`, "
             "or `unrestrict` it if the move is real",

@@ -28,6 +28,7 @@ struct Market {
     std::vector<Price> believed;  // The first if it fits the books, or else the second.
     // Stocks whose close came after a step that may have been a split, and is not confirmed.
     std::set<InstrumentId> doubted_closes;
+    std::set<InstrumentId> jumped_closes;  // Underlyings whose close may be a bad print.
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
     bool has_had_a_close = false;
@@ -55,6 +56,8 @@ void expire(Plan& plan, const Reference& before, const Reference& after,
 // A dividend's price goes on replacing the feed's until a day has been traded, whatever its date.
 void keep_superseded_prices(Revision& revision, const Reference& reference);
 
+// Fails if its close may be a bad print.
+Result<> check_close(InstrumentId underlying, const Reference& reference, const Market& market);
 // Fails if the plan settles anything at a close that is in doubt.
 Result<> check_settlements(const Plan& plan, const Reference& reference, const Market& market);
 

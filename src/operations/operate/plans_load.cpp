@@ -89,6 +89,7 @@ Result<> Planner::restate_equities(std::span<Account> imported, const Reference&
                     "`unrestrict` it, first",
                     account.name, all.instrument(underlying).symbol);
             }
+            if (auto lasted = check_close(underlying, all, *prices); !lasted) return lasted;
             const double listed = model::value_of(contract, contract.opening_price);
             // No volatility is noted at a close, and the feed's is nearer to it than the files'.
             if (prices->has_had_a_close && reference_->is_listed(each.instrument))

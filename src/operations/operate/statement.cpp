@@ -55,6 +55,7 @@ public:
             if (!own) continue;
             prices[index_of(*own)] = closes[index_of(*own)] = stated_.contract(id).opening_price;
             unstated.doubted_closes.erase(*own);
+            unstated.jumped_closes.erase(*own);
         }
         reprice(plan_, firm_, {*after, books, prices});
         if (firm_.day_is_dated) keep_superseded_prices(plan_.revision, ours_);

@@ -79,7 +79,7 @@ struct Feed::Parts {
         session = std::move(*anew);
         inbox.confirm(session.reference(), reply->message.awaited);
         inbox.inherit(reply->message.volatilities);
-        inbox.inherit_outlived(reply->message.prices);
+        inbox.inherit_outlived(reply->message.prices, reply->message.outlived);
         checks.done = asked;
     }
 

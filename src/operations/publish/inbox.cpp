@@ -99,16 +99,22 @@ void Inbox::inherit(std::span<const UnderlyingPrice> volatilities) {
     }
 }
 
-void Inbox::inherit_outlived(std::span<const Price> heard) {
+void Inbox::inherit_outlived(std::span<const Price> heard, std::span<const InstrumentId> noted) {
     const std::lock_guard lock(mutex_);
+    const auto outlive = [&](InstrumentId id) {
+        Quote& quote = quotes_[index_of(id)];
+        quote.outlived = reference_->contract(id).superseded_price();
+        if (is_priced(id)) set_price(id, quote.given);
+    };
     for (std::uint32_t index = 0; index < std::min(heard.size(), quotes_.size()); ++index) {
         const InstrumentId id = reference_->id_at(index);
         const Contract& contract = reference_->contract(id);
         const Price old = contract.superseded_price();
-        if (old == Price{} || heard[index] == old || heard[index] == contract.opening_price)
-            continue;
-        quotes_[index].outlived = old;
-        if (is_priced(id)) set_price(id, quotes_[index].given);
+        if (old != Price{} && heard[index] != old && heard[index] != contract.opening_price)
+            outlive(id);
+    }
+    for (const InstrumentId id : noted) {
+        if (reference_->is_listed(id)) outlive(id);
     }
 }
 
@@ -123,12 +129,11 @@ void Inbox::set_price(InstrumentId id, Price price) {
     Quote& quote = quotes_[index_of(id)];
     quote.given = price;
     const Price old = contract.superseded_price();
-    if (old != Price{} && old != quote.outlived && price != contract.opening_price) {
-        const auto distance = [&](Price other) { return std::abs(other.micros - old.micros); };
-        if (4 * distance(price) < distance(contract.opening_price)) {
-            price = contract.opening_price;
-        } else {
+    if (old != Price{} && old != quote.outlived) {
+        if (leaves_superseded(contract, price)) {
             quote.outlived = old;
+        } else {
+            price = contract.opening_price;
         }
     }
     quote.underlying = id;

@@ -26,8 +26,9 @@ public:
                  std::vector<AwaitedPrice> awaited = {});
     // The volatilities of an earlier feed. They stand until the caller gives others.
     void inherit(std::span<const UnderlyingPrice> volatilities);
-    // The ledger's last prices, by index. They tell which superseded ones the market has left.
-    void inherit_outlived(std::span<const Price> heard);
+    // The ledger's last prices, by index, tell which superseded ones the market has left. So do its
+    // books, which outlast a restart.
+    void inherit_outlived(std::span<const Price> heard, std::span<const InstrumentId> noted = {});
 
     FeedResult put_price(Instant now, std::string_view symbol, Price price);
     FeedResult put_volatility(std::string_view symbol, double volatility);

@@ -11,6 +11,7 @@
 
 #include "ledger/books/account_book.h"
 #include "ledger/books/command_log.h"
+#include "ledger/books/noted_figures.h"
 
 namespace headroom::ledger {
 
@@ -119,6 +120,11 @@ public:
     void apply(const records::LeftoversSettled& record);
     void apply(const records::MarksNoted& record);
     void apply(const records::VolatilitiesNoted& record);
+    void apply(const records::BeliefsNoted& record);
+    void apply(const records::StocksFollowed& record);
+    void apply(const records::ClosesDoubted& record) {
+        noted_figures_.doubted_closes = record.underlyings;
+    }
 
     // What the records applied since the last call have to tell a history, once they are saved.
     std::vector<Trace> take_traces() { return std::exchange(traces_, {}); }
@@ -166,6 +172,9 @@ public:
     [[nodiscard]] const NotedVolatilities& noted_volatilities() const {
         return noted_volatilities_;
     }
+    [[nodiscard]] const NotedFigures& noted_figures() const { return noted_figures_; }
+    // Of all the revisions that are unconfirmed. See order_growth().
+    [[nodiscard]] double unconfirmed_growth() const { return unconfirmed_growth_; }
     [[nodiscard]] bool is_silent(Incarnation incarnation) const {
         return std::ranges::count(noted_marks_.silent, incarnation) != 0;
     }
@@ -230,6 +239,8 @@ private:
     void reassign(const Reassignment& reassignment);
     void forget_departed(const Revision& revision, const std::map<InstrumentId, Price>& finals);
     void note_final_prices(const Revision& revision, const Reference& before);
+    void note_growth(const Revision& revision, const Reference& before);
+    void forget_old_figures(const Revision& revision);
     void await(const Revision& revision);
     void forget_splits_that_trade();
     void book(std::uint32_t exchange, const DropEvent& event);
@@ -258,6 +269,8 @@ private:
     std::set<InstrumentId> just_split_;  // Stocks.
     NotedMarks noted_marks_;
     NotedVolatilities noted_volatilities_;
+    NotedFigures noted_figures_;
+    double unconfirmed_growth_ = 0;
     boost::unordered_flat_map<Incarnation, Seat> seats_;
     std::vector<Trace> traces_;
 };

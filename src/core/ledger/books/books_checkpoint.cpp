@@ -46,6 +46,15 @@ struct Sequel {
     Pairs<AccountId, Night> nights;
 };
 
+// Earlier checkpoints of version 3 end before this.
+struct Postscript {
+    std::vector<float> beliefs;
+    Pairs<InstrumentId, Price> followed;
+    Pairs<InstrumentId, Price> outlived;
+    std::vector<InstrumentId> doubted_closes;
+    double unconfirmed_growth = 0;
+};
+
 struct FillTotalsV2 {
     Seat seat = 0;
     std::uint32_t exchange = 0;
@@ -118,6 +127,9 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           std::vector(just_split_.begin(), just_split_.end()),
                           pairs_of(standing_.nights)});
     wire::put(out, static_cast<std::uint8_t>(may_lack_old_fills_));
+    wire::put(out, Postscript{noted_figures_.beliefs, pairs_of(noted_figures_.followed),
+                              pairs_of(noted_figures_.outlived), noted_figures_.doubted_closes,
+                              unconfirmed_growth_});
     return true;
 }
 
@@ -130,7 +142,13 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     // Earlier checkpoints end here.
     std::uint8_t may_lack = 0;
     may_lack_old_fills_ = wire::take(bytes, may_lack) ? may_lack != 0 : has_unbooked_fills();
-    if (!bytes.empty()) return false;
+    Postscript last{.unconfirmed_growth = rest.turnover.unconfirmed != 0 ? HUGE_VAL : 0};
+    if ((!bytes.empty() && !wire::take(bytes, last)) || !bytes.empty()) return false;
+    noted_figures_ = {last.beliefs,
+                      {last.followed.begin(), last.followed.end()},
+                      {last.outlived.begin(), last.outlived.end()},
+                      last.doubted_closes};
+    unconfirmed_growth_ = last.unconfirmed_growth;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;
     noted_volatilities_ = sequel.noted_volatilities;

@@ -1,6 +1,7 @@
 // How the books take in a Revision. Whatever account it touches waits for a new run.
 #include "base/invariant.h"
 #include "ledger/books/books.h"
+#include "ledger/books/order_growth.h"
 
 namespace headroom::ledger {
 namespace {
@@ -156,9 +157,15 @@ void Books::await(const Revision& revision) {
     for (const auto& [id, padding, price] : standing_.closes) {
         if (reference_.is_listed(id)) closes[id] = price;
     }
+    std::set<InstrumentId> doubted;
+    for (const InstrumentId id : noted_figures_.doubted_closes) {
+        if (closes.contains(id)) doubted.insert(id);
+    }
     const auto restate = [&](InstrumentId id) {
         const Contract& contract = reference_.contract(id);
         if (!contract.is_option()) closes[id] = contract.opening_price;
+        noted_figures_.followed.erase(id);
+        doubted.erase(id);
     };
     apply(records::PricesArrived{underlyings_of(revision.awaited)});
     for (const AwaitedPrice& each : revision.awaited) {
@@ -169,7 +176,11 @@ void Books::await(const Revision& revision) {
     if (revision.starts_day != 0) {
         for (const Revised& each : revision.contracts) restate(each.instrument);
     }
-    for (const auto& [id, padding, price] : revision.settlements) closes[id] = price;
+    for (const auto& [id, padding, price] : revision.settlements) {
+        closes[id] = price;
+        doubted.erase(id);
+    }
+    noted_figures_.doubted_closes.assign(doubted.begin(), doubted.end());
     standing_.closes.clear();
     for (const auto& [id, price] : closes) standing_.closes.push_back({id, 0, price});
 }
@@ -216,12 +227,40 @@ records::LeftoversSettled Books::leftovers_of(AccountId id) const {
     return record;
 }
 
+void Books::note_growth(const Revision& revision, const Reference& before) {
+    if (!revision.changes_terms()) return;
+    double growth = revision.is_v2 != 0 ? HUGE_VAL : 0;
+    for (const Revised& each : reference_.revised_since(before.edition()).contracts) {
+        if (!before.is_listed(each.instrument)) continue;
+        growth = std::max(growth, order_growth(before.contract(each.instrument), each.contract,
+                                               revision.needs_closed_day()));
+    }
+    unconfirmed_growth_ = (1 + unconfirmed_growth_) * (1 + growth) - 1;
+}
+
+void Books::forget_old_figures(const Revision& revision) {
+    const auto forget = [this](InstrumentId id) {
+        std::vector<float>& beliefs = noted_figures_.beliefs;
+        if (index_of(id) < beliefs.size()) beliefs[index_of(id)] = NAN;
+        noted_figures_.followed.erase(id);
+    };
+    for (const Departed& each : revision.departures) forget(each.id);
+    for (const AwaitedPrice& each : revision.awaited) forget(each.underlying);
+    std::erase_if(noted_figures_.outlived, [&](const auto& each) {
+        return !reference_.is_listed(each.first) ||
+               reference_.contract(each.first).superseded_price() != each.second;
+    });
+}
+
 void Books::apply_revision(const Revision& revision) {
     auto revised = revise(reference_, revision);
     INVARIANT(revised.has_value());
     const auto finals =
         revision.departures.empty() ? std::map<InstrumentId, Price>{} : final_prices_;
-    note_final_prices(revision, std::exchange(reference_, std::move(*revised)));
+    const Reference before = std::exchange(reference_, std::move(*revised));
+    note_final_prices(revision, before);
+    note_growth(revision, before);
+    forget_old_figures(revision);
     const auto is_revised = [&](const auto& each) {
         return reference_.edition_of(each.instrument) > revision.edition;
     };
@@ -267,6 +306,7 @@ void Books::apply_revision(const Revision& revision) {
 void Books::apply(const records::EditionConfirmed& record) {
     INVARIANT(record.edition == reference_.edition());
     standing_.turnover.unconfirmed = 0;
+    unconfirmed_growth_ = 0;
 }
 
 void Books::apply(const records::PriceArrived& record) {
@@ -299,6 +339,19 @@ void Books::apply(const records::PriceDoubted& record) {
 void Books::apply(const records::ClosesNoted& record) {
     standing_.closes = record.closes;
     standing_.has_closes = true;
+}
+
+void Books::apply(const records::BeliefsNoted& record) {
+    std::vector<float>& beliefs = noted_figures_.beliefs;
+    for (const auto [id, figure] : record.figures) {
+        if (index_of(id) >= beliefs.size()) beliefs.resize(index_of(id) + 1, NAN);
+        beliefs[index_of(id)] = figure;
+    }
+}
+
+void Books::apply(const records::StocksFollowed& record) {
+    for (const auto& [id, padding, price] : record.prices) noted_figures_.followed[id] = price;
+    for (const auto& [id, padding, price] : record.outlived) noted_figures_.outlived[id] = price;
 }
 
 void Books::apply(const records::LeftoversSettled& record) {

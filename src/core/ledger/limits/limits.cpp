@@ -40,7 +40,10 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     if (event.kind != DropKind::fill) return;
     inquests_.on_fill(event);
     safety.listing.on_fill(books.reference(), event, marks_);
-    safety.needs_valuing = safety.needs_valuing || safety.room.is_cut();
+    const Contract& contract = books.reference().contract(event.instrument);
+    safety.needs_valuing =
+        safety.needs_valuing || safety.room.is_cut() ||
+        marks_.beliefs.before_lone_jump(event.instrument, contract, marks_.ticks());
     if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
     safety.needs_summing = true;
     if (!books.seat_of(event.token.incarnation)) {

@@ -9,8 +9,13 @@ using model::Band;
 using model::doubted_beyond;
 using model::stays_within;
 
-constexpr int market_names_min = 3;
 constexpr int jump = 2;  // As a leaning.
+// A belief that wanders stays out of the journal.
+constexpr double ranges_unnoted = 0.1;
+
+float stated_of(const Contract& contract) {
+    return static_cast<float>(model::figure_of(contract, opening_tick(contract)));
+}
 
 }  // namespace
 
@@ -36,66 +41,80 @@ void Beliefs::add(InstrumentId id, const Contract& contract, Slot slot) {
     leanings_.resize(std::max<std::size_t>(leanings_.size(), slot + 1));
     Watched& watched = watched_[index_of(id)];
     if (watched.slot) set_leaning(*watched.slot, 0);
-    ticked_ -= watched.has_ticked ? 1 : 0;
-    watched = {contract.is_option() ? std::nullopt : std::optional(slot)};
+    off_ -= watched.is_off ? 1 : 0;
+    breadth_.ticked -= watched.has_ticked ? 1 : 0;
+    watched = {contract.is_option() ? std::nullopt : std::optional(slot), stated_of(contract)};
 }
 
 void Beliefs::set_leaning(Slot slot, int ranges) {
     const int before = std::exchange(leanings_[slot], ranges);
-    fallen_ += int{ranges < 0} - int{before < 0};
-    risen_ += int{ranges > 0} - int{before > 0};
+    if (before == ranges) return;
+    const std::pair was_wide{is_market_wide(-1), is_market_wide(1)};
+    breadth_.fallen += int{ranges < 0} - int{before < 0};
+    breadth_.risen += int{ranges > 0} - int{before > 0};
     jumped_ += int{std::abs(ranges) == jump} - int{std::abs(before) == jump};
+    version_ += was_wide != std::pair{is_market_wide(-1), is_market_wide(1)} ? 1 : 0;
 }
 
 void Beliefs::follow(std::uint32_t index, Price tick) {
-    const std::optional<Slot> slot = watched_[index].slot;
-    if (!slot) return;
-    const Band& seen = figures_[index].seen;
-    const double move = to_double(tick) - seen.centre;
-    const int ranges =
-        int{std::abs(move) > seen.reach / doubted_beyond} + int{std::abs(move) > seen.reach};
-    set_leaning(*slot, move < 0 ? -ranges : ranges);
+    Watched& watched = watched_[index];
+    const bool is_off = (watched.slot || tick > Price{}) && figures_.has_seen(index) &&
+                        !figures_[index].seen.has(to_double(tick));
+    if (std::exchange(watched.is_off, is_off) != is_off) {
+        off_ += is_off ? 1 : -1;
+        ++version_;
+    }
+    if (watched.slot && watched.has_ticked)
+        set_leaning(*watched.slot, figures_[index].seen.leaning(to_double(tick)));
 }
 
 void Beliefs::on_tick(InstrumentId id, Price tick) {
     Watched& watched = watched_[index_of(id)];
-    if (watched.slot && !std::exchange(watched.has_ticked, true)) ++ticked_;
+    if (watched.slot && !std::exchange(watched.has_ticked, true)) ++breadth_.ticked;
     if (figures_.has_seen(index_of(id)) && !figures_[index_of(id)].seen.has(to_double(tick))) {
         watched.has_jumped = true;
     }
     follow(index_of(id), tick);
 }
 
-bool Beliefs::is_far(InstrumentId id, const Quote& quote) const {
-    const auto is_off = [&](InstrumentId of, double figure) {
-        const Band& seen = figures_[index_of(of)].seen;
-        return std::abs(figure - seen.centre) > seen.reach / doubted_beyond;
-    };
-    return is_off(quote.contract.underlying, to_double(quote.price)) ||
-           (quote.contract.is_option() && is_off(id, quote.contract.volatility));
-}
-
-void Beliefs::on_fill(const Reference& reference, const DropEvent& fill,
+// An option is noted only once it has left its contract's volatility.
+void Beliefs::inherit(const NotedFigures& noted, const Reference& reference,
                       std::span<const Price> ticks) {
-    const InstrumentId id = fill.instrument;
-    Quote now = Quote::of(id, reference.contract(id), ticks);
-    if (!now.contract.is_option()) now.price = fill.price;
-    if (!is_far(id, now)) return;
-    const auto distance = [&](const Quote& quote) {
-        return std::abs(quote.lot_value() - quote.contract.multiplier * to_double(fill.price));
-    };
-    if (distance(now) <= distance(before_jump(id, now)))
-        watched_[index_of(id)].has_traded_far = true;
+    for (std::uint32_t index = 0; index < figures_.size(); ++index) {
+        const InstrumentId id = reference.id_at(index);
+        const Contract& contract = reference.contract(id);
+        const std::optional<float> own = noted.belief_in(id);
+        if (!own && !noted.belief_in(contract.underlying)) continue;
+        figures_.inherit(index, contract, own.value_or(contract.volatility));
+        if (ticks[index] != opening_tick(contract)) on_tick(id, ticks[index]);
+        follow(index, ticks[index]);
+    }
 }
 
-void Beliefs::age(Instant now, Duration wait, const Reference& reference,
-                  std::span<const Price> ticks, bool are_fresh) {
+records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& reference,
+                                   std::span<const Price> ticks, bool are_fresh,
+                                   const NotedFigures& noted) {
+    records::BeliefsNoted record;
     for (const std::uint32_t index : figures_.age(now, wait, reference, ticks, are_fresh)) {
-        follow(index, ticks[index]);
-        if (!watched_[index].has_traded_far) continue;
         const InstrumentId id = reference.id_at(index);
-        watched_[index].has_traded_far = is_far(id, Quote::of(id, reference.contract(id), ticks));
+        const Contract& contract = reference.contract(id);
+        // A figure that an operator has stated, as at a split, is no bad print when it comes.
+        if (const float stated = stated_of(contract);
+            stated != watched_[index].stated && are_fresh &&
+            Band::around(contract, stated, stays_within)
+                .has(model::figure_of(contract, ticks[index]))) {
+            watched_[index].stated = stated;
+            figures_.confirm(index, contract, ticks[index]);
+        }
+        follow(index, ticks[index]);
+        if (!figures_.has_seen(index)) continue;
+        std::optional<float> before = noted.belief_in(id);
+        if (!before && contract.is_option()) before = contract.volatility;
+        const float figure = figures_[index].seen.centre;
+        if (!before || !Band::around(contract, *before, ranges_unnoted).has(figure))
+            record.figures.push_back({id, figure});
     }
+    return record;
 }
 
 void Beliefs::confirm(InstrumentId id, const Reference& reference, std::span<const Price> ticks) {
@@ -107,9 +126,23 @@ void Beliefs::confirm(InstrumentId id, const Reference& reference, std::span<con
     }
 }
 
-bool Beliefs::is_market_wide(double move) const {
-    const int names = move < 0 ? fallen_ : risen_;
-    return names >= market_names_min && 2 * names >= ticked_;
+std::optional<Beliefs::Quote> Beliefs::before_lone_jump(InstrumentId id, const Contract& listed,
+                                                        std::span<const Price> ticks) const {
+    if (off_ == 0 ||
+        (!watched_[index_of(id)].is_off && !watched_[index_of(listed.underlying)].is_off)) {
+        return std::nullopt;
+    }
+    const Quote now = Quote::of(id, listed, ticks);
+    const Quote then = before_jump(id, now);
+    const bool is_lone =
+        then.price == now.price ? !then.is_at(now) : is_lone_jump(listed.underlying, now.price);
+    return is_lone ? std::optional(then) : std::nullopt;
+}
+
+bool Beliefs::is_lone_jump(InstrumentId underlying, Price price) const {
+    const Band& seen = figures_[index_of(underlying)].seen;
+    return figures_.has_seen(index_of(underlying)) && !seen.has(to_double(price)) &&
+           !is_market_wide(to_double(price) - seen.centre);
 }
 
 // A run that was already near the doubted figure has left nothing to wait for. One that is far from

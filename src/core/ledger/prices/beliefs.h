@@ -4,6 +4,7 @@
 // are from before the move. See journal/volatilities-and-bad-prints.md.
 #pragma once
 
+#include "ledger/books/noted_figures.h"
 #include "ledger/prices/basis.h"
 #include "ledger/prices/slopes.h"
 #include "model/lasting.h"
@@ -31,22 +32,27 @@ public:
 
     void add(InstrumentId id, const Contract& contract, Slot slot);
     void on_tick(InstrumentId id, Price tick);
-    void on_fill(const Reference& reference, const DropEvent& fill, std::span<const Price> ticks);
-    void age(Instant now, Duration wait, const Reference& reference, std::span<const Price> ticks,
-             bool are_fresh);
+    void inherit(const NotedFigures& noted, const Reference& reference,
+                 std::span<const Price> ticks);
+    // Gives the beliefs that are now too far from those noted.
+    [[nodiscard]] records::BeliefsNoted age(Instant now, Duration wait, const Reference& reference,
+                                            std::span<const Price> ticks, bool are_fresh,
+                                            const NotedFigures& noted);
     // An underlying's options are confirmed with it.
     void confirm(InstrumentId id, const Reference& reference, std::span<const Price> ticks);
 
     [[nodiscard]] bool doubts(InstrumentId id, Price tick) const {
         return figures_[index_of(id)].doubts(to_double(tick));
     }
-    // Most names have gone far the way of this move, as in a crash. It is then no lone print.
-    [[nodiscard]] bool is_market_wide(double move) const;
-
-    // It has had a fill far from what is believed, so some lots may be from after a jump.
-    [[nodiscard]] bool has_traded_far(InstrumentId id) const {
-        return watched_[index_of(id)].has_traded_far;
-    }
+    [[nodiscard]] bool is_market_wide(double move) const { return breadth_.has_gone(move); }
+    [[nodiscard]] bool has_any_jumped() const { return off_ != 0; }
+    // It grows whenever a figure comes to be, or ceases to be, a lone jump.
+    [[nodiscard]] std::uint64_t version() const { return version_; }
+    // Empty unless it or its underlying has jumped in a leader's sight, and not with the market.
+    [[nodiscard]] std::optional<Quote> before_lone_jump(InstrumentId id, const Contract& listed,
+                                                        std::span<const Price> ticks) const;
+    // The same for a price that an underlying has had.
+    [[nodiscard]] bool is_lone_jump(InstrumentId underlying, Price price) const;
 
     // These three give `now` with each figure that is in doubt put back: to the run's,
     [[nodiscard]] Quote as_run(const Basis& basis, const Holding& holding, Quote now) const;
@@ -68,14 +74,14 @@ public:
 private:
     struct Watched {
         std::optional<Slot> slot;  // Of an underlying.
+        float stated = 0;  // The contract's figure, when the market was last near a new one.
         bool has_ticked = false;
         bool has_jumped = false;  // Ever, in this leader's sight.
-        bool has_traded_far = false;
+        bool is_off = false;      // It is beyond what was seen now.
     };
 
     void follow(std::uint32_t index, Price tick);
     void set_leaning(Slot slot, int ranges);
-    [[nodiscard]] bool is_far(InstrumentId id, const Quote& quote) const;
     [[nodiscard]] bool doubts_move(InstrumentId id, const Contract& contract, double from,
                                    double to) const;
     [[nodiscard]] Quote believed(InstrumentId id, Quote quote) const;
@@ -86,10 +92,10 @@ private:
     std::vector<Watched> watched_;  // By index.
     // By slot: the whole scan ranges that a price has gone from its belief, up to two either way.
     std::vector<int> leanings_;
-    int ticked_ = 0;  // These four count underlyings.
-    int fallen_ = 0;
-    int risen_ = 0;
-    int jumped_ = 0;
+    model::Breadth breadth_;
+    int jumped_ = 0;  // Underlyings.
+    int off_ = 0;     // Any instruments.
+    std::uint64_t version_ = 0;
 };
 
 }  // namespace headroom::ledger

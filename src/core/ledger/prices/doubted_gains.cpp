@@ -42,7 +42,9 @@ public:
             if (in_run != 0 && with_held) {
                 add(&Name::held, in_run, marks_.beliefs.as_run(basis_, holding, now), now);
             }
-            if (opened != 0) add_fills(holding.instrument, opened, now);
+            if (opened != 0) {
+                add(&Name::fills, opened, marks_.beliefs.before_jump(holding.instrument, now), now);
+            }
         }
     }
 
@@ -64,11 +66,11 @@ public:
         return gain;
     }
 
-    // The equity that fills from before a lone jump have gained by it, whatever others have lost.
-    [[nodiscard]] double on_earlier_fills() const {
+    // The equity that fills would lose if a lone jump were undone, whatever they traded at.
+    [[nodiscard]] double on_fills() const {
         double gain = 0;
         for (const auto& [slot, name] : names_) {
-            if (name.is_market_wide || name.has_traded_far) continue;
+            if (name.is_market_wide) continue;
             gain += std::max(name.fills[still] + std::min(name.held[still], 0.0), 0.0);
         }
         return gain;
@@ -104,7 +106,6 @@ private:
         model::CellLosses held{};  // These two are gains.
         model::CellLosses fills{};
         bool is_market_wide = false;
-        bool has_traded_far = false;
     };
 
     [[nodiscard]] Quote quote_of(const Holding& holding) const {
@@ -124,14 +125,6 @@ private:
         if (then.price == now.price) return;
         const double move = to_double(now.price) - to_double(then.price);
         name.is_market_wide = marks_.beliefs.is_market_wide(move);
-    }
-
-    void add_fills(InstrumentId id, Quantity lots, const Quote& now) {
-        const Quote then = marks_.beliefs.before_jump(id, now);
-        if (then.is_at(now)) return;
-        add(&Name::fills, lots, then, now);
-        names_[marks_.underlyings().slot_of(id)].has_traded_far |=
-            marks_.beliefs.has_traded_far(id);
     }
 
     // What fills gain in equity is counted apart.
@@ -167,8 +160,7 @@ double withhold_doubted_gains(const Basis& basis, const Marks& marks, const Sinc
     const Gains::Sums sums = gains.sum(since.over_cap, /*with_market=*/false);
     const auto as_room = [&](double gain) { return gain - above_cap(since.over_cap, gain); };
     const double withheld = marks.beliefs.gain_on_fills(basis, marks.ticks());
-    const double hidden_by_fills =
-        std::max(as_room(gains.on_earlier_fills()) - as_room(withheld), 0.0);
+    const double hidden_by_fills = std::max(as_room(gains.on_fills()) - as_room(withheld), 0.0);
     double most = 0;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         const double cost = since.costs[s];
@@ -188,7 +180,7 @@ RunInDoubt run_in_doubt(const Basis& basis, const Marks& marks, std::span<const 
     double on_fills = 0;
     if (has_valid_run) {
         gains.add_since_run(/*with_held=*/true);
-        on_fills = std::max(marks.beliefs.gain_on_fills(basis, ticks), gains.on_earlier_fills());
+        on_fills = std::max(marks.beliefs.gain_on_fills(basis, ticks), gains.on_fills());
     } else {
         equity = gains.add_anew();
         equity -= gains.in_equity();

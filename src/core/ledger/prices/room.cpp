@@ -94,13 +94,11 @@ void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Mark
 
 // Only the lots' prices in all are kept, with the least and the most eager. An order's loss is
 // convex in its price, so the worst is that they are all at those two, and the best that they are
-// all at their mean.
-void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use) {
-    const Contract contract = marks.live(lot.instrument, basis.reference.contract(lot.instrument));
-    const Marks::Slot slot = marks.underlyings().slot_of(lot.instrument);
-    const double sign = sign_of(lot.side);
+// all at their mean. Gives the most that those differ by.
+static double value_adopted(const Lot& lot, const Contract& contract, Price price,
+                            model::CellLosses& losses) {
     model::CellLosses values{};
-    model::value_by_cell(contract, marks.price(slot), sign, values);
+    model::value_by_cell(contract, price, sign_of(lot.side), values);
     const auto lots = static_cast<double>(lot.quantity);
     const double span = lot.bid_max - lot.bid_min;
     const double eager =
@@ -109,7 +107,6 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     const double passive_cost = std::max(values[still], lot.bid_min * contract.multiplier);
     const double mean_bid = lot.bid_min + eager * span;
     const double mean_cost = std::max(values[still], mean_bid * contract.multiplier);
-    model::CellLosses losses{};
     double overstated = 0;
     for (int cell = 0; cell < model::cell_count; ++cell) {
         losses[cell] = lots * (eager * std::max(0.0, eager_cost - values[cell]) +
@@ -117,11 +114,26 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
         const double least = lots * std::max(0.0, mean_cost - values[cell]);
         overstated = std::max(overstated, losses[cell] - least);
     }
-    overstated_ += overstated;
     losses.set_worst();
+    return overstated;
+}
+
+void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use) {
+    const Contract& listed = basis.reference.contract(lot.instrument);
+    const Contract contract = marks.live(lot.instrument, listed);
+    const Marks::Slot slot = marks.underlyings().slot_of(lot.instrument);
+    model::CellLosses losses{};
+    overstated_ += value_adopted(lot, contract, marks.price(slot), losses);
     model::add(use, losses, marks.underlyings().cells(slot));
     groups_.add(Part::open_orders, lot.instrument, contract, losses);
-    watch(rest_, lot.instrument, contract, sign * lots, true, marks);
+    const double lots = sign_of(lot.side) * static_cast<double>(lot.quantity);
+    watch(rest_, lot.instrument, contract, lots, true, marks);
+    if (const auto then = marks.beliefs.before_lone_jump(lot.instrument, listed, marks.ticks())) {
+        model::CellLosses more{};
+        value_adopted(lot, then->contract, then->price, more);
+        for (std::size_t cell = 0; cell < model::cells_max; ++cell) more[cell] -= losses[cell];
+        believed_.add_orders(slot, more);
+    }
 }
 
 // Cover counts like adopted orders, which are all at its worst price. False if there is none.
@@ -246,10 +258,11 @@ void Room::take_costs(const model::Losses& costs, const model::Losses& adopted, 
 }
 
 // A gain that is in doubt is no room, but the want of it proves no deficit either.
-void Room::withhold(double gain) {
-    if (gain <= 0) return;
+double Room::withhold(double gain) {
+    if (gain <= 0) return 0;
     unseen_ += gain;
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= gain; });
+    return gain;
 }
 
 // What quiet holdings would lose by following their markets, and the margin that a rise would add.
@@ -277,6 +290,7 @@ void Room::take_guesses(const Basis& basis, const Marks& marks) {
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
+    if (beliefs_ && beliefs_ != marks.beliefs.version()) return true;
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
     const auto is_guessed = [&](const Slopes::Block& block) {
         return std::ranges::any_of(
@@ -291,6 +305,7 @@ void Room::clear(const Marks& marks) {
     rest_.clear();
     options_.clear();
     jumps_ = marks.jumps();
+    beliefs_.reset();
     is_cut_ = false;
     overstated_ = 0;
     drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
@@ -356,7 +371,8 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
         by_run_.probes.fill(by_run_.least = by_run_.least_without_adopted);
     }
 
-    if (valued_ > 0) withhold(marks.beliefs.gain_on_fills(basis, marks.ticks()) - unearned);
+    const double withheld =
+        valued_ > 0 ? withhold(marks.beliefs.gain_on_fills(basis, marks.ticks()) - unearned) : 0;
 
     const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
     const bool counts = largest_move_ >= basis.threshold || valued_ > 0;
@@ -367,10 +383,23 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     }
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
+    believed_.add_holdings(basis, marks);
+    model::Losses present;
+    if (!believed_.empty()) {
+        model::for_scenarios(
+            [&](std::size_t s) { present[s] = room_[s] + withheld - costs[s] + use[s]; });
+    }
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
     take_guesses(basis, marks);
     unseen_ += withhold_doubted_gains(
         basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
+    if (!believed_.empty()) {
+        beliefs_ = marks.beliefs.version();
+        overstated_ +=
+            believed_.bound({present, use, over_cap - moved.equity, depth_max_}, marks, room_);
+        is_cut_ = is_cut_ || depth_max_ > 0;
+        believed_.clear();
+    }
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }

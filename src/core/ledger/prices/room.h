@@ -8,6 +8,7 @@
 // The bound decides only when to value again: no account is held back by its pessimism.
 #pragma once
 
+#include "ledger/prices/believed_room.h"
 #include "ledger/prices/marks.h"
 #include "ledger/prices/slopes.h"
 #include "model/groups.h"
@@ -56,7 +57,8 @@ public:
     // Adopted orders of about this charge have ended.
     void add_doubt(double amount) { unseen_ += amount; }
     void look(const Marks& marks);
-    // Whether guesses at its holdings' prices have changed since the valuation, or the last call.
+    // Whether guesses at its prices, or doubts of them, are new since the valuation or the last
+    // call.
     [[nodiscard]] bool has_new_guesses(const Marks& marks);
 
     // As of the valuation and the fills since.
@@ -106,7 +108,7 @@ private:
     Moved value_moves(const Basis& basis, Marks& marks);
     Filled value_fills(const Basis& basis, Marks& marks, bool needs_gain, model::Losses& use);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
-    void withhold(double gain);
+    double withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
     void clear(const Marks& marks);
     void leave_none();
@@ -124,6 +126,7 @@ private:
     std::size_t valued_ = 0;
     std::uint64_t jumps_ = 0;  // As of the valuation.
     std::uint64_t guesses_ = 0;
+    std::optional<std::uint64_t> beliefs_;  // If it has anything that has jumped.
     bool has_guessed_ = false;
     double drift_ = 0;
     double doubt_ = 0;
@@ -145,7 +148,8 @@ private:
     std::vector<model::CellLosses> run_options_;
     std::uint64_t run_options_of_ = 0;
 
-    model::GroupSums groups_;  // Only during a valuation.
+    model::GroupSums groups_;  // These two are only for a valuation.
+    BelievedRoom believed_;
 
     model::Losses room_{};
 };

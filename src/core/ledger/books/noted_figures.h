@@ -1,0 +1,30 @@
+// What leaders have learnt from the market, and a successor can't learn from its first prices.
+#pragma once
+
+#include <cmath>
+#include <map>
+
+#include "protocol/revision.h"
+
+namespace headroom::ledger {
+
+struct NotedFigures {
+    std::vector<float> beliefs;  // By index, and NaN for none. See records::BeliefsNoted.
+    // These two are as in records::StocksFollowed.
+    std::map<InstrumentId, Price> followed;
+    std::map<InstrumentId, Price> outlived;
+    std::vector<InstrumentId> doubted_closes;  // Ascending.
+
+    [[nodiscard]] std::optional<float> belief_in(InstrumentId id) const {
+        if (index_of(id) >= beliefs.size() || std::isnan(beliefs[index_of(id)])) return {};
+        return beliefs[index_of(id)];
+    }
+    // The stocks that have traded away from their superseded prices.
+    [[nodiscard]] std::vector<InstrumentId> live_stocks() const {
+        std::vector<InstrumentId> stocks;
+        for (const auto& [id, price] : outlived) stocks.push_back(id);
+        return stocks;
+    }
+};
+
+}  // namespace headroom::ledger

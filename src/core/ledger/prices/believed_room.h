@@ -1,0 +1,42 @@
+// The room that an account would have if lone jumps of prices were bad prints.
+//
+// An order must fit that too. It rests on all that the account has, not on what has changed since
+// its run, since a run may itself have been at the print. One that loses is in as much doubt as one
+// that gains: it makes a false deficit, and a false slack for orders that don't deepen that.
+#pragma once
+
+#include <map>
+
+#include "ledger/prices/marks.h"
+
+namespace headroom::ledger {
+
+class BelievedRoom {
+public:
+    void add_holdings(const Basis& basis, const Marks& marks);
+    // How much more some open orders would lose.
+    void add_orders(Marks::Slot slot, const model::CellLosses& more);
+    void clear() { names_.clear(); }
+    [[nodiscard]] bool empty() const { return names_.empty(); }
+
+    // With every price believed.
+    struct Present {
+        const model::Losses& room;     // Gains count, and open orders don't.
+        const model::Losses& adopted;  // What those lose.
+        double over_cap = 0;           // The equity, less the cap.
+        double depth = 0;              // Of the deficit that orders may use.
+    };
+    // Gives the most that it took from any scenario.
+    double bound(const Present& present, const Marks& marks, model::Losses& room) const;
+
+private:
+    // Both are losses, by going back from the jump.
+    struct Name {
+        model::CellLosses held{};
+        model::CellLosses orders{};
+    };
+
+    std::map<Marks::Slot, Name> names_;
+};
+
+}  // namespace headroom::ledger
