@@ -12,4 +12,6 @@ gives it. An amend to no more lots at no worse a price is free. The agent reject
 **Test.** The last two tests of `tests/gateway/controls_test.cpp`, and
 `Requests.AnAmendThatItsCallerHadUnderchargedIsRejected`.
 
-**Cost.** An embedded C++ caller gains only if it gives it, and the C interface can't.
+**Cost.** An embedded C++ or C caller gains only if it gives it. C has two new functions for that, and its reports have `cause` and
+`continues` in what was padding, so built programs keep working. The Python package follows the fills itself
+(`test_an_amend_is_not_charged_for_lots_that_have_filled`), at a dictionary entry for each open order.

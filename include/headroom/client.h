@@ -83,7 +83,8 @@ public:
     void inquire(const OrderId& id, AccountId account);
 
     // Sends what is queued, waits up to `timeout` for input, and calls the listener, which may
-    // call submit, cancel and inquire. Returns how many messages it handled.
+    // call submit, cancel and inquire. Returns how many messages it handled. Call it several times
+    // a second: a login over TLS takes three polls, and a gateway gives each step 2 s.
     std::size_t poll(Duration timeout = {});
     // How many orders have not yet reached one of their three ends.
     [[nodiscard]] std::size_t unsettled() const;

@@ -30,8 +30,8 @@ public:
     // The cluster gave the last incarnation up for dead and adopted its resting orders. Its
     // connections are void, and its orders report nothing more unless you cancel them. Open new
     // connections. Its approvals that are not acknowledged by now never will be, and only the
-    // records say whether they left. Its cancels stand, but repeat a cancel_all that has had no
-    // report.
+    // records say whether they left. Its cancels stand: repeat one to hear how it went. Repeat a
+    // cancel_all that has had no report too.
     virtual void on_restart(Incarnation /*incarnation*/) {}
 };
 
@@ -99,6 +99,7 @@ public:
     // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the
     // stricter answer settings it spins until the record is safe or the configured deadline passes.
     [[nodiscard]] Answer check(const Order& order);
+    [[nodiscard]] Answer check(const Order& amend, const Standing& replaced);
 
     // Like check(), but never spins, and waits up to `patience` for budget that is elsewhere.
     // If it returns nothing, as any order that asks for a loan does, the answer comes through
@@ -121,8 +122,9 @@ public:
     // is full: call again.
     //
     // The token may be another incarnation's, dead or alive. That order is cancelled only if it
-    // belongs to `account`, and one report says how it went: cancelled or cancel_rejected. Such
-    // a cancel needs no lease, but waits until this incarnation has heard from a ledger once.
+    // belongs to `account`, and the token is that in force or of its last amend. One report says
+    // how it went: cancelled or, once no such order can arrive any more, cancel_rejected. Such a
+    // cancel needs no lease, but waits until this incarnation has heard from a ledger once.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
 
     // Asks the exchanges to cancel every order of the account that has been approved so far,

@@ -39,6 +39,20 @@ enum {
     HEADROOM_GOOD_TILL_DATE,
     HEADROOM_AT_THE_OPEN
 };
+// Why an order was cancelled, as headroom::CancelCause.
+enum {
+    HEADROOM_CAUSE_EXCHANGE,
+    HEADROOM_CAUSE_REQUEST,
+    HEADROOM_CAUSE_MASS_REQUEST,
+    HEADROOM_CAUSE_GATEWAY_LOST,
+    HEADROOM_CAUSE_DEFICIT,
+    HEADROOM_CAUSE_KILL_SWITCH,
+    HEADROOM_CAUSE_DAY_CLOSED,
+    HEADROOM_CAUSE_DATE_PASSED,
+    HEADROOM_CAUSE_CONTRACT_CHANGED,
+    HEADROOM_CAUSE_POSITION_CLOSED,
+    HEADROOM_CAUSE_EXCHANGE_CONTROL
+};
 enum { HEADROOM_ON_ANSWER, HEADROOM_ON_ACKNOWLEDGED, HEADROOM_ON_REPORT, HEADROOM_ON_RESTART };
 // Flags for headroom_open.
 enum { HEADROOM_OWN_EXCHANGE_CONNECTION = 1, HEADROOM_NO_REPORTS = 2 };
@@ -96,7 +110,16 @@ typedef struct {
     int64_t price;
     int32_t quantity;
     uint8_t kind;
+    // headroom_pass_report reads neither of these.
+    uint8_t cause;   // For HEADROOM_CANCELLED.
+    bool continues;  // It is part of a correction, whose HEADROOM_CORRECTED is still to come.
 } headroom_report;
+
+// As headroom::Standing: how the order that an amend replaces stands.
+typedef struct {
+    int64_t filled;       // As reported so far, under any of its tokens.
+    int64_t worst_price;  // From its answer, or HEADROOM_MARKET_PRICE if that isn't kept.
+} headroom_standing;
 
 typedef struct {
     uint8_t kind;
@@ -133,6 +156,13 @@ void headroom_check_with(headroom_gateway* gateway, const headroom_order* order,
 bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order,
                           const headroom_handling* handling, int64_t patience_ns,
                           headroom_answer* answer);
+// As those two, for an amend. Through the others it is charged for lots that have filled too.
+void headroom_check_amend(headroom_gateway* gateway, const headroom_order* amend,
+                          const headroom_handling* handling, const headroom_standing* replaced,
+                          headroom_answer* answer);
+bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amend,
+                           const headroom_handling* handling, const headroom_standing* replaced,
+                           int64_t patience_ns, headroom_answer* answer);
 // As Gateway::room_left. False unless the order was blocked for lack of room.
 bool headroom_room_left(headroom_gateway* gateway, const headroom_order* order,
                         const headroom_answer* answer, int64_t* room);

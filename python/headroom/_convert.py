@@ -9,7 +9,7 @@ from datetime import date
 from decimal import Decimal
 
 from . import _native
-from .values import Answer, Order, Report, ReportKind, TimeInForce, Token, Verdict
+from .values import Answer, CancelCause, Order, Report, ReportKind, TimeInForce, Token, Verdict
 
 
 def within(value: int, bits: int, name: str, signed: bool = True) -> int:
@@ -107,9 +107,12 @@ def report_to_c(report: Report) -> _native.Report:
 
 
 def report_from_c(report: _native.Report) -> Report:
+    kind = ReportKind(report.kind)
     return Report(
         token_from_c(report.token),
-        ReportKind(report.kind),
+        kind,
         report.quantity,
         price_from_c(report.price),
+        CancelCause(report.cause) if kind is ReportKind.CANCELLED else None,
+        report.continues,
     )

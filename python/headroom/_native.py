@@ -65,7 +65,13 @@ class Report(c.Structure):
         ("price", c.c_int64),
         ("quantity", c.c_int32),
         ("kind", c.c_uint8),
+        ("cause", c.c_uint8),
+        ("continues", c.c_bool),
     ]
+
+
+class Standing(c.Structure):
+    _fields_ = [("filled", c.c_int64), ("worst_price", c.c_int64)]
 
 
 class Event(c.Structure):
@@ -98,8 +104,9 @@ def library() -> c.CDLL:
     declare("find_instrument", c.c_bool, gateway, c.c_char_p, to(c.c_uint32))
     declare("open_connection", c.c_bool, gateway, to(Connection))
     declare("close_connection", None, gateway, to(Connection))
-    declare("check_with", None, gateway, to(Order), to(Handling), to(Answer))
-    declare("submit_with", c.c_bool, gateway, to(Order), to(Handling), c.c_int64, to(Answer))
+    terms = to(Order), to(Handling), to(Standing)
+    declare("check_amend", None, gateway, *terms, to(Answer))
+    declare("submit_amend", c.c_bool, gateway, *terms, c.c_int64, to(Answer))
     declare("room_left", c.c_bool, gateway, to(Order), to(Answer), to(c.c_int64))
     declare("cancel", c.c_bool, gateway, to(Token))
     declare("cancel_all", c.c_bool, gateway, c.c_uint32, c.c_uint32, to(Token))

@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable
 
 from . import _convert, _native
+from ._standings import Standings
 from .values import Acknowledged, Answer, Answered, Event, Order, Report, Restarted, Token
 
 _UNKNOWN_ID = 2**32 - 1
@@ -44,6 +45,7 @@ class Gateway:
         self._sequence = 0
         self._accounts: dict[str, int] = {}
         self._waiting: dict[int, Order] = {}
+        self._standings = Standings()
         self._library.headroom_open_connection(self._handle, self._connection)
 
     def __enter__(self) -> "Gateway":
@@ -65,7 +67,8 @@ class Gateway:
         answer = _native.Answer()
         handling = _convert.handling_to_c(order)
         numbered = self._numbered(order)
-        self._library.headroom_check_with(self._handle, numbered, handling, answer)
+        replaced = self._standings.replaced_by(numbered)
+        self._library.headroom_check_amend(self._handle, numbered, handling, replaced, answer)
         return self._answer(numbered, answer)
 
     def submit(self, order: Order, patience_s: float) -> Answer | None:
@@ -73,8 +76,9 @@ class Gateway:
         answer = _native.Answer()
         numbered = self._numbered(order)
         handling, patience_ns = _convert.handling_to_c(order), _nanos(patience_s)
-        if self._library.headroom_submit_with(
-            self._handle, numbered, handling, patience_ns, answer
+        replaced = self._standings.replaced_by(numbered)
+        if self._library.headroom_submit_amend(
+            self._handle, numbered, handling, replaced, patience_ns, answer
         ):
             return self._answer(numbered, answer)
         self._waiting[numbered.sequence] = order
@@ -105,7 +109,11 @@ class Gateway:
 
     def report(self, report: Report) -> bool:
         """With own_exchange_connection, passes on a report. False means: call again."""
-        return bool(self._library.headroom_pass_report(self._handle, _convert.report_to_c(report)))
+        passed = _convert.report_to_c(report)
+        if not self._library.headroom_pass_report(self._handle, passed):
+            return False
+        self._standings.on_report(passed)
+        return True
 
     def poll(self) -> list[Event]:
         """Returns a batch of events, which may be empty. Call it often."""
@@ -124,6 +132,7 @@ class Gateway:
         return self._open
 
     def _answer(self, order: _native.Order, answer: _native.Answer) -> Answer:
+        self._standings.on_answer(order, answer)
         room = ctypes.c_int64()
         ask = self._library.headroom_room_left
         known = answer.reason != 0 and ask(self._handle, order, answer, room)
@@ -136,7 +145,9 @@ class Gateway:
         if event.kind == _native.ON_ACKNOWLEDGED:
             return Acknowledged(event.value)
         if event.kind == _native.ON_REPORT:
+            self._standings.on_report(event.report)
             return _convert.report_from_c(event.report)
+        self._standings = Standings()
         self._library.headroom_close_connection(self._handle, self._connection)
         self._library.headroom_open_connection(self._handle, self._connection)
         return Restarted(event.value)

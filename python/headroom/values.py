@@ -1,6 +1,6 @@
 """The values that cross the gateway's interface. Money and prices are exact decimals."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date
 from decimal import Decimal
 from enum import Enum
@@ -39,6 +39,20 @@ class ReportKind(Enum):
     MASS_CANCELLED = 6  # The answer to `cancel_all`. Its quantity is the number of orders.
     BUSTED = 7  # An earlier fill of this quantity and price is undone.
     CORRECTED = 8  # Follows a BUSTED: this quantity and price take the place of that fill.
+
+
+class CancelCause(Enum):
+    EXCHANGE = 0  # Nobody here asked: the exchange ended it, or its time in force did.
+    REQUEST = 1
+    MASS_REQUEST = 2
+    GATEWAY_LOST = 3
+    DEFICIT = 4
+    KILL_SWITCH = 5
+    DAY_CLOSED = 6
+    DATE_PASSED = 7
+    CONTRACT_CHANGED = 8
+    POSITION_CLOSED = 9
+    EXCHANGE_CONTROL = 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,6 +114,10 @@ class Report:
     kind: ReportKind
     quantity: int = 0
     price: Decimal = Decimal(0)
+    # Programs that compare reports by the fields above keep working.
+    cause: CancelCause | None = field(default=None, compare=False)  # For CANCELLED.
+    # It is part of a correction, whose CORRECTED is still to come.
+    continues: bool = field(default=False, compare=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,7 @@ from typing import TypeVar
 from headroom import (
     Answer,
     Answered,
+    CancelCause,
     Gateway,
     HeadroomError,
     Order,
@@ -47,6 +48,35 @@ class GatewayTest(unittest.TestCase):
         second = self.answer_to(amend)
         report = self.next_event(Report)
         self.assertEqual((report.kind, report.token), (ReportKind.AMENDED, second.token))
+
+    def test_an_amend_is_not_charged_for_lots_that_have_filled(self) -> None:
+        reports: list[Report] = []
+        answers: list[Answer] = []
+
+        def poll() -> None:
+            events = self.gateway.poll()
+            reports.extend(each for each in events if isinstance(each, Report))
+            answers.extend(each.answer for each in events if isinstance(each, Answered))
+
+        def approve(order: Order) -> Answer:
+            answers[:] = filter(None, [self.gateway.submit(order, 1)])
+            while not answers:
+                poll()
+            return answers[0]
+
+        eight_in_parts = 2 << 62 | 8 << 32 | 400_000
+        old = approve(Order("A008", "ACME", Side.BUY, 10, Decimal(99), venue_data=eight_in_parts))
+        assert old.token is not None
+        while not reports:
+            poll()
+        left = 10 - sum(each.quantity for each in reports if each.kind is ReportKind.FILL)
+        has_ended = reports[-1].kind is ReportKind.CANCELLED
+        new = approve(Order("A008", "ACME", Side.BUY, 10, Decimal(110), replaces=(old.token, 10)))
+        assert new.token is not None
+        while len([each for each in reports if each.kind is not ReportKind.FILL]) < 2:
+            poll()
+        added = new.token.unit_charge - old.token.unit_charge
+        self.assertEqual(new.charge, (10 if has_ended else left) * added)
 
     def test_an_amend_must_repeat_a_short_mark(self) -> None:
         first = self.answer_to(Order("A008", "ACME", Side.SELL_SHORT, 10, Decimal(101)))
@@ -89,6 +119,7 @@ class GatewayTest(unittest.TestCase):
         while len(reports) < 2:
             reports += [event for event in self.gateway.poll() if isinstance(event, Report)]
         self.assertEqual(reports[0].kind, ReportKind.CANCELLED)
+        self.assertEqual(reports[0].cause, CancelCause.MASS_REQUEST)
         assert token is not None
         self.assertEqual(reports[1], Report(token, ReportKind.MASS_CANCELLED, 1))
 

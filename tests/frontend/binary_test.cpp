@@ -84,6 +84,7 @@ protected:
     void on_report(const Report& report) override {
         events.push_back(fmt::format("report {} {}", report.token.serial, report.quantity));
     }
+    void on_outcome(const OrderId& /*id*/, const Outcome& /*outcome*/) override { ++outcomes; }
     void on_cancel_refused(const Token& /*token*/, Reason reason) override {
         events.push_back(fmt::format("cancel {}", name_of(reason)));
     }
@@ -92,6 +93,7 @@ protected:
     Site second{102};
     std::optional<Client> client;
     std::vector<std::string> events;
+    int outcomes = 0;
 };
 
 TEST_F(Binary, AnswerAcknowledgementAndReportsAreKeptApart) {
@@ -307,6 +309,61 @@ TEST_F(Binary, ACutOffGatewayKeepsItsClientsAndRefusesTheirOrders) {
     until([&] { return client->connected(); });
     EXPECT_EQ(submit({.quantity = 5}).connection.incarnation, Incarnation{103});
     EXPECT_THAT(next_events(1), ElementsAre("2 none"));
+}
+
+TEST_F(Binary, ACancelThatOutlivesItsIncarnationHasOneAnswer) {
+    log_in();
+    submit({.quantity = 5});
+    next_events(1);
+    first.backend.acknowledge();
+    next_events(1);
+    const Token token = first.backend.token(1);
+    ASSERT_TRUE(client->cancel(token));
+    until([&] { return !first.backend.cancelled.empty(); });
+    first.backend.is_ready = false;
+    first.backend.restart(103);
+    until([&] { return !second.backend.cancelled.empty(); });
+    first.backend.report({.token = token, .quantity = 5, .kind = ReportKind::cancelled});
+    EXPECT_THAT(next_events(1), ElementsAre("report 1 5"));
+    second.backend.report({.token = token, .kind = ReportKind::cancel_rejected});
+    submit({.quantity = 5});
+    EXPECT_THAT(next_events(1), ElementsAre("2 none"));
+}
+
+TEST_F(Binary, AnOrderForAnothersAccountIsSettledAfterABreak) {
+    second.server.reset();
+    log_in(1);
+    submit({.account = AccountId{1}, .quantity = 5});
+    first.server.reset();
+    first.listen();
+    EXPECT_THAT(next_events(1), ElementsAre("1 gateway_down"));
+
+    const OrderId absent = submit({.account = AccountId{1}, .quantity = 5});
+    const OrderId anothers{{Incarnation{100}, 1}, 1};
+    first.server.reset();
+    first.backend.restart(103);
+    first.backend.records[absent] = {Fate::absent, true};
+    first.backend.records[anothers] = {Fate::approved, true, {.reason = Reason::none}};
+    client->inquire(anothers, AccountId{1});
+    first.listen();
+    EXPECT_THAT(next_events(1), ElementsAre("2 gateway_down"));
+    run_for(100ms);
+    EXPECT_EQ(outcomes, 2);
+}
+
+TEST_F(Binary, AClientThatPollsSeldomAnswersTheGreetingInThePollThatReadsIt) {
+    client.emplace(
+        ClientOptions{{first.address.text()}, test_clients[0].name, test_clients[0].secret, 60s},
+        *this);
+    for (int polls = 0; polls < 2; ++polls) {
+        client->poll();
+        const Instant next_poll = runtime::now() + 100ms;
+        while (runtime::now() < next_poll) first.server->turn(1ms);
+    }
+    client.reset();
+    const Instant deadline = runtime::now() + 1s;
+    while (first.backend.open.empty() && runtime::now() < deadline) first.server->turn(1ms);
+    EXPECT_EQ(first.backend.open.size(), 1);
 }
 
 TEST_F(Binary, AClientPrefersAnyOtherGatewayToOneThatWasGivenUp) {

@@ -97,6 +97,17 @@ TEST_F(FixOrdinary, GoodTillDateAndAtTheOpenReachTheVenue) {
     EXPECT_THAT(order(limit + "432=20270319|"), EndsWith("need TimeInForce(59) 6"));
 }
 
+TEST_F(FixOrdinary, NoBusinessDateEndsAnOrderBeforeItsExpireTime) {
+    const auto last_day_for = [&](const std::string& time) {
+        EXPECT_EQ(order(limit + "59=6|126=" + time + "|"), "A");
+        return sys_days(days(backend->checked.back().handling.last_day));
+    };
+    backend->today = 2027y / 1 / 15;
+    EXPECT_EQ(last_day_for("20270118-23:30:00"), sys_days(2027y / 1 / 19));  // A morning in Sydney.
+    backend->today = 2027y / 1 / 18;
+    EXPECT_EQ(last_day_for("20270115-12:10:00"), sys_days(2027y / 1 / 18));
+}
+
 TEST_F(FixOrdinary, AnOrderIsCancelledAtItsExpireTimeEvenAfterARestart) {
     EXPECT_EQ(order(limit + "59=6|126=20270115-12:00:10|"), "A");
     EXPECT_THAT(at_venue(), AllOf(HasSubstr("|126=20270115-12:00:10|"), Not(HasSubstr("|432="))));

@@ -19,7 +19,8 @@ inline const std::vector<Credentials> test_clients = {
 // than 1,000 lots, and holds those with patience until answer_waiting().
 class ScriptedBackend final : public Backend {
 public:
-    explicit ScriptedBackend(std::uint64_t incarnation) : life(Incarnation{incarnation}) {}
+    explicit ScriptedBackend(std::uint64_t incarnation, std::size_t connections_max = 8)
+        : life(Incarnation{incarnation}), connections_max_(connections_max) {}
 
     [[nodiscard]] bool ready() const override { return is_ready; }
     [[nodiscard]] Incarnation incarnation() const override { return life; }
@@ -58,7 +59,7 @@ public:
                           const Labels& given) override {
         cancel_labels.push_back(given);
     }
-    [[nodiscard]] std::size_t connections_max() const override { return 8; }
+    [[nodiscard]] std::size_t connections_max() const override { return connections_max_; }
     std::optional<Connection> open_connection() override {
         return *open.insert({life, ++opened_}).first;
     }
@@ -146,6 +147,7 @@ private:
     }
 
     std::array<std::string_view, 4> desks_{"D0", "D1", "D2", "D3"};
+    std::size_t connections_max_;
     std::uint32_t opened_ = 0;
     std::uint64_t serial_ = 0;
     std::vector<Order> waiting_;

@@ -57,6 +57,46 @@ TEST_F(Switchboards, ACancelOfAnotherConnectionsOrderGetsOneAnswerHoweverThatEnd
     EXPECT_EQ(owner.heard.size(), 5);
 }
 
+TEST_F(Switchboards, ACancelUnderATokenThatAmendsHaveLeftBehindEndsTheOrder) {
+    submit();
+    for (const std::uint64_t amend : {2, 3, 4}) {
+        submit(backend.token(std::min<std::uint64_t>(amend - 1, 3)));
+        backend.report(amend, amend < 4 ? ReportKind::amended : ReportKind::amend_rejected);
+        switchboard.poll();
+    }
+    EXPECT_EQ(switchboard.cancel(permit, backend.token(4)), Reason::none);
+    cancel_as_other(1);
+    switchboard.poll();
+    EXPECT_THAT(backend.cancelled, ElementsAre(backend.token(3)));
+    backend.report(3, ReportKind::cancelled);
+    switchboard.poll();
+    EXPECT_THAT(other.heard, ElementsAre(Pair(1, ReportKind::cancelled)));
+    EXPECT_EQ(switchboard.cancel(permit, backend.token(1)), Reason::invalid_order);
+}
+
+TEST_F(Switchboards, ACancelIsAnsweredThoughItsIncarnationEnds) {
+    submit();
+    submit();
+    const Token own = backend.token(1);
+    const Token foreign{Incarnation{100}, 9};
+    EXPECT_EQ(switchboard.cancel(permit, own, {}, owners), Reason::none);
+    EXPECT_EQ(switchboard.cancel_foreign(permit, foreign, {}, others), Reason::none);
+    for (const std::uint64_t incarnation : {102, 103}) {
+        backend.restart(incarnation);
+        switchboard.poll();
+        backend.cancelled.clear();
+        switchboard.poll();
+        EXPECT_THAT(backend.cancelled, ElementsAre(foreign, own));
+    }
+    EXPECT_TRUE(switchboard.owes_answers_to(owners));
+    backend.report({.token = own, .kind = ReportKind::cancelled});
+    backend.report({.token = foreign, .kind = ReportKind::cancel_rejected});
+    switchboard.poll();
+    EXPECT_THAT(owner.heard, ElementsAre(Pair(1, ReportKind::cancelled)));
+    EXPECT_THAT(other.heard, ElementsAre(Pair(9, ReportKind::cancel_rejected)));
+    EXPECT_FALSE(switchboard.owes_answers_to(owners));
+}
+
 TEST_F(Switchboards, ItDoesNotVouchForAConnectionThatIsStillToCome) {
     switchboard.leave(others);
     EXPECT_TRUE(switchboard.has_left(others));

@@ -15,6 +15,7 @@ static_assert(HEADROOM_SELL_SHORT_EXEMPT == HEADROOM_SELL + raw(ShortSale::exemp
 static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
 static_assert(HEADROOM_CORRECTED == raw(ReportKind::corrected));
 static_assert(HEADROOM_AT_THE_OPEN == raw(TimeInForce::at_the_open));
+static_assert(HEADROOM_CAUSE_EXCHANGE_CONTROL == raw(CancelCause::exchange_control));
 static_assert(HEADROOM_ANY_INSTRUMENT == raw(any_instrument));
 static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
 // python/headroom/_native.py repeats these layouts.
@@ -62,6 +63,10 @@ Order from_c(const headroom_order& order, const headroom_handling& handling) {
                       .cancel_on_disconnect = handling.cancel_on_disconnect,
                       .last_day = static_cast<std::uint16_t>(is_dated ? handling.last_day : 0)};
     return whole;
+}
+
+Standing from_c(const headroom_standing& standing) {
+    return {standing.filled, Price{standing.worst_price}};
 }
 
 headroom_token to_c(const Token& token) {
@@ -119,9 +124,10 @@ private:
         events_.push_back({.kind = HEADROOM_ON_ACKNOWLEDGED, .value = serial});
     }
     void on_report(const Report& report) override {
-        events_.push_back({.kind = HEADROOM_ON_REPORT,
-                           .report = {to_c(report.token), report.price.micros, report.quantity,
-                                      raw(report.kind)}});
+        events_.push_back(
+            {.kind = HEADROOM_ON_REPORT,
+             .report = {to_c(report.token), report.price.micros, report.quantity, raw(report.kind),
+                        raw(report.cause()), report.continues != 0}});
     }
     void on_restart(Incarnation incarnation) override {
         events_.push_back({.kind = HEADROOM_ON_RESTART, .value = raw(incarnation)});
@@ -206,7 +212,21 @@ void headroom_check_with(headroom_gateway* gateway, const headroom_order* order,
 bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order,
                           const headroom_handling* handling, int64_t patience_ns,
                           headroom_answer* answer) {
-    const auto given = gateway->gateway.submit(from_c(*order, *handling), Duration{patience_ns});
+    const headroom_standing unknown{.worst_price = HEADROOM_MARKET_PRICE};
+    return headroom_submit_amend(gateway, order, handling, &unknown, patience_ns, answer);
+}
+
+void headroom_check_amend(headroom_gateway* gateway, const headroom_order* amend,
+                          const headroom_handling* handling, const headroom_standing* replaced,
+                          headroom_answer* answer) {
+    *answer = to_c(gateway->gateway.check(from_c(*amend, *handling), from_c(*replaced)));
+}
+
+bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amend,
+                           const headroom_handling* handling, const headroom_standing* replaced,
+                           int64_t patience_ns, headroom_answer* answer) {
+    const auto given = gateway->gateway.submit(from_c(*amend, *handling), Duration{patience_ns},
+                                               from_c(*replaced));
     if (given) *answer = to_c(*given);
     return given.has_value();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "headroom/types.h"
@@ -21,6 +22,7 @@ public:
 
     void on_sent(const Sent& cancel) {
         on_outcome(cancel.token);
+        spare_.erase(cancel.token);
         numbers_[cancel.token] = ++number_;
         sent_[number_] = cancel;
         if (sent_.size() > cancels_max) on_outcome(Token(sent_.begin()->second.token));
@@ -31,6 +33,15 @@ public:
         sent_.erase(number.mapped());
         due_.erase(number.mapped());
     }
+    // From a connection that has been given up. False if the cancel has had its outcome.
+    bool on_late_answer(const Token& token, Connection connection) {
+        const auto number = numbers_.find(token);
+        if (number == numbers_.end()) return false;
+        if (sent_.at(number->second).connection != connection) spare_.insert(token);
+        return true;
+    }
+    // True, once, for the answer to a repeat that such a late answer has overtaken.
+    bool is_spare(const Token& token) { return spare_.erase(token) != 0; }
     void on_break(Connection connection) {
         for (const auto& [number, cancel] : sent_) {
             if (cancel.connection == connection) due_.emplace(number, false);
@@ -57,6 +68,7 @@ private:
     std::map<std::uint64_t, Sent> sent_;
     std::map<Token, std::uint64_t> numbers_;
     std::map<std::uint64_t, bool> due_;  // True for one that is postponed.
+    std::set<Token> spare_;
 };
 
 }  // namespace headroom::client

@@ -130,6 +130,8 @@ public:
         for (Link& link : links_) {
             if ((ready++)->revents != 0) count += link.receive(now);
             link.check_silence(now);
+            // The gateway gives a login 2 s, and the next poll may be long in coming.
+            if (!link.up()) link.flush(now);
         }
         return count;
     }
@@ -167,8 +169,18 @@ private:
     void on(Connection connection, const Acknowledged& message) override {
         orders.on_acknowledged(connection, message.serial);
     }
-    void on(Connection /*connection*/, const Reported& message) override {
+    // A cancel that was repeated after its incarnation's end is answered on both connections.
+    bool is_second_answer(Connection connection, const Report& report) {
+        if (link_to(connection.incarnation) != nullptr) return cancels_.is_spare(report.token);
+        return report.kind != ReportKind::cancelled ||
+               !cancels_.on_late_answer(report.token, connection);
+    }
+
+    void on(Connection connection, const Reported& message) override {
         const Report& report = message.report;
+        const bool answers_cancel =
+            report.kind == ReportKind::cancelled || report.kind == ReportKind::cancel_rejected;
+        if (answers_cancel && is_second_answer(connection, report)) return;
         if (report.kind == ReportKind::cancel_rejected) {
             // An order in doubt may be on its way to the exchange that has not found it.
             if (orders.has_doubts(report.token.incarnation) && cancels_.postpone(report.token))

@@ -157,10 +157,16 @@ void Blotter::on_new_order(const Incoming& message) {
 
 Result<Instruction> Blotter::instruction_in(const Incoming& message) {
     auto instruction = read_instruction(message);
-    if (!instruction || message.field(tag::expire_date).empty()) return instruction;
-    const std::chrono::sys_days last_day{std::chrono::days(instruction->order.handling.last_day)};
-    if (last_day >= switchboard_.backend().business_date().value_or(last_day)) return instruction;
-    return failure("ExpireDate(432) is before the business date");
+    if (!instruction || instruction->order.handling.last_day == 0) return instruction;
+    Handling& handling = instruction->order.handling;
+    const std::chrono::sys_days last_day{std::chrono::days(handling.last_day)};
+    const std::chrono::sys_days today = switchboard_.backend().business_date().value_or(last_day);
+    if (last_day >= today) return instruction;
+    if (!message.field(tag::expire_date).empty()) {
+        return failure("ExpireDate(432) is before the business date");
+    }
+    handling.last_day = today.time_since_epoch().count();
+    return instruction;
 }
 
 Result<std::string> Blotter::find_symbol(const Incoming& message, const std::string& root,

@@ -68,7 +68,8 @@ Result<Price> read_stop(const Incoming& message) {
     return failure("StopPx(99) needs OrdType(40) 3 or 4");
 }
 
-// An ExpireTime gives its own date, as the gateway cancels the order at that time.
+// The gateway and a real venue end an order at its ExpireTime. Its last day must not do so sooner,
+// and so is that time's date in the zone that is furthest ahead.
 Result<> read_expiry(const Incoming& message, Instruction& instruction) {
     const std::string& date = message.field(tag::expire_date);
     const std::string& time = message.field(tag::expire_time);
@@ -78,7 +79,8 @@ Result<> read_expiry(const Incoming& message, Instruction& instruction) {
         return failure("ExpireDate(432) and ExpireTime(126) need TimeInForce(59) 6");
     }
     const auto end_us = parse_timestamp(date.empty() ? time : date + "-00:00:00");
-    const std::int64_t day = end_us.value_or(0) * 1us / std::chrono::days(1);
+    const std::chrono::hours lead(date.empty() ? 14 : 0);
+    const std::int64_t day = (end_us.value_or(0) * 1us + lead) / std::chrono::days(1);
     if (day <= 1 || day > Handling::last_day_max) {
         return failure(
             "TimeInForce(59) 6 needs an ExpireDate(432) as YYYYMMDD or an ExpireTime(126), before "

@@ -15,24 +15,28 @@ using namespace client;
 
 constexpr int frames_per_turn_max = 64;
 constexpr Duration silence_max = 10s;
+// A new incarnation mostly takes orders within this. A Client waits twice as long by default.
+constexpr Duration incarnation_wait = 500ms;
 constexpr std::size_t idle_conversations_max = 32;
+// A network that breaks every connection at once leaves all of them idle.
+constexpr Duration idle_kept_for = 60s;
 
 class BinaryService final : public Service {
 public:
     BinaryService(Switchboard& switchboard, std::span<Permit> permits)
         : switchboard(switchboard), permits_(permits) {
         INVARIANT(sodium_init() >= 0);
-        switchboard.make_room = [this] { return drop_idle_conversation(0); };
+        switchboard.make_room = [this] { return drop_idle_conversation(0, Instant::max()); };
     }
     ~BinaryService() override { switchboard.make_room = nullptr; }
 
     std::unique_ptr<Session> accept(Instant now) override;
 
-    void on_tick(Instant /*now*/) override {
+    void on_tick(Instant now) override {
         std::erase_if(conversations_, [](const auto& at) {
             return at.second->void_now() && at.second->idle_since();
         });
-        while (drop_idle_conversation(idle_conversations_max)) continue;
+        while (drop_idle_conversation(idle_conversations_max, now - idle_kept_for)) continue;
     }
 
     Permit* authenticate(const Nonce& nonce, const Login& login) {
@@ -59,21 +63,23 @@ public:
     }
 
     Outcome inquire(Permit& permit, const Inquiry& inquiry) {
-        if (!permit.allows(inquiry.account)) return {};
         const OrderId id = inquiry.id();
         if (const auto conversation = find_conversation(id.connection)) {
             return &conversation->permit() == &permit ? conversation->inquire(inquiry) : Outcome{};
         }
         // A conversation of this incarnation is dropped only when all its approvals are saved.
         const bool vouched = switchboard.has_left(id.connection);
-        return switchboard.look_up(permit, {id, inquiry.account, vouched}).outcome;
+        const Outcome outcome = switchboard.look_up(permit, {id, inquiry.account, vouched}).outcome;
+        // An order for another's account was blocked with no record, and must be settled too.
+        return permit.allows(inquiry.account) || outcome.fate == Fate::absent ? outcome : Outcome{};
     }
 
     Switchboard& switchboard;
 
 private:
-    // If more than `spared` conversations are idle, the client that has the most loses its oldest.
-    bool drop_idle_conversation(std::size_t spared) {
+    // If more than `spared` conversations have been idle since `left_by`, the client that has the
+    // most loses its oldest.
+    bool drop_idle_conversation(std::size_t spared, Instant left_by) {
         struct Idle {
             std::size_t count = 0;
             std::pair<Instant, Connection> oldest{Instant::max(), {}};
@@ -82,7 +88,7 @@ private:
         std::size_t count = 0;
         for (const auto& [connection, conversation] : conversations_) {
             const auto since = conversation->idle_since();
-            if (!since) continue;
+            if (!since || *since > left_by) continue;
             Idle& idle = by_client[&conversation->permit()];
             ++count, ++idle.count;
             idle.oldest = std::min(idle.oldest, {*since, connection});
@@ -111,6 +117,13 @@ public:
         const auto handler = [this](const auto& message) { on(message); };
         for (int count = 0; count < frames_per_turn_max; ++count) {
             if (ended) return false;
+            if (login_) {
+                // A dead connection would be closed again at once, with its first orders in doubt.
+                const bool may_wait = now - heard_at_ < incarnation_wait;
+                if (may_wait && service_.switchboard.is_between_incarnations()) return true;
+                admit(*std::exchange(login_, std::nullopt));
+                continue;
+            }
             const Parsed parsed = conversation_
                                       ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find,
                                                    Handled, CancelAll>(in, handler)
@@ -125,7 +138,7 @@ public:
     void on_tick(Instant now) override {
         if (!conversation_) return;
         if (now - heard_at_ > silence_max) return end("no heartbeat");
-        conversation_->dismiss_if_superseded();
+        conversation_->dismiss_if_superseded(now);
         if (ended || now < heartbeat_at_) return;
         heartbeat_at_ = now + heartbeat_every;
         conversation_->send_heartbeat();
@@ -145,6 +158,10 @@ private:
         }
         permit_ = service_.authenticate(nonce_, login);
         if (permit_ == nullptr) return end("wrong name or secret");
+        login_ = login;
+    }
+
+    void admit(const Login& login) {
         conversation_ = service_.find_conversation({login.incarnation, login.connection});
         if (!conversation_ || &conversation_->permit() != permit_)
             conversation_ = service_.new_conversation(*permit_);
@@ -205,6 +222,7 @@ private:
     BinaryService& service_;
     Nonce nonce_{};
     Permit* permit_ = nullptr;
+    std::optional<Login> login_;  // Proved, but not yet welcomed.
     std::shared_ptr<Conversation> conversation_;
     Instant heard_at_;
     Instant heartbeat_at_;

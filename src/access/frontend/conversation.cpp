@@ -1,6 +1,12 @@
 #include "frontend/conversation.h"
 
 namespace headroom::frontend {
+namespace {
+
+// A refusal takes over half a lease term. The client can't trade on this connection meanwhile.
+constexpr Duration cancels_wait = 1s;
+
+}  // namespace
 
 Conversation::~Conversation() {
     if (connection_ != Connection{}) switchboard_.leave(connection_);
@@ -31,8 +37,13 @@ void Conversation::attach(Session& session, std::uint64_t reports_seen) {
     if (void_) send_heartbeat();
 }
 
-void Conversation::dismiss_if_superseded() {
+void Conversation::dismiss_if_superseded(Instant now) {
     if (!void_ || session_ == nullptr || !switchboard_.takes_orders()) return;
+    dismiss_at_ = std::min(dismiss_at_, now + cancels_wait);
+    if (now >= dismiss_at_ || !switchboard_.owes_answers_to(connection_)) dismiss();
+}
+
+void Conversation::dismiss() {
     send(client::Goodbye{"the gateway began a new incarnation"});
     session_->ended = true;
 }
@@ -133,8 +144,9 @@ void Conversation::on_report(const Report& report) {
 
 void Conversation::on_restart(Incarnation /*incarnation*/) {
     void_ = true;
-    dismiss_if_superseded();
-    if (session_ != nullptr && !session_->ended) send_heartbeat();
+    if (session_ == nullptr) return;
+    const bool can_go = switchboard_.takes_orders() && !switchboard_.owes_answers_to(connection_);
+    can_go ? dismiss() : send_heartbeat();
 }
 
 }  // namespace headroom::frontend

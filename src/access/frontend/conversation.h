@@ -3,6 +3,7 @@
 //
 // When its incarnation is given up, the conversation is void. A cut-off gateway's next incarnation
 // may be long in coming, so until then a void conversation keeps its client and refuses each order.
+// It is still told how its cancels went.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -30,8 +31,9 @@ public:
     void attach(Session& session, std::uint64_t reports_seen);
     void detach(const Session& session, Instant now);
     void send_heartbeat() { send(client::Heartbeat{.given_up = void_}); }
-    // Ends a void conversation's session once its client can log in to a new incarnation.
-    void dismiss_if_superseded();
+    // Ends a void conversation's session once its client can log in to a new incarnation, and has
+    // had the answers to its cancels or waited long enough for them.
+    void dismiss_if_superseded(Instant now);
 
     [[nodiscard]] Connection connection() const { return connection_; }
     [[nodiscard]] const Permit& permit() const { return permit_; }
@@ -55,6 +57,7 @@ private:
         bool waiting = true;
     };
 
+    void dismiss();
     Memory* recall(std::uint64_t sequence);
     template <class Message>
     void send(const Message& message) {
@@ -66,6 +69,7 @@ private:
     Connection connection_;
     Session* session_ = nullptr;
     Instant detached_at_;
+    Instant dismiss_at_ = Instant::max();
     bool void_ = false;
     bool wants_room_ = false;
     std::uint64_t sequence_spent_ = 0;  // No id up to here is checked any more.

@@ -9,6 +9,8 @@ namespace {
 
 // As many as a gateway remembers by default.
 constexpr std::size_t ended_orders_max = 1 << 19;
+// Enough for a cancel that crosses an amend's report, or is repeated after a break.
+constexpr std::size_t amends_remembered = 1 << 17;
 constexpr std::size_t foreign_cancels_max = 1'000'000;
 // Each takes the exchanges a pass over an account's orders.
 constexpr std::size_t mass_cancels_max = 16'384;
@@ -21,6 +23,7 @@ Switchboard::Switchboard(Backend& backend, std::size_t clients)
     : backend_(backend),
       incarnation_(backend.incarnation()),
       places_(backend.connections_max(), clients > 1),
+      successors_(amends_remembered),
       ended_(ended_orders_max),
       mass_shares_(mass_cancels_max, clients > 1),
       foreign_shares_(foreign_cancels_max, clients > 1) {}
@@ -48,8 +51,18 @@ std::optional<Connection> Switchboard::join(Listener& trader, const Permit& perm
 }
 
 std::optional<Connection> Switchboard::dead_connection() {
-    if (given_up_ == Incarnation{} || takes_orders()) return std::nullopt;
+    if (!is_between_incarnations()) return std::nullopt;
     return Connection{given_up_, dead_number_--};
+}
+
+bool Switchboard::is_between_incarnations() {
+    if (takes_orders()) return false;
+    return given_up_ != Incarnation{};
+}
+
+bool Switchboard::owes_answers_to(Connection connection) const {
+    const auto former = former_traders_.find(connection);
+    return former != former_traders_.end() && former->second.answers_owed != 0;
 }
 
 void Switchboard::leave(Connection connection) {
@@ -58,6 +71,7 @@ void Switchboard::leave(Connection connection) {
         places_.give_back(trader->second.permit);
         traders_.erase(trader);
     }
+    former_traders_.erase(connection);
     backend_.close_connection(connection);
 }
 
@@ -126,18 +140,19 @@ Reason Switchboard::prepare_amend(Order& amend, Standing& replaced) {
 Reason Switchboard::cancel(Permit& permit, const Token& token, Labels labels,
                            std::optional<Connection> asker) {
     if (is_foreign(token)) return Reason::stale_connection;
-    OpenOrder* order = find(token);
+    const std::uint64_t serial = successors_.latest(token.serial);
+    OpenOrder* order = serial == token.serial ? find(token) : find(serial);
     if (order == nullptr) return Reason::invalid_order;
     if (!permit.allows(order->account)) return Reason::not_permitted;
     labels.client = permit.credentials().name;
-    cancel(token.serial, *order, labels);
+    cancel(serial, *order, labels);
     if (!asker || asker->number == order->connection) return Reason::none;
-    const auto earlier = boost::make_iterator_range(cancellers_.equal_range(token.serial));
+    const auto earlier = boost::make_iterator_range(cancellers_.equal_range(serial));
     const auto is_repeat = [&](const auto& each) {
         return each.second.connection == asker->number;
     };
     if (std::none_of(earlier.begin(), earlier.end(), is_repeat)) {
-        cancellers_.insert({token.serial, {asker->number, token}});
+        cancellers_.insert({serial, {asker->number, token}});
     }
     return Reason::none;
 }
@@ -297,8 +312,14 @@ void Switchboard::on_foreign_report(const Report& report) {
     if (next != foreign_cancels_.end() && next->first == report.token) {
         unsent_foreign_cancels_.push_back({report.token, next->second.account});
     }
-    const auto trader = asker ? traders_.find(asker->number) : traders_.end();
-    if (trader != traders_.end()) trader->second.listener->on_report(report);
+    if (!asker) return;
+    if (asker->incarnation == incarnation_) {
+        const auto trader = traders_.find(asker->number);
+        if (trader != traders_.end()) trader->second.listener->on_report(report);
+    } else if (const auto former = former_traders_.find(*asker); former != former_traders_.end()) {
+        --former->second.answers_owed;
+        former->second.listener->on_report(report);
+    }
 }
 
 void Switchboard::on_mass_cancelled(Report report) {
@@ -376,30 +397,63 @@ void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
     OpenOrder* old = find(amend.replaces);
     if (report.kind == ReportKind::amend_rejected) {
         if (old != nullptr) old->amending = false, old->successor = 0;
+        if (old != nullptr) successors_.add(report.token.serial, amend.replaces);
         return end(report.token.serial);
     }
     if (old != nullptr) amend.filled = old->filled;
+    if (old != nullptr) successors_.add(amend.replaces, report.token.serial);
     end(std::exchange(amend.replaces, 0));
     find_or_add(report.token.serial) = amend;
 }
 
+// Each cancel that has had no answer is asked again, as that of another incarnation's order.
+void Switchboard::carry_cancels_over() {
+    const auto ask = [this](const Token& token, AccountId account, std::uint32_t number) {
+        const auto trader = traders_.find(number);
+        if (trader == traders_.end() || !foreign_shares_.take(trader->second.permit)) return;
+        foreign_cancels_.insert(
+            {token, {account, Connection{incarnation_, number}, trader->second.permit}});
+    };
+    order_places_->for_each([&](std::uint64_t serial, SerialMap::Place place) {
+        const OpenOrder& order = orders_[place];
+        if (!order.cancelling || order.replaces != 0) return;
+        ask({incarnation_, serial, order.unit_charge}, order.account, order.connection);
+    });
+    for (const auto& [serial, canceller] : std::exchange(cancellers_, {})) {
+        if (const OpenOrder* order = find(serial))
+            ask(canceller.token, order->account, canceller.connection);
+    }
+    for (const auto& [number, trader] : traders_) {
+        former_traders_[{incarnation_, number}] = {trader.listener};
+    }
+    std::erase_if(cancels_,
+                  [&](const Cancel& each) { return foreign_cancels_.contains(each.token); });
+    unsent_foreign_cancels_.clear();
+    for (const auto& [token, asked] : foreign_cancels_) {
+        if (unsent_foreign_cancels_.empty() || unsent_foreign_cancels_.back().token != token) {
+            unsent_foreign_cancels_.push_back({token, asked.account});
+        }
+        if (!asked.asker || asked.asker->incarnation != incarnation_) continue;
+        const auto former = former_traders_.find(*asked.asker);
+        if (former != former_traders_.end()) ++former->second.answers_owed;
+    }
+}
+
 void Switchboard::on_restart(Incarnation incarnation) {
+    carry_cancels_over();
     if (known_to_shards_) given_up_ = incarnation_;
     incarnation_ = incarnation;
     known_to_shards_ = false;
     orders_ = Slab<OpenOrder>();
     order_places_ = std::make_unique<SerialMap>();
+    successors_ = gateway::Successors(amends_remembered);
     handlings_.clear();
     unanswered_.clear();
     ended_.clear();
     unsent_mass_cancels_.clear();
     mass_cancels_.clear();
     mass_shares_.clear();
-    // Cancels that wait stay, although their askers will hear nothing more.
-    cancellers_.clear();
     next_number_ = 0;
-    foreign_cancels_.clear();
-    foreign_shares_.clear();
     places_.clear();
     std::set<Listener*> listeners = heirs_;
     for (const auto& [number, trader] : std::exchange(traders_, {})) {

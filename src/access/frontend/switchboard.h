@@ -14,6 +14,7 @@
 #include "base/slab.h"
 #include "client/protocol.h"
 #include "frontend/permit.h"
+#include "gateway/successors.h"
 
 namespace headroom::frontend {
 
@@ -27,12 +28,16 @@ public:
     // False until every shard knows this incarnation: any other would never reclaim it, and an
     // order in doubt would stay so for ever.
     [[nodiscard]] bool takes_orders();
-    // `trader` hears about the connection's orders until leave() or a restart. Empty unless it
-    // takes orders, and the client's share of the connections has room.
+    // `trader` hears about the connection's orders until leave(). After a restart it hears only how
+    // its cancels went. Empty unless it takes orders, and the client's share of the connections has
+    // room.
     std::optional<Connection> join(Listener& trader, const Permit& permit);
     // While an incarnation has been given up and the next takes no orders: a connection of the old
     // one that was never opened. The records call any order on it absent.
     std::optional<Connection> dead_connection();
+    [[nodiscard]] bool is_between_incarnations();
+    // For a connection of an earlier incarnation.
+    [[nodiscard]] bool owes_answers_to(Connection connection) const;
     void leave(Connection connection);
     // True if the connection is of the present incarnation and takes no more orders.
     [[nodiscard]] bool has_left(Connection connection) const {
@@ -43,8 +48,8 @@ public:
     // The answer goes to the trader's on_answer, possibly before this returns. An amend needs only
     // `replaces.token`, which must name an open order of the same connection.
     void submit(Permit& permit, Order order, Duration patience, const Labels* labels = nullptr);
-    // Reason::none if the request is on its way. Any client of the account may cancel. An `asker`
-    // that did not send the order gets one report too.
+    // Reason::none if the request is on its way. Any client of the account may cancel, under any
+    // token that the order has had. An `asker` that did not send the order gets one report too.
     Reason cancel(Permit& permit, const Token& token, Labels labels = {},
                   std::optional<Connection> asker = {});
     // For a token of another incarnation. Unless it is refused here, `asker` gets one report.
@@ -126,6 +131,11 @@ private:
         bool is_named = false;  // The gateway knows whose connection it is.
     };
 
+    struct FormerTrader {
+        Listener* listener = nullptr;
+        std::size_t answers_owed = 0;
+    };
+
     OpenOrder* find(std::uint64_t serial);
     OpenOrder& find_or_add(std::uint64_t serial);
     OpenOrder* find(const Token& token);
@@ -141,6 +151,7 @@ private:
     void send_mass_cancels();
     void on_mass_cancelled(Report report);
     void on_foreign_report(const Report& report);
+    void carry_cancels_over();
 
     void on_answer(const Order& order, const Answer& answer) override;
     void on_acknowledged(std::uint64_t serial) override;
@@ -156,9 +167,11 @@ private:
     std::uint32_t next_number_ = 0;  // A connection from here on may yet be opened.
     lookup::Shares places_;
     boost::unordered_flat_map<std::uint32_t, Trader> traders_;
+    std::map<Connection, FormerTrader> former_traders_;
     // Not a hash map: one of millions stalls every client for a second when it grows.
     Slab<OpenOrder> orders_;
     std::unique_ptr<SerialMap> order_places_ = std::make_unique<SerialMap>();
+    gateway::Successors successors_;
     std::map<Key, Handling> handlings_;
     std::map<Key, Unanswered> unanswered_;
     boost::circular_buffer<EndedOrder> ended_;

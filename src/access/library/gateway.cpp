@@ -198,6 +198,9 @@ bool Gateway::label_cancel_all(AccountId account, InstrumentId instrument, const
 Answer Gateway::check(const Order& order) {
     return parts_->is_forked() ? Answer{} : parts_->core.checker().check(order);
 }
+Answer Gateway::check(const Order& amend, const Standing& replaced) {
+    return parts_->is_forked() ? Answer{} : parts_->core.checker().check(amend, replaced);
+}
 std::optional<Answer> Gateway::submit(const Order& order, Duration patience) {
     return submit(order, patience, {});
 }

@@ -84,10 +84,10 @@ AnswerMemory* Checker::memory_of(Connection connection) {
     return open ? &memory : nullptr;
 }
 
-Answer Checker::check(const Order& order) {
+Answer Checker::check(const Order& order, const Standing& replaced) {
     const std::size_t others = waiting_.size();
     Answer answer;
-    if (!answer_at_once(order, {}, {}, answer)) answer = spin_for_answer(others);
+    if (!answer_at_once(order, replaced, {}, answer)) answer = spin_for_answer(others);
     return answer;
 }
 

@@ -33,7 +33,7 @@ public:
     }
 
     void expect(const Order& order) const { warmer_.expect(order); }
-    [[nodiscard]] Answer check(const Order& order);
+    [[nodiscard]] Answer check(const Order& order, const Standing& replaced = {});
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience,
                                                const Standing& replaced = {});
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
