@@ -164,7 +164,11 @@ double TrueBooks::excess(const Footing& footing, const OpenOrders& orders) const
         const auto [line, is_new] = lines.try_emplace(order.instrument);
         auto& [values, losses] = line->second;
         if (is_new) values = audit::Values(contract, {price_for(contract)});
-        audit::add_open_loss(losses, order, 1, contract, values);
+        const double price = to_double(order.price);
+        const bool is_left_behind = footing.takes_bids_at_their_price && order.quantity > 0 &&
+                                    price >= 0 && price < values.now;
+        audit::add_open_loss(losses, order, is_left_behind ? price / values.now : 1, contract,
+                             values);
     }
     audit::ByScenario use{};
     for (const auto& [id, line] : lines) audit::spread(use, line.second, cells_[raw(id)]);

@@ -14,6 +14,7 @@ struct Footing {
     std::vector<Price> prices;  // By instrument.
     Money transferred;
     Money cap = money_max;
+    bool takes_bids_at_their_price = false;  // Or else a passive one at the market's.
 };
 
 class TrueBooks {

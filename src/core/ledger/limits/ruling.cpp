@@ -29,6 +29,15 @@ struct Valued {
     }
 };
 
+// A bid below the market is valued at the market, which grows with every rally. But it trades only
+// once the market is back at its price, so no more is proved than that, or than it was charged.
+double part_proved(const RestingOrder& order, double bid, double cost,
+                   const model::CellLosses& values) {
+    const double worst = cost - std::ranges::min(std::span(values).first(model::cell_count));
+    if (order.side != Side::buy || bid < 0 || bid >= values[still] || worst <= 0) return 1;
+    return std::clamp(to_double(order.token.unit_charge) / worst, bid / values[still], 1.0);
+}
+
 class Valuer {
 public:
     Valuer(const Basis& basis, Marks& marks, Prices prices)
@@ -62,7 +71,8 @@ public:
             const double least = std::ranges::min(std::span(values).first(model::cell_count));
             cost = std::min(cost, least + to_double(order.token.unit_charge));
         }
-        const double lots = (1 - rounding) * order.quantity;
+        const double lots =
+            (1 - rounding) * order.quantity * part_proved(order, bid, cost, values);
         for (int cell = 0; cell < model::cell_count; ++cell) {
             valued.losses[cell] = lots * std::max(0.0, cost - values[cell]);
         }

@@ -1,0 +1,64 @@
+// Neither a rally that leaves a bid behind nor a print that is soon undone cancels an order.
+#include "model/run.h"
+#include "scenario.h"
+
+namespace headroom::sim {
+namespace {
+
+class PassingMove : public Scenario {
+protected:
+    void rest(const Order& order) {
+        EXPECT_TRUE(ask(0, order, 200ms).approved());
+        world().run_for(20ms);
+    }
+    void move(InstrumentId name, double price, Duration stay) {
+        cluster().market().set(name, price_near(price));
+        world().run_for(stay);
+    }
+};
+
+TEST_F(PassingMove, ARallyMakesNoDeficitOfABidThatItLeavesBehind) {
+    const AccountId account = add_account(blueprint.firm, 1300, {});
+    start();
+    rest(order(account, 100));
+    move(alfa, 115, 8s);
+    EXPECT_EQ(open_orders(), 1);
+    EXPECT_EQ(detail(account).row.deficit, 0);
+}
+
+TEST_F(PassingMove, ABidForCallsCanLoseNoMoreThanItsPremium) {
+    const Contract& call = blueprint.firm.contract(alfa_call);
+    const double premium = 100 * call.multiplier * model::value_of(call, call.opening_price);
+    const AccountId account = add_account(blueprint.firm, 1.1 * premium, {});
+    start();
+    rest(order(account, 100, alfa_call));
+    move(alfa, 110, 8s);
+    EXPECT_EQ(open_orders(), 1);
+    EXPECT_EQ(detail(account).row.deficit, 0);
+}
+
+// The run that finds the deficit is at the print, so prices have not moved since that run.
+TEST_F(PassingMove, APrintOfThreeSecondsInAHoldingCancelsNothing) {
+    const AccountId account = add_account(blueprint.firm, 25'000, {{alfa, 0, 1000}});
+    start();
+    rest(order(account, 100, delta));
+    for (const double print : {10, 85}) {
+        move(alfa, print, 3s);
+        move(alfa, 100, 6s);
+        EXPECT_EQ(open_orders(), 1) << print;
+    }
+    move(alfa, 85, 9s);
+    EXPECT_EQ(open_orders(), 0);
+}
+
+TEST_F(PassingMove, APrintOfThreeSecondsInABidsNameCancelsNothing) {
+    const AccountId account = add_account(blueprint.firm, 2500, {});
+    start();
+    rest(order(account, 100));
+    move(alfa, 10, 3s);
+    move(alfa, 100, 6s);
+    EXPECT_EQ(open_orders(), 1);
+}
+
+}  // namespace
+}  // namespace headroom::sim
