@@ -145,7 +145,7 @@ inline constexpr Duration reckoning_time = 200ms;
 // the second time.
 inline constexpr Duration inquest_interval = 100ms;
 inline constexpr Duration idle_inquest_interval = 1s;
-// A deficit from a run that prices have left by this much may be a bad print's. It stops the
+// A deficit that comes with a move of this much may be a bad print's. It stops the
 // account at once, but cancels nothing unless it lasts.
 inline constexpr double doubtful_move = 0.02;
 inline constexpr Duration doubtful_deficit_wait = 5s;

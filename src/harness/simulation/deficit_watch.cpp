@@ -51,7 +51,9 @@ Result<> check_account(Cluster& cluster, const AccountDetail& detail, Duration s
     if (footing.fills.size() != books.booked_by(since).size()) return {};
     const Account& account = cluster.firm().account(id);
     const OpenOrders orders = books.open_during(now, now);
-    const double excess = books.excess(footing, orders);
+    Footing surely = footing;
+    surely.takes_bids_at_their_price = true;
+    const double excess = books.excess(surely, orders);
     const bool has_alerted = std::ranges::any_of(cluster.alerts(), [&](const std::string& alert) {
         return alert.starts_with(fmt::format("account {} is in deficit", account.name));
     });
@@ -64,7 +66,7 @@ Result<> check_account(Cluster& cluster, const AccountDetail& detail, Duration s
         return failure("false_deficit: {} has {:.2f} to spare at {:.6f} s", account.name, -lately,
                        seconds_in(now));
     }
-    const double deepened = books.excess(footing, without_closes(orders, detail)) -
+    const double deepened = books.excess(surely, without_closes(orders, detail)) -
                             std::max(0.0, books.excess(footing, {}));
     if (account.cancel_on_deficit && deepened > deficit_min) {
         return failure("missed_deficit: orders that deepen that of {} by {:.2f} rest at {:.6f} s",

@@ -122,6 +122,8 @@ private:
     void watch_deficit(Case& each);
     void set_deficit(const Case& each, double excess);
     [[nodiscard]] bool can_prove(const Case& each) const;
+    [[nodiscard]] bool may_be_by_print(const Case& each,
+                                       std::span<const RestingOrder> orders) const;
     [[nodiscard]] std::optional<std::uint8_t> full_scenario(const Case& each) const;
 
     Office& office_;

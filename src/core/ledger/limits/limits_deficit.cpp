@@ -70,6 +70,7 @@ void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     const Instant now = each.now;
     if (safety.step == Step::frozen || !marks_.are_fresh(now)) return;
+    if (safety.room.largest_move() > doubtful_move) safety.moved_at = now;
     const Room::ByRun& by_run = safety.room.by_run();
     const double left = each.left(safety.capacities.sure);
     const double used = each.allocation.used_of(each.claimed);
@@ -95,6 +96,19 @@ void Limits::watch_deficit(Case& each) {
                                (is_suspect && (was_in_deficit || safety.run_at != Instant{})));
     set_deficit(each,
                 std::max(safety.proved_excess, by_positions ? -by_run.least_without_adopted : 0));
+}
+
+// A run may have been taken at the print, and then nothing has moved since the run.
+bool Limits::may_be_by_print(const Case& each, std::span<const RestingOrder> orders) const {
+    const auto is_doubted = [&](InstrumentId id) {
+        const InstrumentId underlying = office_.books.reference().contract(id).underlying;
+        return marks_.beliefs.doubts(underlying, marks_.ticks()[index_of(underlying)]);
+    };
+    const Safety& safety = each.safety;
+    return safety.room.largest_move() > doubtful_move ||
+           (safety.moved_at != Instant{} && each.now - safety.moved_at < doubtful_deficit_wait) ||
+           std::ranges::any_of(each.book.holdings, is_doubted, &Holding::instrument) ||
+           std::ranges::any_of(orders, is_doubted, &RestingOrder::instrument);
 }
 
 void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
@@ -123,8 +137,8 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     const bool is_by_positions = safety.room.by_run().least_without_adopted < 0;
     safety.proved_excess = is_by_positions && ruling.cancels.empty() ? 0 : ruling.excess;
     safety.proved_in = ruling.scenario;
-    const bool is_doubtful = safety.room.largest_move() > doubtful_move &&
-                             now - safety.deficit_since < doubtful_deficit_wait;
+    const bool is_doubtful = now - safety.deficit_since < doubtful_deficit_wait &&
+                             may_be_by_print(each, evidence.orders);
     if (!office_.books.reference().account(id).cancel_on_deficit || is_doubtful ||
         ruling.cancels.empty()) {
         return;

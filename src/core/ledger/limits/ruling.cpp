@@ -71,8 +71,7 @@ public:
             const double least = std::ranges::min(std::span(values).first(model::cell_count));
             cost = std::min(cost, least + to_double(order.token.unit_charge));
         }
-        const double lots =
-            (1 - rounding) * order.quantity * part_proved(order, bid, cost, values);
+        const double lots = (1 - rounding) * order.quantity * part_proved(order, bid, cost, values);
         for (int cell = 0; cell < model::cell_count; ++cell) {
             valued.losses[cell] = lots * std::max(0.0, cost - values[cell]);
         }

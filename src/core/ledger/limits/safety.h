@@ -92,6 +92,7 @@ struct Safety {
     std::uint8_t proved_in = 0;
     Instant deficit_since;
     Instant alerted_at;
+    Instant moved_at;  // When its prices were last far from its run's.
 
     Room room;
     Listing listing;
