@@ -39,7 +39,7 @@ TEST_F(PassingMove, ABidForCallsCanLoseNoMoreThanItsPremium) {
 
 // The run that finds the deficit is at the print, so prices have not moved since that run.
 TEST_F(PassingMove, APrintOfThreeSecondsInAHoldingCancelsNothing) {
-    const AccountId account = add_account(blueprint.firm, 25'000, {{alfa, 0, 1000}});
+    const AccountId account = add_account(blueprint.firm, 13'500, {{alfa, 0, 1000}});
     start();
     rest(order(account, 100, delta));
     for (const double print : {10, 85}) {
@@ -53,6 +53,7 @@ TEST_F(PassingMove, APrintOfThreeSecondsInAHoldingCancelsNothing) {
 
 TEST_F(PassingMove, APrintOfThreeSecondsInABidsNameCancelsNothing) {
     const AccountId account = add_account(blueprint.firm, 2500, {});
+    blueprint.settings.gain_wait = Settings{}.gain_wait;
     start();
     rest(order(account, 100));
     move(alfa, 10, 3s);
