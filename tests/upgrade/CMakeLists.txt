@@ -1,4 +1,7 @@
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
-add_test(NAME upgrade COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py
-                              $<TARGET_FILE:headroom>)
-headroom_live(upgrade)
+foreach(release IN ITEMS 4b40c14 A579be9)
+    string(TOLOWER upgrade_from_${release} name)
+    add_test(NAME ${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py
+                                  $<TARGET_FILE:headroom> Release${release})
+    headroom_live(${name})
+endforeach()

@@ -71,6 +71,10 @@ def found(cluster):
     configure(cluster, SETTINGS)
 
 
+def is_first_release(cluster):
+    return "trim" not in cluster.run("--help")
+
+
 def approved(cluster, line):
     told = cluster.order(line)
     assert told["answer"].startswith("approve"), told
@@ -112,7 +116,6 @@ def do_the_rest(cluster, n, session):
     session.expect({11: f"resting{n}", 39: "0"})
     ordinary = approved(cluster, f"buy RESTING{n} BOLT 30 --price 39 --gateway 1")
     closes = approved(cluster, f"sell RESTING{n} ACME 400 --price 101 --closes --gateway 1")
-    assert closes["token"].endswith("-0"), closes
     return {"ordinary": ordinary, "closes": closes}
 
 
@@ -126,12 +129,15 @@ def fill_until_checkpoints(cluster):
 
 def crash(cluster):
     """Returns two approvals that no keeper has. One rests at an exchange, and one never left."""
-    cluster.run("down --only exchange:0")  # The other's books end in inputs to be replayed.
+    if is_first_release(cluster):
+        cluster.run("down --only exchange:0")  # The other's books end in inputs to be replayed.
     pids = dict(re.findall(r"(?m)^(\S+) .* pid (\d+)", cluster.attempt("status").stdout))
     for name in [name for name in pids if name.startswith("keeper")]:
         os.kill(int(pids.pop(name)), signal.SIGKILL)
     unsaved = {}
     for fate, terms in (("rests", "BOLT 11 --price 39"), ("never left", "ACME 13 --price 99")):
+        if fate == "never left" and "exchange:0" in pids:  # Later ones refuse if it is down.
+            os.kill(int(pids["exchange:0"]), signal.SIGSTOP)
         told = cluster.attempt(f"order buy UNSAVED {terms} --timeout 0.3").stdout
         unsaved[fate] = lines_of(told)
         assert "token" in unsaved[fate] and "saved on" not in told, told
@@ -153,6 +159,8 @@ def trade(cluster):
     do_what_needs_runs(cluster, 2)
     cluster.run("down --only risk")
     assert max(cluster.account(name)["exposure"] for name in WIDE[:2]) > 30, "all were absorbed"
+    if not is_first_release(cluster):  # What came so far is then only in the archive.
+        cluster.run("trim")
     cluster.run("down --only exchange")  # Or their files would hold every tick so far.
     cluster.up("--except risk")
     resting[2] = do_the_rest(cluster, 2, session)
@@ -164,7 +172,8 @@ def trade(cluster):
              "fix": {"next_in": session.next_number, "next_out": int(session.heard[-1][34]) + 1},
              **{what: cluster.export(what) for what in ("approvals", "fills")}}
     for name in WIDE:
-        del facts["accounts"][name]["positions"]
+        for bulk in ("positions", "prices"):
+            facts["accounts"][name].pop(bulk, None)
     return {**facts, "unsaved": crash(cluster)}
 
 
@@ -189,6 +198,8 @@ def main(program, archive):
         (cluster.folder / "facts.json").write_text(json.dumps(facts, indent=1))
         for unwanted in ("data/logs", "data/run", "history/logs"):
             shutil.rmtree(cluster.folder / unwanted)
+        for reserve in cluster.folder.glob("data/keeper-*/reserve"):
+            reserve.unlink()
         with tarfile.open(archive, "w:xz", preset=9) as packed:
             packed.add(folder, ".", filter=without_owner)
 

@@ -20,11 +20,8 @@ from rig import Cluster, lines_of, wait_for
 PROGRAM = Path(sys.argv.pop(1)).resolve()
 ROUNDS = ("1", "2")  # Before the checkpoints, and after.
 ACME, BOLT = 100 * 0.12, 40 * 0.15  # The margin on one share.
-# Of unabsorbed fills and resting orders. The old runs kept no slack, so until the next one a sale
-# of a holding counts in full.
-USE = {"FRESH2": 50 * ACME, "WIDE0": 11 * ACME, "WIDE1": 14 * ACME, "UNSAVED": 11 * BOLT,
-       "FIX1": 9 * BOLT, "FIX2": (9 + 7) * BOLT,
-       "RESTING1": 30 * BOLT + 400 * ACME, "RESTING2": 30 * BOLT + 400 * ACME}
+# Of unabsorbed fills and resting orders.
+USE = {"FRESH2": 50 * ACME, "UNSAVED": 11 * BOLT, "FIX1": 9 * BOLT, "FIX2": (9 + 7) * BOLT}
 
 
 def charge_of(told):
@@ -37,11 +34,15 @@ def holdings(account):
 
 class Release4b40c14(unittest.TestCase):
     maxDiff = None
+    stored = "4b40c14.tar.xz"
+    # Its runs kept no slack, so until the next one a sale of a holding counts in full.
+    use = {**USE, "WIDE0": 11 * ACME, "WIDE1": 14 * ACME,
+           "RESTING1": 30 * BOLT + 400 * ACME, "RESTING2": 30 * BOLT + 400 * ACME}
 
     def setUp(self):
         self.folder = Path(tempfile.mkdtemp(prefix="headroom-upgrade-"))
         self.addCleanup(shutil.rmtree, self.folder)
-        with tarfile.open(Path(__file__).with_name("4b40c14.tar.xz")) as packed:
+        with tarfile.open(Path(__file__).with_name(self.stored)) as packed:
             packed.extractall(self.folder)
         self.facts = json.loads((self.folder / "facts.json").read_text())
         # With its ports forgotten, it picks free ones.
@@ -101,7 +102,9 @@ class Release4b40c14(unittest.TestCase):
 
     def exact_figures(self, name):
         """A new leader has only bounds until every gateway has reported what it has free."""
-        account = self.cluster.account(name)
+        account, use = self.cluster.account(name), self.use.get(name, 0)
+        self.assertGreaterEqual(account["exposure"], use - 0.001, f"the upper bound of {name}")
+        self.assertLessEqual(account["exposure_min"], use + 0.001, f"the lower bound of {name}")
         return account if account["exposure"] == account["exposure_min"] else None
 
     def assert_rows_kept(self, then, now):
@@ -118,7 +121,8 @@ class Release4b40c14(unittest.TestCase):
             self.assertEqual("killed" in now["flags"], "killed" in then["flags"], name)
             self.assertAlmostEqual(now["limit"], then["limit"], 4, name)
             for figure in ("unabsorbed", "exposure"):
-                self.assertAlmostEqual(now[figure], USE.get(name, 0), 3, f"{figure} of {name}")
+                self.assertAlmostEqual(now[figure], self.use.get(name, 0), 3,
+                                       f"{figure} of {name}")
             if name != "UNSAVED" and not name.startswith("RESTING"):  # Charges were rounded up.
                 self.assertAlmostEqual(now["exposure"], then["exposure"], msg=name,
                                        delta=0.02 * then["exposure"])
@@ -218,6 +222,21 @@ class Release4b40c14(unittest.TestCase):
         self.assertEqual(len(cluster.export("fills")), len(self.facts["fills"]) + 6)
         wait_for("the old fill's run", lambda: cluster.account("FRESH2")["exposure"] == 0)
         self.assertAlmostEqual(cluster.account("FRESH2")["limit"], 99400, delta=50)
+
+
+class ReleaseA579be9(Release4b40c14):
+    """Its first round is only in the archive."""
+    stored = "a579be9.tar.xz"
+    use = {**USE, "WIDE0": 25 * ACME, "WIDE1": 28 * ACME,
+           "RESTING1": 30 * BOLT, "RESTING2": 30 * BOLT}
+
+    def setUp(self):
+        super().setUp()
+        self.assertTrue(list(self.folder.glob("data/archiver-0/*.pack")))
+        # The changelog's steps.
+        path = self.folder / "cluster.toml"
+        text = re.sub(r"(?m)^price_grace = .*\n", "", path.read_text())
+        path.write_text(text.replace("archivers = 1", "archivers = 2"))
 
 
 if __name__ == "__main__":
