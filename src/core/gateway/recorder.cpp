@@ -139,9 +139,12 @@ void Recorder::add(const Report& report) {
                 .price = report.price,
                 .cause = report.cause(),
                 .asker = report.asker});
+    // The exchanges' windows together hold more reports than an entry can.
+    if (entry_.size() > journal::entry_bytes_max / 8) flush(flushed_at_, added_serial_);
 }
 
 void Recorder::flush(Instant now, std::uint64_t serial) {
+    flushed_at_ = now;
     // While an entry is on its way the next one grows, so busy keepers get fewer and larger ones.
     const bool due = unsaved_.empty() || now - unsaved_.back().appended >= gather_max_ ||
                      entry_.size() > entry_bytes_enough;

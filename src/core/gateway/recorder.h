@@ -58,6 +58,7 @@ private:
     Board& board_;
     GatewayView& counts_;
     std::unique_ptr<journal::Writer> writer_;
+    Instant flushed_at_;
     records::EntryWriter entry_;
     std::deque<Unsaved> unsaved_;
     std::set<std::uint64_t> held_;  // Approvals that are neither released nor withdrawn yet.
