@@ -7,7 +7,7 @@ gateway that crashed after that lost its unsaved approvals, as in a power cut.
 
 **Cause:** The default ring folder was always in `/dev/shm`.
 
-**Fix:** Where logind runs, and the user is no system user and doesn't linger, the default is a folder in the data
+**Fix:** Where systemd runs, and the user is no system user and doesn't linger, the default is a folder in the data
 folder. It is named after the boot, since a mapped file on a disk is torn by a power cut. A folder that exists stays in
 use. `/run/user` goes at logout too, and `/tmp` is emptied by age.
 

@@ -15,7 +15,7 @@ class RingPlace : public testing::Test {
 protected:
     RingPlace() {
         write("proc/sys/kernel/random/boot_id", "first\n");
-        must(create_folder(machine.root / "run/systemd/seats"));
+        must(create_folder(machine.root / "run/systemd/system"));
     }
     void write(const std::string& name, std::string_view text) const {
         must(replace_file(machine.root / name, text, Readers::owner));
@@ -50,7 +50,7 @@ TEST_F(RingPlace, TheyAreInMemoryForWhoeverKeepsIt) {
     EXPECT_TRUE(is_in_memory());
 
     must(create_folder(place()));
-    must(create_folder(machine.root / "run/systemd/seats"));
+    must(create_folder(machine.root / "run/systemd/system"));
     EXPECT_TRUE(is_in_memory()) << "an earlier release's may hold unsaved approvals";
 }
 

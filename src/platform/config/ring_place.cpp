@@ -28,7 +28,7 @@ bool lingers(const ThisMachine& machine) {
 }
 
 bool loses_memory_at_logout(const ThisMachine& machine) {
-    return machine.user > system_user_max && is_there(machine.root / "run/systemd/seats") &&
+    return machine.user > system_user_max && is_there(machine.root / "run/systemd/system") &&
            !lingers(machine);
 }
 
