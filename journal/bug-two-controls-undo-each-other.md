@@ -13,4 +13,4 @@ is worked out again. The head has a digest of the values, date or files.
 **Test.** `Decisions.OperatorsWhoRaceNeitherUndoNorRepeatEachOther`, `TwoOperators.OfTwoRacingCapsTheLowerStands` and
 `Decisions.AnIdThatOneShardHasUsedHidesNothingAndMeansOneThing`.
 
-**Cost.** Such a command from before the upgrade is rejected if it is repeated after it.
+**Cost.** A date or files from before the upgrade are rejected if they are repeated after it.

@@ -5,6 +5,7 @@
 #include "operate/changes.h"
 #include "operate/exchanges.h"
 #include "operate/plans.h"
+#include "runtime/clock.h"
 
 namespace headroom::operate {
 namespace {
@@ -131,6 +132,45 @@ TEST_F(TwoOperators, OfTwoRacingCapsTheLowerStands) {
         ASSERT_GE(race({cap(lower), cap(lower + 1)}), 1);
         ASSERT_EQ(to_double(account("A005").row.cap), lower);
     }
+}
+
+TEST_F(TwoOperators, OneAloneCannotHurryThroughTheDays) {
+    order("close-day");
+    order("open-day --date 2027-03-19 --id 1");
+    order("open-day --date 2027-03-19 --id 1");
+    order("close-day");
+    for (const std::string date : {"", " --date 2027-03-22"}) {
+        EXPECT_THAT(refusal("open-day" + date), HasSubstr("second operator"));
+    }
+    order("open-day --date 2027-03-19");
+}
+
+TEST_F(Decisions, ControlsFromAnEarlierReleaseCanBeRepeatedButNotChanged) {
+    must(session_->refresh(30s));
+    Command old =
+        signed_as(5, {.kind = CommandKind::set_controls, .controls = session_->controls()});
+    old.controls.quantity_max = 9000;
+    ASSERT_EQ(session_->submit({.command = old}, 30s).state, CommandState::in_force);
+    order("controls --quantity-max 7000");
+    order("controls --quantity-max 9000 --id 5");
+    EXPECT_THAT(refusal("controls --quantity-max 100 --id 5"), HasSubstr("another command"));
+    must(session_->refresh(30s));
+    EXPECT_EQ(session_->controls().quantity_max, 7000);
+}
+
+TEST_F(Decisions, ALoadPutsAMistypedFirstDateRight) {
+    const Date today = Date{} + runtime::wall_ns() * 1ns / std::chrono::days(1);
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    const auto load = [](Date date) { return "load files --apply --date " + date_text(date); };
+    order("close-day");
+    order("open-day --date " + date_text(today + 3650));
+    order("close-day");
+    EXPECT_THAT(refusal(load(today + 365) + " --confirm"), HasSubstr("the next must be"));
+    EXPECT_THAT(refusal(load(today)), HasSubstr("CHECK the business date would go"));
+    order(load(today) + " --confirm");
+    order("open-day");
+    EXPECT_THAT(run("rules").output, HasSubstr(date_text(today)));
+    EXPECT_EQ(reason({.account = "A002"}), "none");
 }
 
 TEST_F(Decisions, AShardThatLacksAMoveApprovesNothingOnItsOldBooks) {

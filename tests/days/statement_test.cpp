@@ -68,7 +68,7 @@ protected:
     }
 
     // It is applied even against objections.
-    Plan load(const Files& files) {
+    Plan load(const Files& files, Date day = monday) {
         std::vector<AccountDetail> details;
         for (std::uint32_t id = 0; id < books_->size(); ++id) {
             const ledger::AccountBook& book = books_->account(AccountId{id});
@@ -78,11 +78,11 @@ protected:
             if (nights.contains(AccountId{id})) details.back().night = nights.at(AccountId{id});
         }
         Plan plan{.revision = {ours().extent(), ours().edition(), 1,
-                               static_cast<std::uint32_t>(monday - ours().date()), monday}};
+                               static_cast<std::uint32_t>(day - ours().date()), day}};
         const Market market(ours(), feed_);
         const bool is_dated = books_->standing().turnover.day_is_dated != 0;
         must(plan_load(plan, {ours(), details, market, split_, killed_, true, is_dated},
-                       read(files, monday)));
+                       read(files, day)));
         books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
         return plan;
     }
@@ -116,7 +116,63 @@ TEST_F(Night, FilesThatLackWhatCameAfterTheCloseNeedConfirming) {
     EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("undo the +500.00")));
     books_->apply(Command{.kind = CommandKind::open_day});
     books_->apply(Command{.kind = CommandKind::close_day});
-    EXPECT_THAT(load({.positions = "A,ACME,990\n"}).objections, IsEmpty());
+    EXPECT_THAT(load({.positions = "A,ACME,990\n"}, monday + 1).objections, IsEmpty());
+}
+
+TEST_F(Night, FilesThatLackACorrectionMadeSinceTheCloseNeedConfirming) {
+    found({});
+    const Revision correction{.extent = ours().extent(),
+                              .adjustments = {{{}, money_below(-1000), {{{}, 0, 10}}}}};
+    books_->apply(Command{.kind = CommandKind::revise, .revision = {correction}});
+    EXPECT_THAT(load({.positions = "A,ACME,1010\n"}).objections, IsEmpty());
+    EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("fills for +10 ACME")));
+}
+
+TEST_F(Night, ATradeInTheFilesDoesNotHideThatTheyLackAWithdrawal) {
+    for (const auto& [equity, objections] : {std::pair{96'000, 0U}, {100'000, 1U}}) {
+        found({});
+        books_->apply(Command{.kind = CommandKind::transfer, .amount = money_below(-4000)});
+        const Plan plan = load(
+            {.accounts = fmt::format("A,d,client,{}\n", equity), .positions = "A,ACME,1030\n"});
+        EXPECT_EQ(plan.objections.size(), objections) << equity;
+    }
+}
+
+TEST_F(Night, LastNightsFilesNeedConfirmingOnceTheirDayHasTraded) {
+    found({});
+    load({});
+    books_->apply(Command{.kind = CommandKind::open_day});
+    books_->apply(records::Dropped{0, {{.price = price_near(100), .id = 1, .quantity = 10}}});
+    books_->apply(Command{.kind = CommandKind::close_day});
+    EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("has been opened already")));
+}
+
+TEST_F(Night, PositionsThatAreCutShortNeedConfirming) {
+    const std::string accounts = "A,d,client,100000\nB,d,client,100000\nC,d,client,100000\n";
+    for (const auto& [positions, objections] :
+         {std::pair{"", 1U}, {"A,ACME,9\n", 1U}, {"A,ACME,9\nB,ACME,9\n", 0U}}) {
+        found({acme, accounts, "A,ACME,9\nB,ACME,9\nC,ACME,9\n"});
+        EXPECT_EQ(load({acme, accounts, positions}).objections.size(), objections) << positions;
+    }
+}
+
+TEST_F(Night, ASmallSplitIsToldFromAPurchase) {
+    for (const auto& [equity, splits] : {std::pair{100'000, 1U}, {90'000, 0U}}) {
+        found({"ACME,,tech,stock,1,110,0.12\n"});
+        const Plan plan = load({acme, fmt::format("A,d,client,{}\n", equity), "A,ACME,1100\n"});
+        EXPECT_THAT(plan.objections, IsEmpty());
+        EXPECT_EQ(plan.revision.awaited.size(), splits) << equity;
+    }
+}
+
+TEST_F(Night, AnOptionDeliversAFutureThatItselfSettlesInCash) {
+    const Files files{
+        "ES,,index,future,50,4000,0.1,,2027-06-18,,cash\n"
+        "EW,ES,,put,50,,,4100,2027-03-19,0.2,physical\n",
+        "A,d,client,900000\n", "A,EW,-5\n"};
+    found(files);
+    load(files);
+    EXPECT_EQ(lots("ES"), 5);
 }
 
 TEST_F(Night, TradesFeesAndAFallNeedNoConfirming) {

@@ -88,6 +88,12 @@ void expire(Plan& plan, const Reference& before, const Reference& after,
     }
     for (const InstrumentId id : underlyings) {
         plan.revision.settlements.push_back({.underlying = id, .price = prices[index_of(id)]});
+        // The books would pass this on to its options, but it only says how the future itself ends.
+        if (Contract future = after.contract(id);
+            future.kind == InstrumentKind::future && future.pays_cash) {
+            future.pays_cash = false;
+            plan.revision.contracts.push_back({.instrument = id, .contract = future});
+        }
     }
 }
 

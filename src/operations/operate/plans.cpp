@@ -107,6 +107,27 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
     return {};
 }
 
+// Nothing checks a cluster's first date, so a slip there must not be for good. The clock is only a
+// witness, which keeps this from letting a second slip through.
+Result<> Planner::begin_loaded_day(Plan& plan, Date date) {
+    const Date today = reference_->date();
+    const Date by_clock = Date{} + runtime::wall_ns() * 1ns / std::chrono::days(1);
+    const auto is_close = [](Date one, Date other) {
+        return std::abs(one - other) <= days_between_max;
+    };
+    if (today == Date::unknown || is_close(today, date) || is_close(today, by_clock) ||
+        !is_close(date, by_clock)) {
+        return begin_day(plan, date);
+    }
+    plan.revision.starts_day = 1;
+    plan.revision.date = date;
+    plan.revision.days = day_is_dated_ ? 0 : 1;
+    plan.objections.push_back(fmt::format(
+        "the business date would go from {} to {}; what the files leave out keeps its days left",
+        date_text(today), date_text(date)));
+    return {};
+}
+
 // If a shard doesn't answer, the day starts all the same, and the next one frees them.
 void Planner::free_places(Plan& plan, const Reference& stated) {
     const std::vector<InstrumentId> all = reference_->ids_beyond({});
@@ -402,7 +423,7 @@ Result<Plan> Planner::exercise(const std::string& account, const std::string& sy
     }
     const double units = (terms.kind == InstrumentKind::call ? 1 : -1) * lots * terms.multiplier;
     const Quantity delivered = std::llround(units / underlying.multiplier);
-    if (terms.pays_cash || underlying.pays_cash ||
+    if (terms.pays_cash || (underlying.pays_cash && terms.on_future == 0) ||
         std::abs(delivered * underlying.multiplier - units) > 1e-6) {
         return failure("that doesn't deliver whole lots; book what is paid with `correct`");
     }

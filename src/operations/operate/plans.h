@@ -51,6 +51,7 @@ public:
 private:
     Result<Plan> begin();
     Result<> begin_day(Plan& plan, std::optional<Date> date);
+    Result<> begin_loaded_day(Plan& plan, Date date);
     Result<> wait_for_rest(const std::vector<InstrumentId>& ending = {});
     Result<> wait_for_close(Instant deadline);
     // What is in the way, or nothing.

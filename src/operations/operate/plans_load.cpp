@@ -50,7 +50,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     auto plan = statement.and_then([&](const csv::Statement&) { return begin(); });
     if (!plan) return plan;
     const auto prices =
-        begin_day(*plan, date).and_then([&] { return wait_for_rest(); }).and_then([&] {
+        begin_loaded_day(*plan, date).and_then([&] { return wait_for_rest(); }).and_then([&] {
             return market();
         });
     const auto ours = prices.and_then([&](const Market&) { return books(); });

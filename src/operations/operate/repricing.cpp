@@ -69,6 +69,7 @@ public:
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
             const Worth worth = before(account, believed_, false);
             const double seen = after(account, in_force_) - worth.equity;
+            check_transfers(account, unexplained[account]);
             check_jump(
                 plan_, firm_.reference.account(AccountId{account}).name, worth,
                 std::abs(seen) < std::abs(unexplained[account]) ? seen : unexplained[account]);
@@ -120,6 +121,22 @@ private:
         return middle->ratio;
     }
 
+    // The price has moved against the holders' shares, and most of them have not paid for those.
+    bool is_small_split(InstrumentId id, double ratio, Price old) {
+        const double moved = stated(id) / to_double(old);
+        if (std::abs(ratio - 1) < after_split_move_max ||
+            !(std::abs(moved * ratio - 1) < std::abs(ratio - 1) / 2)) {
+            return false;
+        }
+        const double lot = stated(id) * firm_.reference.contract(id).multiplier;
+        const auto has_not_paid = [&](const Holder& each) {
+            const double gain = after(each.account, loaded_.prices) -
+                                before(each.account, loaded_.prices, true).equity;
+            return gain / (each.lots * (ratio - 1) * lot) > 0.5;
+        };
+        return 2 * std::ranges::count_if(holders_[id], has_not_paid) > std::ssize(holders_[id]);
+    }
+
     // A price that looks like a split's, where nobody's shares have changed, is taken only as an
     // operator's word. So the old books stay at the old price, and the holders' jumps are shown.
     bool find_split(InstrumentId id) {
@@ -128,9 +145,10 @@ private:
         const Price last_stated = firm_.reference.contract(id).opening_price;
         const double ratio = usual_ratio(id);
         const Price unsplit = price_near(std::clamp(stated(id) * ratio, 0.0, 1e12));
-        const bool has_split =
-            !is_near(price, unsplit) &&
-            (is_near(unsplit, believed_[index]) || is_near(unsplit, firm_.market.closes[index]));
+        const auto was_at = [&](Price old) {
+            return is_near(price, unsplit) ? is_small_split(id, ratio, old) : is_near(unsplit, old);
+        };
+        const bool has_split = was_at(believed_[index]) || was_at(firm_.market.closes[index]);
         if (!has_split &&
             (!looks_like_split(believed_[index], price) || is_near(price, last_stated))) {
             return false;
@@ -154,6 +172,15 @@ private:
         if (!has_split && !is_in_step && std::abs(moved - 1) <= after_split_move_max) return;
         plan_.objections.push_back(fmt::format(
             "{}: the files would undo tonight's split; were they cut before it?", symbol(id)));
+    }
+
+    // Trades in the files change the cash too, so only the equity shows whether they lack these.
+    void check_transfers(std::uint32_t account, double unexplained) {
+        const double moved = to_double(firm_.books[account].night.transfers);
+        if (moved == 0 || -unexplained / moved <= 0.5) return;
+        plan_.objections.push_back(
+            fmt::format("{}: the files would undo the {:+.2f} transferred since the close",
+                        firm_.reference.account(AccountId{account}).name, moved));
     }
 
     // Most holders have had cash for at least half of what the price has fallen by.

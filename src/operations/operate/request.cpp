@@ -17,6 +17,8 @@ namespace {
 constexpr std::int64_t one = Fields::one;
 // A day that opens further on than this lets options lapse early, and frees their sellers' margin.
 constexpr int long_weekend_days = 4;
+// So do days that follow each other faster than this.
+constexpr Duration day_length_min = std::chrono::hours(8);
 
 Command new_command(std::string who, std::string why) {
     std::random_device device;
@@ -114,6 +116,14 @@ Money digest_of_controls(Fields fields) {
     return digest_of(describe(read_controls(fields, unnamed)));
 }
 
+// Earlier releases kept no digest. Theirs is repeated if it set what this one names.
+bool repeats_undigested(Fields fields, const Command& command, const Session& session) {
+    return std::ranges::any_of(session.shared_actions(), [&](const Command* each) {
+        return each->id == command.id && each->kind == command.kind && each->amount == Money{} &&
+               describe(read_controls(fields, each->controls)) == describe(each->controls);
+    });
+}
+
 // It leaves out the id of the account that account_field() names.
 Result<Command> parse(const Request& request, const Session& session) {
     const Reference& reference = *session.reference();
@@ -142,7 +152,8 @@ Result<Command> parse(const Request& request, const Session& session) {
                 raw(fields.flag("allow_closing") ? Restriction::opening : Restriction::all);
     } else if (action == "controls") {
         read_owner(fields, reference, command);
-        command.amount = digest_of_controls(fields);
+        if (!repeats_undigested(fields, command, session))
+            command.amount = digest_of_controls(fields);
         command.controls = read_controls(fields, controls_before(command, session));
     } else if (action == "close-day" || action == "open-day") {
         command.kind = action == "open-day" ? CommandKind::open_day : CommandKind::close_day;
@@ -208,6 +219,22 @@ bool has_gateway(Session& session, std::uint32_t gateway) {
         });
     }
     return false;
+}
+
+Result<bool> hurries_the_calendar(Session& session, const Request& request, const Command& open_day,
+                                  Duration timeout) {
+    return session.look({.brief = 1}, timeout).map([&](const auto& reply) {
+        const Date today = session.reference()->date();
+        const std::optional<Date> date = date_in(request);
+        if (date && today != Date::unknown && *date - today > long_weekend_days) return true;
+        const bool moves_on =
+            date ? *date != today
+                 : reply.message.day_closed != 0 && reply.message.day_is_dated == 0;
+        return moves_on && std::ranges::any_of(session.shared_actions(), [&](const Command* each) {
+                   return each->kind == CommandKind::open_day && each->id != open_day.id &&
+                          Duration{open_day.wall_ns - each->wall_ns} < day_length_min;
+               });
+    });
 }
 
 // A repeat gets no revision, so that it cancels no order.
@@ -330,11 +357,8 @@ Result<bool> needs_second_operator(Session& session, const Request& request, con
                                    Duration timeout) {
     if (!session.file().second_operator) return false;
     if (sets_controls(command)) return loosens(controls_before(command, session), command.controls);
-    if (const auto date = date_in(request)) {
-        return session.refresh(timeout).map([&] {
-            const Date today = session.reference()->date();
-            return today != Date::unknown && *date - today > long_weekend_days;
-        });
+    if (command.kind == CommandKind::open_day) {
+        return hurries_the_calendar(session, request, command, timeout);
     }
     // It also ends the wait for a split's new price, and the old one would multiply equity.
     if (request.action == "unrestrict") return true;

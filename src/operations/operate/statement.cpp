@@ -45,6 +45,8 @@ public:
             if (stated_.find_account(known.name)) continue;
             plan_.differences.push_back(left_out_line(known.name));
         }
+        check_day_is_new();
+        check_positions_are_whole(*after);
         std::vector<Price> prices = after->opening_prices();
         std::ranges::copy(firm_.market.believed, prices.begin());
         std::vector<Price> closes = prices;
@@ -76,6 +78,34 @@ private:
                 fmt::format("the files are dated '{}', which is not the night before {}", text,
                             date_text(day)));
         }
+    }
+
+    // Nothing remembers what a whole day has booked, as check_night() does for the night.
+    void check_day_is_new() {
+        if (firm_.day_is_dated || plan_.revision.days != 0 || plan_.revision.adjustments.empty())
+            return;
+        plan_.objections.push_back(fmt::format(
+            "{} has been opened already, and files for its start would wipe out what it has booked",
+            date_text(stated_.date())));
+    }
+
+    // A file that is cut short turns positions into cash, which no equity shows.
+    void check_positions_are_whole(const Reference& after) {
+        const auto is_live = [&](const Position& each) {
+            return after.contract(each.instrument).retired == 0;
+        };
+        std::size_t holders = 0;
+        std::size_t flattened = 0;
+        for (const Account& account : stated_.accounts()) {
+            const auto id = ours_.find_account(account.name);
+            if (!id || std::ranges::none_of(firm_.books[raw(*id)].positions, is_live)) continue;
+            ++holders;
+            flattened += account.positions.empty() ? 1 : 0;
+        }
+        if (flattened == 0 || (!held_.empty() && flattened <= 1 + holders / 100)) return;
+        plan_.objections.push_back(fmt::format(
+            "positions.csv: {} of {} accounts would lose every position; is the file whole?",
+            flattened, holders));
     }
 
     // One that the statement leaves out may have a symbol that it gives to another.
@@ -278,11 +308,6 @@ private:
                 "{}: fills for {:+} {} were booked since the close, and the files differ; they are "
                 "wiped out unless the files have them",
                 name, lots, after.instrument(id).symbol));
-        }
-        const double moved = to_double(night.transfers);
-        if (std::abs(to_double(adjustment.cash) + moved) < std::abs(moved) / 2) {
-            plan_.objections.push_back(fmt::format(
-                "{}: the files would undo the {:+.2f} transferred since the close", name, moved));
         }
     }
 

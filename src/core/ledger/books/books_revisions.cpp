@@ -277,7 +277,11 @@ void Books::apply_revision(const Revision& revision) {
     for (const auto& [id, cash, positions] : revision.adjustments) {
         if (!owns(id)) continue;
         adjust(id, {}, 0, cash.micros);
-        for (const Position& each : positions) adjust(id, each.instrument, each.quantity, 0);
+        for (const Position& each : positions) {
+            adjust(id, each.instrument, each.quantity, 0);
+            if (revision.starts_day == 0 && revision.is_v2 == 0)
+                note_night_fill(id, each.instrument, each.quantity);
+        }
     }
     for (std::size_t place = 0; place < known && !revision.settlements.empty(); ++place) {
         settle(account_at(place), revision,

@@ -1,0 +1,14 @@
+# A load gave back a withdrawal in silence
+
+**Found by** an outside test.
+
+**How it showed.** A statement that was cut before a withdrawal of 40,000, and had a purchase that only the clearer
+knew, loaded with no check.
+
+**Cause.** The transfer was compared with the change of cash, which any trade hides.
+
+**Fix.** It is compared with the change of equity that no price, split or dividend explains.
+
+**Test.** `Night.ATradeInTheFilesDoesNotHideThatTheyLackAWithdrawal`.
+
+**Cost.** None.
