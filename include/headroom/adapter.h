@@ -68,6 +68,9 @@ enum class News : std::uint8_t {
     // As `accepted`, from a report that may only echo `id`, such as a status. It is taken for no
     // amend's acceptance while it has the former quantity and limit.
     described,
+    // The venue has it pending, or parked for the night. It counts only if the books lack the
+    // order.
+    listed,
 };
 
 constexpr bool is_open(News news) { return news == News::accepted || news == News::described; }
@@ -105,7 +108,7 @@ struct Event {
     std::string cause;           // Why it is unreadable, or what was missed.
     bool may_be_repeat = false;  // The venue says so of this trade, and gives no time.
     // For `accepted`: it answers an amend or a status request, or restates the order. Any other may
-    // be older than a bust that has come by another way.
+    // be older than a bust that has come by another way. For `rumour`: it has the new terms.
     bool is_latest = false;
 };
 

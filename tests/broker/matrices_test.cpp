@@ -32,8 +32,10 @@ protected:
             if (text.starts_with('@')) text = books_ + text.substr(1);
             message.fields.push_back({std::stoi(fields), text});
         }
-        for (const Event& event : fix_venue::events_in(message, refused))
-            if (!is_copy_ || is_trade(event.news)) tell(self, Reported{event});
+        for (const Event& event : is_copy_ ? fix_venue::events_in_copy(message)
+                                           : fix_venue::events_in(message, refused)) {
+            tell(self, Reported{event});
+        }
         step();
     }
     void outside(const std::string& fields) { says(fields + "|11=|37=W|150=F|39=2|31=100"); }
@@ -68,7 +70,7 @@ protected:
     }
 
     int reports_given_ = 0;
-    bool is_copy_ = false;  // Of the drop copy's reports only the trades count.
+    bool is_copy_ = false;  // The reports come on the drop copy.
 };
 
 TEST_F(Matrices, OlderBustsCorrectionsAndStatusesAreNoFills) {
@@ -642,6 +644,87 @@ TEST_F(Matrices, AnOverfillUnderAClosedLoginFreesOnlyWhatWasOpen) {
     EXPECT_EQ(new_drops(), (Lines{"fill 1 x10", "fill 1 x3"}));
     EXPECT_EQ(std::ranges::count_if(drops_[0], &DropEvent::is_surplus), 1);
     EXPECT_TRUE(drops_[0].back().is_surplus());
+}
+
+TEST_F(Matrices, ABustOrLateFillOfAnOptionIsHeldAfterALoad) {
+    OrderRequest call = order(2, 10);
+    call.instrument = InstrumentId{1};
+    ask(call);
+    says("11=@2|37=W|55=S C90|17=a|150=F|39=1|32=4|31=10|14=4|151=6");
+    says("11=@2|37=W|55=S C90|150=4|39=4|14=4");
+    Contract loaded = listed_.contract(InstrumentId{0});
+    loaded.opening_price = price_near(100.5);
+    open_day("2027-01-21", {{InstrumentId{0}, 1, loaded}});
+    says("11=@2|37=W|55=S C90|150=F|39=4|32=1|31=10|14=5");
+    EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr("loaded")));
+    says("11=@2|37=W|55=S C90|19=a|150=H|39=4|14=0");
+    EXPECT_EQ(command(VenueAction::list).count, 2);
+    EXPECT_EQ(position(1), 4);
+}
+
+TEST_F(Matrices, ABustIsHeldAfterALoadAtTheSamePrice) {
+    outside("17=a|32=10");
+    link(StatementLoaded{});
+    outside("19=a|150=H");
+    expect_held("loaded");
+    outside("17=b|32=5");
+    outside("19=b|150=H");
+    EXPECT_EQ(position(), 10);
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, AReplacementOnTheDropCopyIsAskedAboutIfItIsNotCharged) {
+    is_copy_ = true;
+    says("150=5|39=0|151=10|44=100");
+    step(2s);
+    EXPECT_EQ(new_requests(), Lines{});
+    says("11=|150=5|39=0|151=90|44=100");
+    step(2s);
+    EXPECT_THAT(new_requests(), Contains("status 1"));
+}
+
+TEST_F(Matrices, AFillWithNoNameThatShowsALargerAmendAcceptsIt) {
+    ask(amend(2, 1, 60));
+    is_copy_ = true;
+    says("11=|150=F|39=1|32=30|31=100|14=30|151=30");
+    EXPECT_EQ(new_reports(), (Lines{"amended 2 x60", "fill 2 x30"}));
+    EXPECT_EQ(control().open_orders, 1);
+}
+
+TEST_F(Matrices, AnAmendWhoseRefusalWasLostIsRejectedInTheEnd) {
+    ask(amend(2, 1, 5));
+    run_for(4s);
+    says("11=@1-1|150=I|39=0|151=10|44=100");
+    EXPECT_EQ(new_reports(), Lines{});
+    run_for(8s);
+    says("11=@1-1|150=I|39=0|151=10|44=100");
+    EXPECT_EQ(new_reports(), Lines{"amend_rejected 2 x5"});
+}
+
+TEST_F(Matrices, AListedOrderThatTheBooksLackIsCancelledThoughPendingOrParked) {
+    for (const char* fields :
+         {"11=@2|39=3|59=1", "11=@3|39=A", "11=@4-1|41=@4|39=E", "11=@5|39=3|59=0", "39=A"}) {
+        says(std::string(fields) + "|150=I|584=1|38=5|14=0|37=X");
+    }
+    const Lines sent = new_requests();
+    EXPECT_EQ(std::set(sent.begin(), sent.end()).size(), sent.size());
+    for (const char* line : {"cancel 2-1 2", "cancel 3-1 3", "cancel 4-1 4"})
+        EXPECT_THAT(sent, Contains(line));
+    EXPECT_EQ(control().cancels_waiting, 3);
+}
+
+TEST_F(Matrices, AFilledOrderOutlastsTheUnfilledOnesThatFollow) {
+    says("17=a|150=F|39=2|32=10|31=100|14=10");
+    for (std::uint64_t serial = 2; serial < Tickets::ended_max + 10; ++serial) {
+        request({order(serial, 1)});
+        tell(self, Reported{{News::rejected, books_ + std::to_string(serial)}});
+    }
+    step();
+    new_requests();
+    is_copy_ = true;
+    says("19=a|150=H|39=0|14=0|151=10");
+    EXPECT_EQ(new_reports().back(), "busted 1 x10");
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
 }
 
 }  // namespace

@@ -146,6 +146,16 @@ TEST_F(FirstBooksWithBusts, AnAmendWaitsForTheCountAndLeavesTheBustedLotsOut) {
     EXPECT_EQ(last_quantity_, 8);
 }
 
+TEST_F(FirstBooksWithBusts, ABustOfTheirTradeIsHeldAfterASplit) {
+    Contract split = reference_.contract(InstrumentId{0});
+    split.opening_price = price_near(50);
+    link(Learned{reference_.since(reference_.extent()),
+                 {1, Date::unknown, {{InstrumentId{0}, 1, split}}}});
+    says({.news = News::bust, .trade = "V2/B", .undoes = "V2/T2"}, 2);
+    EXPECT_EQ(control().net_fills.at(0).quantity, 4);
+    EXPECT_EQ(alerts_, 1);
+}
+
 // As after a restore of a backup of these books.
 TEST_F(FirstBooksWithBusts, ALaterOrderUnderTheirLettersIsCancelled) {
     ASSERT_FALSE(RequestName::is_signed("YJJGNA-7"));

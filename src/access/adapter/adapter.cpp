@@ -117,7 +117,10 @@ public:
                 return view.extent == known.extent() && view.edition.number <= known.edition();
             };
             if (!is_known() && view.query == reference_query()) {
+                const bool is_loaded =
+                    view.day_is_dated != 0 && view.edition.number > known.edition();
                 tell(broker::Learned{view.additions, view.edition, view.restated});
+                if (is_loaded) tell(broker::StatementLoaded{});
             }
             if (!is_known()) return;
             reference_heard_at_ = now;

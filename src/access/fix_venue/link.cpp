@@ -129,8 +129,7 @@ private:
     void log(Level level, std::string_view text) override { adapter_.log(level, text); }
     std::int64_t wall_us() override { return runtime::wall_ns() / 1000; }
 
-    // Trades count from whichever session has them first. An order's state is taken from one only,
-    // so that an old one can't follow a newer. The other's is only a reason to ask.
+    // Trades count from whichever session has them first.
     void on_message(const Session& from, const fix::Incoming& message) override {
         const std::string& type = message.field(tag::msg_type);
         const bool is_refusal = type == "9" || message.field(tag::exec_type) == "8";
@@ -139,16 +138,14 @@ private:
             adapter_.log(type == "3" || type == "j" ? Level::alert : Level::info,
                          fmt::format("{}: the venue says {:?}", from.name(), text_of(message)));
         }
-        for (const adapter::Event& event : events_in(message, from.refused_by(message))) {
+        for (const adapter::Event& event : &from == &orders_
+                                               ? events_in(message, from.refused_by(message))
+                                               : events_in_copy(message)) {
             if (event.news == News::unreadable && type == "8") {
                 adapter_.log(Level::alert,
                              fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
             }
-            if (&from == &orders_ || is_trade(event.news)) {
-                adapter_.report(event);
-            } else if (event.news == News::ended || message.field(tag::exec_type) == "D") {
-                adapter_.report({.news = News::rumour, .id = event.id});
-            }
+            adapter_.report(event);
         }
     }
 

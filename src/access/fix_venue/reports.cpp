@@ -28,6 +28,7 @@ constexpr int trade_date = 75;
 constexpr int multi_leg_reporting_type = 442;
 constexpr int trade_report_trans_type = 487;
 constexpr int trade_report_id = 571;
+constexpr int mass_status_req_id = 584;
 constexpr int trade_report_type = 856;
 }  // namespace tag
 
@@ -178,6 +179,7 @@ Event trade_in(const fix::Incoming& message, News news) {
 std::optional<News> trade_news_in(const fix::Incoming& message, char type) {
     const std::string& transaction = message.field(tag::exec_trans_type);
     if (type == 'I') return std::nullopt;
+    if (type == 0 && message.oversized) return News::unreadable;
     if (type == 'H' || transaction == "1") return News::bust;
     if (type == 'G' || transaction == "2") return News::correction;
     if (is_among(type, "F12"))
@@ -202,12 +204,28 @@ std::optional<News> state_in(const fix::Incoming& message, char type, bool undoe
     return std::nullopt;
 }
 
+// An answer to an OrderMassStatusRequest, for an order that may trade again though it is not open.
+std::optional<Event> listed_in(const fix::Incoming& message) {
+    if (message.field(tag::mass_status_req_id).empty()) return std::nullopt;
+    Event order = order_in(message, News::listed);
+    const char status = letter_in(message, tag::ord_status);
+    const char life = letter_in(message, tag::time_in_force);
+    const bool lasts = life == 0 ? order.open > 0 : is_among(life, "156");
+    if (!is_among(status, "6AE") && !(is_among(status, "3B") && lasts)) return std::nullopt;
+    if (is_among(status, "6E") && !order.replaces.empty()) order.id = order.replaces;
+    order.quantity = quantity_in(message, tag::cum_qty).value_or(0);
+    order.open =
+        std::max(order.open, quantity_in(message, tag::order_qty).value_or(0) - order.quantity);
+    return order;
+}
+
 std::vector<Event> events_in_execution(const fix::Incoming& message) {
     std::vector<Event> events;
     const char type =
         message.field(tag::exec_trans_type) == "3" ? 'I' : letter_in(message, tag::exec_type);
     const auto traded = trade_news_in(message, type);
     if (traded) events.push_back(trade_in(message, *traded));
+    if (auto listed = listed_in(message)) events.push_back(std::move(*listed));
     const auto news = state_in(message, type, traded == News::bust || traded == News::correction);
     if (!news) return events;
     Event state = order_in(message, *news);
@@ -277,6 +295,21 @@ std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& re
 }
 
 }  // namespace
+
+std::vector<Event> events_in_copy(const fix::Incoming& message) {
+    std::vector<Event> events;
+    for (Event& event : events_in(message)) {
+        const bool has_changed =
+            is_among(letter_in(message, tag::exec_type), "5D") && adapter::is_open(event.news);
+        if (!is_trade(event.news)) {
+            if (!has_changed && event.news != News::ended) continue;
+            event.news = News::rumour;
+            event.is_latest = has_changed;
+        }
+        events.push_back(std::move(event));
+    }
+    return events;
+}
 
 std::vector<Event> events_in(const fix::Incoming& message, const Sent& refused) {
     const std::string& type = message.field(tag::msg_type);

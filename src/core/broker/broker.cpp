@@ -74,7 +74,7 @@ public:
         Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
         wire::put(bytes, Saved{Counter::save(now),
                                orders_.keep(),
-                               bookings_.trades().save(),
+                               trades_to_save(),
                                held_.save(),
                                stops_.save(),
                                {reference_.since(founded_with_), reference_.revised_since(0),
@@ -139,6 +139,43 @@ private:
         }
     }
 
+    // Version 1 kept no trade's contract, and version 2 took no notice of a load for an option.
+    [[nodiscard]] std::vector<Trade> trades_to_save() const {
+        std::vector<Trade> trades = bookings_.trades().save();
+        if (!follows_v2_) return trades;
+        for (Trade& trade : trades) {
+            if (!reference_.is_listed(trade.instrument)) continue;
+            const Contract& contract = reference_.contract(trade.instrument);
+            const bool is_revised = reference_.edition_of(contract.underlying) != 0;
+            if (trade.contract == 0) {
+                trade.contract =
+                    is_revised ? superseded_contract : hash_contract(reference_, trade.instrument);
+            } else if (is_revised && contract.is_option() &&
+                       trade.business_date != reference_.date()) {
+                trade.contract = superseded_contract;
+            }
+        }
+        return trades;
+    }
+
+    void supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
+        bookings_.trades().supersede_if(is_loaded);
+        orders_.supersede_if(is_loaded);
+    }
+
+    // For a night that this adapter has missed, the underlying's new price is the only sign.
+    [[nodiscard]] std::set<InstrumentId> repriced_by(const Edition& edition) const {
+        std::set<InstrumentId> underlyings;
+        if (follows_v2_ || edition.number <= reference_.edition()) return underlyings;
+        for (const auto& [id, number, contract] : edition.contracts) {
+            if (!contract.is_option() && reference_.is_listed(id) &&
+                reference_.contract(id).opening_price != contract.opening_price) {
+                underlyings.insert(id);
+            }
+        }
+        return underlyings;
+    }
+
     bool learn(const Learned& news) {
         securities_.clear();
         if (!reference_.add(news.additions)) return false;
@@ -156,6 +193,8 @@ private:
             clearing_.drop_copy(0).push({.account = any_account, .kind = DropKind::cleared});
         });
         host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
+        host_.dispatch<StatementLoaded>(frame,
+                                        [&](auto) { supersede_if([](auto) { return true; }); });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
@@ -192,7 +231,14 @@ private:
         for (const RestatedAccount& each : news.restated) {
             if (each.generation > reference_.generation_at(each.id)) gone.insert(each.id);
         }
+        const std::set<InstrumentId> repriced = repriced_by(news.edition);
         if (!learn(news)) return host_.reject_frame();
+        if (!repriced.empty()) {
+            supersede_if([&](InstrumentId id) {
+                return reference_.is_listed(id) &&
+                       repriced.contains(reference_.contract(id).underlying);
+            });
+        }
         if (!gone.empty()) orders_.forget(gone), bookings_.trades().dismiss_all_of(gone);
         held_.try_again(now);
     }

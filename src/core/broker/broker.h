@@ -47,6 +47,10 @@ struct InUse {
 struct LoggedOut {
     static constexpr MessageType type = 482;
 };
+// The edition that it has just learned came with a statement, or after one on the same night.
+struct StatementLoaded {
+    static constexpr MessageType type = 483;
+};
 struct Siblings {
     static constexpr MessageType type = 481;
     std::uint32_t adapters = 0;  // A bit for each other exchange node that is one.

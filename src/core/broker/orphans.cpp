@@ -20,7 +20,7 @@ std::string first_id_of(std::string_view id) {
 
 void Orphans::on_event(const adapter::Event& event, bool is_an_adapters) {
     const std::string first_id = is_an_adapters ? first_id_of(event.id) : "";
-    if (adapter::is_open(event.news)) return on_open(first_id, event);
+    if (adapter::is_open(event.news) || event.news == News::listed) return on_open(first_id, event);
     const auto found = orphans_.find(first_id.empty() ? first_id_of(event.replaces) : first_id);
     if (found == orphans_.end()) return;
     Orphan& orphan = found->second;

@@ -13,6 +13,8 @@ using venue::EventKind;
 using venue::Login;
 using venue::OpenOrder;
 
+constexpr Duration amend_patience = 8s;  // The wait after the third question.
+
 // A price that is no whole number of millionths may come back rounded the other way.
 bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity undone) {
     const std::int64_t beyond =
@@ -32,6 +34,15 @@ bool shows_terms_in_force(const Ticket& ticket, Quantity filled, Quantity open, 
     if (!ticket.is_amending()) return limit == Price{} || is_limit_of(terms);
     const OrderRequest& amend = ticket.amend.request;
     return amend.quantity != terms.quantity || (is_limit_of(terms) && !is_limit_of(amend));
+}
+
+// With no name, only a larger total is believed: that can free no charge.
+bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill) {
+    if (version == ticket.amend.version)
+        return !shows_terms_in_force(ticket, fill.filled, fill.open, {});
+    const Quantity wanted = ticket.amend.request.quantity;
+    return !RequestName::parse(fill.id) && wanted > ticket.terms.request.quantity &&
+           fill.filled + fill.open == wanted - ticket.undone;
 }
 
 std::string_view doubt_about(const Ticket& ticket) {
@@ -280,9 +291,11 @@ Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ti
 void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     const auto [found, version] = find(event);
     if (found == nullptr) {
-        if (adapter::is_open(event.news) && sibling_of(event)) return;
+        if ((adapter::is_open(event.news) || event.news == News::listed) && sibling_of(event))
+            return;
         return orphans_.on_event(event, tickets_.is_an_adapters(event.id));
     }
+    if (event.news == News::listed) return;
     Ticket& ticket = *found;
     const bool is_only_a_name =
         event.news == News::described && ticket.is_open() && version > ticket.terms.version &&
@@ -291,7 +304,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     ticket.last_version = std::max(ticket.last_version, version);
     const bool lasts = ticket.terms.handling.outlives_the_day();
     if (event.news == News::rumour) {
-        if (ticket.is_open() && !tickets_.is_awaited(ticket)) tickets_.await(now, ticket);
+        on_rumour(now, ticket, event);
     } else if (event.news == News::unknown) {
         // The first may have overtaken the order, or the fill that ended it. And under an amend
         // the venue may know the order by its other name.
@@ -309,9 +322,24 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
             on_ended(now, ticket);
         }
     } else {
+        // If the venue still has the former terms after so long, its refusal was lost.
+        if (is_only_a_name && event.is_latest && ticket.is_amending() &&
+            tickets_.wait_of(ticket) >= amend_patience) {
+            settle_amend(now, ticket, false);
+        }
         on_open(now, ticket, is_only_a_name ? ticket.terms.version : version, event);
     }
     review(now, ticket);
+}
+
+void PlacedOrders::on_rumour(Instant now, Ticket& ticket, const adapter::Event& event) {
+    // Most are the copies of our own amends.
+    if (event.is_latest && is_within(event, ticket.terms.request, ticket.undone)) return;
+    if (ticket.is_open()) {
+        if (!tickets_.is_awaited(ticket)) tickets_.await(now, ticket);
+    } else if (event.is_latest && state_ != State::down) {
+        send(Ask::status, ticket, ticket.terms, ticket.terms.version);
+    }
 }
 
 void PlacedOrders::on_open(Instant now, Ticket& ticket, std::uint64_t version,
@@ -454,10 +482,9 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     Ticket& ticket = *order.ticket;
     // The drop copy may be ahead of the answers.
     if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
-    if (ticket.is_amending() && order.version == ticket.amend.version &&
-        (follows_v2_ || !shows_terms_in_force(ticket, fill.filled, fill.open, {}))) {
-        settle_amend(now, ticket, true);
-    }
+    const bool accepts = follows_v2_ ? order.version == ticket.amend.version
+                                     : shows_amend(ticket, order.version, fill);
+    if (ticket.is_amending() && accepts) settle_amend(now, ticket, true);
     ticket.reported = std::max(ticket.reported, fill.filled);
     count_fill(now, ticket,
                {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)});
@@ -497,7 +524,14 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
 std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Trade& before,
                                      const Trade& after, const adapter::Event& event) {
     Ticket* ticket = tickets_.find(number);
-    if (ticket == nullptr) return 0;
+    if (ticket == nullptr) {
+        host_.log(
+            Severity::alert,
+            fmt::format("trade {:?} of {} is busted or corrected, but its order is forgotten; "
+                        "tell its trader",
+                        event.undoes, reference_.account(before.account).name));
+        return 0;
+    }
     const std::int32_t added = std::max(0, after.quantity - before.quantity);
     const bool replaces = before.quantity > 0 && after.quantity > 0;
     const auto word = [&](ReportKind kind, Price price, std::int32_t quantity) {
@@ -526,6 +560,12 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
 void PlacedOrders::on_put_back(Instant now, std::uint64_t number, const adapter::Event& event,
                                bool undid_lots) {
     Ticket* ticket = tickets_.find(number);
+    if (ticket == nullptr && !follows_v2_ && undid_lots && event.open > 0) {
+        adapter::Event open = event;
+        open.news = News::described;
+        open.quantity = event.filled;
+        orphans_.on_event(open, tickets_.is_an_adapters(event.id));
+    }
     if (ticket == nullptr || ticket->is_uncharged) return;
     if (event.open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
     // It may only be older than a fill or an end that has come by the other session.
@@ -537,6 +577,14 @@ void PlacedOrders::on_put_back(Instant now, std::uint64_t number, const adapter:
     }
     give_up(now, *ticket, "has been put back by a bust or correction");
     review(now, *ticket);
+}
+
+void PlacedOrders::supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
+    for (auto& [number, ticket] : tickets_.all()) {
+        if (!ticket.is_open() && is_loaded(ticket.terms.request.instrument)) {
+            ticket.last_contract = superseded_contract;
+        }
+    }
 }
 
 bool PlacedOrders::lacks_fills(const adapter::Event& event) {
@@ -614,7 +662,7 @@ PlacedOrders::Kept PlacedOrders::keep() const {
 
 bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
                              std::uint32_t version) {
-    tickets_.restore(now, std::move(kept.tickets));
+    tickets_.restore(now, std::move(kept.tickets), version <= 2);
     closing_ = {kept.closing.begin(), kept.closing.end()};
     state_ = kept.state;
     mass_cancels_ = {kept.mass_cancels.begin(), kept.mass_cancels.end()};

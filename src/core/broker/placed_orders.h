@@ -78,6 +78,8 @@ public:
     // It is for the account that has the place, as far as this adapter has heard.
     [[nodiscard]] bool is_for_holder(const OrderRequest& request) const;
     void forget(const std::set<AccountId>& accounts) { tickets_.forget_ended(accounts); }
+    // Of the orders that have ended. See superseded_contract.
+    void supersede_if(const std::function<bool(InstrumentId)>& is_loaded);
     // Those that it may end.
     void list(std::vector<std::string>& lines);
 
@@ -108,6 +110,7 @@ private:
                             std::span<const Slot> slots) override;
     bool is_unanswered(Slot slot) override { return ticket_in(slot).stage == Stage::sent; }
 
+    void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
     void on_open(Instant now, Ticket& ticket, std::uint64_t version, const adapter::Event& event);
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
     void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);

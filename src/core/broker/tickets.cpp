@@ -104,6 +104,12 @@ void Tickets::on_ended(const Ticket& ticket) {
     if (ended_.size() <= ended_max) return;
     const Ticket* oldest = find(ended_.front());
     ended_.pop_front();
+    if (oldest != nullptr && oldest->filled > 0 && !follows_v2_) {
+        filled_.push_back(oldest->number);
+        if (filled_.size() <= ended_max) return;
+        oldest = find(filled_.front());
+        filled_.pop_front();
+    }
     if (oldest == nullptr || oldest == &ticket || is_awaited(*oldest) || oldest->stops) return;
     tickets_.erase(std::uint64_t{oldest->number});
 }
@@ -148,13 +154,18 @@ Tickets::Saved Tickets::save() const {
     return saved;
 }
 
-void Tickets::restore(Instant now, Saved saved) {
+void Tickets::restore(Instant now, Saved saved, bool follows_v2) {
+    follows_v2_ = follows_v2;
     for (const std::uint64_t number : saved.awaited) set(number, {now + wait_min, wait_min});
     books_ = std::move(saved.books);
     last_number_ = saved.last_number;
     ended_.assign(saved.ended.begin(), saved.ended.end());
+    std::ranges::sort(saved.ended);
     for (Ticket& ticket : saved.tickets) {
         const std::uint64_t number = ticket.number;
+        if (!ticket.is_open() && !std::ranges::binary_search(saved.ended, number)) {
+            filled_.push_back(number);
+        }
         if (ticket.is_open() && !ticket.venue_id.empty()) by_venue_id_[ticket.venue_id] = number;
         tickets_.emplace_hint(tickets_.end(), number, std::move(ticket));
     }

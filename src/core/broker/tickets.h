@@ -86,7 +86,8 @@ struct RequestName {
 
 class Tickets {
 public:
-    // So many are kept after their end, to give a late fill its token.
+    // So many are kept after their end, to give a late fill its token. So many more that have
+    // fills are kept beyond that, for their busts.
     static constexpr std::size_t ended_max = 100'000;
 
     struct Saved {
@@ -129,6 +130,11 @@ public:
         return waits_.contains(ticket.number);
     }
 
+    // Until it is next due. It doubles each time, and is zero if the ticket is settled.
+    [[nodiscard]] Duration wait_of(const Ticket& ticket) const {
+        return is_awaited(ticket) ? waits_.at(ticket.number).length : Duration{};
+    }
+
     template <class Test>
     [[nodiscard]] std::size_t count_awaited(Test&& test) const {
         return std::ranges::count_if(
@@ -136,7 +142,7 @@ public:
     }
 
     [[nodiscard]] Saved save() const;
-    void restore(Instant now, Saved saved);
+    void restore(Instant now, Saved saved, bool follows_v2);
 
 private:
     struct Wait {
@@ -151,6 +157,8 @@ private:
     std::map<std::uint64_t, Ticket> tickets_;
     boost::unordered_flat_map<std::string, std::uint64_t> by_venue_id_;
     std::deque<std::uint64_t> ended_;
+    std::deque<std::uint64_t> filled_;  // They have left `ended_`.
+    bool follows_v2_ = false;
     std::map<std::uint64_t, Wait> waits_;
     std::set<std::pair<Instant, std::uint64_t>> due_;
 };

@@ -48,6 +48,12 @@ void Trades::add(const Trade& trade) {
     ++first_;
 }
 
+void Trades::supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
+    for (Entry& entry : entries_) {
+        if (is_loaded(entry.trade.instrument)) entry.trade.contract = superseded_contract;
+    }
+}
+
 void Trades::dismiss_all_of(const std::set<AccountId>& accounts) {
     for (Entry& entry : entries_) {
         if (!accounts.contains(entry.trade.account)) continue;

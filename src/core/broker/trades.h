@@ -5,6 +5,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,10 @@
 #include "broker/forgotten_trades.h"
 
 namespace headroom::broker {
+
+// In place of a contract's hash, once a statement may have the trade or its undoing. No hash is
+// even.
+inline constexpr std::uint32_t superseded_contract = 2;
 
 enum class Origin : std::uint8_t { outside, ours, unrecorded };
 
@@ -59,6 +64,7 @@ public:
         return entries_.size() < remembered ? nullptr : &entries_.front().trade;
     }
     void add(const Trade& trade);
+    void supersede_if(const std::function<bool(InstrumentId)>& is_loaded);
     void dismiss_all_of(const std::set<AccountId>& accounts);
     [[nodiscard]] std::vector<Trade> save() const;
     ForgottenTrades& forgotten() { return forgotten_; }
