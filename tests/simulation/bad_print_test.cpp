@@ -1,5 +1,6 @@
 // No run turns a price in doubt into room.
 #include "bad_print.h"
+#include "venue/script.h"
 
 namespace headroom::sim {
 namespace {
@@ -52,10 +53,11 @@ TEST_F(BadPrint, OptionsThatAreSoldAtAPrintHedgeNoMore) {
     const AccountId holder =
         add_account(blueprint.firm, 8000, {{alfa_call, 0, 200}, {alfa_put, 0, 200}});
     start();
-    const Order at_true_price = filling(closing(holder, 200, alfa_call));
-    print(alfa, 70, 1s);
+    Order at_true_price = closing(holder, 200, alfa_call);
+    at_true_price.venue_data = venue::fill_after(1'000'000, 200);
     ASSERT_TRUE(insist(0, at_true_price, 500ms));
-    world().run_for(300ms);
+    print(alfa, 70, 1300ms);
+    ASSERT_EQ(position(holder, alfa_call), 0);
     Order offer = sale(holder, 1000);
     offer.price = price_near(100);
     EXPECT_FALSE(insist(0, offer, 500ms));

@@ -77,6 +77,27 @@ TEST_F(BadPrint, AnOptionIsChargedForTheVolatilityThatHadLasted) {
     EXPECT_GE(charge(sale(roomy, 1, alfa_call), 5), 0.99 * call);
 }
 
+TEST_F(BadPrint, AGatewayThatStartsDuringAHighPrintSellsNoPutCheaply) {
+    start();
+    const double put = charge(sale(roomy, 1, alfa_put), 5);
+    print(alfa, 200, 50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(3s);
+    EXPECT_GE(charge(sale(roomy, 1, alfa_put), 5), 0.99 * put);
+    print(alfa, 100, 50ms);
+    EXPECT_NEAR(charge(sale(roomy, 1), 200), 24, 0.01);
+}
+
+TEST_F(BadPrint, AReduceOnlySaleOfAHedgeIsChargedForThePriceThatHadLasted) {
+    const AccountId hedged =
+        add_account(blueprint.firm, 1e6, {{alfa, 0, 1000}, {alfa_put, 0, 100}});
+    start();
+    const double put = charge(closing(hedged, 1, alfa_put), 5);
+    print(alfa, 150, 200ms);
+    EXPECT_GE(charge(closing(hedged, 1, alfa_put), 5), 0.99 * put);
+}
+
 TEST_F(BadPrint, AHolderCanSellInARealCrash) {
     start();
     print(alfa, 70);

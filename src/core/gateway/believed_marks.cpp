@@ -19,23 +19,36 @@ void for_each_truth(const model::Specification& specification, model::Mark mark,
     if (doubts_price && doubts_volatility) visit(believed);
 }
 
+// Or the last that have lasted, once any have.
+model::Mark first_seen(const Board& board, InstrumentId id) {
+    const model::Mark& seen = board.before_jump[index_of(id)];
+    return {read_shared(seen.underlying), read_shared(seen.volatility)};
+}
+
 // A stated price may be months old, and a whole market's move is no lone print.
 model::Mark before_lone_jump(const Board& board, InstrumentId id, model::Mark mark) {
-    const float price = read_shared(board.before_jump[index_of(id)].underlying);
-    const float volatility = read_shared(board.before_jump[index_of(id)].volatility);
+    const auto [price, volatility] = first_seen(board, id);
     const bool is_market_wide = board.market_way.load() == (mark.underlying < price ? -1 : 1);
     return {is_market_wide ? mark.underlying : price, volatility};
 }
 
-// The account's room has then lost the jump on these lots already.
-bool is_within_holding(const Board& board, const InstrumentLine& line, const Order& order) {
-    const model::Specification specification = line.specification();
+// What the account's holdings lose for each unit that the underlying moves either way.
+struct Exposure {
+    double against = 0;  // The way in which the order gains.
+    double with = 0;
+};
+
+Exposure exposure_of(const Board& board, const InstrumentLine& line, const Order& order) {
     const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
     const bool is_bearish =
-        (order.side == Side::sell) != (specification.kind == InstrumentKind::put);
-    const double against = is_bearish ? fall : rise;
-    const double with = is_bearish ? rise : fall;
-    const double held = std::min(against / (1 + specification.scan_range), against - with);
+        (order.side == Side::sell) != (line.specification().kind == InstrumentKind::put);
+    return is_bearish ? Exposure{fall, rise} : Exposure{rise, fall};
+}
+
+// The account's room has then lost the jump on these lots already.
+bool is_within_holding(const Board& board, const InstrumentLine& line, const Order& order) {
+    const auto [against, with] = exposure_of(board, line, order);
+    const double held = std::min(against / (1 + line.specification().scan_range), against - with);
     return static_cast<double>(order.quantity) * line.multiplier() <= held * 1.0001;
 }
 
@@ -43,6 +56,8 @@ bool is_within_holding(const Board& board, const InstrumentLine& line, const Ord
 
 float loss_where_believed(const Board& board, model::Mark mark, const Order& order) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
+    // A close must pass in a real crash too, unless it takes away a hedge.
+    if (order.closes && exposure_of(board, line, order).with <= 0) return 0;
     const model::Specification specification = line.specification();
     model::RiskArray risks;
     const auto quote_at = [&](model::Mark at) {
@@ -50,12 +65,16 @@ float loss_where_believed(const Board& board, model::Mark mark, const Order& ord
     };
     const model::LotQuote marked = quote_at(mark);
     double loss = 0;
-    for_each_truth(specification, mark, line.believed(), [&](model::Mark truth) {
+    const auto consider = [&](model::Mark truth) {
         const model::LotQuote quote = quote_at(truth);
         // A bid high enough to trade there is already charged for all that it is above the mark.
         if (order.side == Side::sell || quote.value < marked.value)
             loss = std::max(loss, quote.loss);
-    });
+    };
+    for_each_truth(specification, mark, line.believed(), consider);
+    if (line.has_rival_belief()) {
+        for_each_truth(specification, mark, first_seen(board, order.instrument), consider);
+    }
     // A thin book may fill it at its own price, however far that is from the true one.
     const double sign = sign_of(order.side);
     const double price = order.price == market_price ? marked.value : to_double(order.price);
@@ -71,11 +90,16 @@ float loss_where_believed(const Board& board, model::Mark mark, const Order& ord
     return loss > marked.loss ? float_above(loss) : 0;
 }
 
-// Of two figures that have not lasted, the larger makes the larger margin.
+// Of two figures that have not lasted, the larger stands for both unless they are far apart.
 void BelievedMarks::publish(std::uint32_t index, const Contract& contract) {
+    const auto are_rivals = [&](std::uint32_t of) {
+        const auto& [stated, seen] = figures_[of];
+        return !stated.has(seen.centre) || !seen.has(stated.centre);
+    };
+    const bool has_rival = are_rivals(index_of(contract.underlying)) || are_rivals(index);
     const auto band_of = [&](std::uint32_t of) {
         const auto& [stated, seen] = figures_[of];
-        return std::abs(stated.centre) > std::abs(seen.centre) ? stated : seen;
+        return has_rival || std::abs(stated.centre) > std::abs(seen.centre) ? stated : seen;
     };
     const auto is_off = [](model::Band band, float shown) {
         return !(std::abs(shown - band.centre) <=
@@ -88,8 +112,9 @@ void BelievedMarks::publish(std::uint32_t index, const Contract& contract) {
     write_shared(board_.before_jump[index].volatility, figures_[index].seen.centre);
     InstrumentLine& line = board_.instruments[index];
     const model::Mark shown = line.believed();
-    if (is_off(price, shown.underlying) || is_off(volatility, shown.volatility)) {
-        line.believe({price.centre, volatility.centre});
+    if (is_off(price, shown.underlying) || is_off(volatility, shown.volatility) ||
+        has_rival != line.has_rival_belief()) {
+        line.believe({price.centre, volatility.centre}, has_rival);
     }
 }
 

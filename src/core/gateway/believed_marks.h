@@ -22,11 +22,11 @@ inline bool may_be_misprinted(const model::Specification& specification, model::
 float loss_where_believed(const Board& board, model::Mark mark, const Order& order);
 
 // What one unit must be charged on top of its distance through `mark`, if a figure of that is in
-// doubt and the believed one is right. Zero unless that is more than its worst loss at `mark`. An
-// order that only reduces a position must pass in a real crash too.
+// doubt and the believed one is right. Zero unless that is more than its worst loss at `mark`.
 inline float loss_if_misprinted(const Board& board, const InstrumentLine& line, model::Mark mark,
                                 const Order& order) {
-    if (!may_be_misprinted(line.specification(), mark, line.believed()) || order.closes) [[likely]]
+    if (!may_be_misprinted(line.specification(), mark, line.believed()) && !line.has_rival_belief())
+        [[likely]]
         return 0;
     return loss_where_believed(board, mark, order);
 }

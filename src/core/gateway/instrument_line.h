@@ -47,12 +47,18 @@ public:
         return own;
     }
     // The last price of its underlying that had lasted, and about the last such volatility.
-    void believe(model::Mark mark) {
+    // With `has_rival`, none has lasted yet, and the first that were seen are far from these.
+    void believe(model::Mark mark, bool has_rival) {
         believed_price_ = mark.underlying;
-        believed_volatility_ = std::bit_cast<std::uint32_t>(mark.volatility * 1.004F) >> 16;
+        believed_volatility_ =
+            std::bit_cast<std::uint32_t>(std::abs(mark.volatility) * 1.004F) >> 16 |
+            (has_rival ? rival_bit : 0);
+    }
+    [[nodiscard]] bool has_rival_belief() const {
+        return (believed_volatility_.load(relaxed) & rival_bit) != 0;
     }
     [[nodiscard]] model::Mark believed() const {
-        const std::uint32_t upper_half = believed_volatility_.load(relaxed);
+        const std::uint32_t upper_half = believed_volatility_.load(relaxed) & ~rival_bit;
         return {believed_price_.load(relaxed), std::bit_cast<float>(upper_half << 16)};
     }
     [[nodiscard]] double multiplier() const { return multiplier_.load(relaxed); }
@@ -63,6 +69,7 @@ public:
 
 private:
     static constexpr auto relaxed = std::memory_order_relaxed;
+    static constexpr std::uint32_t rival_bit = 1 << 15;  // In place of the volatility's sign.
 
     std::atomic<InstrumentKind> kind_{};
     std::atomic<std::uint16_t> believed_volatility_{0x7fc0};  // Both are NaN until they are set.
