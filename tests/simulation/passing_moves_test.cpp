@@ -61,5 +61,21 @@ TEST_F(PassingMove, APrintOfThreeSecondsInABidsNameCancelsNothing) {
     EXPECT_EQ(open_orders(), 1);
 }
 
+// The old run's slack is from before the calls gained, and the offer of calls seems to overdraw it.
+TEST_F(PassingMove, ADeficitCancelsNoOrderThatDeepensItOnlyByAnOldRun) {
+    const AccountId account =
+        add_account(blueprint.firm, -1000, {{alfa_call, 0, 100}, {alfa_put, 0, 100}});
+    start();
+    rest(sale(account, 10, alfa_put));
+    const Ticket& calls = ask(0, sale(account, 50, alfa_call), 200ms);
+    ASSERT_TRUE(calls.approved());
+    world().run_for(6s);
+    ASSERT_EQ(open_orders(), 2);
+    for (std::uint32_t each = 0; each < blueprint.settings.topology.risk_workers; ++each)
+        cluster().apply(Fault::kill, {Role::risk, each});
+    move(alfa, 111, 4s);
+    EXPECT_NE(calls.last_report, ReportKind::cancelled);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -135,24 +135,24 @@ model::Losses with_depth(const model::Losses& bare) {
 }
 
 // Takes the fullest scenario, cancels the newest orders that lose there until it fits, and so on.
+// Only a scenario that is overdrawn in both rooms shows which orders are at fault.
 std::vector<Token> choose_cancels(std::vector<Valued>& orders, Load& load,
                                   const Room::Unloaded& rooms) {
-    model::Losses by_run = with_depth(rooms.by_run);
-    const model::Losses present = with_depth(rooms.present);
+    model::Losses room = with_depth(rooms.by_run);
+    std::ranges::transform(room, with_depth(rooms.present), room.begin(), std::ranges::max);
     std::vector<Token> cancels;
     while (true) {
-        const auto [over, scenario] = load.most_over(by_run);
+        const auto [over, scenario] = load.most_over(room);
         if (over <= excess_min) return cancels;
         for (Valued& each : boost::adaptors::reverse(orders)) {
-            if (load.over(by_run, scenario) <= excess_min) break;
+            if (load.over(room, scenario) <= excess_min) break;
             if (each.is_cancelled || each.loss_in(scenario) <= 0 || each.is_spared_in(scenario))
                 continue;
-            if (load.most_over(present).first <= excess_min) return cancels;
             each.is_cancelled = true;
             cancels.push_back(each.order->token);
             load.add(each, -1);
         }
-        by_run[scenario] = HUGE_VAL;  // What is left there is spared.
+        room[scenario] = HUGE_VAL;  // What is left there is spared.
     }
 }
 
