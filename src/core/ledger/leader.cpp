@@ -78,7 +78,7 @@ void Leader::on_orders(Instant /*now*/, NodeId /*from*/, const OrdersAnswer& ans
 }
 
 void Leader::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {
-    if (!runs_.is_opening(now)) sessions_.on_probe(from, probe);
+    if (!runs_.is_opening(now)) sessions_.on_probe(now, from, probe);
 }
 
 void Leader::on_command(Instant now, NodeId from, const CommandRequest& request) {

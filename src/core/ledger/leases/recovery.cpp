@@ -36,7 +36,7 @@ void Recovery::on_tick(Instant now, bool can_judge) {
         if (holder.stage == Stage::given_up || holder.stage == Stage::sealed) {
             advance(now, holder);
         } else if (holder.stage == Stage::live && can_judge &&
-                   now >= sessions_.all()[seat].lease_until) {
+                   sessions_.all()[seat].has_lapsed(now)) {
             give_up(seat, "its lease has run out");
         }
     }
@@ -50,7 +50,7 @@ void Recovery::report_silences(Instant now) {
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         const Holder& holder = office_.books.holders()[seat];
         const bool has_lapsed =
-            holder.stage == Stage::live && now >= sessions_.all()[seat].lease_until;
+            holder.stage == Stage::live && sessions_.all()[seat].has_lapsed(now);
         if (!has_lapsed && holder.stage != Stage::given_up) continue;
         for (std::uint32_t exchange = 0; exchange < office_.routes.size(); ++exchange) {
             office_.tell_exchange(exchange, LoginSilent{holder.incarnation});

@@ -10,7 +10,7 @@ Sessions::Sessions(Office& office, const Silences& silences, Instant now)
         Session& session = sessions_.emplace_back();
         session.incarnation = holder.incarnation;
         if (holder.stage != Stage::live) continue;
-        session.heard_at = now;
+        session.heard_at = session.reached_at = now;
         session.lease_until = silences.renewed_by(now, holder.incarnation) +
                               office.settings.lease_term + office.settings.lease_margin;
         invite({Role::gateway, gateway_of(holder.incarnation)}, holder.incarnation, 0);
@@ -31,8 +31,18 @@ void Sessions::invite(NodeId to, Incarnation incarnation, std::uint64_t broken_s
                                 .dead = is_dead(incarnation)});
 }
 
-void Sessions::on_probe(NodeId from, const LeaderProbe& probe) {
+// After a cut a renewal takes a new session, which is several messages and a save. Only a renewal
+// earns this wait again, so a gateway that comes and goes can't put its end off for ever.
+void Sessions::note_contact(Instant now, Session& session) const {
+    const Duration silence = now - std::exchange(session.reached_at, now);
+    if (silence > silence_max_ && now < session.lease_until) {
+        session.awaited_until = now + office_.settings.lease_term * 2 / 5;
+    }
+}
+
+void Sessions::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {
     const auto seat = office_.books.seat_of(probe.incarnation);
+    if (seat) note_contact(now, sessions_[*seat]);
     const bool broken = seat && !sessions_[*seat].open;
     invite(from, probe.incarnation, broken ? sessions_[*seat].number : 0);
 }
@@ -45,11 +55,15 @@ Seat Sessions::seat_for(Instant now, Incarnation incarnation) {
     sessions_[seat] = {.incarnation = incarnation,
                        .joined_now = true,
                        .heard_at = now,
-                       .lease_until = now + office_.settings.lease_term};
+                       .lease_until = now + office_.settings.lease_term,
+                       .reached_at = now};
     return seat;
 }
 
 std::optional<Seat> Sessions::admit(Instant now, NodeId from, const BudgetReport& report) {
+    if (const auto seat = office_.books.seat_of(report.incarnation)) {
+        note_contact(now, sessions_[*seat]);
+    }
     // The books forget reclaimed incarnations in the end, but each knows that it had a seat.
     if (report.seated != 0 && !office_.books.seat_of(report.incarnation)) {
         office_.send(from, Invitation{.shard = office_.shard,

@@ -40,6 +40,8 @@ struct Session {
     Vouched worded;                        // What it was last told.
     std::uint64_t updates_with_stops = 1;  // Up to the last that had any. The first has them all.
     Instant lease_until;
+    Instant reached_at;     // When anything last came from it, even outside a session.
+    Instant awaited_until;  // It is back after a silence, and has until then to renew.
     Instant renewed_request;
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
     Extent told;                         // How much of the reference data its updates have carried.
@@ -51,6 +53,9 @@ struct Session {
     std::vector<ClosingGrant> closings;
     std::map<ClosingKey, Quantity> closings_resting;  // As it last reported them.
 
+    [[nodiscard]] bool has_lapsed(Instant now) const {
+        return now >= lease_until && now >= awaited_until;
+    }
     [[nodiscard]] Quantity resting_in(const ClosingKey& key) const {
         const auto found = closings_resting.find(key);
         return found == closings_resting.end() ? 0 : found->second;
@@ -62,7 +67,7 @@ public:
     // Every gateway but the silent is taken to have just renewed its lease with the last leader.
     Sessions(Office& office, const Silences& silences, Instant now);
 
-    void on_probe(NodeId from, const LeaderProbe& probe);
+    void on_probe(Instant now, NodeId from, const LeaderProbe& probe);
     // The seat, if the report is the next of a session. One with sequence zero starts a session,
     // and may take a new seat.
     std::optional<Seat> admit(Instant now, NodeId from, const BudgetReport& report);
@@ -106,6 +111,7 @@ public:
 private:
     bool is_dead(Incarnation incarnation) const;
     void invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session);
+    void note_contact(Instant now, Session& session) const;
     Seat seat_for(Instant now, Incarnation incarnation);
     void confirm(Instant now, Session& session, std::uint64_t applied);
     void note_departures(Instant now, Session& session) const;
