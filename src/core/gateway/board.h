@@ -107,6 +107,7 @@ struct alignas(64) ShardLine {
     ControlLine controls;
     std::atomic<bool> has_more_rules{false};  // Duplicates, a rate, or anybody's own controls.
     std::atomic<bool> killed{false};
+    std::atomic<std::uint32_t> fills_behind{0};  // One bit for each exchange.
     std::array<ControlLine, own_controls_max + 1> own_controls;
 };
 

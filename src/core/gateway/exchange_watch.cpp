@@ -70,6 +70,21 @@ void ExchangeWatch::on_pong(Instant now, NodeId from, const ExchangePong& pong) 
     forget_before(exchange.readings, now - lease_term_, &Reading::at);
 }
 
+void ExchangeWatch::on_behind(Instant now, NodeId from, FillsBehind behind) {
+    if (from.role != Role::exchange || from.index >= exchanges_.size()) return;
+    exchanges_[from.index].shards_behind = behind.shards;
+    exchanges_[from.index].behind_until = now + fills_behind_holds_for;
+}
+
+std::uint32_t ExchangeWatch::fills_behind(Instant now, std::uint32_t shard) const {
+    std::uint32_t bits = 0;
+    for (std::uint32_t index = 0; index < exchanges_.size(); ++index) {
+        const Exchange& exchange = exchanges_[index];
+        if (now < exchange.behind_until) bits |= (exchange.shards_behind >> shard & 1) << index;
+    }
+    return bits;
+}
+
 Duration ExchangeWatch::lead_at(Reading reading, Instant time) const {
     return reading.lead - std::chrono::ceil<Duration>((time - reading.at) * drift_max_);
 }

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "protocol/exchange.h"
+#include "protocol/fills_behind.h"
 #include "protocol/settings.h"
 
 namespace headroom::gateway {
@@ -20,6 +21,7 @@ public:
     ExchangeWatch(Host& host, const Settings& settings, bool needs_adapter);
 
     void on_pong(Instant now, NodeId from, const ExchangePong& pong);
+    void on_behind(Instant now, NodeId from, FillsBehind behind);
     // Call it before the lease goes on the Board. `asked` is when it was requested.
     void on_lease(Instant now, std::uint32_t shard, Instant asked);
     void ping(Instant now);
@@ -28,6 +30,8 @@ public:
 
     // A bit for each exchange that is silent, or whose clock has run away from some lease.
     [[nodiscard]] std::uint32_t unreachable(Instant now) const;
+    // A bit for each exchange whose fills that shard can't keep up with.
+    [[nodiscard]] std::uint32_t fills_behind(Instant now, std::uint32_t shard) const;
     // For OrderRequest::expires: the end of the lease that was in force when the order was
     // `decided`, or the end of its `life` if that comes first.
     [[nodiscard]] std::uint32_t expiry(std::uint32_t shard, std::uint32_t exchange, Instant decided,
@@ -43,6 +47,8 @@ private:
         std::deque<Reading> readings;
         Instant first_heard;
         Instant answers_until;
+        Instant behind_until;
+        std::uint32_t shards_behind = 0;
         bool warned = false;
     };
     struct Lease {

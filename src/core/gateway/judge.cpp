@@ -380,15 +380,20 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         return Reason::budget_elsewhere;
     }
     // Prices may have taken the order that an amend replaces below its token's charge. While the
-    // account is stopped, that must not pay for a worse price.
+    // account is stopped, that must not pay for a worse price. Nor may it spare the amend the
+    // guard.
     Money replaced = order.replaces.token.unit_charge;
+    double credit_max = HUGE_VAL;
     if (adds_nothing(order, replaced_, answer.worst_price)) {
         replaced = std::max(replaced, answer.token.unit_charge);
-    } else if (is_stopped && order.replaces.token.serial != 0) {
+    } else if (order.replaces.token.serial != 0) {
         const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
         const Money passive =
             model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.value));
-        if (answer.token.unit_charge > passive + Money{1}) replaced = std::min(replaced, passive);
+        if (answer.token.unit_charge > passive + Money{1}) {
+            if (is_stopped) replaced = std::min(replaced, passive);
+            if (replaced > passive && answer.charge == Money{}) credit_max = 0;
+        }
     }
     if (const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
         !instrument.is_option()) {
@@ -415,8 +420,8 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         Reason reason = check_guards(line, order, answer);
         if (reason == Reason::none && paid) {
             lacking_ = {};
-            if (stands(order, answer, terms, to_double(Money{free}) - cost.value_or(0)))
-                return reason;
+            const double credit = std::min(-cost.value_or(0), credit_max);
+            if (stands(order, answer, terms, to_double(Money{free}) + credit)) return reason;
             reason = Reason::price_move;
         }
         line.free_micros.fetch_add(charge);
@@ -483,6 +488,10 @@ Reason Judge::check_guards(const AccountLine& line, const Order& order, Answer& 
         if ((unreachable & bit & board_.backlogged.load(relaxed)) != 0)
             return Reason::too_many_orders;
         if ((unreachable & bit) != 0) return board_.when_unreachable;
+    }
+    if (const std::uint32_t behind = shard.fills_behind.load(relaxed); behind != 0) [[unlikely]] {
+        if ((behind >> board_.exchange_of(order.instrument) & 1) != 0)
+            return Reason::too_many_orders;
     }
     return board_.overload.load(relaxed);
 }

@@ -57,6 +57,8 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
         watch_.on_pong(now, from, pong);
         publish_routes(now);
     });
+    host.dispatch<FillsBehind>(frame,
+                               [&](FillsBehind behind) { watch_.on_behind(now, from, behind); });
     host.dispatch(frame, update_, [&](const BudgetUpdate& update) {
         if (is_ours(update) && links_[update.shard].accept(now, update)) on_update(now, update);
     });
@@ -225,6 +227,9 @@ void Life::publish_routes(Instant now) {
     Board& board = around_.board;
     if (unreachable != 0) publish(board.backlogged, unreachable & router_.busy(now));
     publish(board.unreachable, unreachable);
+    for (std::uint32_t shard = 0; shard < board.shards.size(); ++shard) {
+        publish(board.shards[shard].fills_behind, watch_.fills_behind(now, shard));
+    }
     publish(board.foreign_cancels_full, router_.any_full());
     if (began_at_ == Instant{}) began_at_ = now;
     if (unreachable == 0 || now - began_at_ > first_answer_wait) {

@@ -1,5 +1,7 @@
 #include "venue/counter.h"
 
+#include "protocol/fills_behind.h"
+
 namespace headroom::venue {
 namespace {
 
@@ -65,6 +67,22 @@ void Counter::flush(Instant now) {
     orders().continue_lists();
     logins_.flush(now, host_);
     clearing_.flush(now);
+    warn_of_lag(now);
+}
+
+void Counter::warn_of_lag(Instant now) {
+    FillsBehind behind;
+    for (std::uint32_t shard = 0; shard < lags_.size(); ++shard) {
+        const DropCopy& copy = clearing_.drop_copy(shard);
+        const bool is_behind =
+            lags_[shard].is_behind(now, copy.end() - copy.unconfirmed(), copy.end());
+        behind.shards |= std::uint32_t{is_behind} << shard;
+    }
+    if (behind.shards == 0 || std::chrono::abs(now - warned_at_) < fills_behind_interval) return;
+    warned_at_ = now;
+    for (std::uint32_t place = 0; place < logins_.size(); ++place) {
+        if (const auto& session = logins_[place].session) host_.send(session->peer, behind);
+    }
 }
 
 bool Counter::has_backlog() const {

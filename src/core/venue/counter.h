@@ -2,6 +2,7 @@
 // protocol/exchange.h other than pings. The simulated exchange and the adapters share it.
 #pragma once
 
+#include "venue/booking_lag.h"
 #include "venue/exchange.h"
 #include "venue/orders.h"
 
@@ -39,6 +40,7 @@ protected:
 
 private:
     [[nodiscard]] std::uint64_t drop_backlog() const;
+    void warn_of_lag(Instant now);
     void on_orders(Instant now, NodeId from, const OrderBatch& batch,
                    std::span<const PlacedLabels> labels = {});
     void on_close(Instant now, const CloseLogin& request, bool with_sums);
@@ -47,6 +49,9 @@ private:
     void on_cancel(Instant now, Instant decided, Frame frame);
     void on_rest_query(Instant now, NodeId from, const RestQuery& query);
     void cancel_gateway(Instant now, Instant decided, std::optional<std::uint32_t> gateway);
+
+    std::vector<BookingLag> lags_{settings_.topology.shards};
+    Instant warned_at_;
 };
 
 }  // namespace headroom::venue

@@ -112,7 +112,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::price_move: return "Prices had moved further than the account's budget was good for.";
         case Reason::recalled: return "The account's budget was being recalled for a lower limit.";
         case Reason::journal_behind: return "The gateway could not save its records fast enough.";
-        case Reason::too_many_orders: return "The gateway had too many orders open, or queued for the exchange.";
+        case Reason::too_many_orders: return "Too many orders were open or queued for the exchange, or fills were waiting.";
         case Reason::stale_connection: return "Its connection belonged to an earlier life of the gateway.";
         case Reason::id_too_old: return "Its id was older than the answers that the gateway remembers.";
         case Reason::deadline_passed: return "Its record was not safe by the answer's deadline.";
