@@ -1,7 +1,9 @@
 // What a FIX client missed while it, or its gateway, was away.
 #include <gmock/gmock.h>
 
+#include "config/files.h"
 #include "frontend/fix_rig.h"
+#include "support/results.h"
 
 namespace headroom::frontend {
 namespace {
@@ -22,6 +24,12 @@ protected:
         backend->report(1, ReportKind::fill, 4);
         run();
     }
+    // It leaves the gateway, but nothing shows that it has arrived.
+    void send_a_trade_unconfirmed() {
+        backend->report(1, ReportKind::fill, 4);
+        run();
+        session->unconfirmed = std::exchange(session->output, {}).size();
+    }
     std::vector<std::string> reset() {
         sequence = 0;
         log_on("141=Y|");
@@ -36,6 +44,69 @@ TEST_F(FixMissed, AResetDoesNotSwallowATradeThatWasNeverSent) {
     start(103);
     EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
     EXPECT_THAT(reset(), ElementsAre("A 1"));
+}
+
+TEST_F(FixMissed, NorOneThatWaitedForTheDiskWhenTheGatewayStopped) {
+    holds_syncs = true;
+    backend->report(1, ReportKind::fill, 4);
+    EXPECT_THAT(replies(), IsEmpty());
+    start(102);
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
+    EXPECT_THAT(reset(), ElementsAre("A 1"));
+}
+
+TEST_F(FixMissed, NorOneThatWaitedForTheSocketWhenTheGatewayCrashed) {
+    backend->report(1, ReportKind::fill, 4);
+    run();
+    const std::string file = support::must(config::read_file(folder / "firm.fix"));
+    reboot();
+    support::must(config::replace_file(folder / "firm.fix", file, config::Readers::owner));
+    start(102);
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
+}
+
+TEST_F(FixMissed, NorOneThatIsLostWithEachConnectionInTurn) {
+    send_a_trade_unconfirmed();
+    log_on();
+    send('2', "7=4|16=0|");
+    sequence = 0;
+    log_on("141=Y|");
+    transcript.clear();
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
+    EXPECT_EQ(transcript.find("\00197="), transcript.rfind("\00197="));
+}
+
+TEST_F(FixMissed, AResetRepeatsNothingThatTheClientHasSinceShownThatItHas) {
+    const std::vector<std::function<void()>> proofs{
+        [&] { pass(2s), send('0', ""); }, [&] { send('5', ""); },
+        [&] { send('2', fmt::format("7={}|16=0|", last[34])); },
+        [&] { log_on(fmt::format("789={}|", last[34])); }};
+    for (const auto& prove : proofs) {
+        send_a_trade_unconfirmed();
+        log_on();
+        EXPECT_THAT(replies({}), ElementsAre("A"));
+        run();
+        prove();
+        EXPECT_THAT(reset(), ElementsAre("A 1"));
+    }
+}
+
+TEST_F(FixMissed, ButSilenceShowsNothingOfATradeThatNeverLeft) {
+    miss_a_trade();
+    log_on();
+    replies();
+    run();
+    pass(2s);
+    send('0', "");
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
+}
+
+TEST_F(FixMissed, AResetWithinAConnectionRepeatsNothingThatIsOnItsWay) {
+    backend->report(1, ReportKind::fill, 4);
+    run();
+    sequence = 0;
+    send('A', "98=0|108=30|141=Y|");
+    EXPECT_THAT(replies({34, 97, 150}), ElementsAre("8 4 F", "A 1"));
 }
 
 TEST_F(FixMissed, NorDoesItRepeatOneThatWasResent) {

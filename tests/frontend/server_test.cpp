@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "frontend/scripted_backend.h"
 #include "runtime/clock.h"
@@ -13,8 +14,14 @@ namespace {
 // It echoes one byte a turn.
 struct Echo final : Service {
     struct Slow final : Session {
-        explicit Slow(Echo& echo) : echo(echo) {}
-        ~Slow() override { echo.has_ended = true; }
+        explicit Slow(Echo& echo) : echo(echo) {
+            wants_receipts = true;
+            echo.session = this;
+        }
+        ~Slow() override {
+            echo.has_ended = true;
+            echo.unconfirmed = unconfirmed + output.size();
+        }
         bool on_input(Instant /*now*/, Bytes& in) override {
             if (in.empty()) return false;
             output.push_back(in.front());
@@ -33,6 +40,8 @@ struct Echo final : Service {
 
     std::size_t taken = 0;
     bool has_ended = false;
+    Session* session = nullptr;
+    std::size_t unconfirmed = 0;  // At its end.
 };
 
 TEST(Server, ServesWhatAClientSentBeforeItClosed) {
@@ -54,6 +63,47 @@ TEST(Server, ServesWhatAClientSentBeforeItClosed) {
     }
     EXPECT_TRUE(echo.has_ended);
     EXPECT_EQ(echo.taken, requests.size());
+}
+
+class Receipts : public testing::Test {
+protected:
+    Receipts() {
+        runtime::Address address;
+        address.port = server_.listen(address, echo_).value();
+        client_ = runtime::begin_dial(runtime::resolve(address).value());
+        until([&] { return echo_.session != nullptr; });
+    }
+    void until(const std::function<bool()>& done) {
+        for (const Instant end = runtime::now() + 20s; !done() && runtime::now() < end;) {
+            server_.turn(1ms);
+        }
+        ASSERT_TRUE(done());
+    }
+
+    ScriptedBackend backend_{101};
+    Switchboard switchboard_{backend_, 1};
+    Echo echo_;
+    Server server_{switchboard_};
+    Descriptor client_;
+};
+
+TEST_F(Receipts, WhatIsSentToAClientThatHasClosedStaysUnconfirmed) {
+    echo_.session->output.resize(100);
+    until([&] { return echo_.session->output.empty() && echo_.session->unconfirmed == 0; });
+    client_ = {};
+    echo_.session->output.resize(7);
+    until([&] { return echo_.has_ended; });
+    EXPECT_EQ(echo_.unconfirmed, 7);
+}
+
+TEST_F(Receipts, SoDoesWhatTheKernelHasTakenButNotDelivered) {
+    constexpr std::size_t bytes = 15 << 20;
+    echo_.session->output.resize(bytes);
+    echo_.session->ended = echo_.session->lingers = true;
+    until([&] { return echo_.has_ended; });
+    int arrived = 0;
+    ASSERT_EQ(::ioctl(client_.get(), FIONREAD, &arrived), 0);
+    EXPECT_GE(echo_.unconfirmed, bytes - arrived);
 }
 
 }  // namespace

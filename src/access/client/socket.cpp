@@ -1,5 +1,8 @@
 #include "client/socket.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 namespace headroom::client {
 namespace {
 
@@ -26,6 +29,14 @@ bool Socket::send(Buffer& output) {
         sent_ = 0;
     }
     return true;
+}
+
+std::size_t Socket::unacknowledged() const {
+    int bytes = 0;
+    if (::ioctl(descriptor(), SIOCOUTQ, &bytes) != 0 || bytes == 0) return 0;
+    // A record can't be read until all of it has come.
+    constexpr std::size_t tls_record_bytes_max = 16 << 10;
+    return bytes + (stream_.is_encrypted() ? tls_record_bytes_max : 0);
 }
 
 void Socket::close() {

@@ -24,6 +24,9 @@ public:
     // Sends what the kernel will take. `output` must be the same buffer each time, only ever
     // appended to, and is empty once all is sent. False if the connection has ended.
     [[nodiscard]] bool send(Buffer& output);
+    // No more than so many of the last bytes that were sent have yet to reach the peer's machine.
+    // It stays right after a reset.
+    [[nodiscard]] std::size_t unacknowledged() const;
     // Ends it at once. A TLS peer learns that nothing was cut off.
     void close();
 

@@ -41,6 +41,11 @@ Result<> Engine::check_logon(const Incoming& logon) const {
 }
 
 void Engine::begin(Instant now, Duration heartbeat) {
+    if (state_ == State::away) {
+        written_bytes_ = 0;
+        undelivered_.clear();
+    }
+    logon_sequence_ = 0;
     state_ = State::active;
     heard_at_ = now_ = now;
     tested_ = false;
@@ -81,16 +86,21 @@ void Engine::log_on(Instant now, const Incoming& logon) {
         return disconnect(leaving_cause_);
     }
     const bool has_missed = expected > 0 && expected < store_.next_outgoing;
+    // Within a connection, what has been written still comes before the answer to this Logon.
+    on_delivered(written_bytes_);
     const auto untold = resets ? store_.untold() : std::vector<Numbering::Message>{};
     store_.on_logon(sequence);
     if (resets) store_.reset();
+    logon_sequence_ = store_.next_outgoing;
+    logon_delivered_at_.reset();
+    if (expected > 0) confirm_earlier(expected);
     send({'A',
           {{tag::encrypt_method, "0"},
            {tag::heart_bt_int, std::to_string(heartbeat_ / 1s)},
            {tag::reset_seq_num_flag, resets ? "Y" : ""}}});
     if (has_missed) resend_.emplace(expected, store_.next_outgoing);
     count_in(sequence);
-    // No ResendRequest can reach these any more. A restored file may have made them a second time.
+    // No ResendRequest can reach these any more. The client may have had some of them after all.
     for (const Numbering::Message& message : untold) {
         if (auto first = parse(message.text))
             send(repeat_of(std::move(*first), {{tag::poss_resend, "Y"}}));
@@ -114,13 +124,14 @@ bool Engine::catch_up() {
     if (resend_) {
         const std::string time = timestamp_of(wall_us_());
         if (const auto next = resend_->step(store_, time)) {
-            owner_.write(encode({own_name_, peer_name_, next->sequence, time}, next->message));
-            store_.note_told(next->sequence);
+            if (next->message.type != '4') store_.note_untold(next->sequence, true);
+            write(next->sequence,
+                  encode({own_name_, peer_name_, next->sequence, time}, next->message));
         }
         heard_at_ = sent_at_ = now_;  // The client's input waits meanwhile.
         if (!resend_->done()) return true;
         resend_.reset();
-        owner_.write(std::exchange(held_, {}));
+        for (const auto& [sequence, text] : std::exchange(held_, {})) write(sequence, text);
         return true;
     }
     if (state_ != State::active || early_.empty()) return false;
@@ -165,6 +176,10 @@ void Engine::receive(Instant now, Incoming message) {
     const std::string& type = message.field(tag::msg_type);
     const int sequence = parse_number<int>(message.field(tag::msg_seq_num)).value_or(-1);
     const bool is_next = sequence == store_.next_incoming;
+    if (type != "2" && logon_delivered_at_ &&
+        (type == "5" || now - *logon_delivered_at_ >= gap_seen_within)) {
+        confirm_earlier(logon_sequence_);
+    }
     if (type == "5") {
         if (is_next) count_in(sequence);
         if (state_ == State::active) log_out({});
@@ -248,6 +263,7 @@ void Engine::on_resend_request(const Incoming& message) {
     if (last != 0 && last < first) return reject(message, {Defect::wrong_value, tag::end_seq_no});
     const int end = last == 0 || last >= store_.next_outgoing ? store_.next_outgoing : last + 1;
     if (first < end) resend_.emplace(first, end);
+    confirm_earlier(first);
     owner_.on_session(message);
 }
 
@@ -307,16 +323,36 @@ void Engine::send(const Outgoing& message) {
         encode({own_name_, peer_name_, store_.next_outgoing, timestamp_of(wall_us_())}, message);
     if (!is_session_type({&message.type, 1})) {
         store_.keep(store_.next_outgoing, text);
-        if (state_ != State::active) store_.note_untold(store_.next_outgoing);
+        store_.note_untold(store_.next_outgoing, state_ == State::active);
     }
+    const int sequence = store_.next_outgoing;
     advance(store_.next_outgoing);
     if (state_ != State::active) return;
     sent_at_ = now_;
     if (resend_) {
-        held_ += text;
+        held_.push_back({sequence, text});
     } else {
-        owner_.write(text);
+        write(sequence, text);
     }
+}
+
+void Engine::write(int sequence, const std::string& text) {
+    owner_.write(text);
+    if (initiates_) return;
+    written_bytes_ += text.size();
+    undelivered_.push_back({written_bytes_, sequence});
+}
+
+void Engine::on_delivered(std::uint64_t bytes) {
+    for (; !undelivered_.empty() && undelivered_.front().end <= bytes; undelivered_.pop_front()) {
+        store_.note_told(undelivered_.front().sequence);
+        if (undelivered_.front().sequence == logon_sequence_) logon_delivered_at_ = now_;
+    }
+}
+
+// Or a reset on some later day would repeat what the client got just before a break.
+void Engine::confirm_earlier(int lacked_from) {
+    store_.confirm_before(std::min(lacked_from, std::exchange(logon_sequence_, 0)));
 }
 
 }  // namespace headroom::fix

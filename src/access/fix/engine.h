@@ -24,6 +24,8 @@ public:
     static constexpr int heartbeat_s_max = 300;
     static constexpr std::chrono::seconds skew_max{120};
     static constexpr Duration logout_wait = 2s;
+    // A client that has had our Logon for so long, and asked for no resend, has seen no gap.
+    static constexpr Duration gap_seen_within = 2s;
     // Messages that wait behind a gap. Any more are dropped, and asked for again.
     static constexpr std::size_t early_max = 1000;
 
@@ -60,6 +62,8 @@ public:
     void tick(Instant now);
     // While nobody is logged on, the message is only numbered and kept, for a later resend.
     void send(const Outgoing& message);
+    // The other side's machine has so many of the bytes that were written since its first Logon.
+    void on_delivered(std::uint64_t bytes);
 
 private:
     enum class State : std::uint8_t {
@@ -69,6 +73,13 @@ private:
         leaving,  // It has sent a Logout, and an acceptor takes nothing but the client's.
     };
 
+    struct Written {
+        std::uint64_t end = 0;  // In the connection's bytes.
+        int sequence = 0;
+    };
+
+    void write(int sequence, const std::string& text);
+    void confirm_earlier(int lacked_from);
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
     void begin(Instant now, Duration heartbeat);
     void on_answer(const Incoming& logon, int sequence);
@@ -100,7 +111,12 @@ private:
     int asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
     Instant gap_moved_at_;
     std::optional<Resend> resend_;
-    std::string held_;  // New messages, which follow the resend.
+    std::vector<Numbering::Message> held_;  // New messages, which follow the resend.
+    std::uint64_t written_bytes_ = 0;
+    std::deque<Written> undelivered_;
+    // Of our Logon, until the client has shown what it lacks of the messages before it.
+    int logon_sequence_ = 0;
+    std::optional<Instant> logon_delivered_at_;
 };
 
 }  // namespace headroom::fix

@@ -21,9 +21,12 @@ public:
     [[nodiscard]] virtual std::optional<Message> first_kept_from(int /*sequence*/) const {
         return std::nullopt;
     }
-    // A kept message is *untold* from when it is made with nobody logged on, until it is resent.
-    virtual void note_untold(int /*sequence*/) {}
+    // A kept message is *untold* until the other side is known to have it. One that may have left
+    // is only *unconfirmed*.
+    virtual void note_untold(int /*sequence*/, bool /*may_have_left*/) {}
     virtual void note_told(int /*sequence*/) {}
+    // The other side has shown that it lacks none of the unconfirmed messages before `sequence`.
+    virtual void confirm_before(int /*sequence*/) {}
     [[nodiscard]] virtual std::vector<Message> untold() const { return {}; }
     virtual void reset() { next_outgoing = next_incoming = 1; }
     virtual void on_logon(int /*sequence*/) {}

@@ -15,7 +15,10 @@ Outgoing repeat_of(Incoming first, std::vector<Field> header) {
                                   tag::msg_seq_num,    tag::sender_comp_id, tag::sending_time,
                                   tag::target_comp_id, tag::check_sum};
     for (Field& field : first.fields) {
-        if (std::ranges::count(envelope, field.tag) == 0) again.fields.push_back(std::move(field));
+        if (std::ranges::count(envelope, field.tag) != 0) continue;
+        // It may be a repeat itself.
+        if (field.tag == tag::poss_resend && again.fields.front().tag == field.tag) continue;
+        again.fields.push_back(std::move(field));
     }
     return again;
 }

@@ -30,16 +30,24 @@ public:
     Result<> attach(Instant now, Session& connection, const Incoming& logon) {
         if (connection_ != nullptr) return failure("it is logged on already");
         if (auto checked = engine_.check_logon(logon); !checked) return checked;
-        connection_ = &connection;
+        if (store_->log().error() != 0) return failure("{}", disk_trouble());
+        count_receipts();
+        last_connection_ = connection_ = &connection;
+        connection.wants_receipts = true;
+        output_bytes_ = 0;
         engine_.log_on(now, logon);
         publish();
         return {};
     }
 
     void detach(const Session& connection) {
-        if (connection_ != &connection) return;
-        engine_.disconnect({});
-        drop_connection();
+        if (last_connection_ != &connection) return;
+        count_receipts();
+        last_connection_ = nullptr;
+        if (connection_ != nullptr) {
+            engine_.disconnect({});
+            drop_connection();
+        }
         publish();
     }
 
@@ -69,6 +77,7 @@ public:
     void on_tick(Instant now) {
         store_->on_tick(now);
         engine_.tick(now);
+        count_receipts();
         blotter_.on_tick(connection_ != nullptr, wall_us_());
         publish();
     }
@@ -85,8 +94,7 @@ private:
         const SessionLog& log = store_->log();
         if (connection_ == nullptr) return;
         if (log.error() != 0) {
-            engine_.disconnect(fmt::format("can't write its file: {}; mend that and restart",
-                                           std::generic_category().message(log.error())));
+            engine_.disconnect(disk_trouble());
             return drop_connection();
         }
         if (!unsent_.empty()) unsynced_.push_back({position, std::exchange(unsent_, {})});
@@ -94,8 +102,22 @@ private:
              unsynced_.pop_front()) {
             const std::string& text = unsynced_.front().text;
             wire::put_bytes(connection_->output, text.data(), text.size());
+            output_bytes_ += text.size();
         }
-        if (closing_ && unsynced_.empty()) drop_connection();
+        if (!closing_ || !unsynced_.empty()) return;
+        connection_->lingers = true;
+        drop_connection();
+    }
+
+    [[nodiscard]] std::string disk_trouble() const {
+        return fmt::format("can't write its file: {}; mend that and restart",
+                           std::generic_category().message(store_->log().error()));
+    }
+
+    void count_receipts() {
+        if (last_connection_ == nullptr) return;
+        engine_.on_delivered(output_bytes_ - last_connection_->output.size() -
+                             last_connection_->unconfirmed);
     }
 
     void drop_connection() {
@@ -119,6 +141,8 @@ private:
     WallClock wall_us_;
     Blotter blotter_;
     Session* connection_ = nullptr;
+    const Session* last_connection_ = nullptr;  // It may have ended, but is not closed yet.
+    std::uint64_t output_bytes_ = 0;            // All that it has been given.
     std::string unsent_;
     std::deque<Unsynced> unsynced_;
     bool closing_ = false;

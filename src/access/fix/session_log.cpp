@@ -18,8 +18,8 @@ constexpr std::size_t record_bytes_max = 4 << 20;
 
 struct Header {
     std::array<char, 8> magic{'H', 'R', 'F', 'I', 'X', 'L', 'O', 'G'};
-    // 2 has one kind of record more than 1. 3 has another, longer tickets, and batches.
-    std::uint32_t version = 3;
+    // Each has more kinds of record than the one before. 3 has longer tickets too, and batches.
+    std::uint32_t version = 4;
     std::uint32_t padding = 0;
     std::uint64_t id = 0;  // New each time that the log is rewritten.
     // No power cut can tear the file before here. Until version 3 it ended here.

@@ -83,7 +83,9 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
     store->next_outgoing = store->numbers_.next_outgoing;
     store->next_incoming = store->numbers_.next_incoming;
     for (const Message& message : store->messages_) store->append(Kind::message, message);
-    for (const std::int32_t sequence : store->untold_) store->append(Kind::untold, sequence);
+    for (const auto& [sequence, may_have_left] : store->untold_) {
+        store->append(may_have_left ? Kind::unconfirmed : Kind::untold, sequence);
+    }
     std::erase_if(store->tickets_, [&](const auto& entry) {
         return entry.second.closed() && store->expired(entry.second.changed_ns);
     });
@@ -155,9 +157,9 @@ void Store::replay(Bytes record) {
     } else if (kind == Kind::reset) {
         messages_.clear();
         untold_.clear();
-    } else if (kind == Kind::untold || kind == Kind::told) {
+    } else if (kind == Kind::untold || kind == Kind::unconfirmed || kind == Kind::told) {
         const int sequence = wire::decode<std::int32_t>(record).value_or(0);
-        if (kind == Kind::untold) untold_.insert(sequence);
+        untold_[sequence] = kind == Kind::unconfirmed;
         if (kind == Kind::told) untold_.erase(sequence);
     } else if (kind == Kind::message) {
         if (auto message = wire::decode<Message>(record)) add_message(std::move(*message));
@@ -191,9 +193,16 @@ void Store::keep(int sequence, const std::string& text) {
     append(Kind::message, messages_.back());
 }
 
-void Store::note_untold(int sequence) {
-    untold_.insert(sequence);
-    append(Kind::untold, sequence);
+void Store::note_untold(int sequence, bool may_have_left) {
+    untold_.insert_or_assign(untold_.end(), sequence, may_have_left);
+    append(may_have_left ? Kind::unconfirmed : Kind::untold, sequence);
+}
+
+void Store::confirm_before(int sequence) {
+    for (auto next = untold_.begin(); next != untold_.end() && next->first < sequence;) {
+        const auto [earlier, may_have_left] = *next++;
+        if (may_have_left) note_told(earlier);
+    }
 }
 
 void Store::note_told(int sequence) {

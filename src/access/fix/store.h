@@ -42,8 +42,9 @@ public:
     void keep(int sequence, const std::string& text) override;
     [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const override;
     void reset() override;
-    void note_untold(int sequence) override;
+    void note_untold(int sequence, bool may_have_left) override;
     void note_told(int sequence) override;
+    void confirm_before(int sequence) override;
     [[nodiscard]] std::vector<Message> untold() const override;
     [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
 
@@ -80,7 +81,8 @@ private:
         counters,
         change,
         untold,
-        told
+        told,
+        unconfirmed
     };
     struct Numbers {
         std::int32_t next_outgoing = 1;
@@ -129,7 +131,7 @@ private:
     Counters counters_;
     Counters counters_logged_;
     std::deque<Message> messages_;
-    std::set<int> untold_;  // Some of their sequences.
+    std::map<int, bool> untold_;  // Some of their sequences. True for one that may have left.
     // Trees, because a hash table would stall every client each time that it grew.
     std::map<std::uint64_t, Ticket> tickets_;
     std::map<std::string, std::uint64_t> names_;

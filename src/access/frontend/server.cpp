@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "runtime/clock.h"
 #include "runtime/socket.h"
 
@@ -12,6 +14,8 @@ constexpr Duration tick_every = 10ms;
 constexpr Duration log_every = 500ms;
 constexpr int log_burst_lines = 20;
 constexpr Duration send_again_after = 200us;
+// Linux holds an acknowledgement back for 40 ms.
+constexpr Duration receipts_wait = 100ms;
 
 }  // namespace
 
@@ -23,6 +27,13 @@ Server::Server(Switchboard& switchboard, std::optional<runtime::TlsContext> tls)
         welcome(runtime::now(), std::move(visitor.socket), visitor.service);
     });
     if (!poller_.add(doorman_->descriptor(), EPOLLIN, *doorman_)) doorman_.reset();
+}
+
+Server::~Server() {
+    const Instant deadline = runtime::now() + receipts_wait;
+    for (Peer& peer : peers_) {
+        while (awaits_receipts(peer) && runtime::now() < deadline) std::this_thread::sleep_for(1ms);
+    }
 }
 
 Result<std::uint16_t> Server::listen(const runtime::Address& address, Service& service) {
@@ -60,7 +71,7 @@ std::size_t Server::turn(Duration wait) {
         const bool worked = !peer->session && peer->service.on_turn();
         backlog_ = backlog_ || peer->backlog || worked;
         if (peer->is_gone && !peer->backlog) peer->session->ended = true;
-        const bool ended = peer->session && peer->session->ended;
+        const bool ended = peer->session && peer->session->ended && may_close(now, *peer);
         if (ended) {
             note_end(now, peer->session->complaint);
             peer->socket.close();
@@ -116,12 +127,32 @@ void Server::serve(Instant now, Peer& peer) {
 
 void Server::send(Instant now, Peer& peer) {
     Session& session = *peer.session;
-    if (peer.is_gone) return session.output.clear();
-    if (session.output.empty() || now < peer.send_at) return;
+    const std::size_t offered = session.output.size();
+    if (peer.is_gone) {
+        peer.discarded += offered;
+        session.unconfirmed += offered;
+        return session.output.clear();
+    }
+    if (offered == 0 || now < peer.send_at) return;
     const bool open = peer.socket.send(session.output);
+    session.unconfirmed += offered - session.output.size();
     if (!session.output.empty()) peer.send_at = now + send_again_after;
     if (!open) peer.is_gone = true;
     if (session.output.size() > output_bytes_max) session.refuse("it reads too slowly");
+}
+
+// It asks the kernel for those that have come.
+bool Server::awaits_receipts(Peer& peer) {
+    if (!peer.session || !peer.session->wants_receipts) return false;
+    std::size_t& unconfirmed = peer.session->unconfirmed;
+    if (unconfirmed == 0) return false;
+    unconfirmed = std::min(unconfirmed, peer.discarded + peer.socket.unacknowledged());
+    return unconfirmed != 0 && !peer.is_gone;
+}
+
+bool Server::may_close(Instant now, Peer& peer) {
+    peer.close_at = std::min(peer.close_at, now + receipts_wait);
+    return !awaits_receipts(peer) || !peer.session->lingers || now >= peer.close_at;
 }
 
 // The log is written from the check thread, so a flood of bad connections gets only a few lines.
@@ -133,6 +164,7 @@ void Server::note_end(Instant now, const std::string& complaint) {
 
 void Server::tick(Instant now) {
     tick_at_ = now + tick_every;
+    for (Peer& peer : peers_) awaits_receipts(peer);
     for (Peer& peer : peers_) {
         if (!peer.session) {
             peer.service.on_tick(now);

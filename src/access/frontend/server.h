@@ -25,6 +25,10 @@ public:
     // Without `tls`, it serves only loopback.
     explicit Server(Switchboard& switchboard, std::optional<runtime::TlsContext> tls = {});
 
+    ~Server();
+    Server(const Server&) = delete;
+    Server& operator=(const Server&) = delete;
+
     // Returns the port, which is a free one if the address gives zero.
     Result<std::uint16_t> listen(const runtime::Address& address, Service& service);
     // Returns how much it did. If there is nothing to do, it waits up to `wait` for input.
@@ -42,10 +46,12 @@ private:
         Service& service;
         std::unique_ptr<Session> session;
         Instant accepted_at;
-        Instant send_at;       // After the kernel has taken less than all.
-        bool backlog = false;  // Its input holds more whole messages.
-        bool is_gone = false;  // It ends once that backlog has been served.
-        bool widened = false;  // Its TCP window, which a stranger doesn't get.
+        Instant send_at;  // After the kernel has taken less than all.
+        Instant close_at = Instant::max();
+        std::size_t discarded = 0;  // Output that it was too late for.
+        bool backlog = false;       // Its input holds more whole messages.
+        bool is_gone = false;       // It ends once that backlog has been served.
+        bool widened = false;       // Its TCP window, which a stranger doesn't get.
     };
 
     Peer* watch(client::Socket socket, Service& service);
@@ -54,6 +60,8 @@ private:
     void welcome(Instant now, client::Socket socket, Service& service);
     void serve(Instant now, Peer& peer);
     static void send(Instant now, Peer& peer);
+    static bool awaits_receipts(Peer& peer);
+    static bool may_close(Instant now, Peer& peer);
     void tick(Instant now);
     void note_end(Instant now, const std::string& complaint);
 

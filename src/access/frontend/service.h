@@ -27,6 +27,12 @@ public:
     std::string complaint;  // For the log.
     Buffer output;          // The server takes what it can send.
     bool ended = false;     // The server tries once to send the output, and closes.
+
+    // Of the bytes that were taken from `output`, so many of the last may not have arrived. The
+    // server lowers it only if the session wants receipts.
+    std::size_t unconfirmed = 0;
+    bool wants_receipts = false;
+    bool lingers = false;  // Once it has ended, the server waits a moment for the last receipts.
 };
 
 class Service {
