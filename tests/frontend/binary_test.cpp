@@ -181,12 +181,12 @@ TEST_F(Binary, ACancelOfADeadGatewaysOrderGoesThroughAnotherUnderItsAccount) {
     }
     EXPECT_THAT(next_events(2), ElementsAre("cancel not_permitted", "cancel not_permitted"));
     run_for(10ms);
-    EXPECT_THAT(first.backend.cancelled_for, ElementsAre(AccountId{2}));
-    first.backend.report({.token = adopted, .kind = ReportKind::cancel_rejected});
-    EXPECT_THAT(next_events(1), ElementsAre("cancel invalid_order"));
-    until([&] { return first.backend.cancelled_for.back() == AccountId{0}; });
-    first.backend.report({.token = adopted, .quantity = 5, .kind = ReportKind::cancelled});
+    ASSERT_THAT(first.backend.cancelled_for, ElementsAre(AccountId{2}, AccountId{0}));
+    const std::vector<Token>& sent = first.backend.cancelled;
+    first.backend.report({.token = sent[1], .quantity = 5, .kind = ReportKind::cancelled});
     EXPECT_THAT(next_events(1), ElementsAre("report 9 5"));
+    first.backend.report({.token = sent[0], .kind = ReportKind::cancel_rejected});
+    EXPECT_THAT(next_events(1), ElementsAre("cancel invalid_order"));
 }
 
 TEST_F(Binary, ACancelThatABreakSwallowedIsSentAgainAndAMassCancelIsRefused) {
@@ -254,6 +254,27 @@ TEST_F(Binary, AfterABreakTheLivingGatewaySettlesDoubtsAndRepeatsReports) {
     EXPECT_THAT(next_events(3), ElementsAre("report 1 2", "1 saved", "2 gateway_down"));
     EXPECT_EQ(first.backend.checked.size(), 1);
     EXPECT_THAT(second.backend.checked, IsEmpty());
+}
+
+TEST_F(Binary, AnAnswerThatABreakSwallowedComesBeforeItsOrdersReports) {
+    second.server.reset();
+    log_in();
+    submit({.quantity = 5}, 10ms);
+    submit({.quantity = 5}, 10ms);
+    until([&] { return first.backend.checked.size() == 2; });
+    submit({.quantity = 5});  // These two never arrive.
+    submit({.quantity = 5});
+    first.server.reset();
+    first.backend.answer_waiting();
+    first.backend.report(1, ReportKind::fill, 2);
+    first.backend.report(2, ReportKind::cancelled, 5);
+    first.listen();
+    std::vector<std::string> heard = next_events(6);
+    EXPECT_EQ(std::erase(heard, "3 gateway_down") + std::erase(heard, "4 gateway_down"), 2);
+    EXPECT_THAT(heard, ElementsAre("1 none", "2 none", "report 1 2", "report 2 5"));
+    first.backend.acknowledge();
+    EXPECT_THAT(next_events(2), ElementsAre("1 saved", "2 saved"));
+    EXPECT_EQ(first.backend.checked.size(), 2);
 }
 
 TEST_F(Binary, AfterAFailoverOnlyTheRecordsSettleDoubts) {

@@ -118,6 +118,7 @@ TEST_F(FixDisk, ABatchThatAPowerCutToreCountsNotAtAll) {
     send('D', "11=a|" + terms);
     backend->acknowledge();
     replies();
+    run();  // It saves that those were delivered, so the fill's batch is the last.
     backend->report(1, ReportKind::fill, 4);
     replies();
     const std::string whole = contents();

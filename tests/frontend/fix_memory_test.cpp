@@ -123,5 +123,33 @@ TEST_F(FixMemory, AVersion1FileOpensWholeHoweverLateItIs) {
     expect_no_second_trade("filled");
 }
 
+TEST_F(FixMemory, ACorrectionTakesNoLongerForALongHistory) {
+    trade("a");
+    const auto cpu_time_of = [&](const std::function<void()>& work) {
+        holds_syncs = true;
+        const std::clock_t start = std::clock();
+        work();
+        return std::clock() - start;
+    };
+    const auto correct = [&] {
+        for (int count = 0; count < 500; ++count) {
+            backend->report({backend->token(1), Price{100'000'000}, 10, ReportKind::busted, 1});
+            backend->report(1, ReportKind::corrected, 10);
+        }
+        run();
+    };
+    const std::clock_t at_first = cpu_time_of(correct);
+    log_on();
+    for (int number = 0; number < 20'000; ++number) {
+        send('D', fmt::format("11=r{}|1=nobody|55=XYZ|54=1|40=1|38=1|", number));
+    }
+    finish_syncs();
+    replies();
+    run();
+    EXPECT_LT(cpu_time_of(correct), 5 * at_first + CLOCKS_PER_SEC / 50);
+    finish_syncs();
+    EXPECT_EQ(std::ranges::count(replies({150}), "8 G"), 500);
+}
+
 }  // namespace
 }  // namespace headroom::frontend

@@ -159,5 +159,22 @@ TEST_F(FixMissed, AnOrderThatWasSavedAgainDoesNotKeepOthersFromBeingForgotten) {
     EXPECT_THAT(replies({11, 37}), ElementsAre(testing::Not("8 a NONE"), "8 b NONE"));
 }
 
+TEST_F(FixMissed, EndedOrdersAreTakenUpAFewAtATimeAndNoneIsLeftOut) {
+    backend->report(1, ReportKind::cancelled);
+    const OrderId id = backend->checked.at(0).id;
+    holds_syncs = true;
+    for (int number = 0; number < 1200; ++number) {
+        send('D', fmt::format("11=r{}|1=nobody|55=XYZ|54=1|40=1|38=1|", number));
+    }
+    finish_syncs();
+    replies();
+    start(102);
+    backend->records[id] = {Fate::approved, true, {}, 0, 4, Price{99'000'000}};
+    log_on();
+    EXPECT_THAT(replies({150}), ElementsAre("A"));
+    run();
+    EXPECT_THAT(replies({150}), ElementsAre("8 F"));
+}
+
 }  // namespace
 }  // namespace headroom::frontend

@@ -306,6 +306,7 @@ TEST_F(Fix, AReplacementThatWasLostWithTheDiskIsFollowedAndCanBeCancelled) {
     open_order("a", 10);
     send('G', "11=b|41=a|38=20|" + terms);
     replies();
+    run();  // It saves that the reply was delivered.
     std::filesystem::copy(folder / "firm.fix", folder / "backup");
     backend->report(2, ReportKind::amended);
     backend->acknowledge();

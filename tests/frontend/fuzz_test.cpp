@@ -159,7 +159,7 @@ TEST_F(Fuzz, FixSessionMessagesNeverStopTheGateway) {
             rig.feed(below(4) == 0 ? mutated(text) : text);
         }
         rig.backend->acknowledge();
-        rig.run();
+        rig.received();
     }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "frontend/scripted_backend.h"
 
 namespace headroom::frontend {
@@ -16,7 +18,9 @@ protected:
     struct Trader : Listener {
         void on_report(const Report& report) override {
             heard.emplace_back(report.token.serial, report.kind);
+            last_token = report.token;
         }
+        Token last_token;
         std::vector<std::pair<std::uint64_t, ReportKind>> heard;
     };
 
@@ -110,6 +114,65 @@ TEST_F(Switchboards, AnAmendIsCheckedWithWhatHasFilled) {
     switchboard.poll();
     submit(backend.token(1));
     EXPECT_EQ(backend.last_replaced.filled, 4);
+}
+
+// The first gets no answer while any exchange is down.
+TEST_F(Switchboards, AnUnansweredCancelOfADeadGatewaysOrderHoldsUpNoOtherAndSharesNoAnswer) {
+    const Token dead{Incarnation{100}, 9, Money{1}};
+    switchboard.cancel_foreign(permit, dead, AccountId{1}, others);
+    switchboard.cancel_foreign(permit, dead, AccountId{0}, owners);
+    switchboard.poll();
+    ASSERT_THAT(backend.cancelled_for, ElementsAre(AccountId{1}, AccountId{0}));
+    EXPECT_EQ(backend.cancelled[1].incarnation, dead.incarnation);
+    EXPECT_EQ(backend.cancelled[1].serial, dead.serial);
+    backend.report({.token = backend.cancelled[1], .kind = ReportKind::cancelled});
+    switchboard.poll();
+    EXPECT_THAT(owner.heard, ElementsAre(Pair(9, ReportKind::cancelled)));
+    EXPECT_EQ(owner.last_token, dead);
+    EXPECT_THAT(other.heard, IsEmpty());
+}
+
+TEST_F(Switchboards, OrdersThatNeverTradedNeitherHideNorDelayAnOldTrade) {
+    submit();
+    backend.report(1, ReportKind::fill, 10);
+    for (std::uint64_t serial = 2; serial < (1 << 19) + 3; ++serial) {
+        submit();
+        backend.checked.clear();
+        backend.report(serial, ReportKind::cancelled);
+        switchboard.poll();
+    }
+    owner.heard.clear();
+    backend.report(1, ReportKind::busted, 10);
+    switchboard.poll();
+    EXPECT_THAT(owner.heard, ElementsAre(Pair(1, ReportKind::busted)));
+
+    // A search through all that have ended would take a second.
+    const std::clock_t start = std::clock();
+    for (int count = 0; count < 2000; ++count) backend.report(9, ReportKind::fill, 1);
+    switchboard.poll();
+    EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC / 5);
+    EXPECT_EQ(owner.heard.size(), 2001);
+}
+
+TEST(EndedOrders, FindsJustThoseThatItWasGivenLast) {
+    constexpr std::size_t capacity = 8192;
+    gateway::EndedOrders ended(capacity);
+    std::mt19937_64 random(1);
+    std::vector<std::uint64_t> serials;
+    for (int round = 0; round < 40; ++round) {
+        if (round == 20) ended.clear(), serials.clear();
+        for (auto left = random() % (round % 3 == 0 ? 3 * capacity : 100); left > 0; --left) {
+            serials.push_back(2 * ((serials.size() + 1) * 4096 + random() % 4096));
+            ended.add(serials.back(), Money{static_cast<std::int64_t>(serials.size())}, {}, {});
+        }
+        for (int search = 0; search < 200 && !serials.empty(); ++search) {
+            const std::size_t age = random() % std::min(serials.size(), 2 * capacity);
+            const std::size_t place = serials.size() - 1 - age;
+            const auto* found = ended.find(serials[place]);
+            ASSERT_EQ(found ? found->unit_charge.micros : 0, age < capacity ? place + 1 : 0);
+            ASSERT_EQ(ended.find(serials[place] + 1), nullptr);
+        }
+    }
 }
 
 }  // namespace

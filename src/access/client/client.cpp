@@ -21,6 +21,10 @@ constexpr std::size_t unsettled_max = 8192;
 constexpr Duration inquire_every = 50ms;
 constexpr Duration find_timeout = 5s;
 
+Inquiry inquiry_about(const OrderId& id, AccountId account) {
+    return {id.connection.incarnation, id.sequence, id.connection.number, account};
+}
+
 }  // namespace
 
 // It stays logged in to every gateway, so failing over costs no handshake.
@@ -155,13 +159,28 @@ private:
             Link* link = link_to(id.connection.incarnation);
             if (link == nullptr) link = preferred_link();
             if (link == nullptr) return;
-            link->send(
-                Inquiry{id.connection.incarnation, id.sequence, id.connection.number, account});
+            link->send(inquiry_about(id, account));
         }
     }
 
+    // A report names only a token, which the listener learns from the answer. So the answers that
+    // the break swallowed are fetched first, by repeating their ids. The inquiry before them sees
+    // to it that none is checked now, and the reply to the one after them marks their end.
+    void on_resumed(Link& link) override {
+        const std::vector<Order> unanswered = orders.unanswered(link.connection());
+        if (unanswered.empty()) return;
+        const Inquiry newest = inquiry_about(unanswered.back().id, unanswered.back().account);
+        link.send(newest);
+        for (const Order& order : unanswered) link.send(to_wire(order, {}));
+        link.send(newest);
+        link.hold_reports(2);
+    }
+
     void on(Connection connection, const Answered& message) override {
-        orders.on_answer({connection, message.sequence}, from_wire(message));
+        const OrderId id{connection, message.sequence};
+        // That says only that the gateway has no answer to repeat.
+        if (message.reason == Reason::id_too_old && orders.is_in_doubt(id)) return;
+        orders.on_answer(id, from_wire(message));
     }
     void on(Connection connection, const RoomLeft& message) override {
         last_room = {{connection, message.sequence}, message.room};

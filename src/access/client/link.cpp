@@ -73,10 +73,33 @@ void Link::on(const Greeting& greeting) {
 }
 
 void Link::on(const Welcome& welcome) {
-    connection_ = {welcome.incarnation, welcome.connection};
+    const Connection earlier =
+        std::exchange(connection_, {welcome.incarnation, welcome.connection});
     reports_ = welcome.reports;
     up_ = true;
     runtime::widen_window(descriptor());
+    if (earlier == connection_) owner_.on_resumed(*this);
+}
+
+void Link::on(const Reported& message) {
+    held_.push_back(message);
+    release_reports();
+}
+
+void Link::on(const Finding& message) {
+    if (findings_awaited_ == 0) return owner_.on(connection_, message);
+    --findings_awaited_;
+    release_reports();
+}
+
+// The listener may poll, and so come here again.
+void Link::release_reports() {
+    while (findings_awaited_ == 0 && !held_.empty()) {
+        const Reported next = held_.front();
+        held_.pop_front();
+        ++reports_;
+        owner_.on(connection_, next);
+    }
 }
 
 void Link::on(const Heartbeat& heartbeat) {
@@ -87,6 +110,8 @@ void Link::on(const Heartbeat& heartbeat) {
 void Link::close(Instant now, const std::string& cause) {
     socket_.reset();
     output_.clear();
+    held_.clear();
+    findings_awaited_ = 0;
     given_up_ = false;
     connect_at_ = now + reconnect_after;
     owner_.on_break(std::exchange(up_, false) ? connection_ : Connection{}, name_ + ": " + cause);

@@ -2,6 +2,7 @@
 // tries to take up its old connection again.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "client/protocol.h"
@@ -23,6 +24,8 @@ public:
         virtual void on(Connection connection, const CancelRefused& message) = 0;
         virtual void on(Connection connection, const Finding& message) = 0;
         virtual void on(Connection connection, const Found& message) = 0;
+        // It has taken up its old connection. No report has been passed on yet.
+        virtual void on_resumed(Link& link) = 0;
         // The link closed, or was given up. `connection` is empty if it was not logged in.
         virtual void on_break(Connection connection, const std::string& cause) = 0;
     };
@@ -45,6 +48,8 @@ public:
     void send(const Message& message) {
         put_frame(output_, message);
     }
+    // Holds reports back until the last of so many Findings, none of which is passed on.
+    void hold_reports(std::size_t findings) { findings_awaited_ = findings; }
     // Connects if that is due, and sends what is queued.
     void flush(Instant now);
     // Returns how many messages it handled.
@@ -57,9 +62,11 @@ private:
     void on(const Welcome& welcome);
     void on(const Goodbye& goodbye) { trouble_ = goodbye.cause; }
     void on(const Heartbeat& heartbeat);
+    void on(const Reported& message);
+    void on(const Finding& message);
+    void release_reports();
     template <class Message>
     void on(const Message& message) {
-        if constexpr (std::is_same_v<Message, Reported>) ++reports_;
         owner_.on(connection_, message);
     }
     void connect(Instant now);
@@ -77,6 +84,8 @@ private:
     std::string trouble_;
     Connection connection_;
     std::uint64_t reports_ = 0;
+    std::size_t findings_awaited_ = 0;
+    std::deque<Reported> held_;  // Not counted yet, so after another break they come again.
     Instant heard_at_;
     Instant heartbeat_at_;
     Instant connect_at_;

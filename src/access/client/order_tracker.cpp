@@ -11,6 +11,19 @@ std::optional<OrderTracker::Tracked> OrderTracker::take(const OrderId& id) {
     return tracked;
 }
 
+std::vector<Order> OrderTracker::unanswered(Connection connection) const {
+    std::vector<Order> orders;
+    for (auto doubt = doubts_.lower_bound({connection, 0});
+         doubt != doubts_.end() && doubt->first.connection == connection; ++doubt) {
+        const auto found = orders_.find(doubt->first.sequence);
+        if (found != orders_.end() && found->second.order.id == doubt->first &&
+            !found->second.approval) {
+            orders.push_back(found->second.order);
+        }
+    }
+    return orders;
+}
+
 void OrderTracker::on_answer(const OrderId& id, const Answer& answer) {
     const auto found = orders_.find(id.sequence);
     if (found == orders_.end() || found->second.order.id != id || found->second.approval) return;

@@ -24,6 +24,10 @@ public:
         return first != doubts_.end() && first->first.connection.incarnation == incarnation;
     }
 
+    [[nodiscard]] bool is_in_doubt(const OrderId& id) const { return doubts_.contains(id); }
+    // The connection's orders in doubt whose answers the listener has not had, oldest first.
+    [[nodiscard]] std::vector<Order> unanswered(Connection connection) const;
+
     void on_sent(const Order& order) { orders_.emplace(order.id.sequence, Tracked{order}); }
     void on_answer(const OrderId& id, const Answer& answer);
     void on_acknowledged(Connection connection, std::uint64_t serial);

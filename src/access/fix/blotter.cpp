@@ -45,9 +45,10 @@ Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, S
       orphans_(switchboard, permit, store, lifecycle_),
       publish_(std::move(publish)) {
     switchboard_.name_heir(*this);
-    for (const auto& [number, ticket] : store_.tickets()) {
+    for (const std::uint64_t number : store_.open_tickets()) {
+        const Ticket& ticket = *store_.find(number);
         if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, number);
-        if (!ticket.closed()) add_to_group(ticket);
+        add_to_group(ticket);
     }
 }
 
@@ -449,6 +450,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     lifecycle_.answer(ticket, answer, figures);
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
+        switchboard_.set_note(answer.token, ticket.number);
         if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
         // A cancel may have come meanwhile.
         if (!ticket.cancel_name.empty()) send_cancel(ticket, {.cl_ord_id = ticket.cancel_name});
@@ -473,12 +475,8 @@ void Blotter::on_report(const Report& report) {
     const auto live = live_.find(report.token.serial);
     if (live != live_.end()) return pass_on({report.token.serial, live->second, report});
     if (!report.is_trade()) return;
-    // It traded after its end. That is rare, and mostly befalls one of the newest.
-    const auto& tickets = store_.tickets();
-    const auto ended = std::find_if(tickets.rbegin(), tickets.rend(), [&](const auto& entry) {
-        return std::ranges::count(entry.second.legs, report.token, &Leg::token) != 0;
-    });
-    if (ended != tickets.rend()) pass_on({report.token.serial, ended->first, report});
+    const std::uint64_t ended = switchboard_.note_of(report.token);
+    if (ended != 0) pass_on({report.token.serial, ended, report});
 }
 
 void Blotter::pass_on(const Event& event) {

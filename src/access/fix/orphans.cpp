@@ -5,6 +5,7 @@ namespace {
 
 // The search goes on without it, and its next turn finds the reply.
 constexpr int ticks_per_turn_max = 4;
+constexpr int adopted_per_tick_max = 512;
 
 bool is_settled(const Outcome& leg) {
     return leg.fate == Fate::denied || (leg.fate != Fate::unknown && leg.reclaimed);
@@ -14,12 +15,29 @@ bool is_settled(const Outcome& leg) {
 
 void Orphans::adopt_all() {
     for (Round* round : {&open_, &ended_}) *round = {.legs_max = round->legs_max};
-    for (const auto& [number, ticket] : store_.tickets()) queue({number}, ticket);
+    for (const std::uint64_t number : store_.open_tickets()) open_.waiting.push_back({number});
+    unadopted_through_ = store_.tickets().empty() ? 0 : store_.tickets().rbegin()->first;
+}
+
+void Orphans::adopt_some_ended() {
+    const auto& tickets = store_.tickets();
+    auto next = std::reverse_iterator(tickets.upper_bound(unadopted_through_));
+    for (int count = 0; next != tickets.rend() && ended_.waiting.size() < ended_max; ++next) {
+        unadopted_through_ = next->first;
+        if (++count > adopted_per_tick_max) return;
+        const Ticket& ticket = next->second;
+        if (ticket.closed() && may_yet_fill(ticket)) ended_.waiting.push_front({ticket.number});
+    }
+    unadopted_through_ = 0;
+}
+
+bool Orphans::may_yet_fill(const Ticket& closed) const {
+    return closed.status != Status::rejected && store_.age_of(closed) <= late_fills_within;
 }
 
 void Orphans::queue(const Orphan& orphan, const Ticket& ticket) {
     if (!ticket.closed()) return open_.waiting.push_back(orphan);
-    if (ticket.status == Status::rejected || store_.age_of(ticket) > late_fills_within) return;
+    if (!may_yet_fill(ticket)) return;
     ended_.waiting.push_back(orphan);
     if (ended_.waiting.size() > ended_max) ended_.waiting.pop_front();
 }
@@ -71,6 +89,7 @@ void Orphans::advance(Round& round) {
 }
 
 void Orphans::on_tick() {
+    if (unadopted_through_ != 0) adopt_some_ended();
     advance(ended_);
     advance(open_);
 }

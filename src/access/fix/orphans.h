@@ -42,6 +42,8 @@ private:
         std::vector<Turn> turns;
     };
 
+    void adopt_some_ended();
+    [[nodiscard]] bool may_yet_fill(const Ticket& closed) const;
     void advance(Round& round);
     bool follow(Turn& turn, Ticket& ticket);
     void queue(const Orphan& orphan, const Ticket& ticket);
@@ -52,6 +54,7 @@ private:
     Lifecycle& lifecycle_;
     Round open_{.legs_max = 512};
     Round ended_{.legs_max = 32};
+    std::uint64_t unadopted_through_ = 0;  // Closed tickets are taken a few a tick, newest first.
 };
 
 }  // namespace headroom::fix

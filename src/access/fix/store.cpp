@@ -91,7 +91,7 @@ Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses
     });
     for (const auto& [number, ticket] : store->tickets_) {
         for (const std::string& name : ticket.names) store->names_[name] = number;
-        if (ticket.closed()) store->closed_.emplace_back(ticket.changed_ns, number);
+        store->file_under_state(ticket);
         store->append(Kind::ticket, ticket);
     }
     std::ranges::sort(store->closed_);
@@ -249,9 +249,18 @@ Ticket* Store::find(const std::string& name) {
     return found == names_.end() ? nullptr : find(found->second);
 }
 
+void Store::file_under_state(const Ticket& ticket) {
+    if (ticket.closed()) {
+        closed_.emplace_back(ticket.changed_ns, ticket.number);
+        open_.erase(ticket.number);
+    } else {
+        open_.insert(open_.end(), ticket.number);
+    }
+}
+
 void Store::save(Ticket& ticket) {
     ticket.changed_ns = counters_.clock_ns;
-    if (ticket.closed()) closed_.emplace_back(ticket.changed_ns, ticket.number);
+    file_under_state(ticket);
     if (ticket.legs.size() <= 2 && ticket.names.size() <= 2) return save_whole(ticket);
     // Or the file would grow with the square of an order's replacements.
     const OnlyLastTwo legs(ticket.legs);
@@ -270,6 +279,7 @@ void Store::on_tick(Instant now) {
         for (const std::string& name : ticket->names) {
             if (find(name) == ticket) names_.erase(name);  // A later order may have it by now.
         }
+        open_.erase(number);
         tickets_.erase(number);
     }
 }

@@ -53,6 +53,8 @@ public:
     [[nodiscard]] Ticket* find(std::uint64_t number);
     [[nodiscard]] Ticket* find(const std::string& name);
     [[nodiscard]] const std::map<std::uint64_t, Ticket>& tickets() const { return tickets_; }
+    // The numbers of those that were not closed when last saved.
+    [[nodiscard]] const std::set<std::uint64_t>& open_tickets() const { return open_; }
     // For a change that reaches no further back than its last two legs and names.
     void save(Ticket& ticket);
     void save_whole(const Ticket& ticket) { append(Kind::ticket, ticket); }
@@ -117,6 +119,7 @@ private:
     Result<bool> load(const LogPaths& paths, bool witnesses_whole, Moment moment);
     void replay(Bytes record);
     void add_message(Message message);
+    void file_under_state(const Ticket& ticket);
     void replay_change(Bytes record);
     void start_clock(Moment moment, bool same_boot);
     [[nodiscard]] bool expired(std::int64_t since_ns) const {
@@ -135,6 +138,7 @@ private:
     // Trees, because a hash table would stall every client each time that it grew.
     std::map<std::uint64_t, Ticket> tickets_;
     std::map<std::string, std::uint64_t> names_;
+    std::set<std::uint64_t> open_;
     // When each was saved, and its number. Oldest first.
     std::deque<std::pair<std::int64_t, std::uint64_t>> closed_;
 };

@@ -24,7 +24,8 @@ Switchboard::Switchboard(Backend& backend, std::size_t clients)
       incarnation_(backend.incarnation()),
       places_(backend.connections_max(), clients > 1),
       successors_(amends_remembered),
-      ended_(ended_orders_max),
+      ended_unfilled_(ended_orders_max),
+      ended_filled_(ended_orders_max),
       mass_shares_(mass_cancels_max, clients > 1),
       foreign_shares_(foreign_cancels_max, clients > 1) {}
 
@@ -214,11 +215,18 @@ Reason Switchboard::cancel_foreign(Permit& permit, const Token& token, AccountId
                                    std::optional<Connection> asker, Labels labels) {
     if (!permit.allows(account)) return Reason::not_permitted;
     if (!foreign_shares_.take(&permit)) return Reason::too_many_orders;
-    if (!foreign_cancels_.contains(token)) unsent_foreign_cancels_.push_back({token, account});
     labels.client = permit.credentials().name;
     if (token.serial != 0) backend_.label_cancel(token, labels);
-    foreign_cancels_.insert({token, {account, asker, &permit}});
+    add_foreign_cancel({token, account, asker, &permit});
     return Reason::none;
+}
+
+void Switchboard::add_foreign_cancel(const ForeignCancel& cancel) {
+    Token sent = cancel.token;
+    while (!foreign_cancels_.emplace(sent, cancel).second) {
+        sent.unit_charge = Money{++made_up_charges_};
+    }
+    unsent_foreign_cancels_.push_back({sent, cancel.account});
 }
 
 lookup::Reply Switchboard::look_up(const Permit& permit, lookup::Question question) {
@@ -302,16 +310,13 @@ void Switchboard::on_acknowledged(std::uint64_t serial) {
     for (const auto& [number, trader] : traders_) trader.listener->on_acknowledged(serial);
 }
 
-void Switchboard::on_foreign_report(const Report& report) {
+void Switchboard::on_foreign_report(Report report) {
     if (report.kind != ReportKind::cancelled && report.kind != ReportKind::cancel_rejected) return;
-    const auto first = foreign_cancels_.lower_bound(report.token);
-    if (first == foreign_cancels_.end() || first->first != report.token) return;
-    const std::optional<Connection> asker = first->second.asker;
-    foreign_shares_.give_back(first->second.permit);
-    const auto next = foreign_cancels_.erase(first);
-    if (next != foreign_cancels_.end() && next->first == report.token) {
-        unsent_foreign_cancels_.push_back({report.token, next->second.account});
-    }
+    const auto asked = foreign_cancels_.extract(report.token);
+    if (!asked) return;
+    const std::optional<Connection> asker = asked.mapped().asker;
+    foreign_shares_.give_back(asked.mapped().permit);
+    report.token = asked.mapped().token;
     if (!asker) return;
     if (asker->incarnation == incarnation_) {
         const auto trader = traders_.find(asker->number);
@@ -375,19 +380,35 @@ void Switchboard::end(std::uint64_t serial) {
     const SerialMap::Place place = order_places_->find(serial);
     if (place == SerialMap::none) return;
     const auto trader = traders_.find(orders_[place].connection);
-    if (trader != traders_.end())
-        ended_.push_back({serial, trader->second.listener, trader->first});
+    if (trader != traders_.end()) {
+        auto& ended = orders_[place].filled != 0 ? ended_filled_ : ended_unfilled_;
+        ended.add({serial, trader->second.listener, orders_[place].note, trader->first});
+        ended.update_index();
+    }
     if (orders_[place].is_handled) handlings_.erase({orders_[place].connection, serial});
     orders_.remove(place);
     order_places_->erase(serial);
 }
 
-// These are rare and come soon, so a search from the newest costs less than an index would.
+const Switchboard::EndedOrder* Switchboard::find_ended(std::uint64_t serial) {
+    const EndedOrder* filled = ended_filled_.find(serial);
+    return filled != nullptr ? filled : ended_unfilled_.find(serial);
+}
+
+void Switchboard::set_note(const Token& token, std::uint64_t note) {
+    if (OpenOrder* order = find(token)) order->note = note;
+}
+
+std::uint64_t Switchboard::note_of(const Token& token) {
+    if (const OpenOrder* order = find(token)) return order->note;
+    const EndedOrder* ended = is_foreign(token) ? nullptr : find_ended(token.serial);
+    return ended != nullptr ? ended->note : 0;
+}
+
 void Switchboard::on_late_fill(const Report& report) {
     if (!report.is_trade()) return;
-    const auto ended =
-        std::ranges::find(ended_.rbegin(), ended_.rend(), report.token.serial, &EndedOrder::serial);
-    if (ended == ended_.rend()) return;
+    const EndedOrder* ended = find_ended(report.token.serial);
+    if (ended == nullptr) return;
     if (traders_.contains(ended->connection) || heirs_.contains(ended->trader)) {
         ended->trader->on_report(report);
     }
@@ -411,8 +432,8 @@ void Switchboard::carry_cancels_over() {
     const auto ask = [this](const Token& token, AccountId account, std::uint32_t number) {
         const auto trader = traders_.find(number);
         if (trader == traders_.end() || !foreign_shares_.take(trader->second.permit)) return;
-        foreign_cancels_.insert(
-            {token, {account, Connection{incarnation_, number}, trader->second.permit}});
+        add_foreign_cancel(
+            {token, account, Connection{incarnation_, number}, trader->second.permit});
     };
     order_places_->for_each([&](std::uint64_t serial, SerialMap::Place place) {
         const OpenOrder& order = orders_[place];
@@ -430,9 +451,7 @@ void Switchboard::carry_cancels_over() {
                   [&](const Cancel& each) { return foreign_cancels_.contains(each.token); });
     unsent_foreign_cancels_.clear();
     for (const auto& [token, asked] : foreign_cancels_) {
-        if (unsent_foreign_cancels_.empty() || unsent_foreign_cancels_.back().token != token) {
-            unsent_foreign_cancels_.push_back({token, asked.account});
-        }
+        unsent_foreign_cancels_.push_back({token, asked.account});
         if (!asked.asker || asked.asker->incarnation != incarnation_) continue;
         const auto former = former_traders_.find(*asked.asker);
         if (former != former_traders_.end()) ++former->second.answers_owed;
@@ -449,7 +468,8 @@ void Switchboard::on_restart(Incarnation incarnation) {
     successors_ = gateway::Successors(amends_remembered);
     handlings_.clear();
     unanswered_.clear();
-    ended_.clear();
+    ended_unfilled_.clear();
+    ended_filled_.clear();
     unsent_mass_cancels_.clear();
     mass_cancels_.clear();
     mass_shares_.clear();

@@ -2,7 +2,6 @@
 // every answer and report back to the connection that it belongs to.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
@@ -14,6 +13,7 @@
 #include "base/slab.h"
 #include "client/protocol.h"
 #include "frontend/permit.h"
+#include "gateway/ended_orders.h"
 #include "gateway/successors.h"
 
 namespace headroom::frontend {
@@ -67,6 +67,10 @@ public:
     // the connections that it has joined, and hears of restarts, until it is disinherited.
     void name_heir(Listener& heir) { heirs_.insert(&heir); }
     void disinherit(Listener& heir) { heirs_.erase(&heir); }
+    // A number of the trader's own for an open order, which it can read for as long as reports of
+    // that order reach it. Zero stands for none.
+    void set_note(const Token& token, std::uint64_t note);
+    [[nodiscard]] std::uint64_t note_of(const Token& token);
     std::size_t poll();
     // False if some must wait for room in the gateway's queue.
     bool send_cancels();
@@ -81,6 +85,7 @@ private:
         Price worst_price;
         std::uint64_t replaces = 0;   // For a pending amend: the serial in force.
         std::uint64_t successor = 0;  // The serial of this order's pending amend.
+        std::uint64_t note = 0;
         Quantity quantity = 0;
         Quantity filled = 0;
         std::uint32_t connection = 0;
@@ -110,6 +115,7 @@ private:
     struct EndedOrder {
         std::uint64_t serial = 0;
         Listener* trader = nullptr;  // It may be gone.
+        std::uint64_t note = 0;
         std::uint32_t connection = 0;
     };
     struct Cancel {
@@ -121,6 +127,7 @@ private:
         Token token;
     };
     struct ForeignCancel {
+        Token token;  // As its asker gave it.
         AccountId account{};
         std::optional<Connection> asker;
         const Permit* permit = nullptr;
@@ -146,11 +153,13 @@ private:
     void settle(const Order& order, const Answer& answer, bool cancelling);
     void end(std::uint64_t serial);
     void tell_cancellers(const Report& report, std::uint64_t replaces);
+    const EndedOrder* find_ended(std::uint64_t serial);
+    void add_foreign_cancel(const ForeignCancel& cancel);
     void on_late_fill(const Report& report);
     void settle_amend(const Report& report, OpenOrder amend);
     void send_mass_cancels();
     void on_mass_cancelled(Report report);
-    void on_foreign_report(const Report& report);
+    void on_foreign_report(Report report);
     void carry_cancels_over();
 
     void on_answer(const Order& order, const Answer& answer) override;
@@ -174,7 +183,9 @@ private:
     gateway::Successors successors_;
     std::map<Key, Handling> handlings_;
     std::map<Key, Unanswered> unanswered_;
-    boost::circular_buffer<EndedOrder> ended_;
+    // Apart, so that orders that never traded don't push out those whose fills may be corrected.
+    gateway::EndedRing<EndedOrder> ended_unfilled_;
+    gateway::EndedRing<EndedOrder> ended_filled_;
     std::set<Listener*> heirs_;
     std::multimap<std::uint64_t, Canceller> cancellers_;  // Of others' orders, by serial.
     // Waiting for room in the gateway's queue. Foreign ones go last, as anyone can make up tokens.
@@ -184,9 +195,11 @@ private:
     std::map<Token, MassCancel> mass_cancels_;
     lookup::Shares mass_shares_;
     lookup::Shares foreign_shares_;
-    // A report names only the token. So that nobody gets the outcome of a request made for another
-    // account, only the first of a token's requests is under way.
-    std::multimap<Token, ForeignCancel> foreign_cancels_;
+    // By the token that was sent. Nobody may get the outcome of a request for another account, nor
+    // wait for it, but a report names only the token. An exchange just repeats its unit charge, so
+    // a second request for an order goes under a made-up one.
+    std::map<Token, ForeignCancel> foreign_cancels_;
+    std::int64_t made_up_charges_ = 0;
 };
 
 }  // namespace headroom::frontend
