@@ -14,6 +14,7 @@ protected:
     }
 
     const AccountId trader = add_account(blueprint.firm, 28'000);
+    const AccountId richer = add_account(blueprint.firm, 32'000);
 };
 
 // The fills need 18,000, and the fall takes 8,800 more.
@@ -33,29 +34,30 @@ TEST_F(DoubtedFills, AShortKeepsItsMargin) {
     EXPECT_NE(reason(0, sale(trader, 1000, delta), 20ms), Reason::none);
 }
 
+// At the true prices 6,400 are left.
 TEST_F(DoubtedFills, AGainHidesNoLossThroughAFailover) {
     start();
-    trade(order(trader, 1000));
-    trade(order(trader, 1000, bravo));
+    trade(order(richer, 1000));
+    trade(order(richer, 1000, bravo));
     print(bravo, 80, 100ms);
     print(alfa, 90, 100ms);
     const NodeId leader = cluster().leader(0);
     cluster().apply(Fault::power_loss, leader);
     world().run_for(1500ms);
-    EXPECT_FALSE(may_spend(trader));
+    EXPECT_FALSE(may_spend(richer));
     print(alfa, 100, 100ms);
-    EXPECT_TRUE(insist(0, order(trader, 100, delta), 100ms));
+    EXPECT_TRUE(insist(0, order(richer, 100, delta), 100ms));
     cluster().apply(Fault::start, leader);
 }
 
 TEST_F(DoubtedFills, NorIfAnotherAccountHasTradedAtThePrint) {
     start();
-    trade(order(trader, 1000));
-    trade(order(trader, 1000, bravo));
+    trade(order(richer, 1000));
+    trade(order(richer, 1000, bravo));
     print(bravo, 80, 100ms);
     trade(order(roomy, 1, bravo));
     print(alfa, 90, 100ms);
-    EXPECT_FALSE(may_spend(trader));
+    EXPECT_FALSE(may_spend(richer));
 }
 
 // If the print is bad, the shares have lost 20,000 and need 4,800.
