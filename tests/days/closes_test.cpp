@@ -100,6 +100,16 @@ TEST_F(Closes, OptionsExpireAtAJumpOnceItIsConfirmed) {
     EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
 }
 
+TEST_F(Closes, ALoadNeedsNoFeed) {
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    close();
+    must(cluster_->kill("feed:0"));
+    wait_for([](const ShardView& view) { return view.prices_fresh == 0; });
+    edit("files/positions.csv", "A002,BOLT,1000", "A002,BOLT,750");
+    order("load files --date 2027-03-22 --apply");
+    EXPECT_EQ(positions("A002").at("BOLT"), 750);
+}
+
 TEST_F(Closes, ASmallSplitThatALoadBroughtNeedsConfirmingByWhoeverHasSeenTheCheck) {
     ASSERT_EQ(run("snapshot files").exit_code, 0);
     order("close-day");

@@ -35,6 +35,13 @@ double shortfall(const Board& board, AccountId account, Terms terms, Instant now
     const double at_most = cost_of(gross, look.prices.value());
     if (at_most <= left) return 0;
     if (!look.is_late()) return -left;
+    // A sheet may lack an option that has just been bought, which only `blind_max` excuses.
+    if (const MoveTable::Calm calm = shard.calm.load(acquire);
+        !is_overdue && terms.vega.value() > 0 && calm.volatilities < look.volatilities.value() &&
+        !board.sheets.may_hold_swung(account, moves, calm.swings)) {
+        left += terms.vega.value() * (look.volatilities.value() - calm.volatilities);
+        if (at_most <= left) return 0;
+    }
     const auto loss = board.sheets.loss(account, moves, look, terms.stop != Reason::none);
     return std::max(0.0, std::max(0.0, loss.value_or(at_most)) - left);
 }

@@ -4,6 +4,9 @@ namespace headroom::gateway {
 
 using namespace tuning;
 
+// A step of a volatility by more than this counts only against the option's own holders.
+constexpr double calm_step_max = 0.02;
+
 Moments::Moments(MoveTable& table, const model::Underlyings& underlyings, std::size_t shards,
                  const Settings& settings)
     : table_(table),
@@ -27,6 +30,11 @@ void Moments::on_volatility(InstrumentId option, const model::Specification& spe
                             float from, float to) {
     swings_.specify(index_of(option), specification);
     swings_.note(index_of(option), from, to);
+    if (const double change = model::volatility_change(from, to); change <= calm_step_max) {
+        calm_in_batch_ = std::max(calm_in_batch_, change);
+    } else {
+        write_shared(table_.swung_at[index_of(option)], ++large_steps_);
+    }
 }
 
 void Moments::on_moved(FeedPlace place, bool is_gap) {
@@ -34,6 +42,7 @@ void Moments::on_moved(FeedPlace place, bool is_gap) {
     moved_at_ = place;
     has_moved_ = true;
     swings_.end_batch();
+    calm_changes_ += std::exchange(calm_in_batch_, 0);
     for (const Copy copy : kept_) moments_[copy].stretch.reset();
 }
 
@@ -107,7 +116,11 @@ void Moments::make_copy(Instant now) {
         sliding_until_ = now + sliding_memory;
     }
     const Copy copy = kept_.emplace_back(take_free_copy());
-    moments_[copy] = {.place = moved_at_, .volatility_changes = swings_.path(), .stretch = 0};
+    moments_[copy] = {.place = moved_at_,
+                      .volatility_changes = swings_.path(),
+                      .calm_changes = calm_changes_,
+                      .large_steps = large_steps_,
+                      .stretch = 0};
     copied_at_ = now;
     table_.copies_begun.fetch_add(1);
     float* shared = table_.copy(copy);
@@ -142,6 +155,7 @@ void Moments::follow(Instant now, Shard& shard) {
     shard.before = kept_[position];
     shard.settled = kept_[newest_covered(shard.word.settled, shard.settled)];
     shard.look = {};
+    shard.calm = {};
     if (!shard.word.guarded.covers(shard.known_from)) {
         shard.look.unsettled = Stretch(HUGE_VAL);
         shard.overdue_at = MoveTable::Shard::unvouched;
@@ -162,6 +176,9 @@ void Moments::follow(Instant now, Shard& shard) {
         Stretch(std::max(stretch_since(shard.before), stretch_since(shard.look.after)));
     shard.look.volatilities =
         Stretch(model::volatility_stretch(volatility_change_since(shard.before)));
+    const Moment& before = moments_[shard.before];
+    shard.calm = {before.large_steps,
+                  float_above(model::volatility_stretch(calm_changes_ - before.calm_changes))};
 }
 
 void Moments::on_tick(Instant now, Instant complete_at, bool awaits_opening) {
@@ -182,6 +199,7 @@ void Moments::on_tick(Instant now, Instant complete_at, bool awaits_opening) {
 // The check reads these the other way round.
 void Moments::publish(Instant now) {
     for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
+        table_.shards[shard].calm.store(shards_[shard].calm, std::memory_order_release);
         table_.shards[shard].look.store(shards_[shard].look, std::memory_order_release);
         table_.shards[shard].overdue_at.store(shards_[shard].overdue_at, std::memory_order_release);
     }

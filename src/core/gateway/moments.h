@@ -47,6 +47,8 @@ private:
         FeedPlace place;
         Instant left_at;  // The feed moved on from these prices no earlier than this.
         double volatility_changes = 0;
+        double calm_changes = 0;
+        std::uint32_t large_steps = 0;
         std::optional<float> stretch;
     };
 
@@ -61,6 +63,7 @@ private:
         Copy before = 1;
         Copy settled = 1;
         MoveTable::Look look;
+        MoveTable::Calm calm;
         Instant overdue_at;
     };
 
@@ -89,6 +92,9 @@ private:
     // Copies are a turn or more apart, and a word's age would be overstated by that much.
     boost::circular_buffer<Milestone> milestones_{tuning::milestones_max};
     model::VolatilitySwings swings_;
+    double calm_changes_ = 0;  // The sum of each batch's largest change that was no large step.
+    double calm_in_batch_ = 0;
+    std::uint32_t large_steps_ = 0;
     bool has_moved_ = false;
     bool has_gapped_ = false;
     Instant complete_at_;

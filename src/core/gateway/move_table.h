@@ -46,11 +46,17 @@ struct MoveTable {
         [[nodiscard]] bool is_late() const { return before != 0; }
         friend bool operator==(const Look&, const Look&) = default;
     };
+    // Options that have had no large step since the look have moved by no more than this.
+    struct alignas(8) Calm {
+        std::uint32_t swings = 0;  // How many such steps there had been by then.
+        float volatilities = HUGE_VALF;
+    };
     struct Shard {
         // As `overdue_at`: it has not looked at any prices that the gateway has had.
         static constexpr Instant unvouched = Instant::min();
 
         std::atomic<Look> look{};
+        std::atomic<Calm> calm{Calm{0, HUGE_VALF}};
         std::atomic<Instant> overdue_at{Instant::max()};  // From then on `unsettled` counts.
     };
 
@@ -62,7 +68,8 @@ struct MoveTable {
           copies(3 * shards + copies_spare),
           prices((copies + 1) * slots_max),
           guesses(slots_max),
-          exact(slots_max) {}
+          exact(slots_max),
+          swung_at(slots_max) {}
 
     // By slot. Copy zero has the present prices, and the others count from one.
     [[nodiscard]] float* copy(std::size_t number) { return &prices[number * slots_max]; }
@@ -81,6 +88,7 @@ struct MoveTable {
     Table<float> prices;
     Table<float> guesses;  // How far QuietNames takes each underlying to have moved unseen.
     Table<Price> exact;    // The present prices as the feed gave them, for the agent's records.
+    Table<std::uint32_t> swung_at;  // By index: the number of an option's last large step.
 
     alignas(64) std::atomic<Instant> watched_until{};  // Past this, prices may move unseen.
     std::atomic<std::uint32_t> copies_begun{0};        // It grows before a copy is written over,

@@ -83,8 +83,9 @@ void SheetTable::set(const Sheet& sheet) {
     const auto count = static_cast<std::uint32_t>(sheet.rows.size());
     const std::uint32_t version = line.version.load(std::memory_order_relaxed);
     line.version.store(version + 1, std::memory_order_relaxed);
-    if (count > line.capacity) {
-        line.capacity = count + count / 2 + 4;
+    const auto end = static_cast<std::uint32_t>(count + sheet.options.size());
+    if (end > line.capacity) {
+        line.capacity = end + end / 2 + 4;
         line.rows.store(storage_.make<Sensitivity>(line.capacity), release);
     }
     Sensitivity* row = line.rows.load(std::memory_order_relaxed);
@@ -93,6 +94,8 @@ void SheetTable::set(const Sheet& sheet) {
         write_shared(row->fall, each.fall);
         write_shared((row++)->rise, each.rise);
     }
+    for (const std::uint32_t option : sheet.options) write_shared((row++)->slot, option);
+    ends_[raw(sheet.account)].store(end, release);
     line.of_run.store(std::min(sheet.of_run, count), release);
     line.count.store(count, release);
     line.version.store(version + 2, release);
@@ -153,6 +156,23 @@ Sensitivity SheetTable::sensitivity(AccountId account, std::uint32_t slot) const
         sum.rise += read_shared(row.rise);
     }
     return version % 2 == 0 && line.version.load(acquire) == version ? sum : Sensitivity{};
+}
+
+bool SheetTable::may_hold_swung(AccountId account, const MoveTable& moves,
+                                std::uint32_t swings) const {
+    const Line& line = lines_[raw(account)];
+    const std::uint32_t version = line.version.load(acquire);
+    const std::uint32_t count = line.count.load(acquire);
+    const std::uint32_t end = ends_[raw(account)].load(acquire);
+    if (count >= end) return true;
+    for (const Sensitivity& row : std::span(line.rows.load(acquire), end).subspan(count)) {
+        const std::uint32_t option = read_shared(row.slot);
+        if (option >= slots_max_) return true;
+        // The numbers wrap around.
+        if (static_cast<std::int32_t>(read_shared(moves.swung_at[option]) - swings) > 0)
+            return true;
+    }
+    return version % 2 != 0 || line.version.load(acquire) != version;
 }
 
 }  // namespace headroom::gateway

@@ -14,6 +14,7 @@ class SheetTable {
 public:
     SheetTable(std::size_t accounts_max, std::size_t slots_max)
         : lines_(accounts_max),
+          ends_(accounts_max),
           slots_max_(slots_max),
           storage_(accounts_max * tuning::deltas_expected * sizeof(Sensitivity)) {}
 
@@ -35,6 +36,9 @@ public:
                                              MoveTable::Look look, bool unshared) const;
     // Of all that it has on one underlying. Zero if that can't be told now.
     [[nodiscard]] Sensitivity sensitivity(AccountId account, std::uint32_t slot) const;
+    // False if it is known that none of its options has had a large step after so many.
+    [[nodiscard]] bool may_hold_swung(AccountId account, const MoveTable& moves,
+                                      std::uint32_t swings) const;
 
 private:
     static constexpr std::uint32_t none = UINT32_MAX;
@@ -57,6 +61,7 @@ private:
     };
 
     Table<Line> lines_;
+    Table<std::atomic<std::uint32_t>> ends_;  // Its options follow its rows, up to here.
     std::size_t slots_max_;
     // The check may still be reading rows that were left.
     Arena storage_;

@@ -85,6 +85,11 @@ struct Sheet {
     AccountId account{};
     std::uint32_t of_run = 0;  // So many rows, the first, are for the holdings of its run.
     std::vector<Sensitivity> rows;
+    // The indexes of its options, ascending. If they are too many, this has only `any_option`.
+    std::vector<std::uint32_t> options;
+
+    static constexpr std::uint32_t any_option = UINT32_MAX;
+    static constexpr std::size_t options_max = 192;
 };
 
 }  // namespace headroom

@@ -31,6 +31,17 @@ void Sheets::add_rows(std::span<const Slopes::Block> blocks) {
     });
 }
 
+void Sheets::list_options(const Slopes& options) {
+    std::vector<std::uint32_t>& listed = next_.options;
+    listed.clear();
+    if (options.size() > Sheet::options_max) return listed.push_back(Sheet::any_option);
+    for (std::size_t each = 0; each < options.size(); ++each) {
+        listed.push_back(options.blocks()[each / Slopes::width].slots[each % Slopes::width]);
+    }
+    std::ranges::sort(listed);
+    listed.erase(std::unique(listed.begin(), listed.end()), listed.end());
+}
+
 double Sheets::excess(std::span<const Sensitivity> rows, std::span<const Sensitivity> listed) {
     for (const Sensitivity& row : rows) sums_[row.slot] = row;
     for (const Sensitivity& row : listed) {
@@ -68,12 +79,17 @@ void Sheets::follow(Instant now, AccountId id, const Room& room, double tolerate
     const std::span<const Sensitivity> listed = listing.sheet.rows;
     listing.off = excess(rows.first(next_.of_run), listed.first(listing.sheet.of_run)) +
                   excess(rows.subspan(next_.of_run), listed.subspan(listing.sheet.of_run));
+    list_options(*room.gauge().options);
+    // One option for another may change no row, and the sheet must still be sent in its turn.
+    if (!std::ranges::includes(listing.sheet.options, next_.options))
+        listing.off = std::max(listing.off, 1e-9);
     listing.compared_at = now;
     if (listing.is_sent && !is_due(age)) return;
 
     listing.sheet = next_;
     listing.off = 0;
-    if (std::exchange(listing.is_sent, true)) sent_until_ += sheet_row_time * (rows.size() + 1);
+    if (std::exchange(listing.is_sent, true))
+        sent_until_ += sheet_row_time * (rows.size() + next_.options.size() / 3 + 1);
     changed.push_back(next_);
 }
 

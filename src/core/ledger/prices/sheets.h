@@ -31,6 +31,7 @@ public:
 
 private:
     void add_rows(std::span<const Slopes::Block> blocks);
+    void list_options(const Slopes& options);
     [[nodiscard]] double excess(std::span<const Sensitivity> rows,
                                 std::span<const Sensitivity> listed);
 
