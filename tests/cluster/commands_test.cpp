@@ -157,6 +157,20 @@ TEST_F(Commands, UpOutwaitsThePortRingAndDiskOfAKilledNode) {
     }
 }
 
+// The test holds the lock of a killed node, until `up` has passed over it and started the next.
+TEST_F(Commands, UpStartsANodeThatWasStillDyingWhenItLooked) {
+    ASSERT_THAT(run("up --only keeper:0"), succeeds());
+    ASSERT_THAT(run("down"), succeeds());
+    const config::ClusterFile cluster = file();
+    const std::jthread dying(
+        [&, held = must(take_node_lock(cluster.lock_file("keeper:0")))]() mutable {
+            eventually([&] { return LockHolder::find(cluster.lock_file("keeper:1")).has_value(); });
+            held = {};
+        });
+    EXPECT_THAT(run("up --only keeper:0,keeper:1 --timeout 20"), succeeds());
+    EXPECT_TRUE(LockHolder::find(cluster.lock_file("keeper:0")));
+}
+
 TEST_F(Commands, EtcdIgnoresTheEnvironmentsOptions) {
     ASSERT_THAT(run_shell(R"(ETCD_NAME=x ETCD_DATA_DIR=y ETCD_ELECTION_TIMEOUT=1 exec "$0" up)"),
                 succeeds());

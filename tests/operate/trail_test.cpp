@@ -2,6 +2,8 @@
 #include "client/names.h"
 #include "csv/reader.h"
 #include "operate/floor.h"
+#include "support/known_issue.h"
+#include "venue/script.h"
 
 namespace headroom::operate {
 namespace {
@@ -109,6 +111,14 @@ TEST_F(Trail, GoodTillDateEndsWithItsLastDayThoughItsGatewayHasGone) {
     act("close-day");
     expect_told(saturday, "ended by  operator tester (its last day was closed");
     EXPECT_TRUE(open_orders_become(1));
+}
+
+TEST_F(Trail, TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd) {
+    rest({.venue_data = venue::fill_after(2'000'000, 10)});
+    entrances_[0] = {};
+    ASSERT_TRUE(eventually([&] { return run("export fills f.csv").output.starts_with("wrote 1 "); }));
+    const std::vector<std::string> events = archived({{"event"}});
+    support::known_issue("archive_folder_lacks_fills", [&] { EXPECT_THAT(events, testing::Contains("fill|")); });
 }
 
 }  // namespace

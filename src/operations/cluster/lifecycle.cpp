@@ -39,7 +39,7 @@ Result<Names> select(const config::ClusterFile& file, Names names, const Selecti
 
 Result<> start_missing(const config::ClusterFile& file, Names names, Children& started) {
     std::erase_if(names, [&](const auto& name) {
-        return LockHolder::find(file.lock_file(name)).has_value();
+        return started.contains(name) || LockHolder::find(file.lock_file(name)).has_value();
     });
     if (!names.empty() && names.size() < file.process_names().size()) {
         if (auto welcome = config::check_welcome(file); !welcome) return welcome;
@@ -86,7 +86,9 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
         auto answering = check_answering(*client, nodes).and_then([&] {
             return check_directory(file, members);
         });
-        if (!answering || !is_whole) return answering;
+        // A node that has just been killed may still have held its lock at the first look.
+        if (!answering) return start_missing(file, names, started).and_then([&] { return answering; });
+        if (!is_whole) return answering;
         return check_opened(*client, file).and_then([&] {
             // A firm's feed can start only once the cluster is founded. The caller tells of it.
             if (file.feeds == 0 && !check_own_feed(*client, file)) return Result<>{};
