@@ -116,9 +116,11 @@ TEST_F(Trail, GoodTillDateEndsWithItsLastDayThoughItsGatewayHasGone) {
 TEST_F(Trail, TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd) {
     rest({.venue_data = venue::fill_after(2'000'000, 10)});
     entrances_[0] = {};
-    ASSERT_TRUE(eventually([&] { return run("export fills f.csv").output.starts_with("wrote 1 "); }));
+    ASSERT_TRUE(
+        eventually([&] { return run("export fills f.csv").output.starts_with("wrote 1 "); }));
     const std::vector<std::string> events = archived({{"event"}});
-    support::known_issue("archive_folder_lacks_fills", [&] { EXPECT_THAT(events, testing::Contains("fill|")); });
+    support::known_issue("archive_folder_lacks_fills",
+                         [&] { EXPECT_THAT(events, testing::Contains("fill|")); });
 }
 
 }  // namespace

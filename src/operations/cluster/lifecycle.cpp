@@ -87,7 +87,8 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
             return check_directory(file, members);
         });
         // A node that has just been killed may still have held its lock at the first look.
-        if (!answering) return start_missing(file, names, started).and_then([&] { return answering; });
+        if (!answering)
+            return start_missing(file, names, started).and_then([&] { return answering; });
         if (!is_whole) return answering;
         return check_opened(*client, file).and_then([&] {
             // A firm's feed can start only once the cluster is founded. The caller tells of it.

@@ -206,7 +206,7 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
                     {"side", side_name(order.side)},
                     {"quantity", order.open},
                     {"symbol", operate::symbol_of(reference, order.instrument)},
-                    {"price", to_double(order.price)},
+                    {"price", known_if(!operate::is_stand_in(order.price), to_double(order.price))},
                     {"closes", order.closes != 0},
                     {"held", to_double(order.held)}};
     };
@@ -216,7 +216,7 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
                     {"side", side_name(denial.side)},
                     {"quantity", denial.quantity},
                     {"symbol", operate::symbol_of(reference, denial.instrument)},
-                    {"price", to_double(denial.price)},
+                    {"price", known_if(denial.price != market_price, to_double(denial.price))},
                     {"reason", name_of(denial.reason)},
                     {"meaning", operate::meaning_of(denial.reason)},
                     {"needed", to_double(denial.charge)},

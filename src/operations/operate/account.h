@@ -53,6 +53,8 @@ double usage_of(const AccountRow& row);
 bool is_stopped(const AccountRow& row);
 // The move from one price to another, as a signed fraction. Empty from a price of zero.
 std::optional<double> move_from(Price from, Price to);
+// An open order's price is one that no market reaches, as a reduce-only stop's is while it waits.
+inline bool is_stand_in(Price price) { return std::abs(to_double(price)) >= 1e9; }
 OrderId order_id_of(const DenialRow& denial);
 
 Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout);

@@ -70,11 +70,16 @@ std::string activity_text(const AccountReport& report, const Reference& referenc
         return fmt::format("{} {} {} at {}", side_name(side), quantity, symbol_of(reference, id),
                            price == market_price ? "market" : client::decimal_of(price));
     };
+    const auto open_text = [&](const OpenOrderRow& order) {
+        if (!is_stand_in(order.price))
+            return order_text(order.side, order.open, order.instrument, order.price);
+        return fmt::format("{} {} {} at a stop", side_name(order.side), order.open,
+                           symbol_of(reference, order.instrument));
+    };
     std::string text;
     for (const auto& [gateway, order] : activity.orders) {
-        text += fmt::format("open      {} on gateway {}, holding {}\n",
-                            order_text(order.side, order.open, order.instrument, order.price),
-                            gateway, money_text(order.held));
+        text += fmt::format("open      {} on gateway {}, holding {}\n", open_text(order), gateway,
+                            money_text(order.held));
     }
     if (activity.has_more_orders) text += "open      and older ones\n";
     for (const AdoptedRow& row : report.detail.adopted) {

@@ -14,8 +14,10 @@ export const learnKills = (overview) => (kills = overview.kills);
 
 export const holderName = (holder) =>
   holder.gateway === null ? "ledger" : `gateway:${holder.gateway}`;
+const priceText = (each) =>
+  each.price !== null ? limitPrice(each.price) : each.closes ? "a stop" : "market";
 const orderText = (each) =>
-  `${each.side} ${whole(each.quantity)} ${each.symbol} at ${limitPrice(each.price)}` +
+  `${each.side} ${whole(each.quantity)} ${each.symbol} at ${priceText(each)}` +
   (each.price_max > each.price ? ` to ${limitPrice(each.price_max)}` : "");
 
 const showHolders = table(
