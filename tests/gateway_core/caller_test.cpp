@@ -91,12 +91,15 @@ TEST_F(Caller, ACancelIsCarriedOutButNotReportedUntilTheCallerKnowsOfTheRestart)
     run_for(50ms);
     checker().poll(heard);
     EXPECT_TRUE(heard.kinds.empty());
-    for (const Token& token : {after, before}) {
+    EXPECT_EQ(cluster->tool().exchange(0).value().open_orders, 1U);
+    for (const Token& token : {after, before, before}) {
         ASSERT_TRUE(checker().cancel(token));
         run_for(50ms);
     }
+    run_for(1s);
     checker().poll(heard);
-    EXPECT_EQ(heard.kinds, (std::vector{ReportKind::cancelled, ReportKind::cancel_rejected}));
+    EXPECT_EQ(heard.kinds, (std::vector{ReportKind::cancelled, ReportKind::cancelled,
+                                        ReportKind::cancel_rejected}));
 }
 
 TEST_F(Caller, ReportsThatAreNeverPolledStopOrdersAndNoneIsLost) {

@@ -66,6 +66,12 @@ TEST_F(Requests, ACancelThatWaitsForItsExchangeOutlivesItsIncarnation) {
     world().heal_all();
     run_for(500ms);
     EXPECT_EQ(resting(), 0U);
+
+    poll();
+    ASSERT_TRUE(checker().cancel(token, roomy));
+    run_for(20ms);
+    poll();
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::cancelled));
 }
 
 TEST_F(Requests, AndAProcessThatStopsInGoodOrder) {
@@ -81,6 +87,52 @@ TEST_F(Requests, AndAProcessThatStopsInGoodOrder) {
     world().start(node);
     run_for(1s);
     EXPECT_EQ(resting(), 0U);
+}
+
+// The other gateway's order is held up on its way for as long as it can be.
+struct OvertakingCancel : Requests {
+    void send_both() {
+        start();
+        constexpr NodeId sender{Role::gateway, 0};
+        world().cut(sender, exchange);
+        cluster->record(Cluster::Fault::cut, sender);
+        const Ticket& ticket = cluster->gateway(0).send(order(roomy, 10), 10ms);
+        run_for(20ms);
+        ASSERT_TRUE(ticket.approved());
+        ASSERT_TRUE(checker().cancel(ticket.answer.value_or(Answer{}).token, roomy));
+        run_for(250ms);
+    }
+    void let_it_arrive() {
+        world().heal_all();
+        run_for(1s);
+        poll();
+        EXPECT_EQ(cluster->tool().exchange(exchange.index).value().orders, 1U);
+        EXPECT_EQ(resting(), 0U);
+    }
+};
+
+TEST_F(OvertakingCancel, EndsTheOrderWhenThatArrives) {
+    send_both();
+    let_it_arrive();
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::cancelled));
+}
+
+TEST_F(OvertakingCancel, OutlivesAProcessThatStopsInGoodOrder) {
+    send_both();
+    core->bequeath_cancels();
+    world().kill(node);
+    world().start(node);
+    let_it_arrive();
+}
+
+TEST_F(OvertakingCancel, IsRefusedOnceTheOrderCanNoLongerArrive) {
+    send_both();
+    poll();
+    EXPECT_THAT(kinds, ElementsAre());
+    run_for(400ms);
+    poll();
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::cancel_rejected));
+    let_it_arrive();
 }
 
 TEST_F(Requests, AnApprovalThatOnlyTheNextIncarnationSavesIsNotAcknowledged) {

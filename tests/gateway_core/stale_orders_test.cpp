@@ -222,6 +222,25 @@ TEST_P(Frozen, AGatewayThatSleptThroughItsLeaseAndAKillCannotTradeOnWaking) {
 
 INSTANTIATE_TEST_SUITE_P(, Frozen, testing::Combine(testing::Bool(), testing::Values(0, 30)));
 
+struct FrozenAndStrict : Stale, testing::WithParamInterface<AnswerWhen> {
+    void on_answer(const Order& /*order*/, const Answer& answer) override { given = answer; }
+    std::optional<Answer> given;
+};
+
+TEST_P(FrozenAndStrict, AGatewayThatWasGivenUpApprovesNothingOnWaking) {
+    blueprint.settings.answer_when = GetParam();
+    start(/*own_exchange_connection=*/true);
+    world().freeze(node);
+    run_for(3s);
+    world().resume(node);
+    ASSERT_FALSE(checker().submit(order(roomy, 1), {}));
+    for (int turn = 0; turn < 1000 && !given; ++turn, run_for(1ms)) checker().poll(*this);
+    ASSERT_TRUE(given);
+    EXPECT_EQ(given->reason, Reason::deadline_passed);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FrozenAndStrict, testing::Values(AnswerWhen::copied, AnswerWhen::saved));
+
 // A short freeze is not noticed, and lengthens the lease of a gateway that is cut off.
 struct FrozenBriefly : Stale, testing::WithParamInterface<int> {};
 

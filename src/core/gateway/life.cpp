@@ -13,6 +13,14 @@ constexpr std::uint64_t open_orders_per_ring_record = 2;
 // It is not called ready before the exchanges have answered, or a first order would be refused.
 constexpr Duration first_answer_wait = 1s;
 
+OrderRequest foreign_cancel_of(const RingRecord& record) {
+    return {.serial = record.related,
+            .replaces = raw(record.incarnation),
+            .unit_charge = record.unit_charge,
+            .account = record.account,
+            .kind = RequestKind::foreign_cancel};
+}
+
 }  // namespace
 
 // Reading starts at the tail, so whatever the last incarnation left unsaved goes into this journal.
@@ -27,6 +35,7 @@ Life::Life(Surroundings& around, Incarnation incarnation)
                 around.counts),
       router_(around.host, around.settings, around.board, incarnation),
       watch_(around.host, around.settings, around.own_exchange_connection),
+      foreign_cancels_(around.settings),
       next_position_(around.ring.tail()) {
     const Incarnation predecessor = around.ring.hand_to(incarnation);
     for (std::uint32_t shard = 0; shard < around.settings.topology.shards; ++shard) {
@@ -283,7 +292,8 @@ void Life::read_records(std::uint64_t end) {
         } else if (serial > around_.first_unseen) {
             on_foreign_record(serial, record);
         } else if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
-            route_foreign_cancel(record);  // It may never have left, and a repeat does no harm.
+            // It may never have left, and a repeat does no harm.
+            route_foreign_cancel(foreign_cancel_of(record), false);
         }
     }
     around_.first_unseen = std::max(around_.first_unseen, end);
@@ -291,7 +301,8 @@ void Life::read_records(std::uint64_t end) {
 
 void Life::on_foreign_record(std::uint64_t serial, const RingRecord& record) {
     if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
-        on_foreign_cancel(record);
+        // A caller that has not heard of the restart would take a report for the whole story.
+        route_foreign_cancel(foreign_cancel_of(record), record.entry == Entry::foreign_cancel);
     } else if (record.entry == Entry::mass_cancel) {
         on_mass_cancel(serial, record);
     } else if (record.approves()) {
@@ -499,23 +510,16 @@ void Life::take_reports() {
     reports_.clear();
 }
 
-void Life::on_foreign_cancel(const RingRecord& record) {
+void Life::route_foreign_cancel(const OrderRequest& cancel, bool is_awaited) {
     if (around_.own_exchange_connection) return;
-    // A caller that has not heard of the restart would take a report for its order's whole story.
-    if (record.entry == Entry::foreign_cancel) {
-        foreign_cancels_.on_asked({record.incarnation, record.related, record.unit_charge},
-                                  around_.settings.topology.exchanges);
-    }
-    route_foreign_cancel(record);
+    foreign_cancels_.on_sent(cancel, is_awaited);
+    router_.route_to_all(cancel);
 }
 
-void Life::route_foreign_cancel(const RingRecord& record) {
-    if (around_.own_exchange_connection) return;
-    router_.route_to_all({.serial = record.related,
-                          .replaces = raw(record.incarnation),
-                          .unit_charge = record.unit_charge,
-                          .account = record.account,
-                          .kind = RequestKind::foreign_cancel});
+std::vector<OrderRequest> Life::waiting_cancels() {
+    std::vector<OrderRequest> cancels = router_.waiting_cancels();
+    std::ranges::copy(foreign_cancels_.postponed(), std::back_inserter(cancels));
+    return cancels;
 }
 
 void Life::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
@@ -537,7 +541,7 @@ void Life::on_report(const Report& report) {
     }
     if (report.token.incarnation != incarnation_) [[unlikely]] {
         // The ledger or the order's own gateway books it, from the exchange's own word.
-        if (foreign_cancels_.is_outcome(report)) deliver(report);
+        if (const auto outcome = foreign_cancels_.on_report(report)) deliver(*outcome);
         return;
     }
     // A bust or correction frees no charge here. The ledger books it from the drop copy.
@@ -601,6 +605,7 @@ void Life::flush(Instant now) {
     watch_.ping(now);
     for (ShardLink& link : links_)
         around_.counts.refill_messages += link.flush(now, priced_to_) ? 1 : 0;
+    for (const OrderRequest& cancel : foreign_cancels_.take_due(now)) router_.route_to_all(cancel);
     // Only a shard that knows this incarnation would close its logins after its death.
     if (known_to_a_shard_ && !around_.own_exchange_connection) router_.flush(now);
     recorder_.flush(now, next_position_);

@@ -52,9 +52,9 @@ public:
     void flush(Instant now);
 
     // A cancel outlives the incarnation that took it.
-    [[nodiscard]] std::vector<OrderRequest> waiting_cancels() { return router_.waiting_cancels(); }
+    [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
     void inherit(std::span<const OrderRequest> cancels) {
-        for (const OrderRequest& cancel : cancels) router_.route_to_all(cancel);
+        for (const OrderRequest& cancel : cancels) route_foreign_cancel(cancel, false);
     }
 
     // The cluster has given this incarnation up, or must.
@@ -79,8 +79,7 @@ private:
     void on_shortage(std::uint64_t serial, const RingRecord& record);
     void want_cover(std::uint64_t serial, const RingRecord& record);
     void on_cancel(std::uint64_t serial);
-    void on_foreign_cancel(const RingRecord& record);
-    void route_foreign_cancel(const RingRecord& record);
+    void route_foreign_cancel(const OrderRequest& cancel, bool is_awaited);
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void want_right(const RingRecord& record);
     void on_held_settled(const RingRecord& record);
